@@ -20,7 +20,7 @@ A database error and an unequal payload both defaulted to paying. The identity h
 
 A known duplicate goes through `submit_duplicate_async`, so no clock or window decides whether it is sent.
 
-A record in the ledger fits in as a further source of step 1, and as a write between steps 2 and 3. The keys of `PaymentIdentity` are stable, and a test pins them.
+[Markers](bug-resend-from-another-host.md) are a further source of step 1, and a write between steps 2 and 3. The keys of `PaymentIdentity` are stable, and a test pins them.
 
 **Rejected or failed.**
 
@@ -71,19 +71,42 @@ The fixes cost one column, one index of bindings, and one search for the first f
 A JSON transfer costs one local read. A resend can settle under its original's UETR. More doubtful resends get AM05, and keep it under that UETR. A flagged resend of a
 rejected payment gets that rejection. The former release does not see the records that this one writes.
 
-**Open.** An unflagged resend from another or a lost state directory: `tests/known_issues/test_resend_from_another_state_directory.py`.
-After a branch is admitted, the rerun of a CSV row with its BIC gets AM05, and that of a file with the BIC of another branch is refused:
-`tests/known_issues/test_rerun_after_branch_admission.py`. A former record without an entry holds only a hash of the identifiers, so a resend that changes one
-cannot find it: `tests/known_issues/test_resend_of_unsent_record_of_release.py`. A flagged rerun gets AM05 for a doubtful original that has settled since, although a paused
-first run can still send it: `tests/known_issues/test_refusal_of_flagged_rerun.py`. Paying would pay in doubt, and a final answer must wait until the first run's transfer has expired.
-
 **Tests.** `tests/integration/test_resend_bindings.py`, `test_random_resends.py`, `test_resend_finds_its_original_after_the_creditor_has_become_a_member`,
 `test_used_reference_never_pays_after_the_duplicate_window_is_lengthened` and `Iso20022Settlement.ResendMayUseTheElementsOfAnotherVersion`.
 `tests/upgrade/test_state_directory_of_release.py` covers the former schema.
 
-## Open regressions
+## A flagged resend after another attempt
 
-A third independent tester (a model) found five cases that 449eaa9 handles, in which a flagged resend meets the record of a rejected or unexecuted attempt. Four pay twice, and one changes a committed status.
-tests/known_issues/test_flagged_resend_after_other_attempt.py shows each, with its cause. No fix was tried yet. The bindings stay, because the bugs that they end need no such attempt, and paid whole files twice.
+**Found by** a third independent tester (a model), and by the author of the third fix.
 
-Each of three rounds of changes to the rules in message_matcher.cc fixed the reported cases and broke others. The next change needs a seeded test first, which mixes flags, `MsgId`s, rejected and unexecuted attempts and two state directories.
+**How it showed.** A flagged resend met the record of a rejected or unexecuted attempt. Four cases paid twice and one changed a committed status, all of which 449eaa9 handles.
+A flagged repair of an unflagged attempt paid twice. A flagged rerun got AM05 for a transaction that a paused first run then settled. An unflagged resend with only placeholders paid as new.
+A resend with a new identifier and its unsent original, which 449eaa9 had recorded, both paid.
+
+**Cause.** Three rounds of patches had given the repeated search its own conditions: the order of rows, who had imported a row, and a condition per rule. Each guessed that a settled payment was another one.
+A rejected reference counted as unused, replacing a reference deleted the records of other messages, and a doubtful match replaced a reference that a running process still held.
+
+**Fix.** One rule: while its reference has no entry, a flagged transaction is compared with every settled payment by the rules of a first search, unless both were new in the same message.
+
+- The matcher only proposes the original. The ledger says whether the reference has an entry, and one that has is never replaced.
+- A certain match moves all records to the settled reference, and deletes none.
+- A doubtful match first uses the reference up with a transfer of the amount 0, and then answers AM05. If the first run wins that race, its entry is the answer.
+- The same comparison links the payments of one `MsgId` that an earlier release and this one have recorded without knowing of each other.
+- Under a placeholder `MsgId`, a transaction without identifiers is compared with earlier files, as in 449eaa9. A match gets AM05, never a receipt.
+
+**Rejected.** Cancelling the reference after a certain match too: the client libraries would report a settled payment's UETR as rejected.
+A retryable error in place of AM05 would block the file's report for the whole duplicate window.
+
+**Cost.** More AM05. After a killed run, a flagged resend is refused if an earlier message has a settled payment with equal values, such as last month's, and its UETR is then used up.
+A member that sends only placeholders cannot pay one creditor the same amount in two files.
+
+**Tests.** `test_random_resends_from_several_hosts.py` generates payments with hidden identities, and checks every report against the ledger's entries. It was written after the rule, and passed 28 seeds.
+`test_flagged_resend_after_other_attempt.py`, `test_doubtful_resends.py` and `tests/upgrade/test_resend_of_unsent_record_of_release.py` have the single cases.
+
+Four tests asserted a payment in doubt, and assert the refusal instead:
+
+| Test | It asserted | It asserts |
+|---|---|---|
+| `test_resend_with_only_placeholders_neither_pays_nor_gets_a_receipt`, and the second test of `test_random_resends.py` | A second file with only placeholders pays | AM05. Two such messages of one file both pay |
+| `test_flagged_resend_does_not_get_the_status_of_an_equal_payment`, for another `MsgId` | The flagged resend pays beside an equal settled payment | AM05, and no receipt |
+| `test_flagged_rerun_that_is_refused_for_a_later_payment_can_never_settle` | The rerun is not refused | It is refused, and the first run's transfer cannot settle |

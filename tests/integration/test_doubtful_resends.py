@@ -4,6 +4,7 @@ from datetime import timedelta
 
 import pytest
 
+from lemark import Transfer
 from support.gateway import Gateway
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
 from support.payments import get_current_time
@@ -81,15 +82,16 @@ def test_payment_without_identifiers_is_no_resend_of_one_to_another_creditor(sen
     assert gateway.send_request("GET", f"/v1/transfers/{expired_uetr}")[1] == {"status": "unknown"}
 
 
-def test_placeholder_message_id_links_only_transactions_with_an_identifier_or_a_flag(sender):
+def test_resend_with_only_placeholders_neither_pays_nor_gets_a_receipt(sender):
     def send_transaction(transaction, header=""):
         return list_codes(sender.send_text(format_message("NONREF", [transaction], header)))
 
-    for expected_code in ("ACSC", "ACSC replay"):
-        assert send_transaction(format_unidentified(sender, "Top-up")) == ["ACSC"]
-        assert send_transaction(sender.format_transaction(generate_uetr(), "T")) == [expected_code]
-    assert send_transaction(format_unidentified(sender, "Top-up."), POSSIBLE_DUPLICATE) == ["AM05"]
-    assert sender.get_paid_minor() == 300
+    for unidentified_code, identified_code in (("ACSC", "ACSC"), ("AM05", "ACSC replay")):
+        assert send_transaction(format_unidentified(sender, "Top-up")) == [unidentified_code]
+        assert send_transaction(sender.format_transaction(generate_uetr(), "T")) == [identified_code]
+    for header in ("", POSSIBLE_DUPLICATE):
+        assert send_transaction(format_unidentified(sender, "Top-up."), header) == ["AM05"]
+    assert sender.get_paid_minor() == 200
 
 
 @pytest.mark.parametrize("amount", ["1", "9"])
@@ -143,13 +145,14 @@ def test_flagged_rerun_finds_an_original_that_this_host_has_replayed(sender, hea
     assert sender.get_paid_minor() == 100
 
 
-@pytest.mark.parametrize("message_id", ["M", "N"])
-def test_flagged_resend_does_not_get_the_status_of_an_equal_payment_of_this_host(sender, message_id):
+@pytest.mark.parametrize("message_id, expected_code", [("M", "ACSC"), ("N", "AM05")])
+def test_flagged_resend_does_not_get_the_status_of_an_equal_payment(sender, message_id, expected_code):
+    """Only two transactions of one message are known to be two payments."""
     settled, unsent = (sender.format_transaction(generate_uetr()) for _ in range(2))
     record_unsent_message(sender, "M", [unsent, settled] if message_id == "M" else [unsent])
     assert send_for_codes(sender, message_id, settled) == ["ACSC"]
-    assert send_for_codes(sender, "M", unsent, POSSIBLE_DUPLICATE) == ["ACSC"]
-    assert sender.get_paid_minor() == 200
+    assert send_for_codes(sender, "M", unsent, POSSIBLE_DUPLICATE) == [expected_code]
+    assert sender.get_paid_minor() == (200 if expected_code == "ACSC" else 100)
 
 
 def test_flagged_rerun_is_not_refused_for_a_later_payment_to_another_creditor(sender):
@@ -159,6 +162,29 @@ def test_flagged_rerun_is_not_refused_for_a_later_payment_to_another_creditor(se
     unrelated = sender.format_transaction(generate_uetr(), "", "1", "NOTPROVIDED", creditor_member="bank03")
     assert send_for_codes(sender, "N", unrelated) == ["ACSC"]
     assert send_for_codes(sender, "M", payment, POSSIBLE_DUPLICATE) == ["ACSC"]
+
+
+def test_flagged_rerun_that_is_refused_for_a_later_payment_can_never_settle(sender, cluster):
+    uetr = generate_uetr()
+    payment = sender.format_transaction(uetr, "", "1", "NOTPROVIDED", text="Rent")
+    record_unsent_message(sender, "M", [payment], POSSIBLE_DUPLICATE)
+    unrelated = sender.format_transaction(generate_uetr(), "", "1", "NOTPROVIDED")
+    assert send_for_codes(sender, "N", unrelated) == ["ACSC"]
+    for header in (POSSIBLE_DUPLICATE, POSSIBLE_DUPLICATE, ""):
+        assert send_for_codes(sender, "M", payment, header) == ["AM05"]
+    # A first run that was paused after its binding consults no record again.
+    delayed = Transfer(uetr, "bank01", "bank02", 100, "EUR", get_current_time())
+    assert not cluster.connect_client("bank01").submit_transfer(delayed).receipt.is_settled
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("identifiers", [("T", ""), ("", "I-1")])
+def test_flagged_repair_of_an_unflagged_attempt_finds_a_settled_original(sender, identifiers):
+    record_unsent_message(sender, "N", [sender.format_transaction(generate_uetr(), *identifiers)])
+    send_from_other_host(sender, "M", sender.format_transaction(generate_uetr(), *identifiers))
+    repair = sender.format_transaction(generate_uetr(), *identifiers, text="Invoice 1")
+    assert send_for_codes(sender, "N", repair, POSSIBLE_DUPLICATE) == ["AM05"]
+    assert sender.get_paid_minor() == 100
 
 
 def test_resends_of_an_executed_repair_are_identified(sender, cluster):

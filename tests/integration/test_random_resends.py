@@ -1,6 +1,5 @@
 """Payments with known identities are resent at random, concurrently and across kills. Each settles once."""
 
-import http.client
 import random
 import re
 import time
@@ -13,7 +12,7 @@ from datetime import timedelta
 import pytest
 
 from support.gateway import Gateway
-from support.messages import DUPLICATE, POSSIBLE_DUPLICATE, MessageSender, format_message, parse_statuses
+from support.messages import DUPLICATE, POSSIBLE_DUPLICATE, MessageSender, format_message, post_message
 from support.payments import get_current_time
 
 ROUND_COUNT = 12
@@ -91,29 +90,9 @@ class Workload:
         return Transmission(payments, format_message(self.generate_uetr()[:18], transactions, header), False)
 
 
-def kill_submission(sender, text, kill_delay):
-    """Returns the path of the file."""
-    path = sender.write_file(text)
-    process = sender.cluster.start_command("submit", path, "--member", "bank01")
-    time.sleep(kill_delay)
-    process.kill()
-    process.communicate()
-    return path
-
-
 def submit_with_kill(sender, text, kill_delay):
     """Returns the statuses of the rerun, or None if that is incomplete."""
-    return sender.submit_path(kill_submission(sender, text, kill_delay))[1]
-
-
-def post_message(gateway, text):
-    """Returns None if the outcome is unknown."""
-    try:
-        status, report = gateway.send_request("POST", "/v1/transfers", text.encode(), "application/xml")
-    except (OSError, http.client.HTTPException):
-        return None
-    assert status in (200, 503), report
-    return parse_statuses(report) if status == 200 else None
+    return sender.submit_path(sender.kill_submission(text, kill_delay))[1]
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
@@ -181,7 +160,6 @@ def test_reordered_and_repaired_resend_of_an_interrupted_message_pays_nothing_tw
 
     def generate_payment(has_identifiers):
         payment = replace(workload.generate_payment(), creditor_member=choose(["bank02", "bank03"]))
-        expected_minor[payment.creditor_member] += 100 * int(payment.amount)
         if has_identifiers:
             return payment
         return replace(payment, transaction_id="NONREF", instruction_id="", end_to_end_id="NOTPROVIDED")
@@ -197,7 +175,7 @@ def test_reordered_and_repaired_resend_of_an_interrupted_message_pays_nothing_tw
         expired_at = get_current_time() - timedelta(days=30)
         sender.send_text(format_original(message_id, payments, expired_at), gateway)
         sender.send_text(format_original(message_id, payments[:5]), gateway)
-        kill_submission(sender, format_original(message_id, payments[:15]), workload.random.uniform(0, 0.15))
+        sender.kill_submission(format_original(message_id, payments[:15]), workload.random.uniform(0, 0.15))
         resends = [
             replace(payment, uetr=workload.generate_uetr(), text=payment.text + choose(["", " repaired"]))
             for payment in sample(payments, len(payments))
@@ -208,12 +186,15 @@ def test_reordered_and_repaired_resend_of_an_interrupted_message_pays_nothing_tw
         assert {status.code for status in resend_statuses} <= {"ACSC", "AM05"}
         statuses = sender.send_text(format_original(message_id, payments), gateway)
 
-        # Without any identifier, equal payments in separate messages are separate payments.
-        unidentified = generate_payment(False)
-        expected_minor[unidentified.creditor_member] += 100 * int(unidentified.amount)
-        for _ in range(2):
-            payments.append(replace(unidentified, uetr=workload.generate_uetr()))
-            statuses += sender.send_text(format_original("NONREF", payments[-1:]), gateway)
+        # Without any identifier, equal messages of one file are separate payments. A later one is refused.
+        unidentified = replace(generate_payment(False), amount=str(3 + round_index))
+        copies = [replace(unidentified, uetr=workload.generate_uetr()) for _ in range(3)]
+        texts = [format_original("NONREF", [payment]) for payment in copies]
+        statuses += sender.send_text(texts[0] + texts[1], gateway)
+        assert sender.send_text(texts[2], gateway)[0].code == "AM05"
+        for payment in payments + copies[:2]:
+            expected_minor[payment.creditor_member] += 100 * int(payment.amount)
+        payments += copies[:2]
 
         for payment, status in zip(resends + payments, resend_statuses + statuses, strict=True):
             if status.code == "ACSC":

@@ -9,10 +9,8 @@ from xml.etree import ElementTree
 
 import pytest
 
-from lemark import Transfer
 from support.gateway import Gateway
-from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics
-from support.programs import wait_until
+from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics, wait_for_window_to_pass
 from support.raw_client import RawClient
 
 POSSIBLE_DUPLICATE = "<AppHdr><PssblDplct>true</PssblDplct></AppHdr>"
@@ -59,18 +57,6 @@ class Sender:
 
     def get_paid_minor(self):
         return self.cluster.run_json("balance", "--account", "bank02", "--currency", "EUR")["balance_minor"]
-
-
-def wait_for_window_to_pass(cluster):
-    client, start_time = cluster.connect_client("bank03"), get_current_time()
-
-    def submit_probe(created_at):
-        return client.submit_transfer(Transfer(uuid.uuid4().hex, "bank03", "bank04", 1, "EUR", created_at))
-
-    wait_until(
-        lambda: submit_probe(get_current_time()) and submit_probe(start_time).receipt is None,
-        "the duplicate window has passed",
-    )
 
 
 @pytest.mark.parametrize("interface", ["submit", "gateway"])

@@ -1,5 +1,8 @@
 """Builds the pacs.008 messages of bank01 from single elements, sends them, and reads their reports."""
 
+import copy
+import http.client
+import time
 import uuid
 from typing import NamedTuple
 from xml.etree import ElementTree
@@ -25,6 +28,16 @@ def admit_member(cluster, directory, name, bic):
     apply_change(cluster, "--add", public_path)
 
 
+def create_other_host(cluster):
+    """Returns a view of `cluster` whose commands have a new state directory. Its teardown ends them."""
+    host = copy.copy(cluster)
+    host.directory = cluster.directory.with_name(f"host-{uuid.uuid4().hex}")
+    host.directory.mkdir()
+    for name in ("genesis.toml", "history.txt", "keys"):
+        (host.directory / name).symlink_to(cluster.directory / name)
+    return host
+
+
 def generate_uetr():
     return str(uuid.uuid4())
 
@@ -38,6 +51,26 @@ def parse_statuses(report):
         )
         for status in ElementTree.fromstring(report).iterfind(".//{*}TxInfAndSts")
     ]
+
+
+def post_message(gateway, text):
+    """Returns None if the outcome is unknown."""
+    try:
+        status, report = gateway.send_request("POST", "/v1/transfers", text.encode(), "application/xml")
+    except (OSError, http.client.HTTPException):
+        return None
+    assert status in (200, 503), report
+    return parse_statuses(report) if status == 200 else None
+
+
+def read_entries(client):
+    """Returns the receipts of the client's whole feed."""
+    page = client.read_transfers(0)
+    receipts = list(page.receipts)
+    while not page.is_at_end:
+        page = client.read_transfers(page.next_cursor)
+        receipts += page.receipts
+    return receipts
 
 
 def list_codes(statuses):
@@ -100,6 +133,15 @@ class MessageSender:
         result = self.cluster.run_command("submit", path, "--member", "bank01", *options, check=False)
         report_path = path.with_name(f"{path.name}.results") / "pacs.002.xml"
         return result, parse_statuses(report_path.read_text()) if report_path.exists() else None
+
+    def kill_submission(self, text, kill_delay):
+        """Returns the path of the file."""
+        path = self.write_file(text)
+        process = self.cluster.start_command("submit", path, "--member", "bank01")
+        time.sleep(kill_delay)
+        process.kill()
+        process.communicate()
+        return path
 
     def send_text(self, text, gateway=None):
         if gateway:

@@ -2,11 +2,13 @@
 
 import os
 import tomllib
+import uuid
 from dataclasses import replace
 from datetime import datetime, timezone
 from xml.sax.saxutils import escape
 
 from lemark import Transfer
+from support.programs import wait_until
 
 CSV_HEADER = "reference,created_at,debtor_account,creditor_account,amount,currency\n"
 
@@ -27,6 +29,19 @@ def create_transfers(prefix, count, debtor="bank01", creditor="bank02", currency
 def create_large_transfers(prefix, count):
     """Each payload has 60 kB, which do not compress."""
     return [replace(transfer, payload=os.urandom(60_000)) for transfer in create_transfers(prefix, count)]
+
+
+def wait_for_window_to_pass(cluster):
+    """The probes are rejected, so they change no balance."""
+    client, start_time = cluster.connect_client("bank02"), get_current_time()
+
+    def submit_probe(created_at):
+        return client.submit_transfer(Transfer(uuid.uuid4().hex, "bank02", "bank02", 1, "EUR", created_at))
+
+    wait_until(
+        lambda: submit_probe(get_current_time()) and submit_probe(start_time).receipt is None,
+        "the duplicate window has passed",
+    )
 
 
 def load_bics(cluster):

@@ -55,7 +55,8 @@ def test_resends_find_the_payments_that_the_release_has_recorded(tmp_path):
         assert list_codes(new.send_text(format_payment("M", generate_uetr(), "T"))) == ["ACSC replay"]
         assert list_codes(new.send_text(doubtful)) == ["AM05"]
         # P and Q equal O except for the TxId, and their receipts must not answer the resend of O.
-        for message_id, transaction_id, header in (("O", "U", POSSIBLE_DUPLICATE), ("R", "V", "")):
+        resends = (("O", "U", ""), ("O", "U", POSSIBLE_DUPLICATE), ("R", "V", ""))
+        for message_id, transaction_id, header in resends:
             resend = format_payment(message_id, generate_uetr(), transaction_id, header=header)
             assert list_codes(new.send_text(resend)) == ["AM05"]
         assert list_codes(new.send_text(format_payment("O", unsent_uetr, "U"))) == ["ACSC"]

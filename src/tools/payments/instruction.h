@@ -50,6 +50,9 @@ struct Binding {
   int64_t date_key = 0;
   int64_t creditor_key = 0;
   int64_t instructed_agent_key = 0;
+  // If set, the reference of another payment that may be this one. If ledger_reference has no entry, it is
+  // cancelled, since an earlier run can still send it.
+  std::string possible_original;
 };
 
 // One transfer of a payment file.

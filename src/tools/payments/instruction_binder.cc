@@ -1,12 +1,21 @@
 #include "tools/payments/instruction_binder.h"
 
+#include "tools/payments/blocking_calls.h"
+
 namespace lemark {
+namespace {
+
+constexpr int max_match_count = 100;
+
+}  // namespace
 
 InstructionBinder::InstructionBinder(Client& client, SentMessages& sent_messages)
-    : sent_messages_(sent_messages),
+    : client_(client),
+      sent_messages_(sent_messages),
       connection_(sent_messages.acquire_connection()),
-      search_(client, sent_messages, *connection_),
-      matcher_(sent_messages, *connection_) {}
+      log_(client, sent_messages, *connection_),
+      search_(client, sent_messages, *connection_, log_),
+      matcher_(sent_messages, *connection_, log_) {}
 
 void InstructionBinder::add_instructions(std::span<const PaymentInstruction> instructions) {
   search_.import_originals(instructions);
@@ -18,6 +27,38 @@ void InstructionBinder::add_instructions(std::span<const PaymentInstruction> ins
       matcher_.stage_transaction(instruction, compute_payment_identity(instruction.transfer), may_be_new);
     }
   });
+}
+
+void InstructionBinder::bind_instructions() {
+  using Selection = MessageMatcher::MessageSelection;
+  // Any other message has a new record, whose publication fails if the ledger has a marker.
+  matcher_.visit_messages(Selection::possible_resends, std::bind_front(&MessageLog::import_markers, &log_));
+  for (int match_count = 0; match_count < max_match_count; ++match_count) {
+    const int64_t discard_count = log_.read_discard_count();
+    matcher_.bind_transactions();
+    // A marker must not name a reference whose own record can still be discarded.
+    for (const Selection selection : {Selection::of_originals, Selection::of_file})
+      matcher_.visit_messages(selection, std::bind_front(&MessageLog::publish_records, &log_));
+    if (log_.read_discard_count() == discard_count && !replace_unused_references()) return;
+  }
+  throw_error(ErrorCode::unavailable, "other senders keep changing the records of the file's messages");
+}
+
+bool InstructionBinder::replace_unused_references() {
+  bool has_replacement = false;
+  matcher_.visit_replacements([&](const std::vector<PaymentRecord>& replacements) {
+    std::vector<std::string> references;
+    std::ranges::transform(replacements, std::back_inserter(references), &PaymentRecord::reference);
+    const std::vector<TransferAnswer> answers = look_up_references(client_, references);
+    sent_messages_.write_records(*connection_, [&] {
+      for (size_t index = 0; index < replacements.size(); ++index) {
+        if (answers[index].receipt) continue;
+        log_.add_record(replacements[index]);
+        has_replacement = true;
+      }
+    });
+  });
+  return has_replacement;
 }
 
 void InstructionBinder::assign_binding(size_t index, PaymentInstruction& instruction) {

@@ -6,7 +6,7 @@
 namespace lemark {
 
 // Decides under which ledger reference each instruction of one file is looked up and sent. The decision is
-// durable before anything is sent, so it holds for every later run and for every concurrent one.
+// on the ledger before anything is sent, so it holds for every later or concurrent run, on any host.
 // Methods block, and throw the errors of the client and of SentMessages.
 class InstructionBinder {
  public:
@@ -15,13 +15,18 @@ class InstructionBinder {
 
   // Call it for all instructions of an ISO 20022 file, in order, and then call bind_instructions.
   void add_instructions(std::span<const PaymentInstruction> instructions);
-  void bind_instructions() { matcher_.bind_transactions(); }
+  void bind_instructions();
   // Sets the binding of the file's instruction at `index`, which can also be a CSV row.
   void assign_binding(size_t index, PaymentInstruction& instruction);
 
  private:
+  // Returns false unless it has changed a ledger reference.
+  bool replace_unused_references();
+
+  Client& client_;
   SentMessages& sent_messages_;
   SentMessages::Connection connection_;
+  MessageLog log_;
   OriginalSearch search_;
   MessageMatcher matcher_;
 };

@@ -20,7 +20,8 @@ bool has_own_reference(const PaymentInstruction& instruction) {
 // True if the origin's check of the reference suffices, unless that finds a possible use.
 bool is_probably_new(const PaymentInstruction& instruction) {
   return instruction.identifiers.resend_flag != ResendFlag::duplicate && !instruction.has_early_expiry &&
-         has_own_reference(instruction) && is_normalized_reference(instruction.transfer.reference);
+         instruction.binding.possible_original.empty() && has_own_reference(instruction) &&
+         is_normalized_reference(instruction.transfer.reference);
 }
 
 // True if the fields leave it to the payloads whether `original` is the payment of `instruction`.
@@ -182,6 +183,7 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
                            fmt::format("it may repeat {}, which has no entry; repeat that message unchanged",
                                        binding.ledger_reference));
       }
+      if (!binding.possible_original.empty()) return cancel_reference(call, commit_index);
       if (call->instruction->has_early_expiry)
         return refuse_call(
             *call, "DT01",
@@ -201,6 +203,30 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     if (const std::lock_guard lock(mutex_); unanswered_payment_count_ > 0)
       return waiting_copies_.push_back(call);
     restart_call(*call, "");
+  }
+
+  // An earlier run can still send the ledger reference. A transfer of the amount 0, which the ledger rejects,
+  // uses the reference up, so that the refusal is final. If that run is first, the next lookup finds its
+  // entry.
+  void cancel_reference(const SharedCall& call, LogIndex lookup_index) {
+    TransferRequest transfer = call->instruction->transfer;
+    transfer.reference = normalize_reference(call->instruction->binding.ledger_reference);
+    transfer.created_at = get_current_timestamp();
+    transfer.amount_minor = 0;
+    transfer.payload.clear();
+    auto callback = [self = shared_from_this(), call](const Result<TransferAnswer>& result) {
+      if (const auto* error = std::get_if<Error>(&result)) return fail_call(*call, *error);
+      const auto& answer = std::get<TransferAnswer>(result);
+      if (!answer.receipt || is_rejected_as_duplicate(answer))
+        return self->restart_call(*call, answer.unsent_transfer ? answer.unsent_transfer->reference : "");
+      call->callback(
+          InstructionAnswer{.reason_code = "AM05",
+                            .reason = fmt::format("it may repeat the payment with the reference {}",
+                                                  call->instruction->binding.possible_original)});
+    };
+    send_order_.fill_slot(call->slot, [this, transfer, lookup_index, callback = std::move(callback)] {
+      client_.submit_unused_reference_async(transfer, lookup_index, callback);
+    });
   }
 
   // A DUPL never pays, and must not be reported as rejected while its original can settle.
@@ -290,21 +316,26 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   }
 
   // A row that is too old for an AM05 entry fails with `invalid_argument` if another payment has its
-  // reference.
+  // reference. A suspended member gets `permission_denied` for a replay too, but can read its original.
   void handle_submission_error(const SharedCall& call, const Error& error) {
-    if (error.get_code() != ErrorCode::invalid_argument) return fail_call(*call, error);
+    const bool is_denied = error.get_code() == ErrorCode::permission_denied;
+    if (is_denied && call->requires_unused_reference && !call->lookup_index) return restart_call(*call, "");
+    if (error.get_code() != ErrorCode::invalid_argument && (!is_denied || call->requires_unused_reference))
+      return fail_call(*call, error);
     const TransferRequest& transfer = call->instruction->transfer;
     client_.get_status_async(
         {.key = ReferenceKey{client_.get_name(), transfer.reference, transfer.created_at},
          .include_receipt = true},
-        [call, error](const Result<TransferAnswer>& result) {
+        [call, error, is_denied](const Result<TransferAnswer>& result) {
           const auto* answer = std::get_if<TransferAnswer>(&result);
           if (answer == nullptr) return call->callback(mark_outcome_unknown(std::get<Error>(result)));
           if (!answer->receipt) return call->callback(error);
           const TransferFields original = answer->receipt->get_transfer().fields;
           const TransferRequest& request = call->instruction->transfer;
           if (has_same_content(request, original) && request.created_at == original.created_at)
-            return call->callback(error);
+            return is_denied
+                       ? call->callback(InstructionAnswer{.receipt = answer->receipt, .is_replay = true})
+                       : call->callback(error);
           call->callback(create_duplicate_answer(*answer->receipt));
         });
   }

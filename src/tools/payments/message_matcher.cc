@@ -9,6 +9,8 @@ namespace {
 // A write transaction ends after the message that reaches this count.
 constexpr int64_t transactions_per_commit = 32'768;
 
+constexpr int64_t visit_batch_size = 256;
+
 constexpr const char* temporary_schema = R"(
   CREATE TEMP TABLE IF NOT EXISTS staged(file_index INTEGER PRIMARY KEY, message_index INTEGER, reference BLOB,
       created_at INTEGER, payload_key INTEGER, is_flagged INTEGER, may_be_new INTEGER, value_key INTEGER,
@@ -17,7 +19,11 @@ constexpr const char* temporary_schema = R"(
       instructed_agent_key INTEGER, has_placeholder_id INTEGER,
       ledger_reference BLOB, is_certain INTEGER DEFAULT 0, is_shared INTEGER DEFAULT 0,
       may_execute INTEGER DEFAULT 1, is_provisional INTEGER DEFAULT 0, is_unflagged INTEGER DEFAULT 0,
-      first_record_id INTEGER DEFAULT 0);
+      is_origin INTEGER DEFAULT 0, origin_message_key INTEGER DEFAULT 0, origin_record_id INTEGER DEFAULT 0,
+      possible_original BLOB, is_replacement INTEGER DEFAULT 0);
+  CREATE TEMP TABLE IF NOT EXISTS staged_messages(message_key INTEGER, is_of_file INTEGER, is_flagged INTEGER,
+      UNIQUE(message_key, is_of_file));
+  CREATE TEMP TABLE IF NOT EXISTS original_references(reference_key INTEGER PRIMARY KEY);
   CREATE TEMP TABLE IF NOT EXISTS claims(reference BLOB, value_key INTEGER, is_identified INTEGER,
       PRIMARY KEY(reference, value_key)) WITHOUT ROWID)";
 
@@ -28,12 +34,20 @@ constexpr std::string_view has_version_1_record =
     "transaction_id_key = staged.transaction_id_key AND instruction_key = staged.instruction_key AND "
     "message_key = staged.message_key)";
 
-// Reads the columns from value_key to creditor_key.
+// Columns of `staged`.
+constexpr std::string_view identity_columns =
+    "value_key, transaction_id_key, date_key, instruction_key, message_key, has_instruction_id, "
+    "has_end_to_end_id, creditor_key, instructed_agent_key, has_placeholder_id";
+constexpr std::string_view has_no_identifier =
+    "NOT (transaction_id_key > 0 OR has_instruction_id OR has_end_to_end_id)";
+
+// Reads identity_columns.
 PaymentIdentity read_identity(const SqliteRows& rows, int first_column) {
   return {rows.get_integer(first_column),          rows.get_integer(first_column + 1),
           rows.get_integer(first_column + 2),      rows.get_integer(first_column + 3),
           rows.get_integer(first_column + 4),      rows.get_integer(first_column + 5) != 0,
-          rows.get_integer(first_column + 6) != 0, rows.get_integer(first_column + 7)};
+          rows.get_integer(first_column + 6) != 0, rows.get_integer(first_column + 7),
+          rows.get_integer(first_column + 8),      rows.get_integer(first_column + 9) != 0};
 }
 
 // True if `resend` has the creditor of `original`, and shares an identifier with it that is no placeholder.
@@ -51,8 +65,8 @@ bool identifies_original(const PaymentIdentity& resend, const PaymentIdentity& o
 struct MessageMatcher::Rule {
   // Of the transactions that the rule applies to. ?3 is 1 if only their own MsgId is searched.
   std::string_view filter;
-  // Also applies to an unflagged message whose MsgId is a placeholder: `condition` must compare an
-  // identifier.
+  // Of the transactions with an identifier in an unflagged message whose MsgId is a placeholder: `condition`
+  // must compare that identifier.
   std::string_view identifier_filter;
   // The columns that `condition` depends on. Transactions that agree in them share one scan of `payments`.
   std::string_view group_columns;
@@ -61,14 +75,12 @@ struct MessageMatcher::Rule {
   std::string_view condition;
   // Without it, nothing tells which transaction of a group is the resend, so none of them is a new payment.
   bool has_equal_values = true;
-  // In Scope::settled_after_unflagged, the condition for a payment with another MsgId.
-  std::string_view other_message_condition = "0";
 };
 
-MessageMatcher::MessageMatcher(SentMessages& sent_messages, SqliteConnection& connection)
-    : sent_messages_(sent_messages), connection_(connection) {
+MessageMatcher::MessageMatcher(SentMessages& sent_messages, SqliteConnection& connection, MessageLog& log)
+    : sent_messages_(sent_messages), connection_(connection), log_(log) {
   connection_.execute_script(temporary_schema);
-  connection_.execute_sql("DELETE FROM staged");
+  connection_.execute_script("DELETE FROM staged; DELETE FROM staged_messages");
 }
 
 void MessageMatcher::stage_transaction(const PaymentInstruction& instruction, const PaymentIdentity& identity,
@@ -76,25 +88,85 @@ void MessageMatcher::stage_transaction(const PaymentInstruction& instruction, co
   const TransferRequest& transfer = instruction.transfer;
   const ResendFlag flag = instruction.identifiers.resend_flag;
   connection_.execute_sql(
-      "INSERT INTO staged VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL, 0, 0, 1, 0, 0, 0)",
+      "INSERT INTO staged VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL, 0, 0, 1, 0, 0, "
+      "0, 0, 0, NULL, 0)",
       staged_count_++, static_cast<int64_t>(instruction.message_index), transfer.reference,
       flag == ResendFlag::duplicate ? 0 : static_cast<int64_t>(transfer.created_at),
       compute_payload_key(compute_sha256({to_byte_view(transfer.payload)})), flag != ResendFlag::none,
       may_be_new, identity.value_key, identity.transaction_id_key, identity.date_key,
       identity.instruction_key, identity.message_key, identity.has_instruction_id, identity.has_end_to_end_id,
-      identity.creditor_key, identity.instructed_agent_key,
-      is_placeholder(instruction.identifiers.message_id));
+      identity.creditor_key, identity.instructed_agent_key, identity.has_placeholder_message_id);
+  if (identity.message_key == 0) return;
+  connection_.execute_sql(
+      "INSERT INTO staged_messages VALUES(?1, 1, ?2) ON CONFLICT DO UPDATE SET is_flagged = 1 WHERE ?2",
+      identity.message_key, flag != ResendFlag::none);
+}
+
+void MessageMatcher::visit_messages(MessageSelection selection,
+                                    const std::function<void(const std::vector<int64_t>&)>& visitor) {
+  const std::string sql = fmt::format(
+      "SELECT rowid, message_key FROM staged_messages WHERE rowid > ? AND is_of_file = {:d} AND {} "
+      "ORDER BY rowid LIMIT ?",
+      selection != MessageSelection::of_originals,
+      selection == MessageSelection::possible_resends
+          ? "(is_flagged OR message_key IN (SELECT message_key FROM messages))"
+          : "1");
+  for (int64_t last_row_id = 0;;) {
+    std::vector<int64_t> message_keys;
+    for (SqliteRows rows = connection_.execute_sql(sql, last_row_id, visit_batch_size); rows.has_row();
+         rows.read_next_row()) {
+      last_row_id = rows.get_integer(0);
+      message_keys.push_back(rows.get_integer(1));
+    }
+    if (message_keys.empty()) return;
+    visitor(message_keys);
+  }
+}
+
+void MessageMatcher::visit_replacements(
+    const std::function<void(const std::vector<PaymentRecord>&)>& visitor) {
+  const std::string sql = fmt::format(
+      "SELECT file_index, ledger_reference, possible_original, payload_key, {} FROM staged "
+      "WHERE file_index > ? AND is_replacement ORDER BY file_index LIMIT ?",
+      identity_columns);
+  for (int64_t last_index = -1;;) {
+    std::vector<PaymentRecord> replacements;
+    for (SqliteRows rows = connection_.execute_sql(sql, last_index, visit_batch_size); rows.has_row();
+         rows.read_next_row()) {
+      last_index = rows.get_integer(0);
+      replacements.push_back({.reference = rows.get_string(1),
+                              .ledger_reference = rows.get_string(2),
+                              .identity = read_identity(rows, 4),
+                              .payload_key = rows.get_integer(3),
+                              .is_replacement = true});
+    }
+    if (replacements.empty()) return;
+    visitor(replacements);
+  }
 }
 
 void MessageMatcher::bind_transactions() {
+  if (std::exchange(has_bindings_, true)) {
+    connection_.execute_sql(
+        "UPDATE staged SET ledger_reference = NULL, is_certain = 0, is_shared = 0, may_execute = 1, "
+        "is_provisional = 0, is_origin = 0, origin_message_key = 0, origin_record_id = 0, "
+        "possible_original = NULL, is_replacement = 0");
+  }
   for (int64_t index = 0; index < staged_count_;) {
     const int64_t end_index = std::min(index + transactions_per_commit, staged_count_);
     sent_messages_.write_records(connection_, [&] {
+      if (index == 0)
+        last_earlier_record_id_ = connection_.execute_sql("SELECT max(rowid) FROM payments").get_integer(0);
       while (index < end_index) {
         const Message message = read_message(index);
         bind_message(message);
         index = message.last_index + 1;
       }
+      connection_.execute_script(
+          "INSERT OR IGNORE INTO staged_messages SELECT message_key, 0, 0 FROM original_references CROSS "
+          "JOIN "
+          "payments USING(reference_key) WHERE is_origin AND message_key != 0; DELETE FROM "
+          "original_references");
     });
   }
 }
@@ -120,14 +192,13 @@ void MessageMatcher::bind_message(Message message) {
   static constexpr Rule rules[] = {
       {"1", "(transaction_id_key > 0 OR has_instruction_id OR has_end_to_end_id)",
        "value_key, transaction_id_key, date_key, instruction_key",
-       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3 AND instruction_key = ?4", true,
-       "(is_imported OR transaction_id_key > 0)"},
+       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3 AND instruction_key = ?4"},
       {"transaction_id_key > 0", has_instruction_key, "value_key, date_key, instruction_key",
        "value_key = ?1 AND transaction_id_key = 0 AND date_key = ?3 AND instruction_key = ?4"},
       {"transaction_id_key = 0", has_instruction_key, "value_key, date_key, instruction_key",
        "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND +value_key = ?1 AND date_key = ?3"},
       {"1", "transaction_id_key > 0", "value_key, transaction_id_key, date_key",
-       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3", true, "transaction_id_key > 0"},
+       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3"},
       {"transaction_id_key > 0 AND (has_instruction_id OR (is_flagged AND ?3))", "0",
        "value_key, date_key, instruction_key",
        "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND +value_key = ?1 AND date_key = ?3"},
@@ -168,10 +239,15 @@ void MessageMatcher::bind_message(Message message) {
     for (const Rule& rule : rules) {
       if (has_imported_record && message.unmatched_count > 0) apply_rule(message, rule, Scope::all_messages);
     }
+  }
+  if (message.is_flagged ||
+      connection_
+          .execute_sql("SELECT 1 FROM messages WHERE message_key = ? AND has_import", message.message_key)
+          .has_row()) {
     mark_provisional_transactions(message);
     for (const Rule& rule : rules) {
-      if (message.unmatched_count > 0) apply_rule(message, rule, Scope::settled);
-      if (message.unmatched_count > 0) apply_rule(message, rule, Scope::settled_after_unflagged);
+      if (message.unmatched_count > 0)
+        apply_rule(message, rule, message.is_flagged ? Scope::settled : Scope::other_release);
     }
   }
   store_message(message);
@@ -180,45 +256,26 @@ void MessageMatcher::bind_message(Message message) {
 void MessageMatcher::mark_provisional_transactions(Message& message) {
   message.unmatched_count = 0;
   for (SqliteRows rows =
-           connection_.execute_sql(fmt::format("SELECT file_index, ledger_reference, may_be_new FROM staged "
-                                               "WHERE file_index BETWEEN ? AND ? AND "
-                                               "ledger_reference IS NOT NULL AND (may_execute OR NOT {})",
-                                               has_version_1_record),
+           connection_.execute_sql("SELECT file_index, ledger_reference, may_be_new, reference FROM staged "
+                                   "WHERE file_index BETWEEN ? AND ? AND "
+                                   "ledger_reference IS NOT NULL AND may_execute AND NOT is_shared",
                                    message.first_index, message.last_index);
        rows.has_row(); rows.read_next_row()) {
     const std::string reference = rows.get_string(1);
     if (!sent_messages_.is_provisional(connection_, reference)) continue;
-    ++message.unmatched_count;
     // Version 1 also recorded the flagged transactions that it refused after an incomplete search.
-    const bool is_unbound = rows.get_integer(2) == 0 && read_last_created_at(reference) == 0;
-    const SqliteRows records = connection_.execute_sql(
-        "SELECT max(is_unflagged), min(iif(is_imported, NULL, rowid)) FROM payments WHERE reference_key = ?",
-        compute_stable_key(sent_messages_.get_member(), reference));
+    if (rows.get_integer(2) == 0 && reference == rows.get_string(3) && read_last_created_at(reference) == 0) {
+      connection_.execute_sql("UPDATE staged SET ledger_reference = NULL WHERE file_index = ?",
+                              rows.get_integer(0));
+      continue;
+    }
+    ++message.unmatched_count;
     connection_.execute_sql(
-        "UPDATE staged SET is_provisional = 1, is_unflagged = ?, first_record_id = ?, "
-        "ledger_reference = iif(? AND ledger_reference = reference, NULL, ledger_reference) WHERE file_index "
-        "= ?",
-        records.get_integer(0), records.get_integer(1), is_unbound, rows.get_integer(0));
+        "UPDATE staged SET is_provisional = 1, (is_unflagged, origin_message_key, origin_record_id) = "
+        "(SELECT max(is_unflagged), coalesce(max(iif(is_origin, message_key, NULL)), 0), "
+        "max(iif(is_origin, rowid, 0)) FROM payments WHERE reference_key = ?) WHERE file_index = ?",
+        compute_stable_key(sent_messages_.get_member(), reference), rows.get_integer(0));
   }
-}
-
-void MessageMatcher::replace_provisional_reference(int64_t index, std::string_view settled_reference,
-                                                   bool is_certain) {
-  const SqliteRows rows = connection_.execute_sql(
-      "SELECT reference, ledger_reference, is_certain FROM staged WHERE file_index = ?", index);
-  connection_.execute_sql("DELETE FROM bindings WHERE account = ? AND reference = ?",
-                          sent_messages_.get_member(), normalize_reference(rows.get_string(0)));
-  // A later resend must not be sent under the unused reference. After a doubtful match, that can be
-  // another's.
-  if (rows.get_integer(2) == 0) return;
-  connection_.execute_sql("DELETE FROM bindings WHERE account = ? AND reference = ?",
-                          sent_messages_.get_member(), normalize_reference(settled_reference));
-  connection_.execute_sql(
-      "UPDATE bindings INDEXED BY bindings_by_ledger_reference SET ledger_reference = ?, is_certain = "
-      "is_certain AND ? WHERE account = ? AND ledger_reference = ?",
-      settled_reference, is_certain, sent_messages_.get_member(), rows.get_string(1));
-  connection_.execute_sql("DELETE FROM payments WHERE reference_key = ?",
-                          compute_stable_key(sent_messages_.get_member(), rows.get_string(1)));
 }
 
 Timestamp MessageMatcher::read_last_created_at(std::string_view ledger_reference) {
@@ -272,13 +329,23 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
   std::string group_columns(rule.group_columns);
   if (scope == Scope::other_than_version_1)
     transaction_filter += fmt::format(" AND NOT {}", has_version_1_record);
-  const bool is_settled_scope = scope == Scope::settled || scope == Scope::settled_after_unflagged;
+  if (message.has_placeholder_id && !message.is_flagged) {
+    transaction_filter += fmt::format(" AND ({} OR {})", rule.identifier_filter, has_no_identifier);
+    // Without any identifier, equal messages of one file are separate payments.
+    scope_condition += " AND +rowid <= ?11";
+    group_columns += fmt::format(", {}", has_no_identifier);
+  }
+  const bool is_settled_scope = scope == Scope::settled || scope == Scope::other_release;
   if (is_settled_scope) {
-    // A payment that was recorded before the provisional reference (?9), or that this sender bound with the
-    // same MsgId, is already known to be another payment.
-    scope_condition = fmt::format("is_settled AND +rowid > ?9 AND iif(message_key = ?5, is_imported, {})",
-                                  scope == Scope::settled ? "1" : rule.other_message_condition);
-    transaction_filter = fmt::format("is_provisional AND is_unflagged = {:d}", scope != Scope::settled);
+    // ?9 is the message in which the provisional reference was new, or 0, and ?10 is that record.
+    scope_condition = scope == Scope::settled
+                          ? "is_settled AND NOT EXISTS(SELECT 1 FROM payments AS origin INDEXED BY "
+                            "payments_by_reference WHERE "
+                            "origin.reference_key = payments.reference_key AND origin.message_key = ?9 AND "
+                            "?9 != 0 AND origin.is_origin)"
+                          : "message_key = ?5 AND iif(?9 = 0, is_origin, is_imported AND +rowid > ?10)";
+    transaction_filter.replace(0, std::string_view("ledger_reference IS NULL").size(), "is_provisional");
+    group_columns += ", origin_message_key";
     // An InstrId alone does not refuse a transaction that an earlier run can still send.
     if (!rule.has_equal_values) {
       scope_condition +=
@@ -288,7 +355,7 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
   }
   std::string candidate_sql = fmt::format(
       "SELECT reference, value_key, transaction_id_key, date_key, instruction_key, message_key, 0, 0, "
-      "creditor_key, is_settled, rowid AS record_id FROM payments WHERE {} AND {}",
+      "creditor_key, 0, 0, is_settled, rowid AS record_id FROM payments WHERE {} AND {}",
       rule.condition, scope_condition);
   const std::string other_candidate_sql = candidate_sql + " AND reference != ?8";
   // Of the attempts in other messages, an earlier one can have been rejected. The limit keeps the time
@@ -303,21 +370,20 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
   std::optional<SqliteRows> candidates;
   std::string last_match;  // Of the current group.
   for (SqliteRows rows = connection_.execute_sql(
-           fmt::format(
-               "SELECT file_index, row_number() OVER (PARTITION BY {0} ORDER BY file_index), value_key, "
-               "transaction_id_key, date_key, instruction_key, message_key, has_instruction_id, "
-               "has_end_to_end_id, creditor_key, count(*) OVER (PARTITION BY {0}), "
-               "min(first_record_id) OVER (PARTITION BY {0}) FROM staged "
-               "WHERE file_index BETWEEN ?1 AND ?2 AND {1} AND {2} AND {3} ORDER BY {0}, file_index",
-               group_columns, transaction_filter, rule.filter,
-               message.has_placeholder_id && !message.is_flagged ? rule.identifier_filter : "1"),
+           fmt::format("SELECT file_index, row_number() OVER (PARTITION BY {0} ORDER BY file_index), "
+                       "count(*) OVER (PARTITION BY {0}), origin_message_key, min(origin_record_id) OVER "
+                       "(PARTITION BY {0}), "
+                       "is_certain, is_unflagged, {1}, {2} FROM staged "
+                       "WHERE file_index BETWEEN ?1 AND ?2 AND {3} AND {4} ORDER BY {0}, file_index",
+                       group_columns, has_no_identifier, identity_columns, transaction_filter, rule.filter),
            message.first_index, message.last_index, is_same_message);
        rows.has_row(); rows.read_next_row()) {
-    const PaymentIdentity identity = read_identity(rows, 2);
+    const PaymentIdentity identity = read_identity(rows, 8);
     const auto select_candidates = [&](const std::string& sql) {
-      return connection_.execute_sql(sql, identity.value_key, identity.transaction_id_key, identity.date_key,
-                                     identity.instruction_key, identity.message_key, max_sorted_count,
-                                     identity.creditor_key, last_match, rows.get_integer(11));
+      return connection_.execute_sql(
+          sql, identity.value_key, identity.transaction_id_key, identity.date_key, identity.instruction_key,
+          identity.message_key, max_sorted_count, identity.creditor_key, last_match, rows.get_integer(3),
+          rows.get_integer(4), rows.get_integer(7) != 0 ? last_earlier_record_id_ : INT64_MAX);
     };
     if (rows.get_integer(1) == 1) {
       candidates.reset();
@@ -340,69 +406,78 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
     const bool is_certain = is_same_payment(identity, original);
     const bool is_shared = !claim_reference(
         last_match, identity.value_key, !rule.has_equal_values || has_same_identifiers(identity, original));
-    if (is_settled_scope) replace_provisional_reference(rows.get_integer(0), last_match, is_certain);
+    --message.unmatched_count;
+    if (is_settled_scope) {
+      // An unflagged message has declared its payment new, which only an equal MsgId or TxId disproves.
+      const bool is_identified = rows.get_integer(6) == 0 || identity.message_key == original.message_key ||
+                                 (identity.transaction_id_key != 0 && original.transaction_id_key != 0);
+      connection_.execute_sql(
+          "UPDATE staged SET possible_original = ?, is_replacement = ?, is_provisional = 0 WHERE file_index "
+          "= ?",
+          last_match, rows.get_integer(5) != 0 && is_certain && !is_shared && is_identified,
+          rows.get_integer(0));
+      continue;
+    }
     // A doubtful pairing is arbitrary unless it is the only possible one. The resend of a settled payment
     // would then pay again under the unused reference of another.
-    const bool may_execute = is_certain || (message.is_flagged && rows.get_integer(10) == 1 &&
+    const bool may_execute = is_certain || (message.is_flagged && rows.get_integer(2) == 1 &&
                                             identifies_original(identity, original) &&
                                             !select_candidates(other_candidate_sql).has_row());
-    --message.unmatched_count;
     connection_.execute_sql(
-        "UPDATE staged SET ledger_reference = ?, is_certain = ?, is_shared = ?, may_execute = ?, "
-        "is_provisional = 0 WHERE file_index = ?",
+        "UPDATE staged SET ledger_reference = ?, is_certain = ?, is_shared = ?, may_execute = ? "
+        "WHERE file_index = ?",
         last_match, is_certain, is_shared, may_execute, rows.get_integer(0));
   }
 }
 
 void MessageMatcher::store_message(const Message& message) {
   connection_.execute_sql(
-      "UPDATE staged SET ledger_reference = reference, is_certain = 1 WHERE file_index BETWEEN ? AND ? AND "
+      "UPDATE staged SET ledger_reference = reference, is_certain = 1, is_origin = 1 WHERE file_index "
+      "BETWEEN ? AND ? AND "
       "ledger_reference IS NULL AND may_be_new",
       message.first_index, message.last_index);
-  for (SqliteRows rows = connection_.execute_sql(
-           "SELECT reference, ledger_reference, is_certain, payload_key, created_at, value_key, "
-           "transaction_id_key, date_key, instruction_key, message_key, has_instruction_id, "
-           "has_end_to_end_id, creditor_key, instructed_agent_key, may_execute "
-           "FROM staged WHERE file_index BETWEEN ? AND ? AND ledger_reference IS NOT NULL",
-           message.first_index, message.last_index);
+  static const std::string sql = fmt::format(
+      "SELECT reference, ledger_reference, is_certain, payload_key, created_at, may_execute, is_origin, {} "
+      "FROM staged WHERE file_index BETWEEN ? AND ? AND ledger_reference IS NOT NULL",
+      identity_columns);
+  for (SqliteRows rows = connection_.execute_sql(sql, message.first_index, message.last_index);
        rows.has_row(); rows.read_next_row()) {
-    const std::string reference = rows.get_string(0);
-    const std::string ledger_reference = rows.get_string(1);
-    PaymentIdentity identity = read_identity(rows, 5);
-    const bool is_certain = rows.get_integer(2) != 0;
-    const bool may_execute = rows.get_integer(14) != 0;
-    if (reference != ledger_reference) {
-      connection_.execute_sql("INSERT OR IGNORE INTO bindings VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-                              sent_messages_.get_member(), normalize_reference(reference), ledger_reference,
-                              is_certain, rows.get_integer(3), may_execute, identity.value_key,
-                              identity.date_key, identity.creditor_key, rows.get_integer(13));
-    }
+    PaymentRecord record{.reference = rows.get_string(0),
+                         .ledger_reference = rows.get_string(1),
+                         .identity = read_identity(rows, 7),
+                         .payload_key = rows.get_integer(3),
+                         .is_certain = rows.get_integer(2) != 0,
+                         .may_execute = rows.get_integer(5) != 0,
+                         .is_origin = rows.get_integer(6) != 0};
+    if (record.may_execute) record.created_at = rows.get_integer(4);
+    record.is_unflagged = record.is_certain && !message.is_flagged;
+    const int64_t reference_key = compute_stable_key(sent_messages_.get_member(), record.ledger_reference);
     // The values of a doubtful resend must not pass for those of its original. They are kept only if the
     // resend can still execute, and the comparison of payloads can tell it from the original.
-    const bool keeps_values =
-        is_certain ||
-        (may_execute &&
+    record.keeps_values =
+        record.is_certain ||
+        (record.may_execute &&
          !connection_
               .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND (is_settled OR value_key = ?)",
-                           compute_stable_key(sent_messages_.get_member(), ledger_reference),
-                           identity.value_key)
+                           reference_key, record.identity.value_key)
               .has_row());
-    if (!keeps_values) identity.value_key = identity.date_key = 0;
-    sent_messages_.insert_payment(connection_, ledger_reference, identity,
-                                  may_execute ? rows.get_integer(4) : 0, false,
-                                  is_certain && !message.is_flagged);
+    if (!record.is_origin)
+      connection_.execute_sql("INSERT OR IGNORE INTO original_references VALUES(?)", reference_key);
+    log_.add_record(record);
   }
 }
 
 Binding MessageMatcher::read_binding(size_t index) {
   const SqliteRows rows = connection_.execute_sql(
-      "SELECT ledger_reference, is_certain, payload_key, is_shared, created_at, may_execute FROM staged "
+      "SELECT ledger_reference, is_certain, payload_key, is_shared, created_at, may_execute, "
+      "possible_original FROM staged "
       "WHERE file_index = ?",
       static_cast<int64_t>(index));
   Binding binding{rows.get_string(0), rows.get_integer(1) != 0, rows.get_integer(2),
                   rows.get_integer(3) != 0};
   if (rows.get_integer(4) == 0) binding.last_created_at = read_last_created_at(binding.ledger_reference);
   binding.may_execute = rows.get_integer(5) != 0;
+  binding.possible_original = rows.get_string(6);
   return binding;
 }
 

@@ -1,21 +1,34 @@
 #pragma once
 
-#include "tools/payments/sent_messages.h"
+#include "tools/payments/message_log.h"
 
 namespace lemark {
 
 // Binds each ISO 20022 transaction of a file to one ledger reference: that of an equal payment in
 // SentMessages, or else its own. One write transaction binds a whole message, so concurrent copies of a
 // message get the same references. The file's transactions wait in a temporary table, in constant memory.
+//
+// A reference without an entry proves nothing about payment. So a flagged transaction that is bound to one is
+// also compared, by the same rules, with every settled payment that is not known to be another. Only two
+// payments that were both new in one message are known to differ.
 class MessageMatcher {
  public:
   // The arguments must outlive the matcher.
-  MessageMatcher(SentMessages& sent_messages, SqliteConnection& connection);
+  MessageMatcher(SentMessages& sent_messages, SqliteConnection& connection, MessageLog& log);
 
   // Call it in file order. Unless `may_be_new`, a transaction without an original stays unbound.
   void stage_transaction(const PaymentInstruction& instruction, const PaymentIdentity& identity,
                          bool may_be_new);
+  // Each call decides anew, from the current records.
   void bind_transactions();
+  // `possible_resends` are the file's flagged or recorded messages. `of_originals` are the messages in
+  // which the ledger references of its transactions were new.
+  enum class MessageSelection : uint8_t { possible_resends, of_originals, of_file };
+  // These two call `visitor` with batches of a bounded size.
+  void visit_messages(MessageSelection selection,
+                      const std::function<void(const std::vector<int64_t>&)>& visitor);
+  // A replacement is valid if its `reference` has no entry.
+  void visit_replacements(const std::function<void(const std::vector<PaymentRecord>&)>& visitor);
   // Returns the binding of the staged transaction at `index`.
   Binding read_binding(size_t index);
 
@@ -31,15 +44,10 @@ class MessageMatcher {
   };
   struct Rule;
   // The recorded payments that a rule searches. `other_than_version_1` is `all_messages` for the
-  // transactions without a record of schema version 1. `settled` is for transactions with a provisional
-  // reference, and `settled_after_unflagged` replaces it if an unflagged message has that reference.
-  enum class Scope : uint8_t {
-    same_message,
-    other_than_version_1,
-    all_messages,
-    settled,
-    settled_after_unflagged
-  };
+  // transactions without a record of schema version 1. The last two are for transactions with a provisional
+  // reference: `settled` if they are flagged, and else `other_release`, the payments of the same MsgId that
+  // an earlier release and this one have recorded without knowing of each other.
+  enum class Scope : uint8_t { same_message, other_than_version_1, all_messages, settled, other_release };
 
   Message read_message(int64_t first_index);
   void bind_message(Message message);
@@ -50,13 +58,15 @@ class MessageMatcher {
   // Returns false if an equal transaction of the message has `ledger_reference`. Unless `is_identified`,
   // only its values match, and a transaction with the original's identifiers can still be the resend.
   bool claim_reference(std::string_view ledger_reference, int64_t value_key, bool is_identified = true);
-  void replace_provisional_reference(int64_t index, std::string_view settled_reference, bool is_certain);
   Timestamp read_last_created_at(std::string_view ledger_reference);
   void store_message(const Message& message);
 
   SentMessages& sent_messages_;
   SqliteConnection& connection_;
+  MessageLog& log_;
   int64_t staged_count_ = 0;
+  bool has_bindings_ = false;
+  int64_t last_earlier_record_id_ = 0;  // The last row of `payments` that precedes bind_transactions.
 };
 
 }  // namespace lemark

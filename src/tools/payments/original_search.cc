@@ -1,38 +1,18 @@
 #include "tools/payments/original_search.h"
 
-#include <future>
-
 #include "common/codec.h"
 #include "common/text.h"
-#include "tools/payments/instruction_checker.h"
-#include "tools/payments/payload_read_queue.h"
+#include "tools/payments/blocking_calls.h"
 
 namespace lemark {
 namespace {
 
 // Of an account with more transfers, only those among the ledger's last max_recent_entry_count are read.
 constexpr uint64_t max_account_transfer_count = 200'000;
-constexpr uint64_t max_recent_entry_count = 500'000;
 constexpr size_t max_candidate_count = 20'000;
-constexpr size_t max_concurrent_read_count = 1024;
-
-// Calls start_read(index, callback) for each index below `count`, and handle_value with the values in order.
-template <typename Value>
-void read_values(size_t count, const auto& start_read, const auto& handle_value) {
-  for (size_t index = 0; index < count;) {
-    std::vector<std::future<Result<Value>>> futures;
-    for (; index < count && futures.size() < max_concurrent_read_count; ++index) {
-      const auto promise = std::make_shared<std::promise<Result<Value>>>();
-      futures.push_back(promise->get_future());
-      start_read(index, [promise](Result<Value> result) { promise->set_value(std::move(result)); });
-    }
-    for (auto& future : futures) {
-      const Result<Value> result = future.get();
-      if (const auto* error = std::get_if<Error>(&result)) throw *error;
-      handle_value(std::get<Value>(result));
-    }
-  }
-}
+constexpr size_t max_recent_marker_count = 4096;
+// Above this number of candidates, markers are read first, since each describes hundreds of payments.
+constexpr size_t max_direct_read_count = 256;
 
 // Version 1 of the database identifies a transaction within its message by this key.
 int64_t compute_transaction_key(const PaymentInstruction& instruction) {
@@ -46,11 +26,46 @@ int64_t compute_transaction_key(const PaymentInstruction& instruction) {
 
 }  // namespace
 
-OriginalSearch::CandidateKey OriginalSearch::get_candidate_key(uint64_t amount_minor,
-                                                               std::string_view creditor_account) const {
-  const MemberRecord* member = configuration_->find_member(creditor_account);
-  if (member == nullptr || member->bic.empty()) return {amount_minor, std::string(creditor_account)};
-  return {amount_minor, normalize_bic(member->bic).substr(0, institution_bic_size)};
+void OriginalSearch::import_recent_markers() {
+  if (std::exchange(has_read_markers_, true)) return;
+  const std::vector<RecentEntries::Entry> markers = recent_entries_.list_markers(max_recent_marker_count);
+  if (markers.empty()) return;
+  std::set<int64_t> message_keys;
+  for (const RecentEntries::Entry& marker : markers) {
+    if (const auto message_key = MessageLog::parse_message_key(marker.reference))
+      message_keys.insert(*message_key);
+  }
+  log_.import_markers({message_keys.begin(), message_keys.end()});
+  sent_messages_.write_cached_records(connection_, [&] { recent_entries_.remove_entries(markers); });
+}
+
+void OriginalSearch::import_recent_originals(std::span<const PaymentInstruction> instructions) {
+  if (!std::exchange(has_read_feed_, true)) recent_entries_.read_feed();
+  std::set<int64_t> candidate_keys;
+  for (const PaymentInstruction& instruction : instructions) {
+    // The original of a flagged resend can have a marker under another MsgId, and no entry yet.
+    if (instruction.identifiers.resend_flag != ResendFlag::none) import_recent_markers();
+    candidate_keys.insert(compute_candidate_key(*configuration_, instruction.transfer.get_view()));
+  }
+  std::vector<RecentEntries::Entry> entries;
+  const auto import_entries = [&] {
+    if (entries.size() > max_direct_read_count) import_recent_markers();
+    std::vector<LogIndex> indexes;
+    for (const RecentEntries::Entry& entry : entries) {
+      if (!sent_messages_.has_payment(connection_, entry.reference)) indexes.push_back(entry.index);
+    }
+    std::ranges::sort(indexes);
+    unstored_payments_ = read_payments(indexes);
+    store_payments();
+    sent_messages_.write_cached_records(connection_, [&] { recent_entries_.remove_entries(entries); });
+    entries.clear();
+  };
+  for (const int64_t candidate_key : candidate_keys) {
+    std::ranges::move(recent_entries_.list_transfers(candidate_key, max_candidate_count),
+                      std::back_inserter(entries));
+    if (entries.size() >= max_candidate_count) import_entries();
+  }
+  if (!entries.empty()) import_entries();
 }
 
 bool OriginalSearch::is_recorded(std::string_view reference) const {
@@ -64,6 +79,7 @@ std::string OriginalSearch::get_ledger_reference(const std::string& reference) c
 }
 
 void OriginalSearch::import_originals(std::span<const PaymentInstruction> instructions) {
+  import_recent_originals(instructions);
   Instructions version_1_resends;
   Instructions flagged_resends;
   const std::string* message_id = nullptr;
@@ -153,7 +169,7 @@ void OriginalSearch::import_message_originals(int64_t message_key) {
       references.push_back(std::move(reference));
   }
   std::vector<LogIndex> indexes;
-  for (const std::optional<LogIndex>& index : look_up_references(references)) {
+  for (const std::optional<LogIndex>& index : find_entry_indexes(references)) {
     if (index) indexes.push_back(*index);
   }
   for (Payment& payment : read_payments(indexes)) {
@@ -166,7 +182,7 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
   std::vector<std::string> references;
   for (const PaymentInstruction* instruction : instructions)
     references.push_back(get_ledger_reference(instruction->transfer.reference));
-  const std::vector<std::optional<LogIndex>> own_indexes = look_up_references(references);
+  const std::vector<std::optional<LogIndex>> own_indexes = find_entry_indexes(references);
   references.clear();
   std::vector<LogIndex> candidate_indexes;
   for (size_t offset = 0; offset < instructions.size(); ++offset) {
@@ -184,12 +200,12 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
     if (!accounts_.contains(transfer.currency)) accounts_[transfer.currency] = read_account(transfer);
     std::vector<LogIndex>& indexes =
         accounts_[transfer.currency]
-            .unread_indexes[get_candidate_key(transfer.amount_minor, transfer.creditor_account)];
+            .unread_indexes[compute_candidate_key(*configuration_, transfer.get_view())];
     if (indexes.size() > max_candidate_count) continue;
     candidate_indexes.insert(candidate_indexes.end(), indexes.begin(), indexes.end());
     indexes.clear();
   }
-  for (const std::optional<LogIndex>& index : look_up_references(references)) {
+  for (const std::optional<LogIndex>& index : find_entry_indexes(references)) {
     if (index) candidate_indexes.push_back(*index);
   }
   std::ranges::move(read_payments(candidate_indexes), std::back_inserter(unstored_payments_));
@@ -199,22 +215,16 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
 bool OriginalSearch::is_complete(const TransferRequest& transfer) const {
   const auto account = accounts_.find(transfer.currency);
   if (account == accounts_.end() || !account->second.is_complete) return false;
-  const auto indexes = account->second.unread_indexes.find(
-      get_candidate_key(transfer.amount_minor, transfer.creditor_account));
+  const auto indexes =
+      account->second.unread_indexes.find(compute_candidate_key(*configuration_, transfer.get_view()));
   return indexes == account->second.unread_indexes.end() || indexes->second.empty();
 }
 
-std::vector<std::optional<LogIndex>> OriginalSearch::look_up_references(
+std::vector<std::optional<LogIndex>> OriginalSearch::find_entry_indexes(
     const std::vector<std::string>& references) {
   std::vector<std::optional<LogIndex>> indexes;
-  read_values<TransferAnswer>(
-      references.size(),
-      [&](size_t index, Callback<TransferAnswer> callback) {
-        client_.find_original_async(references[index], std::move(callback));
-      },
-      [&](const TransferAnswer& answer) {
-        indexes.push_back(answer.receipt ? std::optional(answer.receipt->get_index()) : std::nullopt);
-      });
+  for (const TransferAnswer& answer : look_up_references(client_, references))
+    indexes.push_back(answer.receipt ? std::optional(answer.receipt->get_index()) : std::nullopt);
   return indexes;
 }
 
@@ -235,8 +245,7 @@ OriginalSearch::Account OriginalSearch::read_account(const TransferRequest& tran
     for (const Receipt& receipt : page.receipts) {
       const TransferFields fields = receipt.get_transfer().fields;
       if (fields.debtor_account != query.account) continue;
-      account.unread_indexes[get_candidate_key(fields.amount_minor, fields.creditor_account)].push_back(
-          receipt.get_index());
+      account.unread_indexes[compute_candidate_key(*configuration_, fields)].push_back(receipt.get_index());
     }
     query.cursor = page.next_cursor;
     is_at_end = page.is_at_end;
@@ -246,17 +255,11 @@ OriginalSearch::Account OriginalSearch::read_account(const TransferRequest& tran
 
 std::vector<OriginalSearch::Payment> OriginalSearch::read_payments(const std::vector<LogIndex>& indexes) {
   std::vector<Payment> payments;
-  const auto payloads = std::make_shared<PayloadReadQueue>(client_);
-  read_values<SignedTransfer>(
-      indexes.size(),
-      [&](size_t offset, Callback<SignedTransfer> callback) {
-        payloads->read_payload(indexes[offset], std::move(callback));
-      },
-      [&](const SignedTransfer& transfer) {
-        const TransferBody body = transfer.receipt.get_transfer();
-        payments.push_back({std::string(body.fields.reference), find_payment_identity(transfer),
-                            body.result.outcome == Outcome::settled});
-      });
+  read_signed_transfers(client_, indexes, [&](const SignedTransfer& transfer) {
+    const TransferBody body = transfer.receipt.get_transfer();
+    payments.push_back({std::string(body.fields.reference), find_payment_identity(transfer),
+                        body.result.outcome == Outcome::settled});
+  });
   return payments;
 }
 
@@ -264,8 +267,7 @@ void OriginalSearch::store_payments() {
   if (unstored_payments_.empty()) return;
   sent_messages_.write_records(connection_, [this] {
     for (const auto& [reference, identity, is_settled] : std::exchange(unstored_payments_, {})) {
-      if (identity)
-        sent_messages_.insert_payment(connection_, reference, *identity, 0, is_settled, false, true);
+      if (identity) sent_messages_.import_payment(connection_, reference, *identity, is_settled);
     }
   });
 }

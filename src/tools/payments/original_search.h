@@ -3,18 +3,20 @@
 #include <span>
 
 #include "client/client.h"
-#include "tools/payments/sent_messages.h"
+#include "tools/payments/message_log.h"
+#include "tools/payments/recent_entries.h"
 
 namespace lemark {
 
-// Copies into SentMessages the possible originals that only the ledger describes: those that a flagged
-// resend can have from any sender, and those that version 1 of the database has without their content.
-// It reads each feed and each payload once. Methods block, and throw the errors of the client.
+// Copies into SentMessages the possible originals that only the ledger describes: the recent ones of other
+// senders, those that a flagged resend can have at any age, and those that version 1 of the database has
+// without their content. It reads each feed and each payload once. Methods block, and throw the errors of the
+// client.
 class OriginalSearch {
  public:
   // The arguments must outlive the search.
-  OriginalSearch(Client& client, SentMessages& sent_messages, SqliteConnection& connection)
-      : client_(client), sent_messages_(sent_messages), connection_(connection) {}
+  OriginalSearch(Client& client, SentMessages& sent_messages, SqliteConnection& connection, MessageLog& log)
+      : client_(client), sent_messages_(sent_messages), connection_(connection), log_(log) {}
 
   void import_originals(std::span<const PaymentInstruction> instructions);
   // True if import_originals has read every settled transfer with the money of `transfer`.
@@ -22,7 +24,6 @@ class OriginalSearch {
 
  private:
   using Instructions = std::vector<const PaymentInstruction*>;
-  using CandidateKey = std::pair<uint64_t, std::string>;
   struct Payment {
     std::string reference;
     std::optional<PaymentIdentity> identity;  // Unless the payload is no ISO 20022 transaction.
@@ -30,12 +31,12 @@ class OriginalSearch {
   };
   struct Account {
     bool is_complete = false;
-    // The settled transfers whose payloads have not been read, by get_candidate_key.
-    std::map<CandidateKey, std::vector<LogIndex>> unread_indexes;
+    // The settled transfers whose payloads have not been read, by compute_candidate_key.
+    std::map<int64_t, std::vector<LogIndex>> unread_indexes;
   };
 
-  // The amount, and the creditor's institution, since a branch's BIC can have resolved to its primary office.
-  CandidateKey get_candidate_key(uint64_t amount_minor, std::string_view creditor_account) const;
+  void import_recent_originals(std::span<const PaymentInstruction> instructions);
+  void import_recent_markers();
   bool is_recorded(std::string_view reference) const;
   std::string get_ledger_reference(const std::string& reference) const;
   void index_version_1_chunks(int64_t message_key);
@@ -44,7 +45,7 @@ class OriginalSearch {
   // Reads the entries of all references that version 1 has for the message.
   void import_message_originals(int64_t message_key);
   // Returns the index of each reference's entry, if it has one.
-  std::vector<std::optional<LogIndex>> look_up_references(const std::vector<std::string>& references);
+  std::vector<std::optional<LogIndex>> find_entry_indexes(const std::vector<std::string>& references);
   Account read_account(const TransferRequest& transfer);
   std::vector<Payment> read_payments(const std::vector<LogIndex>& indexes);
   // Stores the payments of `unstored_payments_`.
@@ -53,6 +54,10 @@ class OriginalSearch {
   Client& client_;
   SentMessages& sent_messages_;
   SqliteConnection& connection_;
+  MessageLog& log_;
+  RecentEntries recent_entries_{client_, sent_messages_, connection_};
+  bool has_read_feed_ = false;
+  bool has_read_markers_ = false;
   const std::shared_ptr<const Configuration> configuration_ = client_.get_context().get_configuration();
   std::map<std::string, Account> accounts_;  // By currency.
   std::set<int64_t> imported_message_keys_;

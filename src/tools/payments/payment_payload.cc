@@ -141,7 +141,8 @@ PaymentIdentity compute_identity(const Fields& fields, std::string_view payload)
           !instruction_id.empty(),
           !end_to_end_id.empty(),
           compute_stable_key(fields.creditor_account),
-          compute_stable_key(read_instructed_agent(parsed))};
+          compute_stable_key(read_instructed_agent(parsed)),
+          is_placeholder(message_id)};
 }
 
 }  // namespace
@@ -206,9 +207,10 @@ bool has_same_identifiers(const PaymentIdentity& left, const PaymentIdentity& ri
 
 // A recurring payment can repeat everything but its dates, and a resend can have a new InstrId.
 bool is_same_payment(const PaymentIdentity& left, const PaymentIdentity& right) {
-  const bool has_identifier = (left.transaction_id_key != 0 && right.transaction_id_key != 0) ||
-                              left.has_instruction_id || left.has_end_to_end_id ||
-                              (left.message_key != 0 && left.message_key == right.message_key);
+  const bool has_identifier =
+      (left.transaction_id_key != 0 && right.transaction_id_key != 0) || left.has_instruction_id ||
+      left.has_end_to_end_id ||
+      (left.message_key != 0 && left.message_key == right.message_key && !left.has_placeholder_message_id);
   return left.value_key == right.value_key && left.date_key == right.date_key && has_identifier &&
          has_same_identifiers(left, right);
 }

@@ -1,5 +1,6 @@
 #include "tools/payments/sent_messages.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include "api/reference.h"
@@ -21,11 +22,14 @@ constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS aliases(account BLOB, reference BLOB, original_reference BLOB,
                                      PRIMARY KEY(account, reference)) WITHOUT ROWID;
 
-  CREATE TABLE IF NOT EXISTS messages(message_key INTEGER PRIMARY KEY);
+  CREATE TABLE IF NOT EXISTS messages(message_key INTEGER PRIMARY KEY, marker_count INTEGER,
+      recovery_count INTEGER, has_import INTEGER);
   CREATE TABLE IF NOT EXISTS payments(reference_key INTEGER, reference BLOB, created_at INTEGER,
       value_key INTEGER, transaction_id_key INTEGER, date_key INTEGER, instruction_key INTEGER,
       message_key INTEGER, is_settled INTEGER, is_unflagged INTEGER, creditor_key INTEGER,
-      is_imported INTEGER);
+      is_imported INTEGER, is_origin INTEGER);
+  CREATE INDEX IF NOT EXISTS settled_payments ON payments(reference_key) WHERE is_settled;
+  CREATE INDEX IF NOT EXISTS payments_by_message ON payments(message_key) WHERE NOT is_imported;
   CREATE UNIQUE INDEX IF NOT EXISTS payments_by_reference ON payments(reference_key, message_key, value_key);
   CREATE INDEX IF NOT EXISTS payments_by_value
       ON payments(value_key, transaction_id_key, date_key, instruction_key, message_key);
@@ -35,8 +39,16 @@ constexpr const char* schema = R"(
       ON payments(instruction_key, (transaction_id_key > 0), message_key);
   CREATE TABLE IF NOT EXISTS bindings(account BLOB, reference BLOB, ledger_reference BLOB, is_certain INTEGER,
       payload_key INTEGER, may_execute INTEGER, value_key INTEGER, date_key INTEGER, creditor_key INTEGER,
-      instructed_agent_key INTEGER, PRIMARY KEY(account, reference)) WITHOUT ROWID;
+      instructed_agent_key INTEGER, message_key INTEGER, PRIMARY KEY(account, reference)) WITHOUT ROWID;
+  CREATE INDEX IF NOT EXISTS bindings_by_message ON bindings(message_key);
   CREATE INDEX IF NOT EXISTS bindings_by_ledger_reference ON bindings(account, ledger_reference);
+  CREATE TABLE IF NOT EXISTS unpublished(record_id INTEGER PRIMARY KEY AUTOINCREMENT, message_key INTEGER,
+      record BLOB, has_new_binding INTEGER, has_new_payment INTEGER);
+  CREATE INDEX IF NOT EXISTS unpublished_by_message ON unpublished(message_key);
+  CREATE TABLE IF NOT EXISTS counters AS SELECT 0 AS discard_count;
+  CREATE TABLE IF NOT EXISTS feeds(account BLOB PRIMARY KEY, recovery_count INTEGER, last_index INTEGER);
+  CREATE TABLE IF NOT EXISTS unread_entries(account BLOB, candidate_key INTEGER, ledger_index INTEGER,
+      reference BLOB, PRIMARY KEY(account, candidate_key, ledger_index)) WITHOUT ROWID;
   PRAGMA user_version = 2)";
 
 std::string format_file_name(const Configuration& genesis) {
@@ -61,7 +73,7 @@ SentMessages::SentMessages(const std::function<std::filesystem::path()>& get_sta
     check_writable(directory);
     check_writable(path_);
   } catch (const Error& error) {
-    fmt::print(stderr, "warning: a later command cannot recognise these messages under another UETR: {}\n",
+    fmt::print(stderr, "warning: the record of sent messages is not kept for later commands: {}\n",
                error.what());
     path_ = fmt::format("file:/{}?vfs=memdb", generate_random_hex(16));
   }
@@ -113,6 +125,14 @@ void SentMessages::write_records(SqliteConnection& connection, const std::functi
   connection.run_transaction("BEGIN IMMEDIATE", action);
 }
 
+void SentMessages::write_cached_records(SqliteConnection& connection, const std::function<void()>& action) {
+  connection.execute_script("PRAGMA synchronous = NORMAL");
+  const absl::Cleanup restore_setting = [&connection] {
+    describe_failure([&] { connection.execute_script("PRAGMA synchronous = FULL"); });
+  };
+  write_records(connection, action);
+}
+
 std::optional<Binding> SentMessages::find_binding(std::string_view reference) {
   return find_binding(*acquire_connection(), reference);
 }
@@ -144,24 +164,78 @@ bool SentMessages::has_payment(SqliteConnection& connection, std::string_view re
 
 bool SentMessages::is_provisional(SqliteConnection& connection, std::string_view reference) const {
   return !connection
-              .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND is_settled",
-                           compute_stable_key(member_, reference))
+              .execute_sql(
+                  "SELECT 1 FROM payments INDEXED BY settled_payments WHERE reference_key = ? AND is_settled",
+                  compute_stable_key(member_, reference))
               .has_row();
 }
 
-void SentMessages::insert_payment(SqliteConnection& connection, std::string_view reference,
-                                  const PaymentIdentity& identity, Timestamp created_at, bool is_settled,
-                                  bool is_unflagged, bool is_imported) const {
+bool SentMessages::insert_payment(SqliteConnection& connection, std::string_view reference,
+                                  const PaymentIdentity& identity, bool is_imported,
+                                  const PaymentRecord& record) const {
   connection.execute_sql(
-      "INSERT INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET "
-      "created_at = max(created_at, excluded.created_at), is_settled = max(is_settled, excluded.is_settled), "
-      "is_unflagged = max(is_unflagged, excluded.is_unflagged) WHERE created_at < excluded.created_at OR "
-      "is_settled < excluded.is_settled OR is_unflagged < excluded.is_unflagged",
-      compute_stable_key(member_, reference), reference, static_cast<int64_t>(created_at), identity.value_key,
-      identity.transaction_id_key, identity.date_key, identity.instruction_key, identity.message_key,
-      is_settled, is_unflagged, identity.creditor_key, is_imported);
-  if (identity.message_key != 0)
-    connection.execute_sql("INSERT OR IGNORE INTO messages VALUES(?)", identity.message_key);
+      "INSERT OR IGNORE INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?)",
+      compute_stable_key(member_, reference), reference, static_cast<int64_t>(record.created_at),
+      identity.value_key, identity.transaction_id_key, identity.date_key, identity.instruction_key,
+      identity.message_key, record.is_unflagged, identity.creditor_key, is_imported, record.is_origin);
+  if (connection.get_change_count() == 0) return false;
+  if (identity.message_key != 0) {
+    connection.execute_sql(
+        "INSERT INTO messages VALUES(?1, 0, NULL, ?2) ON CONFLICT DO UPDATE SET has_import = 1 WHERE ?2",
+        identity.message_key, is_imported);
+  }
+  return true;
+}
+
+void SentMessages::import_payment(SqliteConnection& connection, std::string_view reference,
+                                  const PaymentIdentity& identity, bool is_settled) const {
+  insert_payment(connection, reference, identity, true, {});
+  if (!is_settled) return;
+  connection.execute_sql(
+      "UPDATE payments INDEXED BY payments_by_reference SET is_settled = 1 WHERE reference_key = ? AND "
+      "message_key = ? AND value_key = ?",
+      compute_stable_key(member_, reference), identity.message_key, identity.value_key);
+}
+
+void SentMessages::replace_reference(SqliteConnection& connection, std::string_view unused_reference,
+                                     std::string_view new_reference) const {
+  connection.execute_sql("DELETE FROM bindings WHERE account = ? AND reference = ? AND ledger_reference = ?",
+                         member_, normalize_reference(new_reference), unused_reference);
+  connection.execute_sql(
+      "UPDATE bindings INDEXED BY bindings_by_ledger_reference SET ledger_reference = ? WHERE account = ? "
+      "AND "
+      "ledger_reference = ?",
+      new_reference, member_, unused_reference);
+  const int64_t unused_key = compute_stable_key(member_, unused_reference);
+  connection.execute_sql(
+      "UPDATE OR IGNORE payments SET reference_key = ?, reference = ?, is_origin = 0 WHERE reference_key = ?",
+      compute_stable_key(member_, new_reference), new_reference, unused_key);
+  connection.execute_sql("DELETE FROM payments WHERE reference_key = ?", unused_key);
+}
+
+SentMessages::Insertions SentMessages::insert_record(SqliteConnection& connection,
+                                                     const PaymentRecord& record) const {
+  if (record.is_replacement) replace_reference(connection, record.reference, record.ledger_reference);
+  Insertions insertions;
+  PaymentIdentity identity = record.identity;
+  if (record.reference != record.ledger_reference) {
+    connection.execute_sql("INSERT OR IGNORE INTO bindings VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", member_,
+                           normalize_reference(record.reference), record.ledger_reference, record.is_certain,
+                           record.payload_key, record.may_execute, identity.value_key, identity.date_key,
+                           identity.creditor_key, identity.instructed_agent_key, identity.message_key);
+    insertions.has_new_binding = connection.get_change_count() > 0;
+  }
+  if (!record.keeps_values) identity.value_key = identity.date_key = 0;
+  insertions.has_new_payment = insert_payment(connection, record.ledger_reference, identity, false, record);
+  if (insertions.has_new_payment) return insertions;
+  connection.execute_sql(
+      "UPDATE payments INDEXED BY payments_by_reference SET created_at = max(created_at, ?1), "
+      "is_unflagged = max(is_unflagged, ?2), is_origin = max(is_origin, ?3), "
+      "is_imported = is_imported AND NOT ?3 WHERE reference_key = ?4 AND message_key = ?5 AND "
+      "value_key = ?6 AND (created_at < ?1 OR is_unflagged < ?2 OR is_origin < ?3)",
+      static_cast<int64_t>(record.created_at), record.is_unflagged, record.is_origin,
+      compute_stable_key(member_, record.ledger_reference), identity.message_key, identity.value_key);
+  return insertions;
 }
 
 }  // namespace lemark

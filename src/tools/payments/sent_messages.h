@@ -9,9 +9,31 @@
 
 namespace lemark {
 
+// The decision about one transaction of a message. A marker's payload has these fields.
+struct PaymentRecord {
+  std::string reference;
+  std::string ledger_reference;
+  PaymentIdentity identity;
+  int64_t payload_key = 0;
+  Timestamp created_at = 0;  // 0 unless the payment is about to be sent.
+  bool is_certain = true;    // As in Binding.
+  bool may_execute = true;   // As in Binding.
+  bool keeps_values = true;  // Otherwise its value_key and date_key must not pass for the original's.
+  bool is_unflagged = false;
+  bool is_origin = false;  // The transaction had no original, so it is a new payment of this message.
+  // `reference` is an unused ledger reference, and all that is bound to it moves to `ledger_reference`.
+  bool is_replacement = false;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.reference, self.ledger_reference, self.identity, self.payload_key, self.created_at,
+                    self.is_certain, self.may_execute, self.keeps_values, self.is_unflagged, self.is_origin,
+                    self.is_replacement);
+  }
+};
+
 // The state directory's database of one member's ISO 20022 payments. It holds the ledger reference of each
-// payment with its PaymentIdentity, and the Binding of each reference that a resend has had. A Binding
-// changes only from a provisional reference to a settled one.
+// payment with its PaymentIdentity, and the Binding of each reference that a resend has had. MessageLog
+// keeps it in step with the ledger.
 //
 // Threads and processes can share it. Methods throw as those of SqliteConnection do.
 class SentMessages {
@@ -33,24 +55,34 @@ class SentMessages {
   Connection acquire_connection();
   // Runs `action` in a write transaction of `connection`, which is durable when this returns.
   void write_records(SqliteConnection& connection, const std::function<void()>& action);
+  // The same without a sync, for changes that can be read from the ledger again.
+  void write_cached_records(SqliteConnection& connection, const std::function<void()>& action);
 
   // Waits for no writer. Returns nothing unless `reference` is that of a resend.
   std::optional<Binding> find_binding(std::string_view reference);
   std::optional<Binding> find_binding(SqliteConnection& connection, std::string_view reference) const;
   // True if a payment is recorded under the ledger reference `reference`.
   bool has_payment(SqliteConnection& connection, std::string_view reference) const;
-  // Requires write_records. `created_at` is 0 unless the payment is about to be sent.
-  // `is_settled` is set if a search has read that outcome, and `is_unflagged` if a message without a resend
-  // flag has the payment. `is_imported` is set by OriginalSearch, and a record keeps its first value.
-  void insert_payment(SqliteConnection& connection, std::string_view reference,
-                      const PaymentIdentity& identity, Timestamp created_at, bool is_settled = false,
-                      bool is_unflagged = false, bool is_imported = false) const;
+  struct Insertions {
+    bool has_new_binding = false;
+    bool has_new_payment = false;
+  };
+  // These two require write_records.
+  Insertions insert_record(SqliteConnection& connection, const PaymentRecord& record) const;
+  // Stores a payment that a ledger entry or a record of schema version 1 describes.
+  void import_payment(SqliteConnection& connection, std::string_view reference,
+                      const PaymentIdentity& identity, bool is_settled) const;
   // True unless the payment of the ledger reference `reference` is known to have settled.
   // Another sender's original can then have settled since the reference was bound.
   bool is_provisional(SqliteConnection& connection, std::string_view reference) const;
 
  private:
   void create_schema();
+  // Returns false if the payment has a row already.
+  bool insert_payment(SqliteConnection& connection, std::string_view reference,
+                      const PaymentIdentity& identity, bool is_imported, const PaymentRecord& record) const;
+  void replace_reference(SqliteConnection& connection, std::string_view unused_reference,
+                         std::string_view new_reference) const;
 
   const std::string member_;
   const Duration lock_timeout_;

@@ -3,8 +3,6 @@
 from contextlib import ExitStack
 from datetime import timedelta
 
-import pytest
-
 from support.cluster import Cluster
 from support.messages import MessageSender, format_message, generate_uetr
 from support.payments import get_current_time
@@ -12,7 +10,6 @@ from support.previous_release import PreviousReleaseCluster, build_previous_rele
 from support.programs import reserve_ports
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither record nor ledger has the content")
 def test_original_without_an_entry_and_its_resend_with_a_new_identifier_pay_once(tmp_path):
     build_previous_release(2)
     old_cluster, new_cluster = PreviousReleaseCluster(tmp_path / "cluster", 2), Cluster(tmp_path / "cluster")

@@ -1,4 +1,4 @@
-"""A flagged resend mishandles the record of an earlier attempt that was rejected or never executed."""
+"""A flagged resend pays nothing twice after another attempt that was rejected or never executed."""
 
 from datetime import timedelta
 
@@ -7,12 +7,6 @@ import pytest
 from support.governance import apply_change
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
 from support.payments import get_current_time
-
-pytestmark = pytest.mark.own_assertion
-
-
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @pytest.fixture
@@ -50,7 +44,6 @@ def settle_from_other_host(sender, message_id, transaction):
     saved_directory.rename(state_directory)
 
 
-@expect_failure("a record before the attempt counts as another payment")
 def test_original_that_precedes_an_unsent_attempt_is_found(sender):
     original, attempt = create_transactions(sender, 2, "T")
     send_transaction(sender, "M", original)
@@ -59,7 +52,6 @@ def test_original_that_precedes_an_unsent_attempt_is_found(sender):
     assert sender.get_paid_minor() == 100
 
 
-@expect_failure("the rules for one missing TxId ignore other messages after an attempt")
 def test_original_without_the_transaction_id_is_found_after_an_unsent_attempt(sender):
     attempt = sender.format_transaction(generate_uetr(), "T", "I-1")
     record_unsent_attempt(sender, "N", attempt)
@@ -68,7 +60,6 @@ def test_original_without_the_transaction_id_is_found_after_an_unsent_attempt(se
     assert sender.get_paid_minor() == 100
 
 
-@expect_failure("the record of a replay never gets is_imported")
 def test_replayed_original_is_found_after_an_unsent_attempt(sender):
     original, attempt = create_transactions(sender, 2, "", "I-1")
     record_unsent_attempt(sender, "N", attempt)
@@ -78,7 +69,6 @@ def test_replayed_original_is_found_after_an_unsent_attempt(sender):
     assert sender.get_paid_minor() == 100
 
 
-@expect_failure("replacing a reference deletes the records of all its messages")
 def test_flagged_resend_keeps_the_record_of_another_message(sender):
     rejected, settled, resend = create_transactions(sender, 3, "T")
     record_rejection(sender, "M", rejected)
@@ -89,7 +79,6 @@ def test_flagged_resend_keeps_the_record_of_another_message(sender):
     assert sender.get_paid_minor() == 100
 
 
-@expect_failure("a reference with a rejected entry counts as provisional")
 def test_resend_of_a_rejected_payment_stays_rejected(sender):
     rejected, resend, settled, flagged = create_transactions(sender, 4, "T")
     record_rejection(sender, "M", rejected)

@@ -1,0 +1,111 @@
+#include "tools/payments/recent_entries.h"
+
+#include "receipt/recovery.h"
+#include "tools/payments/instruction_checker.h"
+#include "tools/payments/message_log.h"
+
+namespace lemark {
+namespace {
+
+int64_t compute_key(const Configuration& configuration, const auto& fields) {
+  const MemberRecord* member = configuration.find_member(fields.creditor_account);
+  const std::string creditor = member == nullptr || member->bic.empty()
+                                   ? std::string(fields.creditor_account)
+                                   : normalize_bic(member->bic).substr(0, institution_bic_size);
+  return compute_stable_key(fields.debtor_account, fields.currency, std::to_string(fields.amount_minor),
+                            creditor);
+}
+
+}  // namespace
+
+int64_t compute_candidate_key(const Configuration& configuration, const Transfer& transfer) {
+  return compute_key(configuration, transfer);
+}
+
+int64_t compute_candidate_key(const Configuration& configuration, const TransferFields& fields) {
+  return compute_key(configuration, fields);
+}
+
+std::optional<RecentEntries::Entry> RecentEntries::create_entry(const Configuration& configuration,
+                                                                int64_t recovery_count,
+                                                                const Receipt& receipt) {
+  static const Digest empty_payload_digest = compute_sha256({ByteView()});
+  const TransferBody body = receipt.get_transfer();
+  const TransferFields& fields = body.fields;
+  if (fields.member != sent_messages_.get_member() || body.result.outcome == Outcome::duplicate ||
+      fields.payload_digest == empty_payload_digest)
+    return std::nullopt;
+  Entry entry{get_marker_key(), receipt.get_index(), std::string(fields.reference)};
+  if (fields.operation != Operation::transfer)
+    return MessageLog::is_unread_marker(connection_, fields.reference, recovery_count) ? std::optional(entry)
+                                                                                       : std::nullopt;
+  if (sent_messages_.has_payment(connection_, fields.reference)) return std::nullopt;
+  entry.candidate_key = compute_candidate_key(configuration, fields);
+  return entry;
+}
+
+void RecentEntries::read_feed() {
+  const std::string& member = sent_messages_.get_member();
+  const auto configuration = client_.get_context().get_configuration();
+  const int64_t recovery_count = std::ssize(list_recoveries(*client_.get_context().get_configurations()));
+  const auto read_last_index = [&] {
+    return static_cast<LogIndex>(
+        connection_
+            .execute_sql("SELECT max(last_index) FROM feeds WHERE account = ? AND recovery_count = ?", member,
+                         recovery_count)
+            .get_integer(0));
+  };
+  const TransferPage end_page = client_.read_transfers({.member = member, .cursor = std::nullopt});
+  const CursorCodec& codec = end_page.cursor_codec;
+  const LogIndex end_index = codec.decode_cursor(end_page.next_cursor);
+  const LogIndex start_index = end_index - std::min(end_index, max_recent_entry_count);
+  for (LogIndex index = 0; (index = std::max(start_index, read_last_index())) < end_index;) {
+    const TransferPage page = client_.read_transfers(
+        {.member = member, .cursor = codec.encode_index(index), .last_index = end_index});
+    std::vector<Entry> entries;
+    connection_.run_transaction("BEGIN", [&] {
+      for (const Receipt& receipt : page.receipts) {
+        if (auto entry = create_entry(*configuration, recovery_count, receipt))
+          entries.push_back(std::move(*entry));
+      }
+    });
+    sent_messages_.write_cached_records(connection_, [&] {
+      // A disaster recovery reuses indexes.
+      if (read_last_index() == 0)
+        connection_.execute_sql("DELETE FROM unread_entries WHERE account = ?", member);
+      for (const Entry& entry : entries) {
+        connection_.execute_sql("INSERT OR IGNORE INTO unread_entries VALUES(?, ?, ?, ?)", member,
+                                entry.candidate_key, static_cast<int64_t>(entry.index), entry.reference);
+      }
+      const LogIndex last_index =
+          std::max(read_last_index(), page.cursor_codec.decode_cursor(page.next_cursor));
+      connection_.execute_sql("INSERT OR REPLACE INTO feeds VALUES(?, ?, ?)", member, recovery_count,
+                              static_cast<int64_t>(last_index));
+    });
+  }
+}
+
+std::vector<RecentEntries::Entry> RecentEntries::list_transfers(int64_t candidate_key, size_t max_count) {
+  std::vector<Entry> entries;
+  for (SqliteRows rows = connection_.execute_sql(
+           "SELECT ledger_index, reference FROM unread_entries WHERE account = ? AND candidate_key = ? "
+           "ORDER BY ledger_index DESC LIMIT ?",
+           sent_messages_.get_member(), candidate_key, static_cast<int64_t>(max_count));
+       rows.has_row(); rows.read_next_row())
+    entries.push_back({candidate_key, static_cast<LogIndex>(rows.get_integer(0)), rows.get_string(1)});
+  return entries;
+}
+
+std::vector<RecentEntries::Entry> RecentEntries::list_markers(size_t max_count) {
+  return list_transfers(get_marker_key(), max_count);
+}
+
+void RecentEntries::remove_entries(std::span<const Entry> entries) {
+  for (const Entry& entry : entries) {
+    connection_.execute_sql(
+        "DELETE FROM unread_entries WHERE account = ? AND candidate_key = ? AND ledger_index = ?",
+        sent_messages_.get_member(), entry.candidate_key, static_cast<int64_t>(entry.index));
+  }
+}
+
+}  // namespace lemark

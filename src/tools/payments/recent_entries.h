@@ -1,0 +1,51 @@
+#pragma once
+
+#include <span>
+
+#include "client/client.h"
+#include "tools/payments/sent_messages.h"
+
+namespace lemark {
+
+// The number of the ledger's last entries that every search for an original covers.
+constexpr uint64_t max_recent_entry_count = 500'000;
+
+// Identifies the currency, the amount and the creditor's institution, since a branch's BIC can have resolved
+// to its primary office.
+int64_t compute_candidate_key(const Configuration& configuration, const Transfer& transfer);
+int64_t compute_candidate_key(const Configuration& configuration, const TransferFields& fields);
+
+// An index, in SentMessages, of the member's entries that other senders have submitted, and whose payloads
+// have not been read. It finds the originals that an earlier release sent without a marker, and the markers
+// of other MsgIds. Methods block, and throw the errors of the client.
+class RecentEntries {
+ public:
+  struct Entry {
+    int64_t candidate_key = 0;
+    LogIndex index = 0;
+    std::string reference;
+  };
+
+  // The arguments must outlive the index.
+  RecentEntries(Client& client, SentMessages& sent_messages, SqliteConnection& connection)
+      : client_(client), sent_messages_(sent_messages), connection_(connection) {}
+
+  // Continues the member's feed from the stored cursor, over at most max_recent_entry_count ledger entries.
+  void read_feed();
+  // These two return the newest entries.
+  std::vector<Entry> list_transfers(int64_t candidate_key, size_t max_count);
+  std::vector<Entry> list_markers(size_t max_count);
+  // Requires write_records.
+  void remove_entries(std::span<const Entry> entries);
+
+ private:
+  std::optional<Entry> create_entry(const Configuration& configuration, int64_t recovery_count,
+                                    const Receipt& receipt);
+  int64_t get_marker_key() const { return compute_stable_key(sent_messages_.get_member()); }
+
+  Client& client_;
+  SentMessages& sent_messages_;
+  SqliteConnection& connection_;
+};
+
+}  // namespace lemark

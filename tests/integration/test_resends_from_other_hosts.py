@@ -1,0 +1,144 @@
+"""The ledger's markers link a MsgId to its payments, whatever state directory a sender has."""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+
+import pytest
+
+from lemark import Transfer
+from support.gateway import Gateway
+from support.governance import apply_change
+from support.messages import (
+    POSSIBLE_DUPLICATE,
+    MessageSender,
+    create_other_host,
+    format_message,
+    generate_uetr,
+    list_codes,
+    read_entries,
+)
+from support.payments import CSV_HEADER, get_current_time, wait_for_window_to_pass
+from support.recovery import back_up_replica, recover_ledger
+
+
+@pytest.fixture
+def sender(cluster, tmp_path):
+    return MessageSender(cluster, tmp_path)
+
+
+def create_other_sender(sender):
+    return MessageSender(create_other_host(sender.cluster), sender.directory)
+
+
+def format_payment(sender, message_id="M", uetr=None, **options):
+    transaction = sender.format_transaction(generate_uetr() if uetr is None else uetr, "T")
+    return format_message(message_id, [transaction], **options)
+
+
+def format_salaries(sender, message_id, count):
+    texts = [f"Employee {index}" for index in range(count)]
+    transactions = [sender.format_transaction(generate_uetr(), text=text) for text in texts]
+    return format_message(message_id, transactions)
+
+
+def get_expired_time():
+    return get_current_time() - timedelta(days=30)
+
+
+@pytest.mark.parametrize("uetrs", [(None, None), ("", None), (None, "")], ids=["changed", "gained", "lost"])
+@pytest.mark.parametrize("state", ["other_host", "deleted", "unwritable"])
+def test_unflagged_resend_is_a_replay_without_the_state_directory(sender, cluster, state, uetrs):
+    (original,) = sender.send_text(format_payment(sender, uetr=uetrs[0]))
+    state_directory = cluster.directory / "client-state"
+    if state == "other_host":
+        sender = create_other_sender(sender)
+    else:
+        shutil.rmtree(state_directory)
+    if state == "unwritable":
+        state_directory.touch()
+    assert sender.send_text(format_payment(sender, uetr=uetrs[1])) == [original._replace(is_replay=True)]
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("message_id, header", [("M", ""), ("N", POSSIBLE_DUPLICATE)])
+def test_resend_from_another_host_settles_for_an_original_without_an_entry(sender, message_id, header):
+    uetr = generate_uetr()
+    expired_text = format_payment(sender, uetr=uetr, created_at=get_expired_time())
+    assert list_codes(sender.send_text(expired_text)) == ["DT01"]
+    (resend,) = create_other_sender(sender).send_text(format_payment(sender, message_id, header=header))
+    assert sender.send_text(format_payment(sender, uetr=uetr)) == [resend._replace(is_replay=True)]
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("transaction_count", [1, 1200], ids=["one_marker", "several_markers"])
+def test_concurrent_copies_from_several_hosts_pay_once(sender, cluster, tmp_path, transaction_count):
+    gateways = [Gateway(create_other_host(cluster), "bank01", tmp_path / "token") for _ in range(3)] * 2
+    round_count = 10 if transaction_count == 1 else 1
+    with ThreadPoolExecutor(len(gateways)) as executor:
+        for index in range(round_count):
+            texts = [format_salaries(sender, f"M{index}", transaction_count) for _ in gateways]
+            reports = list(executor.map(sender.send_text, texts, gateways))
+            for statuses in zip(*reports, strict=True):
+                assert sorted(list_codes(statuses)) == ["ACSC"] + ["ACSC replay"] * (len(gateways) - 1)
+                assert len({status.transaction_id for status in statuses}) == 1
+    assert sender.get_paid_minor() == 100 * round_count * transaction_count
+
+
+def test_marker_moves_no_money_and_is_in_no_statement_or_incoming_feed(sender, cluster, tmp_path):
+    path = sender.write_file(format_payment(sender))
+    for _ in range(2):
+        sender.submit_path(path)
+    marker, payment = (receipt.transfer for receipt in read_entries(cluster.connect_client("bank01")))
+    assert (marker.operation.name, marker.amount_minor, marker.debtor_sequence) == ("OPEN_ACCOUNT", 0, 0)
+    assert marker.reference.startswith("lemark-message/") and payment.debtor_sequence == 1
+    assert len(read_entries(cluster.connect_client("bank02"))) == 1
+    assert cluster.run_command("watch", "--member", "bank01", "--incoming", "--no-follow").stdout == ""
+    outputs = {option: tmp_path / option for option in ("output", "camt053", "csv")}
+    arguments = [item for option, output in outputs.items() for item in (f"--{option}", output)]
+    arguments += ["--account", "bank01", "--currency", marker.currency]
+    cluster.run_command("statement", "export", *arguments)
+    assert not any(b"lemark-message/" in output.read_bytes() for output in outputs.values())
+
+
+def test_transfer_with_the_reference_of_a_marker_blocks_no_message(sender, cluster):
+    sender.send_text(format_payment(sender))
+    client = cluster.connect_client("bank01")
+    reference = read_entries(client)[0].transfer.reference.replace("/0", "/1")
+    client.submit_transfer(Transfer(reference, "bank01", "bank03", 1, "EUR", get_current_time(), b"text"))
+    for resender in (sender, create_other_sender(sender)):
+        assert list_codes(resender.send_text(format_payment(sender))) == ["ACSC replay"]
+
+
+def test_suspended_member_reruns_a_recorded_message_and_sends_no_other(sender, cluster):
+    text = format_payment(sender)
+    sender.send_text(text)
+    row = f"{CSV_HEADER}row,{get_current_time().isoformat()},bank01,bank02,1,EUR\n"
+    sender.submit_path(sender.write_file(row))
+    apply_change(cluster, "--suspend-member", "bank01")
+    assert list_codes(create_other_sender(sender).send_text(text)) == ["ACSC replay"]
+    assert sender.submit_path(sender.write_file(row))[0].returncode == 0
+    result, statuses = sender.submit_path(sender.write_file(format_payment(sender, "N")))
+    assert statuses is None and "suspended" in result.stderr
+
+
+def test_marker_outlasts_the_duplicate_window(start_cluster, tmp_path):
+    cluster = start_cluster("--duplicate-window", 10)
+    sender, uetr = MessageSender(cluster, tmp_path), generate_uetr()
+    sender.send_text(format_payment(sender, uetr=uetr, created_at=get_expired_time()))
+    wait_for_window_to_pass(cluster)
+    assert list_codes(create_other_sender(sender).send_text(format_payment(sender))) == ["ACSC"]
+    assert list_codes(sender.send_text(format_payment(sender, uetr=uetr))) == ["ACSC replay"]
+
+
+def test_records_of_a_revoked_marker_yield_to_those_of_another_host(sender, cluster, tmp_path):
+    sender.send_text(format_payment(sender, "kept"))
+    index = read_entries(cluster.connect_client("bank01"))[-1].index
+    backup, text = back_up_replica(cluster, "r0", tmp_path / "backup", index), format_payment(sender)
+    assert list_codes(sender.send_text(text)) == ["ACSC"]
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    (resend,) = create_other_sender(sender).send_text(format_payment(sender))
+    assert sender.send_text(text) == [resend._replace(is_replay=True)]
+    assert sender.get_paid_minor() == 200
