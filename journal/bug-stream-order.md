@@ -28,4 +28,4 @@ After a pause, or with a wrong clock, a client gets a retryable error where the 
 `origin_with_fast_clock_reports_first_execution`, `delayed_group_does_not_overtake_under_reelected_leader` and `overtaken_batch_is_refused_under_new_leader`
 in tests/scenario/scripts/stream_scenarios.cc, and the attack `freeze_ledger_time`, whose mutant removes the new check. Forged groups in the tests now state the current term.
 
-The snapshot case also made a transfer's only submission a replay. Its tester's script now ends in its setup whenever every attempt gets that refusal instead of a receipt. It has no test of its own.
+The snapshot case also made a transfer's only submission a replay. Its tester's script now ends in its setup whenever every attempt gets that refusal instead of a receipt. Its test is `only_submission_is_no_replay_after_snapshot_install`.

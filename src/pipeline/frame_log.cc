@@ -91,6 +91,7 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
 
   FrameContent content = make_frame_content(input, output);
   content.batches = std::move(draft.compressed_batches);
+  content.submission_ids = std::move(draft.submission_ids);
   const LogIndex commit_index = consensus_.get_commit_id().index;
   if (content.proposal && std::exchange(embedded_certificate_index_, commit_index) != commit_index) {
     content.certificate = log_.copy_certificate();

@@ -35,6 +35,7 @@ struct FrameDraft {
   SharedBytes compressed_batches;
   Timestamp ledger_time = 0;
   bool ends_with_checkpoint = false;
+  std::vector<SubmissionId> submission_ids;  // Empty, or one per batch.
 };
 
 class FrameObserver {

@@ -15,7 +15,8 @@ constexpr Duration max_skipped_burst_duration = std::chrono::seconds(3);
 
 QueuedGroup verify_group(const Configuration& configuration, SignatureCache& signatures, ReplicaId sender,
                          const BatchGroup& message) {
-  QueuedGroup group{sender, decompress_block(message.tail.get_view()), message.lookup_indexes};
+  QueuedGroup group{sender, decompress_block(message.tail.get_view()), message.lookup_indexes,
+                    message.submission_ids};
   for (const SharedBatch& batch : group.batches) group.byte_count += batch->encoded.size();
   if (group.batches.empty() || group.batches.size() != group.lookup_indexes.size() ||
       group.byte_count > max_frame_batch_bytes ||

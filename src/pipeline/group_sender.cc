@@ -31,6 +31,7 @@ void GroupSender::start_stream(ReplicaId leader, Term term) {
   next_sequence_ = 0;
   batches_.clear();
   lookup_indexes_.clear();
+  submission_ids_.clear();
   byte_count_ = 0;
   closed_groups_.clear();
 }
@@ -42,6 +43,7 @@ uint64_t GroupSender::send_batch(const QueuedBatch& queued) {
   } else {
     batches_.push_back(queued.batch);
     lookup_indexes_.push_back(queued.lookup_index);
+    submission_ids_.push_back(queued.submission_id);
     byte_count_ += queued.batch->encoded.size();
     if (byte_count_ >= std::min(group_target_bytes, runtime_.options.frame_target_bytes) ||
         batches_.size() == max_group_batch_count)
@@ -73,11 +75,15 @@ void GroupSender::close_group() {
     return proposer_.enqueue_group({.sender = leader_,
                                     .batches = std::exchange(batches_, {}),
                                     .lookup_indexes = std::exchange(lookup_indexes_, {}),
+                                    .submission_ids = std::exchange(submission_ids_, {}),
                                     .byte_count = std::exchange(byte_count_, 0)});
   }
   const auto group = closed_groups_.emplace_back(std::make_shared<OutgoingGroup>());
   group->message = {stream_id_, next_sequence_++, std::exchange(lookup_indexes_, {}),
                     is_sharing() && !batches_.empty()};
+  if (conditions_.get_format_version() >= guarded_format_version)
+    group->message.submission_ids = submission_ids_;
+  submission_ids_.clear();
   byte_count_ = 0;
   last_close_time_ = runtime_.get_time();
   runtime_.submit_job(JobQueue::pool, [group, batches = std::exchange(batches_, {})]() -> Completion {

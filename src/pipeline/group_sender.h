@@ -16,6 +16,7 @@ struct QueuedBatch {
   SharedBatch batch;
   ReplicaId sender = 0;                  // The replica that it came from.
   std::optional<LogIndex> lookup_index;  // If set, the batch is dropped once Ledger::is_lookup_stale.
+  SubmissionId submission_id = no_submission_id;
 };
 
 // An origin's stream to the leader, which may be this replica. It collects batches into groups, compresses
@@ -69,6 +70,7 @@ class GroupSender : public Component {
   // The open group.
   std::vector<SharedBatch> batches_;
   std::vector<std::optional<LogIndex>> lookup_indexes_;
+  std::vector<SubmissionId> submission_ids_;
   size_t byte_count_ = 0;
 
   uint64_t total_bytes_ = 0;

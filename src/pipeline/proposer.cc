@@ -47,6 +47,16 @@ SharedBytes join_groups(std::span<const QueuedGroup> groups, FramePreparation& p
   return SharedBytes(std::move(joined));
 }
 
+std::vector<SubmissionId> list_submission_ids(std::span<const QueuedGroup> groups) {
+  std::vector<SubmissionId> submission_ids;
+  for (const QueuedGroup& group : groups) {
+    const size_t first_offset = submission_ids.size();
+    submission_ids.insert(submission_ids.end(), group.submission_ids.begin(), group.submission_ids.end());
+    submission_ids.resize(first_offset + group.batches.size(), no_submission_id);
+  }
+  return submission_ids;
+}
+
 }  // namespace
 
 bool Proposer::accepts_batches() const { return consensus_.is_leader() || leader_monitor_.is_taking_over(); }
@@ -55,6 +65,7 @@ void QueuedGroup::remove_batch(ptrdiff_t offset) {
   removed_bytes += batches[offset]->encoded.size();
   batches.erase(batches.begin() + offset);
   lookup_indexes.erase(lookup_indexes.begin() + offset);
+  if (!submission_ids.empty()) submission_ids.erase(submission_ids.begin() + offset);
   shared_block = {};
 }
 
@@ -237,7 +248,8 @@ void Proposer::append_pending_frame(PendingFrame& frame) {
   const bool is_last_ready = pending_frames_.empty() || !pending_frames_.front()->compressed_batches;
   const auto results = append_draft({.preparation = std::move(frame.preparation),
                                      .compressed_batches = std::move(*frame.compressed_batches),
-                                     .ends_with_checkpoint = is_last_ready && is_checkpoint_due()},
+                                     .ends_with_checkpoint = is_last_ready && is_checkpoint_due(),
+                                     .submission_ids = list_submission_ids(frame.groups)},
                                     frame.member_times);
   runtime_.record_stage("frame_preparation", frame.preparation_start_time);
   count_skipped_bytes(frame, *results);

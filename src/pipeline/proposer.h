@@ -19,7 +19,8 @@ struct QueuedGroup {
   ReplicaId sender = 0;
   std::vector<SharedBatch> batches;
   std::vector<std::optional<LogIndex>>
-      lookup_indexes;  // A batch with one is dropped once Ledger::is_lookup_stale.
+      lookup_indexes;                        // A batch with one is dropped once Ledger::is_lookup_stale.
+  std::vector<SubmissionId> submission_ids;  // Empty, or one per batch.
   // The block of exactly these batches, if the origin has sent it to every voter.
   SharedBytes shared_block;
   Digest block_digest{};

@@ -24,7 +24,7 @@ void ForwardingInbox::handle_message(const Cause& cause, const ConditionalBatch&
 
 void ForwardingInbox::handle_message(const Cause& cause, const AddressedBatch& message) {
   const Duration age(std::min<uint64_t>(message.age_microseconds, max_stated_age.count()));
-  enqueue_batch({cause, message.tail, message.lookup_index, message.leader, age});
+  enqueue_batch({cause, message.tail, message.lookup_index, message.leader, age, message.submission_id});
 }
 
 void ForwardingInbox::enqueue_batch(ReceivedBatch received) {
@@ -42,24 +42,25 @@ void ForwardingInbox::start_verification(Inbox& inbox) {
   inbox.is_verifying = true;
   inbox.next_start_time = std::max(inbox.next_start_time, runtime_.get_time() - max_burst_duration) +
                           Duration((encoded.size() + batch_overhead_bytes) / max_bytes_per_microsecond);
-  runtime_.submit_job(
-      JobQueue::pool, [this, &inbox, encoded, origin = runtime_.get_origin()]() -> Completion {
-        Result<SharedBatch> result = capture_error([&] {
-          SharedBatch batch = parse_batch(encoded);
-          verify_batch_signature(origin, *batch);
-          return batch;
-        });
-        return [this, &inbox, result = std::move(result)] {
-          const ReceivedBatch received = std::move(inbox.batches.front());
-          inbox.byte_count -= received.encoded.size();
-          inbox.batches.pop_front();
-          inbox.is_verifying = false;
-          if (const auto* error = std::get_if<Error>(&result))
-            return messenger_.reject_message(received.cause, ForwardedBatch::name, *error);
-          intake_.forward_batch({std::get<SharedBatch>(result), received.cause.sender, received.lookup_index},
-                                received.leader, received.age);
-        };
-      });
+  runtime_.submit_job(JobQueue::pool,
+                      [this, &inbox, encoded, origin = runtime_.get_origin()]() -> Completion {
+                        Result<SharedBatch> result = capture_error([&] {
+                          SharedBatch batch = parse_batch(encoded);
+                          verify_batch_signature(origin, *batch);
+                          return batch;
+                        });
+                        return [this, &inbox, result = std::move(result)] {
+                          const ReceivedBatch received = std::move(inbox.batches.front());
+                          inbox.byte_count -= received.encoded.size();
+                          inbox.batches.pop_front();
+                          inbox.is_verifying = false;
+                          if (const auto* error = std::get_if<Error>(&result))
+                            return messenger_.reject_message(received.cause, ForwardedBatch::name, *error);
+                          intake_.forward_batch({std::get<SharedBatch>(result), received.cause.sender,
+                                                 received.lookup_index, received.submission_id},
+                                                received.leader, received.age);
+                        };
+                      });
 }
 
 void ForwardingInbox::make_progress() {

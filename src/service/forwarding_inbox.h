@@ -28,6 +28,7 @@ class ForwardingInbox : public Component {
     std::optional<LogIndex> lookup_index;
     ReplicaId leader = no_replica;
     Duration age{};
+    SubmissionId submission_id = no_submission_id;
   };
   struct Inbox {
     std::deque<ReceivedBatch> batches;  // The first may be on the pool.

@@ -99,7 +99,8 @@ void Intake::submit_batch(Submission submission, const BatchLookup& lookup) {
 
   if (!batch.salt_seed && batch.items.size() > 1 && conditions_.get_format_version() >= salted_format_version)
     runtime_.environment.increment_counter("unsalted_batch_admitted");
-  const QueuedBatch queued{submission.batch, runtime_.get_self(), submission.lookup_index};
+  const QueuedBatch queued{submission.batch, runtime_.get_self(), submission.lookup_index,
+                           open_batches_.create_submission_id()};
   OpenBatch& open = enqueue_batch(queued, submission.stream_number);
   open.submissions.push_back(std::move(submission));
 }
@@ -196,6 +197,12 @@ OpenBatches::SharedOpenBatch Intake::dequeue_batch() {
   });
 }
 
+bool Intake::precedes_snapshot(std::optional<LogIndex> lookup_index) const {
+  return lookup_index &&
+         (*lookup_index & ~variants_only_flag) <
+             (is_full_lookup(lookup_index) ? ledger_.get_stored_index() : ledger_.get_variant_base_index());
+}
+
 void Intake::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
   OpenBatch& open = *shared_open;
   if (!open.is_waiting() || open.group_number) return;
@@ -209,6 +216,8 @@ void Intake::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
     if (auto results = ledger_.find_originals(*open.queued.batch, consensus_.get_last_id().index))
       return open_batches_.adopt_originals(shared_open, std::move(*results));
   }
+  if (precedes_snapshot(open.queued.lookup_index))
+    return open_batches_.refuse_batch(open, create_stale_lookup_refusal());
   open.send_time = runtime_.get_time();
   open.delivery = create_delivery(stream_.first, is_leader_new ? Duration::zero() : get_age(open));
   open_batches_.set_group_number(open, group_sender_.send_batch(open.queued) + 1);
@@ -237,11 +246,13 @@ void Intake::refuse_unorderable_batches() {
   for (const auto& open : window_) {
     if (!open->is_waiting()) continue;
     if (open->send_time > overdue_time || ++checked_batch_count > max_checked_batch_count) return;
-    const auto& [batch, sender, lookup_index] = open->queued;
+    const auto& [batch, sender, lookup_index, submission_id] = open->queued;
     if (auto error = find_member_error(configuration, *batch)) {
       open_batches_.refuse_batch(*open, create_refusal(std::move(*error)));
     } else if (lookup_index && ledger_.is_lookup_stale(*batch, *lookup_index)) {
-      open_batches_.charge_wasted_bytes(*open, batch->encoded.size());
+      // A snapshot is no fault of the member, and a debt would delay its next batches until the next
+      // snapshot.
+      if (!precedes_snapshot(lookup_index)) open_batches_.charge_wasted_bytes(*open, batch->encoded.size());
       open_batches_.refuse_batch(*open, create_stale_lookup_refusal());
     }
   }
@@ -301,8 +312,9 @@ void Intake::send_single_batch(ReplicaId peer, const OpenBatch& open) {
     return group_sender_.send_single_batch(peer, open.queued);
   // A copy of a batch whose client still waits must last until its holder can complain.
   const Duration age = is_abandoned(open) ? get_age(open) : std::min(get_age(open), wait_time_);
-  messenger_.send_message(peer, AddressedBatch{stream_.first, static_cast<uint64_t>(age.count()),
-                                               open.queued.lookup_index, open.queued.batch->encoded});
+  messenger_.send_message(
+      peer, AddressedBatch{stream_.first, static_cast<uint64_t>(age.count()), open.queued.lookup_index,
+                           open.queued.batch->encoded, open.queued.submission_id});
 }
 
 void Intake::resend_batches() {

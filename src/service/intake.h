@@ -78,6 +78,8 @@ class Intake : public Component {
   bool has_stream_capacity() const;
   // Returns nullptr if no member's next batch may leave now.
   OpenBatches::SharedOpenBatch dequeue_batch();
+  // True if a snapshot has made `lookup_index` stale, whatever the references of its batch.
+  bool precedes_snapshot(std::optional<LogIndex> lookup_index) const;
   void send_batch(const OpenBatches::SharedOpenBatch& shared_open);
   void send_waiting_batches();
   void refuse_unorderable_batches();

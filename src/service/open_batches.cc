@@ -8,6 +8,12 @@ namespace {
 // A quarter of the leader's allowance for an origin: 2 MiB a second with the default max_uncommitted_bytes.
 constexpr Duration waste_allowance_interval = std::chrono::seconds(128);
 
+// Origins, and the processes of one origin, count from different values. The result does not reveal `secret`.
+SubmissionId derive_first_submission_id(uint64_t secret) {
+  const Digest digest = compute_sha256({encode_fields(secret)});
+  return ByteReader(digest).read_value<SubmissionId>();
+}
+
 }  // namespace
 
 OpenBatches::OpenBatches(Runtime& runtime, const Consensus& consensus, FrameLog& frame_log,
@@ -16,7 +22,8 @@ OpenBatches::OpenBatches(Runtime& runtime, const Consensus& consensus, FrameLog&
       consensus_(consensus),
       frame_log_(frame_log),
       batch_answers_(batch_answers),
-      batches_(0, BatchKeyHash{runtime_.environment.draw_random_number() | 1}) {
+      batches_(0, BatchKeyHash{runtime_.environment.draw_random_number() | 1}),
+      last_submission_id_(derive_first_submission_id(batches_.hash_function().odd_multiplier)) {
   frame_log_.add_frame_observer(*this);
 }
 
@@ -39,6 +46,19 @@ void OpenBatches::count_batch(const OpenBatch& open, int sign) {
     if (open.execution ? open.execution->was_sent : open.group_number.has_value())
       sums->in_flight_bytes += change;
   }
+}
+
+SubmissionId OpenBatches::create_submission_id() {
+  if (++last_submission_id_ == no_submission_id) ++last_submission_id_;
+  return last_submission_id_;
+}
+
+// A replica before format version 3 drops the ID, so a batch that this origin has sent then counts as its
+// own.
+bool OpenBatches::is_own_submission(const OpenBatch& open, SubmissionId submission_id) const {
+  if (open.queued.sender != runtime_.get_self()) return false;
+  return submission_id == no_submission_id ? open.delivery.has_value()
+                                           : submission_id == open.queued.submission_id;
 }
 
 OpenBatches::SharedOpenBatch OpenBatches::add_batch(const QueuedBatch& queued) {
@@ -123,7 +143,8 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
   LogIndex next_index = frame.header.first_index + frame.control_entries.size();
   const size_t first_offset = executed_batches_.size();
   const Duration activity_deadline = runtime_.get_time() + runtime_.options.election_timeout;
-  for (const SharedBatch& batch : batches) {
+  for (size_t offset = 0; offset < batches.size(); ++offset) {
+    const SharedBatch& batch = batches[offset];
     const auto results = remaining_results.first(batch->items.size());
     remaining_results = remaining_results.subspan(results.size());
     ledger_bytes_ += batch->encoded.size();
@@ -136,13 +157,17 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
     const size_t appended_count =
         std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
     if (open && open->is_waiting()) {
-      const bool is_replay = batch->signature_commitment != open->queued.batch->signature_commitment;
+      const bool has_other_signature =
+          batch->signature_commitment != open->queued.batch->signature_commitment;
+      const SubmissionId submission_id =
+          offset < frame.submission_ids.size() ? frame.submission_ids[offset] : no_submission_id;
+      const bool is_replay = has_other_signature || !is_own_submission(*open, submission_id);
       set_execution(open, {.results = {results.begin(), results.end()},
                            .first_index = next_index,
                            .frame_last_index = frame.header.get_last_id().index,
                            .was_sent = open->group_number.has_value(),
                            .is_replay = is_replay});
-      const size_t wasted_count = results.size() - (is_replay ? 0 : appended_count);
+      const size_t wasted_count = results.size() - (has_other_signature ? 0 : appended_count);
       if (open->group_number && wasted_count > 0)
         charge_wasted_bytes(*open, batch->encoded.size() * wasted_count / results.size());
     }

@@ -40,7 +40,7 @@ struct OpenBatch {
     LogIndex frame_last_index = 0;        // The batch is answered once this has committed.
     std::optional<Duration> sample_time;  // Of the execution. One batch per frame is a sample of the stages.
     bool was_sent = false;                // If not, another origin has caused the execution.
-    bool is_replay = false;               // The log has the transfers under another signature.
+    bool is_replay = false;               // Another submission has caused the execution.
   };
 
   QueuedBatch queued;
@@ -79,6 +79,7 @@ class OpenBatches : public Component, public FrameObserver {
 
   // Returns nullptr unless a batch with the same compute_batch_key is open.
   SharedOpenBatch find_batch(const SignedBatch& batch) const;
+  SubmissionId create_submission_id();
   SharedOpenBatch add_batch(const QueuedBatch& queued);
   void refuse_batch(OpenBatch& open, const SubmitUpdate& refusal);
   // Answers the selected submissions with `refusal`, and finishes each batch that has lost its last one.
@@ -105,6 +106,8 @@ class OpenBatches : public Component, public FrameObserver {
  private:
   // Adds the batch to the byte counts if `sign` is 1, and removes it if `sign` is -1.
   void count_batch(const OpenBatch& open, int sign);
+  // Whether a batch of the log with the key and signature of `open` stems from this origin's submission.
+  bool is_own_submission(const OpenBatch& open, SubmissionId submission_id) const;
   void set_execution(const SharedOpenBatch& open, OpenBatch::Execution execution);
   void finish_batch(OpenBatch& open);
   void report_pending_batches();
@@ -115,6 +118,7 @@ class OpenBatches : public Component, public FrameObserver {
   BatchAnswers& batch_answers_;
 
   std::unordered_map<Digest, SharedOpenBatch, BatchKeyHash> batches_;
+  SubmissionId last_submission_id_;
   std::deque<SharedOpenBatch> executed_batches_;  // In log order.
   size_t reported_batch_count_ = 0;               // The first of those, whose `pending` answers are sent.
   std::unordered_map<std::string, MemberUsage> usages_;  // The empty name has the batches from peers.

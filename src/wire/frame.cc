@@ -1,4 +1,5 @@
 // Frame: u8 version, the fields of FrameContent, and from version 2 the salt key.
+// From version 3, the list of submission IDs follows unless it is empty.
 // Batches: zstd frames that state their content sizes, in version 1 only one. The content is each batch with
 // a u32 length. Results: per transfer, a tag byte (disposition in bits 0-2, outcome in bits 3-6, bit 7 set if
 // the detail is not 0), both sequence numbers as varints, and a nonzero detail as a zigzag varint.
@@ -72,6 +73,13 @@ SharedFrame decode_frame(SharedBytes encoded) {
   }
   reader.read_fields(static_cast<FrameContent&>(*frame));
   if (frame->version >= salted_format_version) reader.read_fields(frame->salt_key.emplace());
+  if (frame->version >= guarded_format_version && !reader.get_remaining().empty()) {
+    reader.read_fields(frame->submission_ids);
+    if (const size_t count = frame->submission_ids.size(); count == 0 || count > frame->results.size()) {
+      throw_error(ErrorCode::invalid_argument, "frame has {} submission IDs and {} result bytes", count,
+                  frame->results.size());
+    }
+  }
   reader.expect_end();
   return frame;
 }
@@ -94,9 +102,12 @@ TransferResult read_result(ByteReader& reader) {
 Bytes encode_unsigned_frame(const FrameContent& content) {
   constexpr size_t header_allowance_bytes = 1024;
   Bytes encoded;
-  encoded.reserve(header_allowance_bytes + content.results.size() + content.batches.size());
+  encoded.reserve(header_allowance_bytes + content.results.size() + content.batches.size() +
+                  content.submission_ids.size() * sizeof(SubmissionId));
   ByteWriter(encoded).write_fields(static_cast<uint8_t>(content.get_version()), content);
   if (content.salt_key) ByteWriter(encoded).write_fields(*content.salt_key);
+  if (content.version >= guarded_format_version && !content.submission_ids.empty())
+    ByteWriter(encoded).write_fields(content.submission_ids);
   return encoded;
 }
 

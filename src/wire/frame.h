@@ -63,6 +63,11 @@ struct TransferResult {
   bool operator==(const TransferResult&) const = default;
 };
 
+// Chosen by the origin that has admitted a batch, and kept by every copy. It tells apart the submissions of
+// one signed batch at several origins, and affects only is_replay.
+using SubmissionId = uint32_t;
+constexpr SubmissionId no_submission_id = 0;
+
 struct FrameContent {
   FrameHeader header;
   std::vector<ControlEntry> control_entries;
@@ -73,6 +78,7 @@ struct FrameContent {
   std::optional<CommitCertificate> certificate;
   std::optional<SaltKey> salt_key;  // Present exactly from version 2 on.
   FormatVersion version = initial_format_version;
+  std::vector<SubmissionId> submission_ids;  // Empty, or one per batch. Encoded from version 3 on.
 
   FormatVersion get_version() const { return version; }
   // The fields of every version.

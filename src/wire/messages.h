@@ -270,9 +270,10 @@ struct AddressedBatch {
   uint64_t age_microseconds = 0;
   std::optional<LogIndex> lookup_index;
   SharedBytes tail;
+  SubmissionId submission_id = no_submission_id;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.leader, self.age_microseconds, self.lookup_index, self.tail);
+    return std::tie(self.leader, self.age_microseconds, self.lookup_index, self.submission_id, self.tail);
   }
 };
 
@@ -294,6 +295,8 @@ struct BatchGroup {
   std::vector<std::optional<LogIndex>> lookup_indexes;  // One per batch.
   bool is_shared = false;                               // The other voters get `tail` as a BlockDelivery.
   SharedBytes tail;                                     // compress_batches.
+  // One per batch from format version 3 on, and otherwise empty. encode_envelope writes them.
+  std::vector<SubmissionId> submission_ids;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.stream_id, self.sequence, self.lookup_indexes, self.is_shared, self.tail);

@@ -1,4 +1,4 @@
-"""A backlog of batches with reference checks does not drain."""
+"""A backlog of batches with reference checks drains although snapshots make their lookups stale."""
 
 import os
 import time
@@ -7,16 +7,13 @@ from contextlib import suppress
 from uuid import uuid4
 
 import grpc
-import pytest
 
 from lemark import Transfer
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import SubmitRequest
 from support.payments import get_current_time
-from support.programs import wait_until
+from support.programs import TIMEOUT_SECONDS, wait_until
 from support.raw_client import RawClient
-
-pytestmark = pytest.mark.own_assertion
 
 BATCH_TRANSFER_COUNT = 16
 
@@ -34,11 +31,6 @@ def create_request(client):
     )
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="a snapshot makes the lookup of a waiting batch stale; the wait depends on timing",
-)
 def test_backlog_of_new_uuids_drains_while_snapshots_are_taken(start_cluster):
     cluster = start_cluster(settings={"snapshot_interval_entry_count": 300})
     name = min(set(cluster.get_replica_names()) - {cluster.wait_for_leader()})
@@ -47,7 +39,7 @@ def test_backlog_of_new_uuids_drains_while_snapshots_are_taken(start_cluster):
     wait_until(lambda: cluster.get_metric(name, "lemark_commit_index") > 300, "the load runs")
     client = RawClient(cluster, name, "bank01")
     requests = [create_request(client) for _ in range(12)]
-    deadline = time.monotonic() + 12
+    deadline = time.monotonic() + TIMEOUT_SECONDS
 
     def send_until_receipted(request):
         while time.monotonic() < deadline:
