@@ -4,6 +4,7 @@
 
 #include "address_policy.h"
 #include "adversary/bad_replica/bad_replica.h"
+#include "common/standard_output.h"
 #include "positions.h"
 #include "server/daemon.h"
 
@@ -130,7 +131,8 @@ int run_command(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   try {
-    return lemark::adversary::run_command(argument_count, arguments);
+    return lemark::finish_standard_output("lemark-adversary",
+                                          lemark::adversary::run_command(argument_count, arguments));
   } catch (const std::exception& error) {
     fmt::print(stderr, "lemark-adversary: error: {}\n", error.what());
     return 1;

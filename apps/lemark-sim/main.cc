@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "common/standard_output.h"
 #include "simulation/coverage.h"
 #include "simulation/recovery/random_disasters.h"
 
@@ -85,5 +86,5 @@ int main(int argc, char** argv) {
   app.add_flag("--require-coverage", arguments.requires_coverage, "Fail if a step or rare path never ran");
   app.add_flag("--json", arguments.prints_json, "Print the result as JSON");
   CLI11_PARSE(app, argc, argv);
-  return lemark::simulation::run_command(arguments);
+  return lemark::finish_standard_output("lemark-sim", lemark::simulation::run_command(arguments));
 }

@@ -4,6 +4,7 @@
 #include <exception>
 
 #include "common/file.h"
+#include "common/standard_output.h"
 #include "tools/audit/commands.h"
 #include "tools/bench/commands.h"
 #include "tools/cluster/commands.h"
@@ -77,7 +78,7 @@ int run_command(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   lemark::set_private_umask();
   try {
-    return run_command(argument_count, arguments);
+    return lemark::finish_standard_output("lemark", run_command(argument_count, arguments));
   } catch (const std::exception& error) {
     fmt::print(stderr, "lemark: error: {}\n", error.what());
     return 1;

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "common/file.h"
+#include "common/standard_output.h"
 #include "receipt/weak_keys.h"
 #include "server/certificate_source.h"
 #include "server/daemon.h"
@@ -56,7 +57,7 @@ int run_command(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   lemark::set_private_umask();
   try {
-    return lemark::run_command(argument_count, arguments);
+    return lemark::finish_standard_output("lemarkd", lemark::run_command(argument_count, arguments));
   } catch (const std::exception& error) {
     fmt::print(stderr, "lemarkd: error: {}\n", error.what());
     return 1;

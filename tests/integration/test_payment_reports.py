@@ -195,6 +195,7 @@ def test_run_that_waits_through_a_recovery_sends_the_revoked_transfers_again(clu
     process.send_signal(signal.SIGCONT)
     summary = json.loads(process.communicate(timeout=4 * TIMEOUT_SECONDS)[0])
     assert summary["settled_count"] == sender.get_paid_minor() == row_count and summary["revoked_count"] > 0
+    assert (summary["replayed_count"], summary["resumed_count"]) == (0, 0)
 
 
 def test_results_verify_after_a_failed_run_and_a_recovery(cluster, tmp_path):

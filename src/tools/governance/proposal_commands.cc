@@ -35,16 +35,29 @@ ConfigurationHistory fetch_configurations(const ConnectionOptions& connection) {
       .fetch_configurations();
 }
 
-void save_and_report_history(const ConfigurationHistory& history, const std::filesystem::path& path,
-                             bool use_json) {
-  replace_file(path, format_configuration_history(history), public_file_mode);
+// The change has executed, so a failure here is none of the command. Returns whether the file was written.
+bool try_save_history(const ConfigurationHistory& history, const std::filesystem::path& path) {
+  const std::string failure =
+      describe_failure([&] { replace_file(path, format_configuration_history(history), public_file_mode); });
+  if (!failure.empty()) {
+    fmt::print(stderr,
+               "Warning: configuration {} is in force, but its history is not saved: {}. Run `lemark history "
+               "export`.\n",
+               history.get_latest().number, failure);
+  }
+  return failure.empty();
+}
+
+void report_history(const ConfigurationHistory& history, const std::filesystem::path& path, bool is_saved,
+                    bool use_json) {
   const Configuration& latest = history.get_latest();
-  if (!use_json)
-    return fmt::print("The ledger is at configuration {}. Its history is in {}.\n", latest.number,
-                      path.string());
+  if (!use_json) {
+    return fmt::print("The ledger is at configuration {}.{}\n", latest.number,
+                      is_saved ? fmt::format(" Its history is in {}.", path.string()) : "");
+  }
   print_json({{"configuration_number", latest.number},
               {"digest", to_hex(compute_configuration_digest(latest))},
-              {"history_path", path.string()}});
+              {"history_path", is_saved ? Json(path.string()) : Json()}});
 }
 
 void run_sign_command(const CommandOptions& options) {
@@ -67,14 +80,14 @@ void run_submit_command(const CommandOptions& options) {
       client->get_context().get_configurations()->get_genesis(), options.proposal_paths);
   const std::filesystem::path history_path = get_history_path(options.connection);
   GovernanceClient governance(*client, options.connection.get_timeout());
+  bool is_saved = false;
   for (const SignedProposal& step : file.steps) {
     governance.submit_proposal(step,
                                [](std::string_view reason) { fmt::print(stderr, "Waiting: {}\n", reason); });
     // A new replica needs the link that adds it before the next step can finish.
-    replace_file(history_path, format_configuration_history(*client->get_context().get_configurations()),
-                 public_file_mode);
+    is_saved = try_save_history(*client->get_context().get_configurations(), history_path);
   }
-  save_and_report_history(*client->get_context().get_configurations(), history_path, options.use_json);
+  report_history(*client->get_context().get_configurations(), history_path, is_saved, options.use_json);
 }
 
 void run_freeze_command(const CommandOptions& options) {
@@ -97,7 +110,8 @@ void run_freeze_command(const CommandOptions& options) {
             "with this key; ask them to pass --rotate-key first",
             member.name);
       }
-      return save_and_report_history(history, get_history_path(options.connection), options.use_json);
+      const std::filesystem::path path = get_history_path(options.connection);
+      return report_history(history, path, try_save_history(history, path), options.use_json);
     }
     add_signature(freeze, member.name, member.key);
     try {
@@ -113,7 +127,9 @@ void run_show_command(const CommandOptions& options) {
 }
 
 void run_export_command(const CommandOptions& options) {
-  save_and_report_history(fetch_configurations(options.connection), options.output_path, options.use_json);
+  const ConfigurationHistory history = fetch_configurations(options.connection);
+  replace_file(options.output_path, format_configuration_history(history), public_file_mode);
+  report_history(history, options.output_path, /*is_saved=*/true, options.use_json);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <future>
 
+#include "api/reference.h"
 #include "common/file.h"
 #include "common/text.h"
 #include "tools/common/connect.h"
@@ -191,8 +192,9 @@ void run_submit(SubmitCommandOptions& options) {
 void run_extract(const ExtractOptions& options) {
   ClientContext context(load_configurations(options.connection));
   ReceiptJournal journal(options.journal_path, ReceiptJournal::Access::read_only, context);
+  const std::string reference = normalize_reference(options.reference);
   for (; const Receipt* receipt = journal.peek_receipt(); journal.pop_receipt()) {
-    if (receipt->get_transfer().fields.reference != options.reference) continue;
+    if (normalize_reference(receipt->get_transfer().fields.reference) != reference) continue;
     replace_file(options.receipt_path, receipt->format_text());
     fmt::print("Saved the receipt of transaction {} to {}\n", format_transaction_id(receipt->get_leaf().id),
                options.receipt_path.string());

@@ -14,6 +14,7 @@
 #include "tools/payments/status_report.h"
 #include "tools/submit/instruction_spool.h"
 #include "tools/submit/ordered_submitter.h"
+#include "tools/submit/own_entries.h"
 #include "tools/submit/receipt_journal.h"
 
 namespace lemark {
@@ -159,13 +160,22 @@ std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const Payment
 
 // Returns the number of transfers that `saved_journal` answered. Every receipt goes to `new_journal`, which
 // replaces the other one once it has the answers to all instructions that the other one covers.
+// `own_entries` are those of this run's previous pass, which stay no replays, and then those of this pass.
 size_t send_instructions(InstructionSpool& spool, InstructionBinder& binder, ReceiptJournal& saved_journal,
-                         ReceiptJournal& new_journal, Client& client, ResultWriter& results) {
-  OrderedSubmitter submitter(client,
-                             [&](const PaymentInstruction& instruction, const InstructionAnswer& answer) {
-                               if (answer.receipt) new_journal.append_receipt(*answer.receipt);
-                               results.write_result(instruction, answer);
-                             });
+                         ReceiptJournal& new_journal, Client& client, ResultWriter& results,
+                         OwnEntries& own_entries) {
+  const OwnEntries previous_entries = std::exchange(own_entries, {});
+  size_t answer_count = 0;
+  OrderedSubmitter submitter(client, [&](const PaymentInstruction& instruction, InstructionAnswer answer) {
+    const size_t index = answer_count++;
+    if (answer.receipt) {
+      new_journal.append_receipt(*answer.receipt);
+      const EntryId id = answer.receipt->get_leaf().id;
+      answer.is_replay = answer.is_replay && !previous_entries.contains_entry(index, id);
+      if (!answer.is_replay) own_entries.add_entry(index, id);
+    }
+    results.write_result(instruction, answer);
+  });
   bool is_replaced = false;
   size_t resumed_count = 0;
   spool.rewind_spool();
@@ -178,7 +188,7 @@ size_t send_instructions(InstructionSpool& spool, InstructionBinder& binder, Rec
     PaymentInstruction instruction = spool.read_instruction();
     binder.assign_binding(index, instruction);
     std::optional<Receipt> receipt = take_saved_receipt(saved_journal, instruction);
-    if (receipt) ++resumed_count;
+    if (receipt && !previous_entries.contains_entry(index, receipt->get_leaf().id)) ++resumed_count;
     submitter.submit_instruction(std::move(instruction), std::move(receipt));
   }
   submitter.wait_for_answers();
@@ -189,7 +199,7 @@ size_t send_instructions(InstructionSpool& spool, InstructionBinder& binder, Rec
 // Returns false, and publishes no report, if the client has adopted a disaster recovery meanwhile, which can
 // have revoked the receipts of this run.
 bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Client& client,
-                     SentMessages& sent_messages, SubmissionSummary& summary) {
+                     SentMessages& sent_messages, OwnEntries& own_entries, SubmissionSummary& summary) {
   const auto configuration = fetch_configuration(client);
   const auto history = client.get_context().get_configurations();
   options.file.min_duplicate_window_seconds = find_min_duplicate_window(*history);
@@ -218,7 +228,8 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
   try {
     InstructionBinder binder(client, sent_messages);
     if (format == PaymentFormat::iso20022) bind_instructions(spool, binder);
-    summary.resumed_count = send_instructions(spool, binder, journal, new_journal, client, results);
+    summary.resumed_count =
+        send_instructions(spool, binder, journal, new_journal, client, results, own_entries);
   } catch (const Error& error) {
     new_journal.sync_journal();
     std::filesystem::remove(partial_path);
@@ -258,9 +269,10 @@ PaymentFormat check_payment_file(const SubmissionOptions& options, const Configu
 
 SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDirectory& directory,
                                       Client& client, SentMessages& sent_messages) {
+  OwnEntries own_entries;
   for (size_t revoked_count = 0;;) {
     SubmissionSummary summary;
-    const bool is_complete = try_submit_file(options, directory, client, sent_messages, summary);
+    const bool is_complete = try_submit_file(options, directory, client, sent_messages, own_entries, summary);
     revoked_count = summary.revoked_count += revoked_count;
     if (is_complete) return summary;
   }
