@@ -219,3 +219,18 @@ def test_replica_refuses_an_unchecked_cursor_at_a_reused_index(cluster, tmp_path
     first_index, last_index, resume_cursor = map(int, REVOCATION_PATTERN.search(error.details()).groups())
     assert kept.index <= resume_cursor == first_index - 1 and last_index == lost.index
     assert client.start_call("Watch", member="bank02", cursor=resume_cursor).exception() is None
+
+
+def test_payload_of_a_revoked_receipt_is_not_that_of_its_successor(cluster, tmp_path):
+    kept = pay_bank02(cluster, "kept", 1)[0]
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept.index)
+    payer = cluster.connect_client("bank01")
+    lost = payer.submit_transfers(create_transfers("lost", 100, payload=b"lost"))[-1].receipt
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    client = cluster.connect_client("bank01")
+    answers = client.submit_transfers(create_transfers("new", 200, payload=b"new"))
+    assert lost.index in {answer.receipt.index for answer in answers}
+    assert client.get_payload(kept) == b""
+    with pytest.raises(lemark.VerificationError, match="revoked"):
+        client.get_payload(lost)

@@ -212,7 +212,7 @@ class Client:
 
     def get_payload(self, receipt: Receipt) -> bytes:
         """Fetches the payload of a committed transfer, and verifies it and the member's signature."""
-        return read_payload(self._connections, receipt.index, self._get_deadline())
+        return read_payload(self._connections, receipt, self._get_deadline())
 
     def read_transfers(
         self, cursor: int | None = 0, member: str | None = None, wait: bool = False

@@ -80,8 +80,10 @@ def read_page(connections: Connections, request: ledger_pb2.WatchRequest, deadli
     return result
 
 
-def read_payload(connections: Connections, index: int, deadline: float) -> bytes:
-    def read_replica(replica: Replica, timeout: float) -> bytes:
+def read_payload(connections: Connections, expected_receipt: Receipt, deadline: float) -> bytes:
+    index = expected_receipt.index
+
+    def read_replica(replica: Replica, timeout: float) -> tuple[Receipt, bytes]:
         request = ledger_pb2.GetSignedTransferRequest(index=index, min_commit_index=connections.commit_index)
         response = connections.call_replica(
             replica, "GetSignedTransfer", request, ledger_pb2.GetSignedTransferResponse, timeout
@@ -98,9 +100,16 @@ def read_payload(connections: Connections, index: int, deadline: float) -> bytes
             response.proof,
         )
         verify_authorization(connections.verifier.configurations, receipt, response.payload, authorization)
-        return response.payload
+        return receipt, response.payload
 
-    return read_with_retries(connections, deadline, read_replica)
+    receipt, payload = read_with_retries(connections, deadline, read_replica)
+    if receipt.leaf_bytes != expected_receipt.leaf_bytes:
+        raise VerificationError(
+            f"index {index} holds transaction {receipt.leaf.transaction_id}, not the receipt's "
+            f"{expected_receipt.leaf.transaction_id}; a disaster recovery has revoked the receipt, "
+            "or it is from another ledger"
+        )
+    return payload
 
 
 class SequenceChecker:

@@ -128,6 +128,10 @@ void StatementReports::write_entry(const StatementEntry& entry) {
   if (camt_file_) {
     const std::string payload =
         payload_reader_ && has_payload(entry.fields) ? payload_reader_->read_next_payload() : "";
+    if (!payload.empty() && compute_sha256({to_byte_view(payload)}) != entry.fields.payload_digest) {
+      throw_error(ErrorCode::unavailable, "a disaster recovery has replaced transaction {}; export again",
+                  format_transaction_id(entry.id));
+    }
     camt_file_->write_text(format_camt_entry(entry, payload));
   }
   if (!csv_file_) return;
