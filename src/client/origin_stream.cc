@@ -13,6 +13,8 @@ constexpr Duration suspicion_timeout = 100ms;
 constexpr Duration probe_timeout = 1s;
 // A batch extends the answer timeout by 1 us for this many bytes.
 constexpr size_t bytes_per_microsecond = 16;
+// Bounds the time for which a replica can hold its client by false reports of an upload.
+constexpr size_t min_upload_bytes_per_millisecond = 16;
 
 }  // namespace
 
@@ -29,10 +31,27 @@ void OriginStream::maintain_stream(TimePoint now) {
   next_check_time_ = now + min_check_interval;
   connections_.track_replicas(now);
   if (last_replica_ == no_replica) format_version_ = tracker_.get_format_version();
+  if (is_uploading(now)) {
+    silence_start_time_ = now;
+    return close_candidate();
+  }
   if (bypass_.check_progress(has_origins() ? last_replica_ : no_replica, now)) close_stream();
   if (stream_) check_stream(now);
   if (is_searching_) tracker_.request_polls(now);
   if (!stream_) open_stream(now);
+}
+
+// The answers and the status polls wait behind the upload, so their absence shows no failure. A gap between
+// reports can be a retransmission, and is tolerated in proportion to the time for which the link has been
+// busy.
+bool OriginStream::is_uploading(TimePoint now) const {
+  if (!is_ready_ || unanswered_count_ == 0) return false;
+  const auto [first_time, last_time] = stream_->get_upload_progress();
+  const auto max_gap = std::min(last_time - first_time, http2::UploadProgress::max_report_gap) +
+                       2 * http2::upload_report_interval;
+  const size_t message_bytes = std::min(sent_bytes_, max_unanswered_batch_bytes_ + submit_group_bytes);
+  return now - last_time < max_gap &&
+         now - wait_start_time_ < std::chrono::milliseconds(message_bytes / min_upload_bytes_per_millisecond);
 }
 
 void OriginStream::open_stream(TimePoint now) {
@@ -144,9 +163,10 @@ void OriginStream::handle_candidate_result(bool is_accepted) {
 
 void OriginStream::send_batch(SubmitStream::Request request) {
   if (unanswered_count_++ == 0) {
-    silence_start_time_ = Clock::now();
-    max_unanswered_batch_bytes_ = 0;
+    silence_start_time_ = wait_start_time_ = Clock::now();
+    max_unanswered_batch_bytes_ = sent_bytes_ = 0;
   }
+  sent_bytes_ += request.batch->encoded.size();
   max_unanswered_batch_bytes_ = std::max(max_unanswered_batch_bytes_, request.batch->encoded.size());
   request.may_forward = has_origins() || bypass_.is_bypassing();
   stream_->send_request(std::move(request));
@@ -180,6 +200,7 @@ void OriginStream::handle_response(const v1::SubmitResponse& response) {
   if (!has_origins()) close_candidate();
   if (response.is_final()) {
     silence_start_time_ = Clock::now();
+    if (!response.has_error()) wait_start_time_ = silence_start_time_;
     if (unanswered_count_ > 0) --unanswered_count_;
   }
   try {

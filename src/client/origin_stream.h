@@ -55,6 +55,8 @@ class OriginStream {
   void handle_failure(const Error& error);
   // Closes the stream and returns true if `error` is permanent, and no second replica has been asked yet.
   bool retry_refusal(const Error& error);
+  // Whether the replica is still receiving a batch, on a slow link.
+  bool is_uploading(TimePoint now) const;
   bool is_suspect(TimePoint time) const;
   void check_stream(TimePoint now);
   void check_origin(TimePoint now);
@@ -77,7 +79,9 @@ class OriginStream {
   FormatVersion format_version_;
   size_t unanswered_count_ = 0;
   size_t max_unanswered_batch_bytes_ = 0;
+  size_t sent_bytes_ = 0;  // Since unanswered_count_ was 0.
   TimePoint silence_start_time_;
+  TimePoint wait_start_time_;  // Unlike silence_start_time_, it ignores the progress of an upload.
   Duration answer_timeout_{};
   TimePoint next_check_time_;
   bool is_searching_ = false;

@@ -13,6 +13,9 @@ class StreamCall : public http2::Stream {
   bool has_started() const { return has_response_ || (connection_ && connection_->is_established()); }
   bool has_ended() const { return !is_open(); }
   bool has_own_connection() const { return has_own_connection_; }
+  http2::UploadProgress get_upload_progress() const {
+    return connection_ ? connection_->get_upload_progress() : http2::UploadProgress();
+  }
   // Closes the connection, unless another call uses it.
   void release_connection() {
     if (connection_ && connection_->get_stream_count() == 1)

@@ -198,20 +198,34 @@ void Connection::read_socket() {
 }
 
 void Connection::process_input() {
-  if (!tls_.get_input().empty()) silent_interval_count_ = 0;
+  const bool has_input = !tls_.get_input().empty();
+  if (has_input) silent_interval_count_ = 0;
+  bool has_incomplete_record = false;
   input_cost_bytes_ += tls_.get_input().size();
   std::array<uint8_t, tls_record_bytes> plaintext;  // NOLINT(*-member-init)
   // `plaintext` takes a whole record, so OpenSSL holds none back once it has consumed the input.
   while (!is_closed() && !tls_.get_input().empty()) {
     const Result<size_t> size = capture_error([&] { return tls_.decrypt_bytes(plaintext); });
     if (const auto* error = std::get_if<Error>(&size)) return close_connection(error->what());
+    has_incomplete_record = std::get<size_t>(size) == 0;
     const ssize_t result = nghttp2_session_mem_recv(session_, plaintext.data(), std::get<size_t>(size));
     if (result < 0) close_connection(fmt::format("HTTP/2: {}", nghttp2_strerror(static_cast<int>(result))));
     if (quota_ && input_cost_bytes_ > max_read_cost_bytes) close_connection("the peer sent too many frames");
   }
   tls_.set_input({});
+  if (quota_ && has_input) report_upload_progress(has_incomplete_record || has_incomplete_message_);
   if (nghttp2_session_want_write(session_) != 0 || nghttp2_session_want_read(session_) == 0) request_flush();
   if (quota_) throttle_input();
+}
+
+void Connection::report_upload_progress(bool is_input_incomplete) {
+  if (!is_input_incomplete) return next_upload_report_time_.reset();
+  const TimePoint now = Clock::now();
+  if (next_upload_report_time_) {
+    if (now < *next_upload_report_time_) return;
+    nghttp2_submit_window_update(session_, NGHTTP2_FLAG_NONE, 0, upload_report_increment);
+  }
+  next_upload_report_time_ = now + upload_report_interval;
 }
 
 void Connection::throttle_input() {

@@ -16,6 +16,23 @@ struct CallHeaders {
   uint64_t configuration_number = 0;
 };
 
+// While a message takes longer than upload_report_interval to arrive, a server reports its bytes with a
+// WINDOW_UPDATE of the connection by upload_report_increment. A client that does not know this convention
+// needs no answer, and its keepalive counts the frame as input.
+constexpr auto upload_report_interval = std::chrono::milliseconds(20);
+constexpr int32_t upload_report_increment = 1;
+
+struct UploadProgress {
+  static constexpr Clock::duration max_report_gap = std::chrono::seconds(1);
+
+  TimePoint first_report_time;
+  TimePoint last_report_time;
+
+  void record_report(TimePoint now) {
+    if (now - std::exchange(last_report_time, now) > max_report_gap) first_report_time = now;
+  }
+};
+
 // What both ends of a connection share: a socket, TLS, HTTP/2 and the open streams. Methods run on the
 // loop's thread, and call no handler of a stream before they return.
 class Connection : public SocketHandler, public std::enable_shared_from_this<Connection> {
@@ -28,6 +45,9 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
   bool is_closed() const { return close_reason_.has_value(); }
   // Ends each stream with the status `unavailable` and the message `reason`.
   void close_connection(std::string reason);
+  // On a client: the latest series of the server's reports that the bytes of an incomplete message are
+  // arriving.
+  const UploadProgress& get_upload_progress() const { return upload_progress_; }
   size_t get_stream_count() const { return streams_.size(); }
 
  protected:
@@ -73,6 +93,7 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
   void receive_call(int32_t stream_id);
   void read_socket();
   void process_input();
+  void report_upload_progress(bool is_input_incomplete);
   void throttle_input();
   void request_flush();
   void flush_output();
@@ -89,6 +110,9 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
   std::optional<std::string> close_reason_;
   EventLoop::TimerId timer_;
   Bytes early_input_;  // Ciphertext that arrived with the end of the handshake.
+  UploadProgress upload_progress_;
+  std::optional<TimePoint> next_upload_report_time_;  // Set while the input is incomplete.
+  bool has_incomplete_message_ = false;               // Of the stream that has last received data.
   size_t input_cost_bytes_ = 0;
   uint32_t events_ = 0;
   int silent_interval_count_ = 0;

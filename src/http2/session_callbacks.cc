@@ -172,6 +172,9 @@ int SessionCallbacks::handle_received_frame(nghttp2_session* session, const nght
   Connection& connection = to_connection(context);
   const int32_t stream_id = frame->hd.stream_id;
   if (is_request(*frame)) connection.receive_call(stream_id);
+  if (frame->hd.type == NGHTTP2_WINDOW_UPDATE && stream_id == 0 &&
+      frame->window_update.window_size_increment == upload_report_increment)
+    connection.upload_progress_.record_report(Clock::now());
   Stream* stream = is_stream_end(*frame) ? connection.find_stream(stream_id) : nullptr;
   if (stream == nullptr) return 0;
   if (connection.quota_) {

@@ -64,7 +64,9 @@ void Stream::resume_input() {
   });
 }
 
-bool Stream::accepts_input() const { return is_open() && !cancel_status_ && !(quota_ && final_status_); }
+bool Stream::accepts_input() const {
+  return is_open() && !is_input_discarded_ && !cancel_status_ && !(quota_ && final_status_);
+}
 
 void Stream::run_handler(const auto& handler) {
   try {
@@ -86,6 +88,9 @@ void Stream::receive_bytes(ByteView bytes) {
   if (input_.empty()) bytes = bytes.subspan(deliver_messages(bytes));
   if (accepts_input()) input_.insert(input_.end(), bytes.begin(), bytes.end());
   deliver_input();
+  if (is_open())
+    connection_->has_incomplete_message_ =
+        accepts_input() && !is_paused_ && received_bytes_ > delivered_bytes_;
   if (is_paused_ && accepts_input() && received_bytes_ > delivered_bytes_) record_paused_input();
 }
 

@@ -42,6 +42,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
   // messages once the status has arrived.
   void pause_input() { is_paused_ = true; }
   void resume_input();
+  // Drops all further input.
+  void discard_input() { is_input_discarded_ = true; }
 
   // False before the call starts, and from handle_close on.
   bool is_open() const { return connection_ != nullptr; }
@@ -110,6 +112,7 @@ class Stream : public std::enable_shared_from_this<Stream> {
   uint64_t delivered_bytes_ = 0;
   std::list<PausedRange> paused_ranges_;
   bool is_paused_ = false;
+  bool is_input_discarded_ = false;
   bool is_input_end_pending_ = false;
 
   Bytes output_;

@@ -134,6 +134,12 @@ void Replica::read_consistency(const ConsistencyQuery& query, Callback<Consisten
   components_->runtime.make_progress();
 }
 
+void Replica::wait_for_barrier(LogIndex min_commit_index,
+                               std::function<void(const std::optional<Error>&)> callback) {
+  components_->read_barrier.wait_for_barrier(min_commit_index, std::move(callback));
+  components_->runtime.make_progress();
+}
+
 void Replica::report_misencoded_answer() { components_->answer_gate.record_misencoded_answer(); }
 
 void Replica::hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback) {

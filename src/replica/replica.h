@@ -48,6 +48,9 @@ class Replica {
   void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
+  // `callback` gets no error if get_configurations has every configuration that had committed before this
+  // call.
+  void wait_for_barrier(LogIndex min_commit_index, std::function<void(const std::optional<Error>&)> callback);
   // Reports that a response differs from the answer that it encodes. That is an illegal step.
   void report_misencoded_answer();
 

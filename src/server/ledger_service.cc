@@ -47,7 +47,8 @@ void handle_get_history(ServiceContext& /*context*/,
 
 void add_ledger_service(RpcServer& server) {
   server.add_method("/lemark.v1.Ledger/Submit", [](RpcServer::Thread& thread, SharedCaller caller) {
-    return std::make_shared<SubmitSession>(thread.loop, thread.submit_queue, std::move(caller));
+    return std::make_shared<SubmitSession>(thread.loop, thread.submit_queue, thread.denial_check,
+                                           std::move(caller));
   });
   add_point_read_methods(server);
   add_member_read_methods(server);

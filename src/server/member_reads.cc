@@ -26,18 +26,21 @@ void handle_watch(ServiceContext& context, UnaryCall<v1::WatchRequest, v1::Watch
   call.begin_client_request();
   WatchQuery query = from_proto(call.get_request());
   call.get_caller().require_account_access(query.member);
-  if (context.host.get_configuration()->find_member(query.member) == nullptr) {
-    throw_error(ErrorCode::not_found, "{} is not a member", query.member);
-  }
-  auto callback = call.create_read_callback<WatchAnswer>(
+  const auto require_member = [member = query.member](const Configuration& configuration) {
+    if (configuration.find_member(member) == nullptr)
+      throw_error(ErrorCode::not_found, "{} is not a member", member);
+  };
+  const LogIndex min_commit_index = query.min_commit_index;
+  const auto callback = call.create_read_callback<WatchAnswer>(
       [](const WatchAnswer& answer) { return to_proto(answer); }, ResponseThread::worker);
-  call.post_request([query = std::move(query), callback = std::move(callback),
-                     is_checked = call.get_request().is_cursor_checked()](Replica& replica) mutable {
+  auto read_feed = [query = std::move(query), callback,
+                    is_checked = call.get_request().is_cursor_checked()](Replica& replica) mutable {
     if (query.cursor && !is_checked) {
       if (const auto error = find_unchecked_cursor_error(replica, *query.cursor)) return callback(*error);
     }
-    replica.read_feed(std::move(query), std::move(callback));
-  });
+    replica.read_feed(std::move(query), callback);
+  };
+  post_checked_request(context.host, min_commit_index, require_member, std::move(read_feed), callback);
 }
 
 void handle_get_signed_transfer(

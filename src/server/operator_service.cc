@@ -11,22 +11,22 @@ void handle_transfer_leadership(
     ServiceContext& context, UnaryCall<v1::TransferLeadershipRequest, v1::TransferLeadershipResponse>& call) {
   call.get_caller().require_role(CallerRole::operator_role);
   ReplicaId target = no_replica;
-  if (call.get_request().has_target_id()) {
-    const uint32_t target_id = call.get_request().target_id();
-    target = static_cast<ReplicaId>(std::min<uint32_t>(target_id, no_replica));
-    if (!contains_replica(context.host.get_configuration()->get_voters(), target)) {
+  const bool has_target = call.get_request().has_target_id();
+  const uint32_t target_id = call.get_request().target_id();
+  if (has_target) target = static_cast<ReplicaId>(std::min<uint32_t>(target_id, no_replica));
+  const auto require_voter = [has_target, target, target_id](const Configuration& configuration) {
+    if (has_target && !contains_replica(configuration.get_voters(), target))
       throw_error(ErrorCode::invalid_argument, "target r{} is not a voter", target_id);
-    }
-  }
+  };
   spdlog::info("{} requested a leadership transfer", call.get_caller().name);
   auto callback = call.create_callback<ReplicaId>([](ReplicaId leader) {
     v1::TransferLeadershipResponse response;
     if (leader != no_replica) response.set_leader_id(leader);
     return response;
   });
-  call.post_request([target, callback = std::move(callback)](Replica& replica) {
-    replica.hand_over_leadership(target, callback);
-  });
+  post_checked_request(
+      context.host, 0, require_voter,
+      [target, callback](Replica& replica) { replica.hand_over_leadership(target, callback); }, callback);
 }
 
 void handle_set_draining(ServiceContext& context,

@@ -13,7 +13,10 @@ StatusQuery authorize_query(const Caller& caller, StatusQuery query) {
   caller.require_status_access(query);
   // Only the leaf shows whether the caller is party to another member's transfer.
   const auto* key = std::get_if<ReferenceKey>(&query.key);
-  if (key != nullptr && !caller.can_read_member(key->member)) query.include_receipt = true;
+  if (key != nullptr && !caller.can_read_member(key->member)) {
+    query.include_receipt = true;
+    query.allow_stale_absence = false;  // The caller gets an absence as the final permission_denied.
+  }
   return query;
 }
 

@@ -107,7 +107,7 @@ void ReadSession::start_query(const std::shared_ptr<OpenRequest>& request, size_
 void ReadSession::add_answer(const OpenRequest& request, size_t offset, ReadAnswer answer) {
   if (!is_open()) return;
   try {
-    if (!std::holds_alternative<Error>(answer)) context_.callers.require_current_caller(*request.caller);
+    context_.callers.require_current_caller(*request.caller);
     if (auto* status = std::get_if<StatusAnswer>(&answer)) {
       authorize_answer(*request.caller, std::get<StatusQuery>(std::get<ReadQuery>(request.queries[offset])),
                        *status);

@@ -31,6 +31,7 @@ class ReplicaHost : private Environment {
   // Runs `request` on the replica thread. This and the getters are thread-safe.
   void post_request(Request request);
   std::shared_ptr<const Configuration> get_configuration() const;
+  const PublicKey& get_public_key() const { return public_key_; }
   const PeerTransport& get_transport() const { return transport_; }
   // These only on the replica thread.
   // Gives the CallerRegistry the replica's configuration, which apply_configuration does only after the

@@ -6,6 +6,30 @@ namespace {
 // Adds half of this on average, to a request and to its response (journal/rpc-server.md).
 constexpr auto max_poll_interval = std::chrono::microseconds(500);
 
+// The call of a key that belongs to no party of the replica's configuration. It keeps none of its input.
+class UnknownKeyCall final : public http2::Stream {
+ public:
+  UnknownKeyCall(RpcServer::Thread& thread, const PublicKey& key, Error denial)
+      : thread_(thread), key_(key), denial_(std::move(denial)) {}
+
+ private:
+  void handle_start() override {
+    discard_input();
+    ServiceContext& context = thread_.loop.get_context();
+    thread_.denial_check.confirm_denial(
+        denial_, [&context, key = key_] { context.callers.get_caller(key); },
+        [&context, self = shared_from_this()](const Error& error) {
+          context.metrics.count_request_error(error.get_code());
+          self->finish_output(http2::to_status(error));
+        });
+  }
+  void handle_message(ByteView /*message*/) override {}
+
+  RpcServer::Thread& thread_;
+  const PublicKey key_;
+  const Error denial_;
+};
+
 }  // namespace
 
 void RpcServer::add_public_method(const std::string& path,
@@ -15,17 +39,23 @@ void RpcServer::add_public_method(const std::string& path,
 
 void RpcServer::add_method(const std::string& path,
                            std::function<SharedStream(Thread&, SharedCaller)> create_stream) {
-  add_public_method(path, [this, create_stream = std::move(create_stream)](const http2::IncomingCall& call) {
-    std::unique_ptr<Thread>& thread = threads_[call.loop_index];
-    if (!thread) thread = std::make_unique<Thread>(context_, call.loop);
-    try {
-      return create_stream(*thread,
-                           context_.callers.get_caller(call.client_key, call.headers.configuration_number));
-    } catch (const Error& error) {
-      context_.metrics.count_request_error(error.get_code());
-      throw;
-    }
-  });
+  add_public_method(
+      path,
+      [this, create_stream = std::move(create_stream)](const http2::IncomingCall& call) -> SharedStream {
+        std::unique_ptr<Thread>& thread = threads_[call.loop_index];
+        if (!thread) thread = std::make_unique<Thread>(context_, call.loop);
+        try {
+          return create_stream(
+              *thread, context_.callers.get_caller(call.client_key, call.headers.configuration_number));
+        } catch (const Error& error) {
+          // PortProbe has the replica's own key, and needs an answer without a majority too.
+          if (error.get_code() == ErrorCode::permission_denied && call.client_key &&
+              *call.client_key != context_.host.get_public_key())
+            return std::make_shared<UnknownKeyCall>(*thread, *call.client_key, error);
+          context_.metrics.count_request_error(error.get_code());
+          throw;
+        }
+      });
 }
 
 void RpcServer::start_server(const TlsIdentity& identity) {

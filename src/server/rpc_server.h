@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http2/server.h"
+#include "server/denial_check.h"
 #include "server/submit_queue.h"
 #include "server/unary_call.h"
 
@@ -18,6 +19,7 @@ class RpcServer {
 
     ServiceLoop loop;
     SubmitQueue submit_queue{loop};
+    DenialCheck denial_check{loop};
   };
   using SharedStream = std::shared_ptr<http2::Stream>;
 

@@ -79,10 +79,20 @@ v1::SubmitResponse encode_response(const SubmitJob& job, SubmitUpdate& update) {
   return response;
 }
 
+// Omits the batch, which a request that only awaits its refusal need not keep.
+v1::SubmitRequest create_answer_settings(const v1::SubmitRequest& request) {
+  v1::SubmitRequest settings;
+  settings.set_request_id(request.request_id());
+  return settings;
+}
+
 }  // namespace
 
-SubmitSession::SubmitSession(ServiceLoop& loop, SubmitQueue& queue, SharedCaller caller)
-    : ServerCall(loop, std::move(caller), http2::default_max_message_bytes), queue_(queue) {
+SubmitSession::SubmitSession(ServiceLoop& loop, SubmitQueue& queue, DenialCheck& denial_check,
+                             SharedCaller caller)
+    : ServerCall(loop, std::move(caller), http2::default_max_message_bytes),
+      queue_(queue),
+      denial_check_(denial_check) {
   ++usage_.stream_count;
 }
 
@@ -143,7 +153,11 @@ void SubmitSession::accept_request(ParsedSubmitRequest& parsed, const Result<Sha
                fmt::format("further_requests is nested or has more than {} requests; none was executed",
                            max_submit_group_count - 1)});
   }
-  if (const auto* error = std::get_if<Error>(&caller)) return refuse_job(*job, *error);
+  if (const auto* error = std::get_if<Error>(&caller)) {
+    charge_calls(1);
+    job->request = create_answer_settings(job->request);
+    return confirm_denial(job, {.error = *error, .is_final = true});
+  }
   job->caller = std::get<SharedCaller>(caller);
   if (const bool is_draining = context_.is_draining; is_draining || job->is_probe)
     return answer_probe(job, is_draining);
@@ -240,14 +254,29 @@ void SubmitSession::cancel_expired_jobs() {
 
 // The job keeps its owner alive.
 void SubmitSession::post_update(const SharedSubmitJob& job, SubmitUpdate update) {
-  get_loop().post_task(
-      [this, job, update = std::move(update)]() mutable { add_response(*job, std::move(update)); });
+  get_loop().post_task([this, job, update = std::move(update)]() mutable {
+    if (update.error && update.error->get_code() == ErrorCode::permission_denied)
+      return confirm_denial(job, std::move(update));
+    add_response(*job, std::move(update));
+  });
   thread_local uint32_t update_count = 0;
   if (update_count++ % updates_per_stage_sample != 0) return;
   get_loop().post_task([&metrics = context_.metrics, &loop = get_loop(), start_time = http2::Clock::now()] {
     loop.defer_task(
         [&metrics, start_time] { metrics.record_stage("response", get_elapsed_time(start_time)); });
   });
+}
+
+// Intake checks the key against the executed configuration, which can precede the one that admitted the
+// caller.
+void SubmitSession::confirm_denial(const SharedSubmitJob& job, SubmitUpdate update) {
+  const Error denial = update.error.value();
+  denial_check_.confirm_denial(
+      denial, [this] { get_current_caller()->require_active_member(); },
+      [this, job, update = std::move(update)](const Error& error) mutable {
+        update.error = error;
+        add_response(*job, std::move(update));
+      });
 }
 
 void SubmitSession::refuse_job(SubmitJob& job, const Error& error) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/denial_check.h"
 #include "server/request_parsing.h"
 #include "server/server_call.h"
 #include "server/submit_queue.h"
@@ -9,7 +10,7 @@ namespace lemark {
 // One Submit stream. Its batches pass through the SubmitQueue, and reach the replica in the order of arrival.
 class SubmitSession final : public ServerCall, public SubmitJobOwner {
  public:
-  SubmitSession(ServiceLoop& loop, SubmitQueue& queue, SharedCaller caller);
+  SubmitSession(ServiceLoop& loop, SubmitQueue& queue, DenialCheck& denial_check, SharedCaller caller);
 
  private:
   void handle_start() override;
@@ -28,6 +29,8 @@ class SubmitSession final : public ServerCall, public SubmitJobOwner {
   void cancel_expired_jobs();
   // Thread-safe.
   void post_update(const SharedSubmitJob& job, SubmitUpdate update);
+  // Sends `update`, whose error is permission_denied, with the error that DenialCheck selects.
+  void confirm_denial(const SharedSubmitJob& job, SubmitUpdate update);
   void refuse_job(SubmitJob& job, const Error& error);
   void add_response(SubmitJob& job, SubmitUpdate update);
   void send_responses();
@@ -35,6 +38,7 @@ class SubmitSession final : public ServerCall, public SubmitJobOwner {
   void advance_stream();
 
   SubmitQueue& queue_;
+  DenialCheck& denial_check_;
   const uint8_t stream_number_ = usage_.next_stream_number++;
   std::list<SharedSubmitJob> open_jobs_;
   std::deque<SharedSubmitJob> dequeued_jobs_;  // Until they and all earlier ones are checked.

@@ -75,6 +75,12 @@ class UnaryCall final : public UnaryCallBase {
     };
     return [this, callback = create_callback<Value>(build_if_permitted, thread)](Result<Value> result) {
       context_.host.refresh_callers();
+      // An error such as not_found describes that state too.
+      try {
+        if (std::holds_alternative<Error>(result)) context_.callers.require_current_caller(*caller_);
+      } catch (const Error& error) {
+        result = error;
+      }
       callback(std::move(result));
     };
   }

@@ -1,6 +1,7 @@
 """TCP proxies between the clients and the replicas of a test cluster."""
 
 import math
+import random
 import socket
 import socketserver
 import threading
@@ -18,6 +19,8 @@ class ClientProxy(socketserver.ThreadingTCPServer):
     generation = 0
     delay_seconds = 0
     bytes_per_second = math.inf
+    # Without it, a connection carries nothing from the replica for as long as the client has bytes to send.
+    is_duplex = False
 
     def __init__(self, address, target_port):
         host, port = address.split(":")
@@ -31,10 +34,14 @@ class ClientProxy(socketserver.ThreadingTCPServer):
         """A chunk occupies a limited link for at most 10 ms."""
         return reader.recv(int(min(1 << 16, self.bytes_per_second / 100)))
 
+    def _select_reader(self, source, target):
+        readers = select([source, target], [], [])[0]
+        return random.choice(readers) if self.is_duplex else readers[0]
+
     def finish_request(self, source, _):
         generation = self.generation
         with suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
-            while data := self._receive_chunk(reader := select([source, target], [], [])[0][0]):
+            while data := self._receive_chunk(reader := self._select_reader(source, target)):
                 time.sleep(self.delay_seconds)
                 with self.link_lock:
                     time.sleep(len(data) / self.bytes_per_second)

@@ -62,10 +62,19 @@ _MAX_STATUS_TIMEOUT_SECONDS = 2.0
 _MIN_BACKOFF_SECONDS = 0.002
 _MAX_BACKOFF_SECONDS = 0.1
 _MAX_CACHED_CERTIFICATE_COUNT = 256
+# A poll that expires unsent can fail the whole connection, so one that waits behind an upload gets this long.
+_QUEUED_POLL_TIMEOUT_SECONDS = 600.0
+# A poll waits behind an upload if it takes this much longer than one on the secondary channel.
+_MIN_QUEUEING_SECONDS = 0.04
+_HANDSHAKE_TIMEOUT_FACTOR = 3
 
 
 def _is_denial(call: Any) -> bool:
     return _PERMANENT_ERRORS.get(call.code()) is PermissionDeniedError
+
+
+class AttemptTimeoutError(UnavailableError):
+    """Internal: one attempt has had no answer in time."""
 
 
 class RetrySchedule:
@@ -89,6 +98,8 @@ class RetrySchedule:
 
     def record_failure(self, replica: Replica, error: Any) -> None:
         """Takes a grpc.RpcError or a LemarkError. Raises if a retry would fail in the same way."""
+        if isinstance(error, AttemptTimeoutError):
+            self._attempt_seconds *= 2
         if isinstance(error, LemarkError):
             self.last_failure = f"{replica.name}: {error}"
             return
@@ -113,6 +124,10 @@ class Connections:
         self._lock = threading.Lock()
         self._history_lock = threading.Lock()
         self._channels: dict[Replica, grpc.Channel] = {}
+        # Only for status polls, while an upload occupies the replica's first channel.
+        self._secondary_channels: dict[Replica, grpc.Channel] = {}
+        self._secondary_responders: set[Replica] = set()
+        self._queued_polls: dict[Replica, tuple[Any, float]] = {}  # With their start times.
         self._certificates: dict[Checkpoint, Certificate] = {}
         self._history_path = history_path
         self._history_file_version = (0, 0)
@@ -121,7 +136,7 @@ class Connections:
     def close_channels(self) -> None:
         self.is_closed.set()
         with self._lock:
-            for channel in self._channels.values():
+            for channel in (*self._channels.values(), *self._secondary_channels.values()):
                 channel.close()
 
     def raise_commit_index(self, index: int) -> None:
@@ -156,19 +171,20 @@ class Connections:
         with suppress(UnavailableError):  # The client is closed.
             list(itertools.islice(statuses, majority_count))
 
-    def get_method(self, replica: Replica, call_type: str, method: str, response_type: Any) -> Any:
+    def get_method(
+        self, replica: Replica, call_type: str, method: str, response_type: Any, is_secondary: bool = False
+    ) -> Any:
         """`call_type` names a method of grpc.Channel, such as "unary_unary"."""
         with self._lock:
             if self.is_closed.is_set():
                 raise UnavailableError("the client is closed")
-            if replica not in self._channels:
+            channels = self._secondary_channels if is_secondary else self._channels
+            if replica not in channels:
                 credentials = grpc.ssl_channel_credentials(
                     create_trust_anchor(replica.public_key), *self._identity
                 )
-                self._channels[replica] = grpc.secure_channel(
-                    replica.client_address, credentials, _CHANNEL_OPTIONS
-                )
-            return getattr(self._channels[replica], call_type)(
+                channels[replica] = grpc.secure_channel(replica.client_address, credentials, _CHANNEL_OPTIONS)
+            return getattr(channels[replica], call_type)(
                 f"/lemark.v1.Ledger/{method}",
                 lambda request: request.SerializeToString(),
                 response_type.FromString,
@@ -220,24 +236,62 @@ class Connections:
         for replica, call, seconds in self._poll_replicas(timeout):
             yield replica, call.result() if call.code() == grpc.StatusCode.OK else None, seconds
 
+    def _start_poll(self, replica: Replica, timeout: float, is_secondary: bool = False) -> Any:
+        response_type = ledger_pb2.GetReplicaStatusResponse
+        method = self.get_method(replica, "unary_unary", "GetReplicaStatus", response_type, is_secondary)
+        # gRPC reconnects a failed channel promptly only while a call waits on it.
+        request = ledger_pb2.GetReplicaStatusRequest()
+        return self.start_call(method.future, request, timeout, wait_for_ready=True)
+
+    def _poll_during_upload(
+        self, replica: Replica, timeout: float, report_call: Callable[[Any], None]
+    ) -> None:
+        """Polls on both channels, and reports one call.
+
+        If only the secondary channel answers, the replica runs, and the first is still carrying bytes.
+        """
+        start_time = time.monotonic()
+        report_lock = threading.Lock()
+
+        def finish_queued_poll(call: Any) -> None:
+            if call.code() == grpc.StatusCode.OK and report_lock.acquire(blocking=False):
+                report_call(call)
+
+        def finish_secondary_poll(call: Any) -> None:
+            if call.code() == grpc.StatusCode.OK:
+                self._secondary_responders.add(replica)
+                if not queued_poll.done() and start_time - queue_time >= _MIN_QUEUEING_SECONDS:
+                    self.tracker.record_link_activity(replica)
+            if report_lock.acquire(blocking=False):
+                report_call(call)
+
+        queued_poll: Any
+        queued_poll, queue_time = self._queued_polls.get(replica, (None, start_time))
+        if queued_poll is None or queued_poll.done():
+            queued_poll, queue_time = self._start_poll(replica, _QUEUED_POLL_TIMEOUT_SECONDS), start_time
+            self._queued_polls[replica] = queued_poll, queue_time
+            queued_poll.add_done_callback(finish_queued_poll)
+        if replica not in self._secondary_responders:
+            timeout *= _HANDSHAKE_TIMEOUT_FACTOR
+        self._start_poll(replica, timeout, True).add_done_callback(finish_secondary_poll)
+
     def _poll_replicas(self, timeout: float) -> Iterator[tuple[Replica, Any, float]]:
         """Asks all replicas for their status at once, and yields each finished call with its duration."""
         replicas = self.verifier.configuration.replicas
         finished_calls: SimpleQueue[tuple[Replica, Any, float]] = SimpleQueue()
 
         def start_call(replica: Replica) -> None:
-            method = self.get_method(
-                replica, "unary_unary", "GetReplicaStatus", ledger_pb2.GetReplicaStatusResponse
-            )
             start_time = time.monotonic()
-            # gRPC reconnects a failed channel promptly only while a call waits on it.
-            request = ledger_pb2.GetReplicaStatusRequest()
+
+            def report_call(finished: Any) -> None:
+                finished_calls.put((replica, finished, time.monotonic() - start_time))
+
             # The poll waits behind a large call. If it expires unsent, the whole connection can fail.
             call_timeout = timeout + self.tracker.get_busy_seconds(replica)
-            call = self.start_call(method.future, request, call_timeout, wait_for_ready=True)
-            call.add_done_callback(
-                lambda finished: finished_calls.put((replica, finished, time.monotonic() - start_time))
-            )
+            if self.tracker.has_large_upload(replica):
+                self._poll_during_upload(replica, call_timeout, report_call)
+            else:
+                self._start_poll(replica, call_timeout).add_done_callback(report_call)
 
         for replica in random.sample(replicas, len(replicas)):  # A fixed order would bias the durations.
             start_call(replica)
@@ -270,20 +324,19 @@ class Connections:
         return None
 
     def review_error(self, error: Any, configuration_number: int) -> Any:
-        """Returns `error`, or a retryable one instead of a denial that may be a lagging replica's.
-
-        The denial of a request with `configuration_number` stands if a majority answers, and no replica
-        reports a later configuration.
-        """
+        """Returns `error`, or a retryable one instead of a denial that may be a lagging replica's."""
         if isinstance(error, LemarkError) or not _is_denial(error):
             return error
+        return error if self.confirm_denial(configuration_number) else UnavailableError(error.details())
+
+    def confirm_denial(self, configuration_number: int) -> bool:
+        """True if a majority answers, and no replica reports a configuration after `configuration_number`."""
         answer_count = 0
         for _, call, _ in self._poll_replicas(_INITIAL_ATTEMPT_SECONDS):
             if self.verifier.configuration.number > configuration_number:
-                return UnavailableError(error.details())
+                return False
             answer_count += call.code() == grpc.StatusCode.OK or _is_denial(call)
-        has_majority = 2 * answer_count > len(self.verifier.configuration.replicas)
-        return error if has_majority else UnavailableError(error.details())
+        return 2 * answer_count > len(self.verifier.configuration.replicas)
 
     def verify_range(self, source: Replica, message: ledger_pb2.ReceiptRange) -> list[Receipt]:
         """Verifies the receipts that the replica `source` returned."""

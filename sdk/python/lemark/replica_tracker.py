@@ -39,6 +39,8 @@ _MAX_BYTES_PER_SECOND = 12.5e6
 _MIN_BYTES_PER_SECOND = 25e3
 _RATE_DIVISOR = 4
 _MIN_LARGE_CALL_BYTES = 16 << 10
+# How long one observation of a busy link counts. Polls repeat it sooner.
+_LINK_ACTIVITY_SECONDS = 0.3
 
 
 @dataclass(slots=True)
@@ -47,6 +49,7 @@ class _TrackedCall:
     due_time: float  # From when an answer is due, on a link without a limit.
     byte_count: int
     transfer_end_time: float  # An estimate, which includes the bytes that were in flight at its start.
+    is_upload: bool
     is_cancelled: bool = False
 
 
@@ -63,6 +66,7 @@ class ReplicaTracker:
         self._poll_timeout = _MAX_SUSPICION_SECONDS
         self._calls: dict[Any, _TrackedCall] = {}
         self._bytes_per_second = _MAX_BYTES_PER_SECOND
+        self._link_activity_times: dict[Replica, float] = {}
         self._round_trips: dict[str, float] = {}  # By site.
         self._healthy_replicas: set[Replica] = set()
         self._failure_deadlines: dict[Replica, float] = {}
@@ -98,6 +102,19 @@ class ReplicaTracker:
             byte_count += sum(item.byte_count for item in self._calls.values())
             return byte_count / self._bytes_per_second
 
+    def has_large_upload(self, replica: Replica) -> bool:
+        with self._lock:
+            calls = self._calls.values()
+            byte_count = sum(item.byte_count for item in calls if item.replica == replica and item.is_upload)
+        return byte_count >= _MIN_LARGE_CALL_BYTES
+
+    def record_link_activity(self, replica: Replica) -> None:
+        """`replica` runs, and its connection is still carrying an upload or the response."""
+        self._link_activity_times[replica] = time.monotonic()
+
+    def get_link_activity_time(self, replica: Replica) -> float:
+        return self._link_activity_times.get(replica, -math.inf)
+
     def get_busy_seconds(self, replica: Replica) -> float:
         """For how long the large calls to `replica` may still occupy its connection."""
         with self._lock:
@@ -106,17 +123,25 @@ class ReplicaTracker:
                 for item in self._calls.values()
                 if item.replica == replica and item.byte_count >= _MIN_LARGE_CALL_BYTES
             ]
-        return max(max(end_times, default=0) - time.monotonic(), 0)
+        end_times.append(self.get_link_activity_time(replica) + _LINK_ACTIVITY_SECONDS)
+        return max(max(end_times) - time.monotonic(), 0)
 
     @contextmanager
     def track_call(
-        self, replica: Replica, call: Any, wait_seconds: float = 0, byte_count: int = 0
+        self,
+        replica: Replica,
+        call: Any,
+        wait_seconds: float = 0,
+        byte_count: int = 0,
+        is_upload: bool = False,
     ) -> Iterator[None]:
         """`wait_seconds` is how long a healthy replica may hold the call, and `byte_count` is its size."""
         start_time = time.monotonic()
         with self._lock:
             end_time = start_time + self.estimate_transfer_seconds(byte_count)
-            self._calls[call] = _TrackedCall(replica, start_time + wait_seconds, byte_count, end_time)
+            self._calls[call] = _TrackedCall(
+                replica, start_time + wait_seconds, byte_count, end_time, is_upload
+            )
             if not self._is_polling:
                 self._is_polling = True
                 threading.Thread(target=self._run_polls, name="lemark-tracker", daemon=True).start()
@@ -183,7 +208,8 @@ class ReplicaTracker:
         now = time.monotonic()
         with self._lock:
             large_calls = [item for item in self._calls.values() if item.byte_count >= _MIN_LARGE_CALL_BYTES]
-            busy_replicas = set(filter(self.get_busy_seconds, {item.replica for item in large_calls}))
+            replicas = {item.replica for item in self._calls.values()}
+            busy_replicas = set(filter(self.get_busy_seconds, replicas))
             cancelled_count = sum(item.is_cancelled for item in large_calls)
             for call, item in self._calls.items():
                 if (replica := item.replica) in busy_replicas:

@@ -3,18 +3,18 @@
 import threading
 import time
 from collections.abc import Callable, Iterator
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 
 import grpc
 
 from .configuration import Replica
-from .connections import Connections
+from .connections import AttemptTimeoutError, Connections
 from .errors import UnavailableError
 from .v1.ledger_pb2 import SubmitRequest, SubmitResponse
 
 
 class Exchange:
-    """Iterating yields the responses to one request, through the final one."""
+    """One request of a stream, and its responses."""
 
     def __init__(self, cancel: Callable[[], object]) -> None:
         self.cancel = cancel
@@ -25,12 +25,21 @@ class Exchange:
         self.responses.put(response)
         self.has_response.set()
 
-    def __iter__(self) -> Iterator[SubmitResponse]:
-        while not isinstance(response := self.responses.get(), Exception):
+    def read_responses(self, get_deadline: Callable[[], float]) -> Iterator[SubmitResponse]:
+        """Yields them through the final one. Cancels the stream at the deadline, which may move."""
+        while True:
+            try:
+                response = self.responses.get(timeout=max(get_deadline() - time.monotonic(), 0))
+            except Empty:
+                if time.monotonic() < get_deadline():
+                    continue
+                self.cancel()
+                raise AttemptTimeoutError("Deadline Exceeded") from None
+            if isinstance(response, Exception):
+                raise response
             yield response
             if response.is_final:
                 return
-        raise response
 
 
 class SubmitStream:
@@ -45,7 +54,7 @@ class SubmitStream:
         self._join_deadline = time.monotonic() + timeout / 4
         submit = connections.get_method(replica, "stream_stream", "Submit", SubmitResponse)
         requests = iter(self._requests.get, None)
-        self._call = connections.start_call(submit, requests, timeout, connections.get_metadata())
+        self._call = connections.start_call(submit, requests, None, connections.get_metadata())
         self.first_exchange = self._add_request(request)
         threading.Thread(target=self._read_responses, name="lemark-stream", daemon=True).start()
 

@@ -257,7 +257,7 @@ class Submitter:
             timeout += self._connections.tracker.estimate_transfer_seconds(len(encoded))
             timeout = min(timeout, max(deadline - time.monotonic(), 0))
             try:
-                response = self._send_batch(target, batch, encoded, timeout, turn, should_forward)
+                response = self._send_batch(target, batch, encoded, timeout, deadline, turn, should_forward)
                 self._deliver_answers(target, batch, response, deadline, attempts)
             except (grpc.RpcError, LemarkError) as error:
                 self._record_failure(target)
@@ -272,7 +272,10 @@ class Submitter:
                 if error_type := _PERMANENT_ERRORS.get(response.error.code):
                     # One replica's word does not end a submission.
                     if refusing_replica is not None:
-                        raise error_type(response.error.message)
+                        is_denial = response.error.code == ledger_pb2.SubmitError.PERMISSION_DENIED
+                        if not is_denial or self._connections.confirm_denial(configuration_number):
+                            raise error_type(response.error.message)
+                        self._record_failure(target)
                     refusing_replica = target
                 if response.error.code == ledger_pb2.SubmitError.NOT_LEADER:
                     self._record_failure(target)
@@ -302,10 +305,11 @@ class Submitter:
         batch: list[Submission],
         encoded: bytes,
         timeout: float,
+        deadline: float,
         turn: _SendTurn,
         should_forward: bool,
     ) -> ledger_pb2.SubmitResponse:
-        """Returns the final response."""
+        """Returns the final response. `timeout` does not run while the link carries the batch."""
         tracker = self._connections.tracker
         request = ledger_pb2.SubmitRequest(
             forward=should_forward,
@@ -324,9 +328,15 @@ class Submitter:
                 stream.wait_until_ordered()
             stream = self._stream = SubmitStream(self._connections, replica, request, timeout)
             exchange = stream.first_exchange
+        start_time = time.monotonic()
+
+        def get_attempt_deadline() -> float:
+            return min(max(start_time, tracker.get_link_activity_time(replica)) + timeout, deadline)
+
         # Without `forward`, no other replica would take the batch.
-        with tracker.track_call(replica, exchange, 0, len(encoded)) if should_forward else nullcontext():
-            for response in exchange:
+        tracking = tracker.track_call(replica, exchange, 0, len(encoded), is_upload=True)
+        with tracking if should_forward else nullcontext():
+            for response in exchange.read_responses(get_attempt_deadline):
                 self._connections.format_version = response.format_version
                 if not response.HasField("error"):
                     turn.end_turn()
