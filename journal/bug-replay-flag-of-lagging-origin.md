@@ -18,3 +18,5 @@ Only the origin with that ID answers without `is_replay`. A request that joins a
 **Cost.** 4 bytes per batch in each group and frame. Both formats change within version 3.
 
 **Tests.** tests/integration/test_replay_flags.py and tests/scenario/scripts/replay_scenarios.cc. `only_submission_is_no_replay_after_snapshot_install` covers the reverse error, whose fix is in [bug-stream-order](bug-stream-order.md).
+
+The larger frames shifted the timing of `overload_keeps_goodput_and_spares_small_member`. Its last transfer then committed after the simulator's audit had fixed the ledger's end, which made a correct balance look wrong. The overload scenarios wait for their last transfer.

@@ -52,3 +52,4 @@ def test_backlog_of_new_uuids_drains_while_snapshots_are_taken(start_cluster):
     with client.channel, ThreadPoolExecutor(len(requests)) as executor:
         results = list(executor.map(send_until_receipted, requests))
     assert all(results)
+    assert not cluster.get_metric(name, "lemark_events_total", event="batch_sent_in_vain")

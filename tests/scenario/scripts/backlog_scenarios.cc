@@ -77,6 +77,12 @@ class Workload {
     LEMARK_REQUIRE(script_.get_status(0).term == term);
   }
 
+  // The audit of the ledger assumes that no transfer commits after it has begun.
+  void finish_transfers() {
+    set_rate(0);
+    script_.wait_until([&] { return count_backlog() == 0; });
+  }
+
  private:
   bool changes_origin() const { return script_.get_options().seed % 2 == 0; }
 
@@ -108,6 +114,7 @@ LEMARK_SCENARIO(backlog_drains_after_every_burst, 2) {
     workload.offer_load(10 * base_rate, duration);
     workload.require_drain();
   }
+  workload.finish_transfers();
 }
 
 // From seed 3 on, the clients abandon each attempt after four resubmissions.
@@ -115,6 +122,7 @@ LEMARK_SCENARIO(overload_keeps_goodput_and_spares_small_member, 4) {
   Workload workload(script, script.get_options().seed > 2 ? std::optional<Duration>(1200ms) : std::nullopt);
   workload.require_service_under_overload();
   workload.require_drain();
+  workload.finish_transfers();
 }
 
 LEMARK_SCENARIO(backlog_drains_after_leader_kill, 2) {
@@ -123,6 +131,7 @@ LEMARK_SCENARIO(backlog_drains_after_leader_kill, 2) {
   script.crash_replicas(make_set({script.get_cluster().find_leader()}), CrashKind::kill);
   workload.offer_load(2 * peak_rate, 1s);
   workload.require_drain();
+  workload.finish_transfers();
 }
 
 LEMARK_SCENARIO(backlog_drains_after_outage, 2) {
@@ -131,6 +140,7 @@ LEMARK_SCENARIO(backlog_drains_after_outage, 2) {
   workload.offer_load(base_rate, 7s);
   script.start_processes(all_replicas);
   workload.require_drain(/*grace_period=*/1s);
+  workload.finish_transfers();
 }
 
 }  // namespace lemark::simulation

@@ -92,6 +92,33 @@ LEMARK_SCENARIO(retry_from_lagging_origin_is_refused_after_variant_left_memory, 
   }
 }
 
+// A debt for these batches would hold the member's next ones until another snapshot makes them stale too.
+LEMARK_SCENARIO(backlog_from_before_snapshot_delays_no_later_batch, 2) {
+  script.get_options().replica.snapshots.interval_entry_count = 200;
+  start_cluster(script);
+  const LogIndex lookup_index = script.get_status(0).commit_index;
+  for (int count = 0; count < 10; ++count) {
+    script.commit_batch(script.make_batch(100));
+    script.run_for(100ms);
+  }
+  SimulationContext& context = script.get_cluster().get_context();
+  const auto stale_count = std::make_shared<int>();
+  constexpr int batch_count = 200;
+  for (int number = 0; number < batch_count; ++number) {
+    const TestTransfer transfer{.reference = std::to_string(number),
+                                .created_at = context.get_wall_time(),
+                                .payload = std::string(max_payload_bytes, 'x')};
+    script.get_cluster().submit_batch(
+        1, make_test_batch("bank01", {transfer}),
+        [stale_count](const SubmitUpdate& update) { *stale_count += update.is_lookup_stale ? 1 : 0; },
+        /*may_forward=*/true, lookup_index);
+  }
+  script.run_for(200ms);
+  const auto record = script.submit_batch(1, script.make_batch(), /*may_forward=*/true);
+  script.run_for(100ms);
+  LEMARK_REQUIRE(*stale_count == batch_count && record->has_receipts());
+}
+
 LEMARK_SCENARIO(late_attempt_with_stale_lookup_is_refused, 3) {
   check_late_attempt(script, [] {});
 }
