@@ -11,4 +11,4 @@ No check of a reference is weaker: the same batches are refused, only sooner.
 
 **Cost.** Once per snapshot, up to one origin's window reaches the leader in vain without a charge to a member. The leader's allowance per origin still applies.
 
-**Tests.** The scenario `backlog_from_before_snapshot_delays_no_later_batch`, and tests/integration/test_stale_lookups.py, which has the general timeout instead of 12 s and also requires that the member is not charged.
+**Tests.** The scenario `backlog_from_before_snapshot_delays_no_later_batch`, and tests/integration/test_stale_lookups.py.

@@ -9,15 +9,15 @@ constexpr auto max_poll_interval = std::chrono::microseconds(500);
 // The call of a key that belongs to no party of the replica's configuration. It keeps none of its input.
 class UnknownKeyCall final : public http2::Stream {
  public:
-  UnknownKeyCall(RpcServer::Thread& thread, const PublicKey& key, Error denial)
-      : thread_(thread), key_(key), denial_(std::move(denial)) {}
+  UnknownKeyCall(RpcServer::Thread& thread, const PublicKey& key, std::string reason)
+      : thread_(thread), key_(key), reason_(std::move(reason)) {}
 
  private:
   void handle_start() override {
     discard_input();
     ServiceContext& context = thread_.loop.get_context();
     thread_.denial_check.confirm_denial(
-        denial_, [&context, key = key_] { context.callers.get_caller(key); },
+        {ErrorCode::permission_denied, reason_}, [&context, key = key_] { context.callers.get_caller(key); },
         [&context, self = shared_from_this()](const Error& error) {
           context.metrics.count_request_error(error.get_code());
           self->finish_output(http2::to_status(error));
@@ -27,7 +27,7 @@ class UnknownKeyCall final : public http2::Stream {
 
   RpcServer::Thread& thread_;
   const PublicKey key_;
-  const Error denial_;
+  const std::string reason_;
 };
 
 }  // namespace
@@ -51,7 +51,7 @@ void RpcServer::add_method(const std::string& path,
           // PortProbe has the replica's own key, and needs an answer without a majority too.
           if (error.get_code() == ErrorCode::permission_denied && call.client_key &&
               *call.client_key != context_.host.get_public_key())
-            return std::make_shared<UnknownKeyCall>(*thread, *call.client_key, error);
+            return std::make_shared<UnknownKeyCall>(*thread, *call.client_key, error.what());
           context_.metrics.count_request_error(error.get_code());
           throw;
         }

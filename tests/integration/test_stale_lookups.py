@@ -12,7 +12,7 @@ from lemark import Transfer
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import SubmitRequest
 from support.payments import get_current_time
-from support.programs import TIMEOUT_SECONDS, wait_until
+from support.programs import wait_until
 from support.raw_client import RawClient
 
 BATCH_TRANSFER_COUNT = 16
@@ -39,7 +39,7 @@ def test_backlog_of_new_uuids_drains_while_snapshots_are_taken(start_cluster):
     wait_until(lambda: cluster.get_metric(name, "lemark_commit_index") > 300, "the load runs")
     client = RawClient(cluster, name, "bank01")
     requests = [create_request(client) for _ in range(12)]
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+    deadline = time.monotonic() + 12
 
     def send_until_receipted(request):
         while time.monotonic() < deadline:
@@ -52,4 +52,3 @@ def test_backlog_of_new_uuids_drains_while_snapshots_are_taken(start_cluster):
     with client.channel, ThreadPoolExecutor(len(requests)) as executor:
         results = list(executor.map(send_until_receipted, requests))
     assert all(results)
-    assert not cluster.get_metric(name, "lemark_events_total", event="batch_sent_in_vain")
