@@ -41,17 +41,11 @@ void OriginStream::maintain_stream(TimePoint now) {
   if (!stream_) open_stream(now);
 }
 
-// The answers and the status polls wait behind the upload, so their absence shows no failure. A gap between
-// reports can be a retransmission, and is tolerated in proportion to the time for which the link has been
-// busy.
+// The answers and the status polls wait behind the upload, so their absence shows no failure.
 bool OriginStream::is_uploading(TimePoint now) const {
-  if (!is_ready_ || unanswered_count_ == 0) return false;
-  const auto [first_time, last_time] = stream_->get_upload_progress();
-  const auto max_gap = std::min(last_time - first_time, http2::UploadProgress::max_report_gap) +
-                       2 * http2::upload_report_interval;
+  if (!is_ready_ || unanswered_count_ == 0 || !stream_->get_upload_progress().is_active(now)) return false;
   const size_t message_bytes = std::min(sent_bytes_, max_unanswered_batch_bytes_ + submit_group_bytes);
-  return now - last_time < max_gap &&
-         now - wait_start_time_ < std::chrono::milliseconds(message_bytes / min_upload_bytes_per_millisecond);
+  return now - wait_start_time_ < std::chrono::milliseconds(message_bytes / min_upload_bytes_per_millisecond);
 }
 
 void OriginStream::open_stream(TimePoint now) {

@@ -23,13 +23,19 @@ constexpr auto upload_report_interval = std::chrono::milliseconds(20);
 constexpr int32_t upload_report_increment = 1;
 
 struct UploadProgress {
-  static constexpr Clock::duration max_report_gap = std::chrono::seconds(1);
-
   TimePoint first_report_time;
   TimePoint last_report_time;
 
+  // A gap can be a retransmission. It is tolerated in proportion to the time for which the link has been
+  // busy.
+  bool is_active(TimePoint now) const {
+    const auto busy_duration =
+        std::min<Clock::duration>(last_report_time - first_report_time, std::chrono::seconds(1));
+    return now - last_report_time < busy_duration + 4 * upload_report_interval;
+  }
   void record_report(TimePoint now) {
-    if (now - std::exchange(last_report_time, now) > max_report_gap) first_report_time = now;
+    if (!is_active(now)) first_report_time = now;
+    last_report_time = now;
   }
 };
 

@@ -117,6 +117,7 @@ size_t Stream::deliver_messages(ByteView bytes) {
                    fmt::format("the message has {} bytes, and the limit is {}", length, max_message_bytes_)});
     } else if (bytes.size() - offset - message_prefix_bytes >= length) {
       connection_->input_cost_bytes_ += message_cost_bytes;
+      connection_->next_upload_report_time_.reset();
       delivered_bytes_ += message_prefix_bytes + length;
       while (!paused_ranges_.empty() && paused_ranges_.front().end_offset < delivered_bytes_)
         paused_ranges_.pop_front();
