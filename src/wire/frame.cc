@@ -106,7 +106,8 @@ Bytes encode_unsigned_frame(const FrameContent& content) {
                   content.submission_ids.size() * sizeof(SubmissionId));
   ByteWriter(encoded).write_fields(static_cast<uint8_t>(content.get_version()), content);
   if (content.salt_key) ByteWriter(encoded).write_fields(*content.salt_key);
-  if (content.version >= guarded_format_version && !content.submission_ids.empty())
+  if (content.version >= guarded_format_version && !content.results.empty() &&
+      !content.submission_ids.empty())
     ByteWriter(encoded).write_fields(content.submission_ids);
   return encoded;
 }
