@@ -6,7 +6,7 @@ from datetime import datetime, timedelta, timezone
 
 import pytest
 
-from lemark import InvalidArgumentError, Transfer, references
+from lemark import InvalidArgumentError, Status, Transfer, references
 from support.governance import apply_change, run_transfer
 
 WINDOW_SECONDS = 60
@@ -83,3 +83,18 @@ def test_expired_time_does_not_hide_the_original(shared_cluster):
     with pytest.raises(InvalidArgumentError, match="with other content"):
         client.submit_transfer(other)
     assert "with other content" in run_command_transfer(shared_cluster, other).stderr
+
+
+def test_status_of_a_late_resend_is_that_of_its_original(cluster):
+    apply_change(cluster, "--duplicate-window", WINDOW_SECONDS)
+    client = cluster.connect_client("bank01")
+    reference = pay_and_expire_uuid(cluster)
+    original = client.get_status(reference).receipt
+    # Each is over a window after the original. The first is inside the current window.
+    for created_at in (datetime.now(timezone.utc), datetime.now(timezone.utc) + timedelta(seconds=3)):
+        assert client.submit_transfer(create_transfer(reference, 100, created_at)).is_replay
+        answer = client.get_status(reference, created_at=created_at)
+        assert answer.status == Status.COMMITTED and answer.receipt.index == original.index
+    # This one can have been answered before the original existed.
+    earlier_time = original.transfer.created_at - timedelta(days=1)
+    assert client.get_status(reference, created_at=earlier_time).status == Status.EXPIRED
