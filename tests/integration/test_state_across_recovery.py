@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 from itertools import islice
 
 import grpc
@@ -10,9 +11,9 @@ import pytest
 
 import lemark
 from support.gateway import Gateway
-from support.governance import apply_change, run_transfer, verify_receipt_file
+from support.governance import apply_change, generate_party_key, run_transfer, verify_receipt_file
 from support.payments import CSV_HEADER, create_transfers, get_current_time
-from support.programs import run_lemark_json, wait_until
+from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
 from support.raw_client import RawClient
 from support.recovery import back_up_replica, recover_ledger
 
@@ -234,3 +235,46 @@ def test_payload_of_a_revoked_receipt_is_not_that_of_its_successor(cluster, tmp_
     assert client.get_payload(kept) == b""
     with pytest.raises(lemark.VerificationError, match="revoked"):
         client.get_payload(lost)
+
+
+def test_rerun_under_a_new_key_names_the_revoked_transfers(cluster, tmp_path):
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", pay_bank02(cluster, "kept", 1)[0].index)
+    path = tmp_path / "payments.csv"
+    path.write_text(f"{CSV_HEADER}lost,{get_current_time().isoformat()},bank01,bank02,1.00,EUR\n")
+    cluster.run_command("submit", path, "--member", "bank01")
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    key_path, public_path = generate_party_key(tmp_path, "member", "bank01")
+    apply_change(cluster, "--rotate-key", public_path)
+    shutil.copy(key_path, cluster.directory / "keys")
+
+    revoked_counts = [cluster.run_json("submit", path, "--member=bank01")["revoked_count"] for _ in range(2)]
+    assert revoked_counts == [1, 0]
+    assert len(list(tmp_path.glob("*.results/*.journal.revoked-*"))) == 1
+    run_lemark("receipt", "verify", f"{path}.results", "--genesis", cluster.genesis_path)
+
+
+@pytest.mark.parametrize("lost_payload", [b"", b"lost"])
+def test_export_across_a_recovery_publishes_nothing(cluster, tmp_path, lost_payload):
+    payer = cluster.connect_client("bank01")
+    kept = payer.submit_transfers(create_transfers("kept", 10_000, payload=b"kept"))[-1].receipt
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept.index)
+    # The first entries after the recovery are no transfers, and these take their indexes.
+    payer.submit_transfers(create_transfers("other", 50, creditor="bank03"))
+    payer.submit_transfers(create_transfers("lost", 50, payload=lost_payload))
+    output_path, camt_path = tmp_path / "statement", tmp_path / "camt.xml"
+    process = cluster.start_command(
+        *("statement", "export", "--account=bank02", "--currency=EUR", "--timeout=600"),
+        *("--output", output_path, "--camt053", camt_path),
+    )
+    # No delay between the checks, so that most payloads are unread at the signal.
+    while not any(path.stat().st_size for path in tmp_path.glob("camt.xml.partial")):
+        assert process.poll() is None, process.stderr.read()
+    process.send_signal(signal.SIGSTOP)
+    assert not camt_path.exists()
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    cluster.connect_client("bank01").submit_transfers(create_transfers("new", 200, payload=b"new"))
+    process.send_signal(signal.SIGCONT)
+    process.communicate(timeout=2 * TIMEOUT_SECONDS)
+    assert process.returncode == 1 and not camt_path.exists() and not output_path.exists()

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/file.h"
+#include "receipt/recovery.h"
 #include "tools/common/connect.h"
 #include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
@@ -60,6 +61,14 @@ StatementSummary summarize_statement_file(ConfigurationHistory history, const st
   return summary;
 }
 
+// A disaster recovery during an export can have revoked entries that verify under `history`.
+void require_same_recoveries(ClientContext& context, const ConfigurationHistory& history) {
+  context.reload_configurations();
+  if (list_recoveries(*context.get_configurations()).size() != list_recoveries(history).size())
+    throw_error(ErrorCode::unavailable,
+                "a disaster recovery has taken place during the export; run it again");
+}
+
 // Verifies the statement file, and writes the requested reports. `client` is nullptr offline.
 Json verify_statement_file(ConfigurationHistory history, const std::filesystem::path& path,
                            const StatementOptions& options, ReportFiles& report_files,
@@ -81,6 +90,7 @@ Json verify_statement_file(ConfigurationHistory history, const std::filesystem::
     (matcher.is_same(entry.fields.reference) ? matches : similar_matches)
         .push_back(describe_match(entry, minor_digits));
   });
+  if (client != nullptr) require_same_recoveries(client->get_context(), history);
   reports.finish_reports();
   const TimeResets resets(history);
   Json report = {{"valid", true},

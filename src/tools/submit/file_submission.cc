@@ -112,22 +112,46 @@ std::shared_ptr<const Configuration> fetch_configuration(Client& client) {
 }
 
 // Names the revoked transfers and removes their receipt files. A copy of the journal keeps their receipts.
-void withdraw_revoked_receipts(ReceiptJournal& journal, SubmissionSummary& summary) {
-  journal.visit_revoked_entries([&summary](const Leaf& leaf) {
-    if (summary.revoked_count++ == 0) {
-      std::filesystem::copy_file(
-          summary.journal_path,
-          fmt::format("{}.revoked-{}", summary.journal_path.string(), format_transaction_id(leaf.id)),
-          std::filesystem::copy_options::overwrite_existing);
+// Returns their number.
+size_t withdraw_revoked_receipts(ReceiptJournal& journal, const std::filesystem::path& path,
+                                 std::string_view consequence) {
+  size_t revoked_count = 0;
+  journal.visit_revoked_entries([&](const Leaf& leaf) {
+    if (revoked_count++ == 0) {
+      std::filesystem::copy_file(path,
+                                 fmt::format("{}.revoked-{}", path.string(), format_transaction_id(leaf.id)),
+                                 std::filesystem::copy_options::overwrite_existing);
     }
     const auto& transfer = std::get<TransferBody>(leaf.body);
-    fmt::print(stderr,
-               "warning: a disaster recovery revoked transaction {}, reference {}; sending it again\n",
-               format_transaction_id(leaf.id), quote_text(transfer.fields.reference));
+    fmt::print(stderr, "warning: a disaster recovery revoked transaction {}, reference {}; {}\n",
+               format_transaction_id(leaf.id), quote_text(transfer.fields.reference), consequence);
     for (const char* directory : {"receipts", "previous/receipts"})
-      std::filesystem::remove(summary.journal_path.parent_path() / directory /
-                              format_receipt_file_name(transfer));
+      std::filesystem::remove(path.parent_path() / directory / format_receipt_file_name(transfer));
   });
+  return revoked_count;
+}
+
+// A journal's name depends on the member's key and the file's content, so an earlier run can have another
+// one.
+size_t withdraw_from_other_journals(const std::filesystem::path& own_path, ClientContext& context) {
+  if (list_recoveries(*context.get_configurations()).empty()) return 0;
+  std::vector<std::filesystem::path> paths;
+  for (const auto& entry : std::filesystem::directory_iterator(own_path.parent_path())) {
+    const std::filesystem::path& path = entry.path();
+    if (path != own_path && path.extension() == ".journal" &&
+        path.filename().string().starts_with("receipts-"))
+      paths.push_back(path);
+  }
+  size_t total_count = 0;
+  for (const std::filesystem::path& path : paths) {
+    ReceiptJournal journal(path, ReceiptJournal::Access::read_write, context);
+    const size_t revoked_count =
+        withdraw_revoked_receipts(journal, path, "it is sent again only if this file has it");
+    // Reading truncates the journal at its first revoked record.
+    while (revoked_count > 0 && journal.peek_receipt() != nullptr) journal.pop_receipt();
+    total_count += revoked_count;
+  }
+  return total_count;
 }
 
 void bind_instructions(InstructionSpool& spool, InstructionBinder& binder) {
@@ -219,7 +243,8 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
     std::filesystem::create_directories(summary.receipt_directory);
   }
   ReceiptJournal journal(summary.journal_path, ReceiptJournal::Access::read_write, client.get_context());
-  withdraw_revoked_receipts(journal, summary);
+  summary.revoked_count = withdraw_from_other_journals(summary.journal_path, client.get_context());
+  summary.revoked_count += withdraw_revoked_receipts(journal, summary.journal_path, "sending it again");
   directory.keep_receipts();
   ResultWriter results(format, *configuration, summary);
   const std::filesystem::path partial_path = summary.journal_path.string() + ".partial";
