@@ -15,6 +15,10 @@ constexpr Duration check_interval = 5ms;
 constexpr Duration relaxed_check_interval = 30ms;
 // Bounds the effect of one replica's retry_delay_ms.
 constexpr Duration max_retry_delay = 1s;
+// A replica executes a transfer that is up to 5 s ahead of ledger time. One that it has refused further ahead
+// of this host's clock than the first value is sent again only at this interval.
+constexpr Duration min_postdating = 5s;
+constexpr Duration postdated_retry_interval = 2s;
 // Replicas of the initial format version spend about this many times as long on a batch.
 constexpr int initial_format_pacing_factor = 5;
 
@@ -69,6 +73,12 @@ TransferAnswer check_expiry_answer(Result<TransferAnswer> result, TransferFields
 
 bool has_unanswered_transfer(const std::vector<Callback<TransferAnswer>>& callbacks) {
   return !std::ranges::all_of(callbacks, std::logical_not{});
+}
+
+bool is_postdated(const SignedBatch& batch) {
+  const Timestamp min_time = get_current_timestamp() + min_postdating.count();
+  return std::ranges::all_of(batch.items,
+                             [&](const BatchItem& item) { return item.fields.created_at > min_time; });
 }
 
 // An exception of the callback must not pass for an error in the replica's response.
@@ -196,7 +206,8 @@ TimePoint Submitter::get_next_partial_time() const {
 
 void Submitter::send_waiting_transfers(TimePoint now) {
   drop_late_batches(now);
-  while (in_flight_bytes_ < options_.max_in_flight_bytes && window_.has_capacity(batches_.size())) {
+  while (in_flight_bytes_ - postdated_bytes_ < options_.max_in_flight_bytes &&
+         window_.has_capacity(batches_.size() - postdated_batch_count_)) {
     std::optional<QueuedBatch> queued = queue_.take_batch(now >= get_next_partial_time());
     if (!queued) return;
     const auto position = batches_.try_emplace(batches_.end(), ++last_request_id_);
@@ -220,6 +231,7 @@ void Submitter::sign_queued_batch(Batch& batch, QueuedBatch queued) {
 
 void Submitter::send_batch(BatchMap::iterator position) {
   Batch& batch = position->second;
+  set_postdated(batch, false);
   bool has_changed = batch.format_version != stream_.get_format_version();
   // A replica of the initial format version ignores the checks.
   for (size_t offset = 0; !stream_.has_origins() && offset < batch.conditions.size(); ++offset) {
@@ -379,6 +391,7 @@ void Submitter::confirm_expiry(Batch& batch, uint32_t offset) {
 }
 
 void Submitter::sign_unanswered_transfers(Batch& batch) {
+  set_postdated(batch, false);
   QueuedBatch remainder{.builder = {connections_.get_name(), batch.byte_count}, .deadline = batch.deadline};
   for (size_t offset = 0; offset < batch.callbacks.size(); ++offset) {
     if (!batch.callbacks[offset]) continue;
@@ -396,11 +409,21 @@ void Submitter::sign_unanswered_transfers(Batch& batch) {
 void Submitter::prepare_retry(Batch& batch, const Error& error, Duration retry_delay) {
   if (std::ranges::any_of(batch.callbacks, std::logical_not{})) sign_unanswered_transfers(batch);
   batch.retry_time = Clock::now() + std::min(retry_delay, max_retry_delay) + batch.backoff.take_delay();
+  if (error.get_code() == ErrorCode::unavailable && is_postdated(*batch.signed_batch)) {
+    set_postdated(batch, true);
+    batch.retry_time = Clock::now() + postdated_retry_interval;
+  }
   next_check_time_ = std::min(next_check_time_, *batch.retry_time);
   schedule_wakeup(next_check_time_);
   if (error.get_code() != ErrorCode::not_leader) batch.failure_message = error.what();
   if (error.get_code() == ErrorCode::overloaded && options_.uses_congestion_control)
     resume_time_ = std::max(resume_time_, *batch.retry_time);
+}
+
+void Submitter::set_postdated(Batch& batch, bool is_postdated) {
+  if (std::exchange(batch.is_postdated, is_postdated) == is_postdated) return;
+  postdated_batch_count_ = is_postdated ? postdated_batch_count_ + 1 : postdated_batch_count_ - 1;
+  postdated_bytes_ = is_postdated ? postdated_bytes_ + batch.byte_count : postdated_bytes_ - batch.byte_count;
 }
 
 void Submitter::fail_batch(BatchMap::iterator position, const Error& error) {
@@ -410,6 +433,7 @@ void Submitter::fail_batch(BatchMap::iterator position, const Error& error) {
 }
 
 void Submitter::erase_batch(BatchMap::iterator position) {
+  set_postdated(position->second, false);
   in_flight_bytes_ -= position->second.byte_count;
   queue_.release_bytes(position->second.byte_count);
   batches_.erase(position);

@@ -40,6 +40,7 @@ class Submitter {
     TimePoint send_time;
     std::optional<TimePoint> retry_time;  // Set while the batch waits to be sent again.
     Backoff backoff{std::chrono::milliseconds(20), std::chrono::milliseconds(500)};
+    bool is_postdated = false;  // It waits for its created_at, outside the limits on batches in flight.
     std::string failure_message;
     std::vector<SendCondition> conditions;  // One per transfer.
     std::shared_ptr<BatchAttempts> attempts = std::make_shared<BatchAttempts>();
@@ -71,6 +72,7 @@ class Submitter {
   void confirm_expiry(Batch& batch, uint32_t offset);
   // Drops the answered transfers of `batch`, and sets the time to send the others again.
   void prepare_retry(Batch& batch, const Error& error, Duration retry_delay);
+  void set_postdated(Batch& batch, bool is_postdated);
   void fail_batch(BatchMap::iterator position, const Error& error);
   void fail_queued_batch(QueuedBatch& batch, const Error& error);
   void erase_batch(BatchMap::iterator position);
@@ -85,6 +87,8 @@ class Submitter {
   BatchMap batches_;  // By request ID.
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;
+  size_t postdated_batch_count_ = 0;
+  size_t postdated_bytes_ = 0;  // A part of in_flight_bytes_.
   BatchPacer pacer_;
   TimePoint last_batch_time_;
   TimePoint resume_time_;  // No new batch is sent before it, after the origin reported overload.
