@@ -130,3 +130,13 @@ def test_feed_from_now_starts_at_the_call(shared_cluster):
             if first_receipt.done():
                 break
     assert first_receipt.result().transfer.reference == "before next0"
+
+
+def test_repeated_list_is_answered_although_its_lookups_outlast_the_timeout(shared_cluster, monkeypatch):
+    client = shared_cluster.connect_client("bank01")
+    transfers = [Transfer(f"repeated {index}", "bank01", "bank02", 1, "EUR") for index in range(3000)]
+    client.submit_transfers(transfers)
+    # By the list's clock, each group of lookups takes most of the timeout.
+    clock = Mock(monotonic=Mock(side_effect=count(step=0.6 * TIMEOUT_SECONDS)))
+    monkeypatch.setattr("lemark.transfer_list.time", clock)
+    assert all(answer.is_replay for answer in client.submit_transfers(transfers))

@@ -96,7 +96,9 @@ def submit_list(
     }
 
     def start_retries(group: list[Transfer], deliver_result: ResultCallback, keys: range) -> None:
-        check_deadline(deadline)
+        # Each group has its own timeout. The deadline ends only a series of rounds without progress.
+        if keys.start == 0:
+            check_deadline(deadline)
         start_lookups(group, deliver_result, keys)
 
     indexes = list(unsent_transfers)
@@ -110,6 +112,8 @@ def submit_list(
             resolve_own_replay(result, unsent_transfers[index])
             results[index] = result
         indexes = [index for index in indexes if isinstance(results[index], UnsentTransfer)]
+        if len(indexes) < len(retry_results):
+            deadline = time.monotonic() + timeout
     if connections.verifier is not first_verifier:
         _replace_revoked_receipts(connections.verifier, results)
     answers = [result for result in results if isinstance(result, Answer)]
