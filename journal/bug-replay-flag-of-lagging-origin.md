@@ -7,7 +7,7 @@
 **Cause.** An origin finds its batches in its own log, and took an equal signature for its own submission. The log did not say whose copy the leader had ordered.
 
 **Fix.** The origin gives each admitted batch a 32-bit submission ID, from a counter with a random start. Groups and passed-on copies carry it, and a frame of version 3 stores it.
-Only the origin with that ID answers without `is_replay`. A request that joins a copy from a peer is a replay too. Below version 3, a batch that the origin has not sent yet is a replay, and a sent one still counts as its own.
+Only the origin with that ID answers without `is_replay`. A request that joins a copy from a peer is a replay too; a tester of the core showed that case separately, with both libraries' kind of salted batches. Below version 3, a batch that the origin has not sent yet is a replay, and a sent one still counts as its own.
 
 ## Rejected designs
 

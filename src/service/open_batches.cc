@@ -14,6 +14,13 @@ SubmissionId derive_first_submission_id(uint64_t secret) {
   return ByteReader(digest).read_value<SubmissionId>();
 }
 
+// The submission that opened the batch can have been redirected. Its client then claims the entry by its
+// signature.
+bool is_replay_for(const OpenBatch& open, const Submission& submission) {
+  return open.execution.value().is_replay ||
+         submission.batch->signature_commitment != open.queued.batch->signature_commitment;
+}
+
 }  // namespace
 
 OpenBatches::OpenBatches(Runtime& runtime, const Consensus& consensus, FrameLog& frame_log,
@@ -207,8 +214,9 @@ void OpenBatches::report_pending_batches() {
     if (open.execution->frame_last_index > trusted_id.index) return;
     for (Submission& submission : open.submissions) {
       if (std::exchange(submission.omits_pending, true)) continue;
-      batch_answers_.report_pending(submission, {open.execution->results, open.execution->first_index,
-                                                 &submission != open.submissions.data()});
+      batch_answers_.report_pending(
+          submission, {open.execution->results, open.execution->first_index,
+                       &submission != open.submissions.data() || is_replay_for(open, submission)});
     }
   }
 }
@@ -243,11 +251,11 @@ void OpenBatches::make_progress() {
     if (open.is_finished) continue;
     if (open.execution->was_sent) committed_bytes_ += get_charged_bytes(*open.queued.batch);
     if (open.execution->sample_time && open.group_number) record_stages(open);
-    bool is_replay = open.execution->is_replay;
+    bool has_original = false;
     for (Submission& submission : std::exchange(open.submissions, {})) {
+      const bool is_replay = is_replay_for(open, submission) || std::exchange(has_original, true);
       batch_answers_.answer_committed_batch(
-          std::move(submission),
-          {open.execution->results, open.execution->first_index, std::exchange(is_replay, true)});
+          std::move(submission), {open.execution->results, open.execution->first_index, is_replay});
     }
     finish_batch(open);
   }
