@@ -93,6 +93,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | Entry | Subject |
 |---|---|
 | [bugs-found](bugs-found.md) | Bugs, and what found each |
+| [leads-of-clients](leads-of-clients.md) | Leads about the clients, and what became of each |
 | [simulation](simulation.md) | The simulator and mutants |
 | [fault-suite](fault-suite.md) | The black-box fault suite |
 | [bad-replica](bad-replica.md) | Testing against a replica that misuses its key |

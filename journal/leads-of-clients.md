@@ -1,0 +1,18 @@
+# Leads about the clients and the request path
+
+Independent testers (models) of the clients and of recorded runs read these in the code of release 1.1.0, and did not show them.
+
+| Lead | State |
+|---|---|
+| A slow client clock, or a changed window in `submit` and the gateway, pays a UUID twice | Fixed with [bug-used-uuid-pays-again](bug-used-uuid-pays-again.md) |
+| The C++ client reports its own attempt as a replay, or `overloaded` after an attempt | Fixed with [bug-payment-missing-from-report](bug-payment-missing-from-report.md) |
+| An only submission is a replay after a snapshot or an `in_future` result | Fixed with [bug-stream-order](bug-stream-order.md) |
+| `watch_transfers(None)` fixes its start late | Fixed with [bug-python-feed-start](bug-python-feed-start.md) |
+| `watch` syncs its cursor and not its output | Fixed with [bug-watch-output-not-synced](bug-watch-output-not-synced.md) |
+| A `created_at` after the year 9999 fails a whole batch; unpacked `reference_checks` are refused | By reading, `validate_time` and `merge_reference_checks` handle both |
+| A conflicting status query verifies governance receipts each time | By reading, `WindowHistory` verifies each link once |
+| A status query halts a replica during a reset of ledger time | By reading, `Queries::search_history` fails the query if the horizon has fallen |
+| An error skips the second check of a replaced key | Reproduced, and fixed with [bug-lagging-replica-refusals](bug-lagging-replica-refusals.md) |
+| `~Client` does not return if a callback resubmits without end; each stage of a call gets a new `timeout` | True by reading, and unchanged. Neither gives a wrong answer |
+| A lookup is queued under the member that it names; all parties share the limit on waiting reads | True by reading, not reproduced, and unchanged. The result would be a retryable refusal |
+| The client port accepts TLS 1.2 | True, with ECDHE and AES-GCM only, and unchanged |
