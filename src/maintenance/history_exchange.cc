@@ -35,10 +35,11 @@ Callback<HistoryReply> convert_reply(Callback<Value> callback, Extractor extract
 }  // namespace
 
 HistoryExchange::HistoryExchange(Runtime& runtime, const Consensus& consensus, Messenger& messenger,
-                                 HistoryQueries& history_queries)
+                                 const InputMonitor& input_monitor, HistoryQueries& history_queries)
     : Component(runtime),
       consensus_(consensus),
       messenger_(messenger),
+      input_monitor_(input_monitor),
       history_queries_(history_queries),
       next_request_id_(runtime_.environment.draw_random_number()) {}
 
@@ -61,7 +62,7 @@ void HistoryExchange::request_frames(ReplicaId peer, LogIndex index, Duration ti
 void HistoryExchange::send_request(ReplicaId peer, HistoryRequest request, Duration timeout,
                                    Callback<HistoryReply> callback) {
   request.request_id = next_request_id_++;
-  pending_requests_[request.request_id] = {peer, runtime_.get_time() + timeout, std::move(callback)};
+  pending_requests_[request.request_id] = {peer, runtime_.get_time(), timeout, std::move(callback)};
   messenger_.send_message(peer, request);
 }
 
@@ -88,13 +89,23 @@ void HistoryExchange::handle_message(const Cause& cause, const HistoryRequest& r
 void HistoryExchange::handle_message(const Cause& cause, const HistoryReply& reply) {
   const auto request = pending_requests_.find(reply.request_id);
   if (request == pending_requests_.end() || request->second.peer != cause.sender) return;
+  for (auto& [id, pending] : pending_requests_) {
+    if (pending.peer == cause.sender) pending.wait_start_time = runtime_.get_time();
+  }
   pending_requests_.extract(request).mapped().callback(reply);
+}
+
+bool HistoryExchange::has_timed_out(const PendingRequest& request) const {
+  const Duration progress_time =
+      std::clamp(input_monitor_.get_progress_time(request.peer, Channel::bulk), request.wait_start_time,
+                 request.wait_start_time + runtime_.options.election_timeout * max_bulk_message_duration);
+  return runtime_.get_time() >= progress_time + request.timeout;
 }
 
 void HistoryExchange::handle_tick() {
   for (auto request = pending_requests_.begin(); request != pending_requests_.end();) {
     const auto current = request++;
-    if (runtime_.get_time() < current->second.deadline) continue;
+    if (!has_timed_out(current->second)) continue;
     pending_requests_.extract(current).mapped().callback(Error(ErrorCode::unavailable, "request timed out"));
   }
 }

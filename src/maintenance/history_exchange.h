@@ -6,6 +6,7 @@
 #include "consensus/consensus.h"
 #include "history/rebuild.h"
 #include "maintenance/history_queries.h"
+#include "protocol/input_monitor.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
@@ -16,8 +17,9 @@ namespace lemark {
 class HistoryExchange : public Component {
  public:
   HistoryExchange(Runtime& runtime, const Consensus& consensus, Messenger& messenger,
-                  HistoryQueries& history_queries);
+                  const InputMonitor& input_monitor, HistoryQueries& history_queries);
 
+  // A request fails once `timeout` has passed without input from `peer`.
   void request_segment_start(ReplicaId peer, IndexRange candidates, Duration timeout,
                              Callback<MerkleFrontier> callback);
   void request_frames(ReplicaId peer, LogIndex index, Duration timeout,
@@ -30,15 +32,19 @@ class HistoryExchange : public Component {
  private:
   struct PendingRequest {
     ReplicaId peer = no_replica;
-    Duration deadline{};
+    Duration wait_start_time{};  // The sending, or the peer's last reply to another pending request.
+    Duration timeout{};
     Callback<HistoryReply> callback;
   };
 
   void send_request(ReplicaId peer, HistoryRequest request, Duration timeout,
                     Callback<HistoryReply> callback);
 
+  bool has_timed_out(const PendingRequest& request) const;
+
   const Consensus& consensus_;
   Messenger& messenger_;
+  const InputMonitor& input_monitor_;
   HistoryQueries& history_queries_;
 
   uint64_t next_request_id_;

@@ -12,6 +12,7 @@ constexpr int announcement_lifetime = 3;
 constexpr int replication_stall_timeout = 3;
 constexpr int request_timeout = 2;
 constexpr int startup_duration = 4;
+constexpr int lease_renewal_interval = 10;
 
 constexpr int max_retry_count = 3;
 // One connection between machines carries about 230 MB/s, so more senders would exceed a disk's rate.
@@ -97,7 +98,8 @@ void SnapshotFetcher::start_download(ReplicaId source) {
   download_ = Download{.cause = {.sender = source},
                        .id = id,
                        .assembler = PieceAssembler(id, runtime_.options.snapshots.chunk_bytes),
-                       .senders = {{source, {runtime_.get_time()}}}};
+                       .senders = {{source, {runtime_.get_time()}}},
+                       .lease_time = runtime_.get_time()};
 }
 
 // Before the first snapshot is certified, no peer announces or offers one, but they hold the same pieces.
@@ -225,7 +227,8 @@ void SnapshotFetcher::continue_download() {
   if (download.running_job_count >= max_running_job_count) return;
   const auto send_requests = [&](ReplicaId replica) {
     if (download.assembler.get_outstanding_requests(replica).empty()) {
-      download.senders.at(replica).last_progress_time = runtime_.get_time();
+      Sender& sender = download.senders.at(replica);
+      sender.wait_start_time = sender.last_progress_time = runtime_.get_time();
     }
     while (const auto request = download.assembler.take_next_request(replica)) {
       messenger_.send_message(replica, *request);
@@ -277,6 +280,28 @@ void SnapshotFetcher::finish_download() {
   last_commit_time_ = runtime_.get_time();
 }
 
+// Repeating the requests would only queue copies behind the chunk that is arriving.
+void SnapshotFetcher::observe_partial_chunks() {
+  for (auto& [replica, sender] : download_->senders) {
+    const Duration time = input_monitor_.get_progress_time(replica, Channel::bulk);
+    if (time > sender.last_progress_time &&
+        time - sender.wait_start_time < runtime_.options.election_timeout * max_bulk_message_duration) {
+      sender.last_progress_time = time;
+      sender.retry_count = 0;
+    }
+  }
+}
+
+// Chunk requests renew it too, but on a slow link they are too rare. The repeated offer is ignored.
+void SnapshotFetcher::renew_lease() {
+  const Duration now = runtime_.get_time();
+  if (!download_->proof ||
+      now - download_->lease_time < runtime_.options.election_timeout * lease_renewal_interval)
+    return;
+  download_->lease_time = now;
+  messenger_.send_message(download_->cause.sender, SnapshotRequest{download_->id});
+}
+
 // The source gets several tries. Another sender that is silent leaves its pieces to the rest.
 void SnapshotFetcher::retry_requests() {
   Download& download = *download_;
@@ -311,6 +336,7 @@ void SnapshotFetcher::handle_tick() {
       std::ranges::none_of(sources_, [&](const auto& entry) { return entry.second.index > commit_index; });
   if (std::exchange(observed_commit_index_, commit_index) != commit_index || is_up_to_date)
     last_commit_time_ = now;
+  last_commit_time_ = std::max(last_commit_time_, frame_receiver_.get_input_time());
   if (partial_snapshot_ && partial_snapshot_->id.last_id.index <= commit_index) partial_snapshot_ = nullptr;
   const bool lacks_space = !is_up_to_date && !log_writer_.has_space_for_writes();
   if (!std::exchange(lacked_space_, lacks_space) && lacks_space) remove_abandoned_pieces();
@@ -318,6 +344,8 @@ void SnapshotFetcher::handle_tick() {
   if (get_target_index() != 0 && !download_->assembler.is_finished() && !log_writer_.has_space_for_writes()) {
     fail_download(download_->cause.sender, "this replica's disk is nearly full");
   } else if (download_) {
+    observe_partial_chunks();
+    renew_lease();
     retry_requests();
   } else if ((!is_up_to_date || snapshotter_.is_repairing()) && now >= next_download_time_) {
     if (const ReplicaId source = select_source(); source != no_replica) {

@@ -4,6 +4,7 @@
 
 #include "consensus/consensus.h"
 #include "maintenance/snapshotter.h"
+#include "pipeline/frame_receiver.h"
 #include "pipeline/log_writer.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/leader_monitor.h"
@@ -25,15 +26,18 @@ namespace lemark {
 class SnapshotFetcher : public Component {
  public:
   SnapshotFetcher(Runtime& runtime, const Consensus& consensus, const ConfigurationChain& configurations,
-                  Messenger& messenger, LeaderMonitor& leader_monitor, ProtocolLog& log,
-                  LogWriter& log_writer, Snapshotter& snapshotter)
+                  Messenger& messenger, LeaderMonitor& leader_monitor, const InputMonitor& input_monitor,
+                  ProtocolLog& log, LogWriter& log_writer, const FrameReceiver& frame_receiver,
+                  Snapshotter& snapshotter)
       : Component(runtime),
         consensus_(consensus),
         configurations_(configurations),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
+        input_monitor_(input_monitor),
         log_(log),
         log_writer_(log_writer),
+        frame_receiver_(frame_receiver),
         snapshotter_(snapshotter) {}
 
   // The index of the verified snapshot that is being fetched to replace the log, or 0.
@@ -54,7 +58,8 @@ class SnapshotFetcher : public Component {
     uint64_t failure_count = 0;
   };
   struct Sender {
-    Duration last_progress_time{};
+    Duration wait_start_time{};  // Of the wait for the next chunk.
+    Duration last_progress_time = wait_start_time;
     int retry_count = 0;
   };
   struct Download {
@@ -67,6 +72,7 @@ class SnapshotFetcher : public Component {
     bool has_piece_list = false;                 // Every piece to fetch is in the assembler.
     std::map<ReplicaId, Sender> senders;
     size_t running_job_count = 0;
+    Duration lease_time{};  // When the source's lease was last renewed.
 
     bool is_awaiting_offer() const { return !proof && !has_piece_list; }
   };
@@ -83,6 +89,8 @@ class SnapshotFetcher : public Component {
   void start_download(ReplicaId source);
   void start_repair_without_offer();
   void request_damaged_pieces();
+  void observe_partial_chunks();
+  void renew_lease();
   void retry_requests();
   void fail_download(ReplicaId source, std::string_view reason);
   // An Error of `job` counts as a failure of `source`.
@@ -98,8 +106,10 @@ class SnapshotFetcher : public Component {
   const ConfigurationChain& configurations_;
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
+  const InputMonitor& input_monitor_;
   ProtocolLog& log_;
   LogWriter& log_writer_;
+  const FrameReceiver& frame_receiver_;
   Snapshotter& snapshotter_;
 
   std::map<ReplicaId, Source> sources_;

@@ -7,7 +7,7 @@ std::map<std::string_view, std::vector<ReplicaId>> BlockRouter::list_receivers(
   std::map<std::string_view, std::vector<ReplicaId>> receivers;
   for (const ReplicaRecord& replica : configuration.replicas) {
     if (consensus_.is_voter(replica.id) && replica.id != origin && replica.id != runtime_.get_self() &&
-        replica.id != leader_monitor_.get_leader()) {
+        replica.id != leader_monitor_.get_leader() && !backlog_monitor_.is_lagging(replica.id)) {
       receivers[replica.site].push_back(replica.id);
     }
   }

@@ -1,23 +1,25 @@
 #pragma once
 
 #include "pipeline/block_cache.h"
-#include "protocol/link_monitor.h"
+#include "protocol/backlog_monitor.h"
 
 namespace lemark {
 
-// Carries an origin's blocks to the voters other than the leader: directly, or through one relay per site.
-// A relay forwards a block before it verifies it, so the block still arrives before the frame that names it.
+// Carries an origin's blocks to the voters that neither lead nor lag: directly, or through one relay per
+// site. A relay forwards a block before it verifies it, so the block still arrives before the frame that
+// names it.
 class BlockRouter {
  public:
   BlockRouter(const Runtime& runtime, const Consensus& consensus, const ConfigurationChain& configurations,
               Messenger& messenger, const LeaderMonitor& leader_monitor, const LinkMonitor& link_monitor,
-              BlockCache& block_cache)
+              const BacklogMonitor& backlog_monitor, BlockCache& block_cache)
       : runtime_(runtime),
         consensus_(consensus),
         configurations_(configurations),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
         link_monitor_(link_monitor),
+        backlog_monitor_(backlog_monitor),
         block_cache_(block_cache) {}
 
   // `block` is this replica's own.
@@ -38,6 +40,7 @@ class BlockRouter {
   Messenger& messenger_;
   const LeaderMonitor& leader_monitor_;
   const LinkMonitor& link_monitor_;
+  const BacklogMonitor& backlog_monitor_;
   BlockCache& block_cache_;
   uint64_t block_count_ = 0;
 };

@@ -13,7 +13,7 @@ constexpr size_t max_active_frame_count = 32;
 
 void FrameAssembler::handle_message(const Cause& cause, const CompactFrame& message) {
   if (!frame_receiver_.is_current(cause, message.subscription_id))
-    return frame_receiver_.observe_stale_frame(cause.sender);
+    return frame_receiver_.observe_stale_frame(cause.sender, message.tail.size());
   const size_t encoded_bytes = validate_compact_frame(message);
   if (queued_bytes_ >= max_window_bytes + max_frame_bytes || frames_.size() > max_window_frame_count)
     throw_error(ErrorCode::invalid_argument, "the source exceeds its send window");
@@ -41,6 +41,7 @@ void FrameAssembler::fill_slots(IncompleteFrame& frame) {
     slot.block = block_cache_.take_block(reference.digest, slot.is_requested);
     if (slot.block) {
       --frame.missing_count;
+      if (slot.is_requested) frame_receiver_.observe_source_input(reference.size);
     } else if (now < request_time) {
       timer_.schedule_wakeup(runtime_, request_time);
     } else if (((is_overdue && block_cache_.has_unused_blocks(reference.origin)) ||
@@ -49,6 +50,7 @@ void FrameAssembler::fill_slots(IncompleteFrame& frame) {
       runtime_.environment.increment_counter("block_requested");
       block_cache_.expect_reply(frame.cause.sender);
       const bool is_origin_silent =
+          !backlog_monitor_.has_recently_lagged() &&
           now - block_cache_.get_last_use_time(reference.origin) > runtime_.options.election_timeout / 2;
       messenger_.send_message(frame.cause.sender, BlockRequest{message.subscription_id, message.first_index,
                                                                reference.digest, is_origin_silent});
@@ -90,6 +92,7 @@ void FrameAssembler::make_progress() {
       messenger_.reject_message(frame.cause, CompactFrame::name, error);
     }
   }
+  frame_receiver_.set_awaiting_blocks(!frames_.empty() && backlog_monitor_.is_lagging(runtime_.get_self()));
 }
 
 }  // namespace lemark

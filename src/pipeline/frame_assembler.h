@@ -8,10 +8,11 @@ namespace lemark {
 // Rebuilds whole frames from compact ones and the cached blocks, in order, and requests the missing blocks.
 class FrameAssembler : public Component {
  public:
-  FrameAssembler(Runtime& runtime, Messenger& messenger, BlockCache& block_cache,
-                 FrameReceiver& frame_receiver)
+  FrameAssembler(Runtime& runtime, Messenger& messenger, const BacklogMonitor& backlog_monitor,
+                 BlockCache& block_cache, FrameReceiver& frame_receiver)
       : Component(runtime),
         messenger_(messenger),
+        backlog_monitor_(backlog_monitor),
         block_cache_(block_cache),
         frame_receiver_(frame_receiver) {}
 
@@ -36,6 +37,7 @@ class FrameAssembler : public Component {
   void assemble_frame(const IncompleteFrame& frame);
 
   Messenger& messenger_;
+  const BacklogMonitor& backlog_monitor_;
   BlockCache& block_cache_;
   FrameReceiver& frame_receiver_;
   std::deque<IncompleteFrame> frames_;

@@ -28,7 +28,9 @@ ReplicaId FrameReceiver::select_source() const {
     const bool can_use_relay = leader_monitor_.get_relay() != no_replica &&
                                runtime_.get_time() >= relay_retry_time_ &&
                                consensus_.get_last_id().term == consensus_.get_term();
-    return can_use_relay ? leader_monitor_.get_relay() : leader_monitor_.get_leader();
+    if (can_use_relay) return leader_monitor_.get_relay();
+    const ReplicaId catch_up_source = catch_up_router_.get_source();
+    return catch_up_source != no_replica ? catch_up_source : leader_monitor_.get_leader();
   }
   // A subscription that precedes the successor's election saves a round trip before its first commit.
   if (!consensus_.is_recovering())
@@ -55,7 +57,8 @@ void FrameReceiver::update_subscription() {
                    .last_acknowledgement_time = now,
                    .start_time = now,
                    .last_progress_time = now,
-                   .last_idle_time = now};
+                   .last_idle_time = now,
+                   .wait_start_time = now};
   const ReplicaId leader = leader_monitor_.get_leader();
   runtime_.environment.increment_counter(source == leader       ? "subscribed_to_leader"
                                          : leader == no_replica ? "subscribed_without_leader"
@@ -81,6 +84,7 @@ void FrameReceiver::abandon_source() {
   } else {
     next_subscription_time_ = now + runtime_.options.heartbeat_interval / 4;
   }
+  if (subscription_.source == catch_up_router_.get_source()) catch_up_router_.abandon_source();
   ++recovery_source_offset_;
   cancel_subscription();
 }
@@ -116,18 +120,39 @@ bool FrameReceiver::is_backlogged() const {
 }
 
 // This subscription's frames queue behind it. The limit stops a source that only ever sends such frames.
-void FrameReceiver::observe_stale_frame(ReplicaId sender) {
+void FrameReceiver::observe_stale_frame(ReplicaId sender, size_t byte_count) {
+  if (sender != subscription_.source) return;
   const Duration now = runtime_.get_time();
-  if (sender == subscription_.source &&
-      now - subscription_.start_time < runtime_.options.election_timeout * max_stale_frame_duration) {
+  if (now - subscription_.start_time < runtime_.options.election_timeout * max_stale_frame_duration)
     subscription_.last_progress_time = now;
-  }
+  observe_source_input(byte_count);
+}
+
+void FrameReceiver::observe_source_input(size_t byte_count) {
+  subscription_.uncounted_input_bytes += byte_count;
+  if (subscription_.uncounted_input_bytes < min_progress_bytes) return;
+  subscription_.uncounted_input_bytes = 0;
+  record_input_time(runtime_.get_time());
+}
+
+bool FrameReceiver::has_lost_frame() const {
+  return !subscription_.frames.empty() && !subscription_.is_awaiting_blocks;
+}
+
+// Input does not replace a lost frame. The limit stops a source that sends bytes and never completes a frame.
+// It grows with stall_count_, because subscribing again adds to the queue of a link that is only slow.
+void FrameReceiver::record_input_time(Duration time) {
+  const Duration max_duration =
+      runtime_.options.election_timeout * max_slow_link_duration * (1 << stall_count_);
+  if (has_lost_frame() || time - subscription_.wait_start_time > max_duration) return;
+  subscription_.input_time = std::max(subscription_.input_time, time);
+  subscription_.last_progress_time = std::max(subscription_.last_progress_time, time);
 }
 
 // A frame beyond a gap shows a loss. Silence more often means a full link, which subscribing again would fill
 // further.
 Duration FrameReceiver::get_stall_timeout() const {
-  const Duration timeout = runtime_.options.election_timeout * (subscription_.frames.empty() ? 3 : 1) / 2;
+  const Duration timeout = runtime_.options.election_timeout * (has_lost_frame() ? 1 : 3) / 2;
   return timeout * (1 << stall_count_);
 }
 
@@ -146,7 +171,8 @@ void FrameReceiver::check_commit_progress() {
   if (source == no_replica) return;
   const std::pair position(source, consensus_.get_commit_id().index);
   const bool is_waiting = std::exchange(commit_wait_position_, position) == position &&
-                          log_.count_uncommitted_entries() > 0 && log_writer_.has_space_for_frames();
+                          log_.count_uncommitted_entries() > 0 && log_writer_.has_space_for_frames() &&
+                          !conditions_.is_commit_waiting_for_links();
   commit_wait_time_ = is_waiting ? commit_wait_time_ + elapsed_time : Duration{};
   if (commit_wait_time_ > runtime_.options.election_timeout * commit_timeout) {
     commit_wait_time_ = {};
@@ -167,7 +193,8 @@ void FrameReceiver::handle_tick() {
   if (subscription_.source == no_replica) return;
   const ReplicaOptions& options = runtime_.options;
   if (now - subscription_.last_acknowledgement_time >= options.heartbeat_interval) acknowledge_frames();
-  if (!is_waiting_for_source()) subscription_.last_progress_time = now;
+  if (!is_waiting_for_source()) subscription_.wait_start_time = subscription_.last_progress_time = now;
+  record_input_time(input_monitor_.get_progress_time(subscription_.source, Channel::frames));
   if (now - subscription_.last_progress_time <= get_stall_timeout()) return;
 
   runtime_.environment.increment_counter("subscription_stalled");

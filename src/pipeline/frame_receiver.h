@@ -4,6 +4,7 @@
 
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
+#include "pipeline/catch_up_router.h"
 #include "pipeline/frame_log.h"
 #include "pipeline/log_writer.h"
 #include "protocol/certifier.h"
@@ -27,7 +28,9 @@ struct KnownBlocks {
 
 // Keeps a follower subscribed to one source, and appends the frames that it sends.
 //
-// The source is the leader or its successor, the site's relay, or any peer while recovering without a leader.
+// The source is the leader or its successor, the site's relay, the choice of CatchUpRouter, or any peer while
+// recovering without a leader.
+//
 // No source is trusted: an unsigned tail counts for nothing until a checkpoint confirms it, and it is dropped
 // whenever a subscription starts.
 class FrameReceiver : public Component {
@@ -36,7 +39,7 @@ class FrameReceiver : public Component {
                 const Consensus& consensus, const ConfigurationChain& configurations,
                 LedgerClock& ledger_clock, Messenger& messenger, LeaderMonitor& leader_monitor,
                 DurableSigner& signer, ProtocolLog& log, Certifier& certifier, LogWriter& log_writer,
-                FrameLog& frame_log)
+                FrameLog& frame_log, const InputMonitor& input_monitor, CatchUpRouter& catch_up_router)
       : Component(runtime),
         conditions_(conditions),
         ledger_(ledger),
@@ -49,7 +52,9 @@ class FrameReceiver : public Component {
         log_(log),
         certifier_(certifier),
         log_writer_(log_writer),
-        frame_log_(frame_log) {}
+        frame_log_(frame_log),
+        input_monitor_(input_monitor),
+        catch_up_router_(catch_up_router) {}
 
   void handle_message(const Cause& cause, const FrameDelivery& message);
   void handle_message(const Cause& cause, const Divergence& message);
@@ -60,7 +65,14 @@ class FrameReceiver : public Component {
   // Requires is_current. Throws Error(invalid_argument).
   void enqueue_frame(const Cause& cause, SharedFrame frame, KnownBlocks known_blocks);
   // Notes that a frame of an earlier subscription has arrived from `sender`.
-  void observe_stale_frame(ReplicaId sender);
+  void observe_stale_frame(ReplicaId sender, size_t byte_count);
+  // Notes input from the source that the next frame waits behind, or is a part of.
+  void observe_source_input(size_t byte_count);
+  // Notes whether the next frame of a lagging replica waits for requested blocks. Those queue behind later
+  // frames, which then show no loss.
+  void set_awaiting_blocks(bool is_awaiting) { subscription_.is_awaiting_blocks = is_awaiting; }
+  // When input from the source last postponed the stall timeout without completing a frame.
+  Duration get_input_time() const { return subscription_.input_time; }
   // Notes that the next frame waits for this replica's own pool, which is no stall of its source.
   void observe_local_delay() { subscription_.last_progress_time = runtime_.get_time(); }
   // True if received frames have waited to be appended for a while, without a break.
@@ -95,7 +107,11 @@ class FrameReceiver : public Component {
     Duration last_acknowledgement_time{};
     Duration start_time{};
     Duration last_progress_time{};
-    Duration last_idle_time{};  // When no received frame was waiting.
+    Duration last_idle_time{};   // When no received frame was waiting.
+    Duration wait_start_time{};  // Of the wait for the next frame.
+    bool is_awaiting_blocks = false;
+    Duration input_time{};
+    size_t uncounted_input_bytes = 0;  // Since input_time.
   };
 
   ReplicaId select_source() const;
@@ -106,6 +122,8 @@ class FrameReceiver : public Component {
   void abandon_source();
   void acknowledge_frames();
   bool is_waiting_for_source() const;
+  bool has_lost_frame() const;
+  void record_input_time(Duration time);
   Duration get_stall_timeout() const;
   void check_commit_progress();
   void distrust_stalled_leader();
@@ -133,6 +151,8 @@ class FrameReceiver : public Component {
   Certifier& certifier_;
   LogWriter& log_writer_;
   FrameLog& frame_log_;
+  const InputMonitor& input_monitor_;
+  CatchUpRouter& catch_up_router_;
 
   Subscription subscription_;
   uint64_t abandoned_branch_count_ = 0;

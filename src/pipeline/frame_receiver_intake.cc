@@ -55,7 +55,9 @@ Error make_branch_error(EntryId id) {
 }  // namespace
 
 void FrameReceiver::handle_message(const Cause& cause, const FrameDelivery& message) {
-  if (!is_current(cause, message.subscription_id)) return observe_stale_frame(cause.sender);
+  if (!is_current(cause, message.subscription_id))
+    return observe_stale_frame(cause.sender, message.tail.size());
+  if (subscription_.is_awaiting_blocks) observe_source_input(message.tail.size());
   enqueue_frame(cause, parse_frame(message.tail), {});
 }
 
@@ -235,6 +237,7 @@ void FrameReceiver::append_frame(const IncomingFrame& incoming) {
 
   stall_count_ = 0;
   subscription_.last_progress_time = runtime_.get_time();
+  subscription_.wait_start_time = subscription_.last_progress_time;
   subscription_.appended_index = frame.header.get_last_id().index;
   subscription_.queued_bytes -= frame.encoded.size();
   subscription_.unacknowledged_bytes += frame.encoded.size();

@@ -26,7 +26,8 @@ Result<std::vector<SharedFrame>> read_committed_frames(const LogStore& store, co
 
 FrameSender::FrameSender(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
                          Messenger& messenger, ProtocolLog& log, Leadership& leadership,
-                         LogWriter& log_writer, const History& history, FrameLog& frame_log)
+                         LogWriter& log_writer, const History& history, FrameLog& frame_log,
+                         const BacklogMonitor& backlog_monitor)
     : Component(runtime),
       ledger_(ledger),
       consensus_(consensus),
@@ -35,7 +36,8 @@ FrameSender::FrameSender(Runtime& runtime, const Ledger& ledger, const Consensus
       leadership_(leadership),
       log_writer_(log_writer),
       history_(history),
-      frame_log_(frame_log) {
+      frame_log_(frame_log),
+      backlog_monitor_(backlog_monitor) {
   frame_log_.add_frame_observer(*this);
 }
 
@@ -105,15 +107,17 @@ void FrameSender::handle_tick() {
 void FrameSender::make_progress() {
   const LogIndex last_index = consensus_.get_last_id().index;
   for (auto& [peer, subscription] : subscriptions_) {
+    // It would otherwise get those blocks twice as soon as it has caught up, and lag again.
+    if (backlog_monitor_.is_lagging(peer)) subscription.inline_deadlines.clear();
     while (subscription.next_index <= last_index && subscription.window.has_capacity() &&
            !contains_replica(reading_peers_, peer)) {
       if (const LogFrame* frame = frame_log_.find_frame(subscription.next_index)) {
         // A subscriber that lags has not kept the blocks.
         const bool is_recent = runtime_.get_time() - frame->append_time <
                                runtime_.options.heartbeat_interval * min_significant_lag;
+        const bool has_blocks = is_recent && consensus_.is_voter(peer) && !backlog_monitor_.is_lagging(peer);
         send_frame(peer, subscription, *frame->frame,
-                   is_recent && consensus_.is_voter(peer) ? frame->block_references
-                                                          : std::span<const BlockReference>());
+                   has_blocks ? frame->block_references : std::span<const BlockReference>());
       } else {
         read_stored_frames(peer, subscription);
       }

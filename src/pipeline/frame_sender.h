@@ -7,6 +7,7 @@
 #include "ledger/ledger.h"
 #include "pipeline/frame_log.h"
 #include "pipeline/log_writer.h"
+#include "protocol/backlog_monitor.h"
 #include "protocol/leadership.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"
@@ -22,7 +23,7 @@ class FrameSender : public Component, public FrameObserver {
  public:
   FrameSender(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, Messenger& messenger,
               ProtocolLog& log, Leadership& leadership, LogWriter& log_writer, const History& history,
-              FrameLog& frame_log);
+              FrameLog& frame_log, const BacklogMonitor& backlog_monitor);
 
   void handle_message(const Cause& cause, const Subscribe& message);
   void handle_message(const Cause& cause, const Progress& message);
@@ -60,6 +61,7 @@ class FrameSender : public Component, public FrameObserver {
   LogWriter& log_writer_;
   const History& history_;
   FrameLog& frame_log_;
+  const BacklogMonitor& backlog_monitor_;
 
   std::map<ReplicaId, Subscription> subscriptions_;
   Duration next_handover_time_{};

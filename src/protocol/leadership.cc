@@ -179,7 +179,8 @@ void Leadership::check_health() {
   const Duration election_timeout = runtime_.options.election_timeout;
   const LogIndex commit_index = consensus_.get_commit_id().index;
   if (std::exchange(last_commit_index_, commit_index) != commit_index ||
-      commit_index == consensus_.get_last_checkpoint().id.index) {
+      commit_index == consensus_.get_last_checkpoint().id.index ||
+      conditions_.is_commit_waiting_for_links()) {
     last_commit_time_ = now;
   }
   const Duration max_silence = election_timeout * check_quorum_timeout;

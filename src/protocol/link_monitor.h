@@ -38,6 +38,8 @@ class LinkMonitor : public Component {
   bool is_draining() const { return is_draining_; }
   // Whether the frames to all followers have recently needed over half of a leader's uplink.
   bool is_load_high() const { return runtime_.get_time() < high_load_deadline_; }
+  // Whether a leader, which may be this replica, has sent probes. None does so at the initial format version.
+  bool has_leader_left_initial_version() const { return has_leader_left_initial_version_; }
   // The age of the first probe since the last reply of `peer`, or zero.
   Duration get_silence_duration(ReplicaId peer) const;
   // Returns nullptr unless `replica` is this one, or responds and has sent a report recently.
@@ -77,6 +79,7 @@ class LinkMonitor : public Component {
   Duration next_round_time_{};
   uint64_t round_count_ = 0;
   bool is_draining_ = false;
+  bool has_leader_left_initial_version_ = false;
 
   Duration sync_delay_{};
   Duration timer_delay_{};

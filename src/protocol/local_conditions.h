@@ -21,6 +21,9 @@ class LocalConditions {
   virtual Duration get_log_stall_duration() const = 0;
   // True if received frames have waited to be appended for a while, without a break.
   virtual bool is_backlogged() const = 0;
+  // See BacklogMonitor.
+  virtual bool is_commit_waiting_for_links() const = 0;
+  virtual bool has_slow_origin_link() const = 0;
   // True while this replica's clients keep offering more than the ledger commits for them.
   virtual bool has_write_backlog() const = 0;
   // True if a read of the local disk that has not returned delays the queries of history, or the next frame.

@@ -67,12 +67,14 @@ namespace lemark {
 struct ReplicaComponents final : LocalConditions {
   ReplicaComponents(ReplicaOptions options, Environment& environment);
 
-  FormatVersion get_format_version() const override { return frame_log.get_format_version(); }
+  FormatVersion get_format_version() const override;
   FormatVersion get_log_format_version() const override { return frame_log.get_log_format_version(); }
   uint64_t get_appended_bytes() const override { return frame_log.get_appended_bytes(); }
   bool has_space_for_writes() const override { return log_writer.has_space_for_writes(); }
   Duration get_log_stall_duration() const override { return log_writer.get_stall_duration(); }
   bool is_backlogged() const override { return frame_receiver.is_backlogged(); }
+  bool is_commit_waiting_for_links() const override { return backlog_monitor.is_commit_waiting_for_links(); }
+  bool has_slow_origin_link() const override { return backlog_monitor.has_slow_origin_link(); }
   bool has_write_backlog() const override { return open_batches.get_congestion_window().is_saturated(); }
   bool has_hung_query() const override { return history_queries.is_blocked_by_hung_read(); }
   bool has_hung_frame() const override {
@@ -102,6 +104,9 @@ struct ReplicaComponents final : LocalConditions {
   VoteProofs vote_proofs{ledger, consensus, signatures, log};
   CommitLag commit_lag{runtime, consensus, log};
   LinkMonitor link_monitor{runtime, *this, consensus, configurations, messenger, leader_monitor, signer};
+  InputMonitor input_monitor{runtime};
+  BacklogMonitor backlog_monitor{runtime, *this,      consensus,    messenger,    leader_monitor,
+                                 log,     commit_lag, link_monitor, input_monitor};
   CandidateRanking ranking{runtime, consensus, leader_monitor, link_monitor};
   Leadership leadership{runtime,      *this,     ledger,         consensus, configurations,
                         ledger_clock, messenger, leader_monitor, ranking,   log};
@@ -126,14 +131,16 @@ struct ReplicaComponents final : LocalConditions {
                   log_writer.get_store()};
   FrameLog frame_log{runtime, *this, ledger, consensus, configurations, recovery, log, log_writer};
   FrameSender frame_sender{runtime,    ledger,     consensus, messenger, log,
-                           leadership, log_writer, history,   frame_log};
-  FrameReceiver frame_receiver{runtime,      *this,      ledger,         consensus, configurations,
-                               ledger_clock, messenger,  leader_monitor, signer,    log,
-                               certifier,    log_writer, frame_log};
+                           leadership, log_writer, history,   frame_log, backlog_monitor};
+  CatchUpRouter catch_up_router{runtime,    *this,        consensus,      leader_monitor,
+                                commit_lag, link_monitor, backlog_monitor};
+  FrameReceiver frame_receiver{runtime,      *this,      ledger,         consensus,     configurations,
+                               ledger_clock, messenger,  leader_monitor, signer,        log,
+                               certifier,    log_writer, frame_log,      input_monitor, catch_up_router};
   BlockCache block_cache{runtime, *this, messenger};
-  BlockRouter block_router{runtime,        consensus,    configurations, messenger,
-                           leader_monitor, link_monitor, block_cache};
-  FrameAssembler frame_assembler{runtime, messenger, block_cache, frame_receiver};
+  BlockRouter block_router{runtime,        consensus,    configurations,  messenger,
+                           leader_monitor, link_monitor, backlog_monitor, block_cache};
+  FrameAssembler frame_assembler{runtime, messenger, backlog_monitor, block_cache, frame_receiver};
   Proposer proposer{runtime, ledger, consensus, leader_monitor, log, leadership, log_writer, frame_log};
   Governance governance{runtime, ledger, consensus, log, leadership, proposer};
   GroupInbox group_inbox{runtime, *this, ledger, consensus, messenger, leadership, proposer};
@@ -147,13 +154,13 @@ struct ReplicaComponents final : LocalConditions {
                           leadership, certifier, log_writer, frame_log, proposer,       replay_check};
   PieceScrub piece_scrub{runtime, ledger, snapshotter};
   SnapshotSender snapshot_sender{runtime, messenger, snapshotter};
-  SnapshotFetcher snapshot_fetcher{runtime,        consensus, configurations, messenger,
-                                   leader_monitor, log,       log_writer,     snapshotter};
+  SnapshotFetcher snapshot_fetcher{runtime,       consensus, configurations, messenger,      leader_monitor,
+                                   input_monitor, log,       log_writer,     frame_receiver, snapshotter};
   HistoryIndexer history_indexer{runtime,    ledger,  consensus, configurations, log,
                                  log_writer, history, frame_log, snapshotter};
   HistoryVerifier history_verifier{runtime, consensus, history};
   HistoryQueries history_queries{runtime, history, history_indexer};
-  HistoryExchange history_exchange{runtime, consensus, messenger, history_queries};
+  HistoryExchange history_exchange{runtime, consensus, messenger, input_monitor, history_queries};
   SharedCatalog shared_catalog{history, history_indexer.get_archive_verifier()};
   CatalogAdopter catalog_adopter{runtime, configurations, messenger, history, shared_catalog};
   CatalogCertifier catalog_certifier{runtime, configurations, messenger,

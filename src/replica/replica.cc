@@ -44,11 +44,11 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
     std::visit(
         [&](const auto& body) {
           dispatch_message(cause, body, components.leader_monitor, components.link_monitor,
-                           components.placement, components.certifier, components.election,
-                           components.heartbeat_handler, components.branch_resolver, components.read_barrier,
-                           components.frame_sender, components.frame_receiver, components.block_router,
-                           components.frame_assembler, components.proposer, components.group_inbox,
-                           components.configuration_exchange, components.snapshotter,
+                           components.backlog_monitor, components.placement, components.certifier,
+                           components.election, components.heartbeat_handler, components.branch_resolver,
+                           components.read_barrier, components.frame_sender, components.frame_receiver,
+                           components.block_router, components.frame_assembler, components.proposer,
+                           components.group_inbox, components.configuration_exchange, components.snapshotter,
                            components.snapshot_sender, components.snapshot_fetcher,
                            components.history_exchange, components.catalog_adopter,
                            components.catalog_certifier, components.intake, components.forwarding_inbox);
@@ -93,7 +93,7 @@ void Replica::handle_unauthenticated_message(const SharedBytes& message) {
 
 bool Replica::has_write_backlog() const { return components_->has_write_backlog(); }
 
-FormatVersion Replica::get_format_version() const { return components_->frame_log.get_format_version(); }
+FormatVersion Replica::get_format_version() const { return components_->get_format_version(); }
 
 void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {
   callback = components_->answer_gate.guard_callback(query, std::move(callback));

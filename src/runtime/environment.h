@@ -27,6 +27,12 @@ enum class JobQueue : uint8_t {
 // Each channel is a separate connection, so that frames never delay votes and heartbeats.
 enum class Channel : uint8_t { control, frames, bulk };
 
+// The message that is arriving on one channel from one peer.
+struct PartialMessage {
+  uint32_t sequence = 0;  // Differs between consecutive messages.
+  uint32_t received_bytes = 0;
+};
+
 // A completion runs on the replica thread. A job runs on its queue, touches only data that it owns or
 // that is thread-safe, and returns its completion, which may be empty. Completions of an ordered
 // queue run in job order. An Error that escapes a job or a completion stops the replica.
@@ -59,6 +65,7 @@ class Environment {
   virtual void register_keys(const Configuration& /*configuration*/) {}
   // The latest version that `replica` reads, as of its last connection, or 0 if it has not connected.
   virtual FormatVersion get_announced_version(ReplicaId replica) = 0;
+  virtual PartialMessage get_partial_message(ReplicaId peer, Channel channel) = 0;
 
   virtual Duration get_monotonic_time() = 0;
   virtual Timestamp get_wall_time() = 0;

@@ -55,6 +55,9 @@ class ReplicaHost : private Environment {
   FormatVersion get_announced_version(ReplicaId replica) override {
     return transport_.get_announced_version(replica);
   }
+  PartialMessage get_partial_message(ReplicaId peer, Channel channel) override {
+    return transport_.get_partial_message(peer, channel);
+  }
   uint64_t draw_random_number() override;
   FileSystem& get_file_system() override { return file_system_; }
   void record_format_version(FormatVersion version) override { format_guard_.record_version(version); }

@@ -19,6 +19,12 @@ static_assert(broadcast_timeout + resend_interval + complaint_timeout < abandon_
               "the peers' complaints must overlap the origin's");
 // A leader that commits other entries may only be overloaded, so it gets this many times as long.
 constexpr int busy_timeout_factor = 4;
+// While slow links explain the wait, wait_time_ runs this many times more slowly, and nothing is sent again
+// before slow_link_resend_timeout, because each copy would lengthen the queues of those links.
+constexpr int slow_link_timeout_factor = 8;
+constexpr int slow_link_resend_timeout = 12;
+// Copies of fewer bytes are harmless, so the leader's claim of a slow link does not delay them.
+constexpr size_t min_slow_link_bytes = size_t{32} << 10;
 
 SubmitUpdate create_refusal(Error error) { return {.error = std::move(error), .is_final = true}; }
 
@@ -340,13 +346,20 @@ void Intake::resend_batches() {
   }
 }
 
+bool Intake::is_waiting_for_links() const {
+  return conditions_.is_commit_waiting_for_links() ||
+         (!window_.empty() && window_.front()->queued.sender == runtime_.get_self() &&
+          open_batches_.get_totals().sent_bytes >= min_slow_link_bytes && conditions_.has_slow_origin_link());
+}
+
 void Intake::handle_tick() {
   const ReplicaOptions& options = runtime_.options;
   const Duration now = runtime_.get_time();
   const Duration elapsed_time = now - std::exchange(last_tick_time_, now);
   const LogIndex commit_index = consensus_.get_commit_id().index;
+  const bool has_slow_link = is_waiting_for_links();
   if (std::exchange(observed_commit_index_, commit_index) != commit_index ||
-      log_.count_uncommitted_entries() > 0) {
+      log_.count_uncommitted_entries() > 0 || has_slow_link) {
     busy_deadline_ = now + options.election_timeout * resend_interval;
   }
   was_log_full_ = was_log_full_ || log_.count_uncommitted_entries() >= options.max_uncommitted_entry_count;
@@ -361,6 +374,8 @@ void Intake::handle_tick() {
   }
   if (window_.empty() || leader == no_replica || leader != stream_.first) return;
   refuse_unorderable_batches();
+  if (has_slow_link && wait_time_ < options.election_timeout * slow_link_resend_timeout)
+    next_resend_time_ = now + options.election_timeout * resend_interval;
   if (now >= next_resend_time_) resend_batches();
   if (leader == runtime_.get_self()) return;
 
@@ -369,8 +384,9 @@ void Intake::handle_tick() {
   // also orders nothing until the first entry of a configuration change has committed.
   const bool is_changing = ledger_.get_configuration_state() != ledger_.get_committed_configuration_state();
   if (!conditions_.has_space_for_writes() || is_changing) return;
-  service_time_ += counted_time;
-  wait_time_ += counted_time;
+  const Duration waited_time = has_slow_link ? elapsed_time / slow_link_timeout_factor : counted_time;
+  service_time_ += waited_time;
+  wait_time_ += waited_time;
   if (wait_time_ > options.election_timeout * complaint_timeout) leader_monitor_.send_complaint();
   if (wait_time_ > options.election_timeout * abandon_timeout) {
     open_batches_.refuse_batch(

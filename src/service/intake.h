@@ -90,6 +90,7 @@ class Intake : public Component {
   // Refuses the batches that must not be sent again.
   void refuse_unrepeatable_batches();
   void send_single_batch(ReplicaId peer, const OpenBatch& open);
+  bool is_waiting_for_links() const;
   void resend_batches();
   void remove_finished_batches();
 

@@ -114,8 +114,16 @@ void Connection::handle_input(ByteView ciphertext) {
     lock.lock();
   }
   lock.unlock();
+  report_partial_input(ciphertext.size());
   flush_queue();
   if (!is_closed_) read_input();
+}
+
+// It counts ciphertext, because a TLS record yields no plaintext until all its 16 KiB have arrived.
+void Connection::report_partial_input(size_t byte_count) {
+  const bool is_new_message = std::exchange(has_completed_message_, false);
+  partial_input_bytes_ = is_new_message ? 0 : partial_input_bytes_ + byte_count;
+  if (handlers_.handle_partial_input) handlers_.handle_partial_input(partial_input_bytes_, is_new_message);
 }
 
 std::optional<SharedBytes> Connection::decrypt_message() {
@@ -128,6 +136,7 @@ std::optional<SharedBytes> Connection::decrypt_message() {
     received_bytes_ += byte_count;
     if (received_bytes_ < target.size()) continue;
     received_bytes_ = 0;
+    if (message_ || message_size_ == 0) has_completed_message_ = true;
     if (message_) return SharedBytes(std::exchange(message_, nullptr), target);
     if (message_size_ > max_message_bytes_) {
       throw_error(ErrorCode::invalid_argument, "message size {} exceeds the limit of {} bytes", message_size_,

@@ -31,6 +31,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::function<size_t(Connection& connection, const PublicKey& peer_key, ByteView hello)> accept_hello;
     // Reading pauses while the messages whose `credit` is still alive exceed max_queue_bytes.
     std::function<void(SharedBytes message, std::shared_ptr<void> credit)> handle_message;
+    // Optional. Reports the input since the last complete message or keepalive, including TLS overhead.
+    std::function<void(size_t byte_count, bool is_new_message)> handle_partial_input;
     // Called once.
     std::function<void(Connection& connection, const std::string& reason)> handle_close;
   };
@@ -68,6 +70,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void schedule_tick();
   void read_input();
   void handle_input(ByteView ciphertext);
+  void report_partial_input(size_t byte_count);
   // Returns the next complete message of the input, if any.
   std::optional<SharedBytes> decrypt_message();
   void deliver_message(SharedBytes message);
@@ -86,6 +89,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint32_t message_size_ = 0;
   std::shared_ptr<uint8_t[]> message_;  // NOLINT(*-avoid-c-arrays): null while the size is being read.
   size_t received_bytes_ = 0;           // Of message_, or else of message_size_.
+  size_t partial_input_bytes_ = 0;
+  bool has_completed_message_ = false;  // During the current handle_input.
   size_t max_message_bytes_;
   const std::shared_ptr<std::atomic<size_t>> unhandled_bytes_ = std::make_shared<std::atomic<size_t>>(0);
 

@@ -16,14 +16,14 @@ constexpr size_t max_logged_reason_count = 16;
 
 PeerLink::PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
                    std::shared_ptr<const Configuration> configuration, Target target,
-                   TransportCounters& counters, ConfigurationHandler handle_peer_configuration)
+                   TransportCounters& counters, HelloHandler handle_hello)
     : context_(context),
       tls_context_(tls_context),
       options_(std::move(options)),
       configuration_(std::move(configuration)),
       target_(std::move(target)),
       counters_(counters),
-      handle_peer_configuration_(std::move(handle_peer_configuration)),
+      handle_hello_(std::move(handle_hello)),
       endpoints_(parse_socket_address(target_.address)),
       retry_timer_(context) {}
 
@@ -100,9 +100,14 @@ size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
     throw_error(ErrorCode::permission_denied, "the address belongs to r{}", hello.sender);
   }
   endpoints_.confirm_endpoint();
-  set_established_connection(connection_);
-  if (const auto number = parse_hello_configuration_number(encoded); number && handle_peer_configuration_)
-    handle_peer_configuration_(target_.peer, *number);
+  if (hello.max_version < std::exchange(peer_version_, hello.max_version)) stale_queue_count_ = 2;
+  if (stale_queue_count_ == 0) set_established_connection(connection_);
+  handle_hello_(hello, encoded);
+  if (stale_queue_count_ > 0) {
+    --stale_queue_count_;
+    throw_error(ErrorCode::unavailable,
+                "the peer has returned to version {}, so its queued messages are dropped", hello.max_version);
+  }
   // The accepting side sends only keepalives.
   return 0;
 }

@@ -20,12 +20,13 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
     bool operator==(const Target&) const = default;
   };
 
-  using ConfigurationHandler = decltype(TransportHandlers::handle_peer_configuration);
+  // Runs when a connection has opened.
+  using HelloHandler = std::function<void(const Hello& hello, ByteView encoded)>;
 
   // `configuration` holds the peer. `tls_context` and `counters` must outlive the io_context's handlers.
   PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
            std::shared_ptr<const Configuration> configuration, Target target, TransportCounters& counters,
-           ConfigurationHandler handle_peer_configuration);
+           HelloHandler handle_hello);
 
   void start_link();
   void stop_link();
@@ -51,7 +52,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   const std::shared_ptr<const Configuration> configuration_;
   const Target target_;
   TransportCounters& counters_;
-  const ConfigurationHandler handle_peer_configuration_;
+  const HelloHandler handle_hello_;
   std::atomic<size_t> posted_message_count_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> last_send_time_{};
   mutable std::mutex mutex_;
@@ -61,6 +62,11 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   PeerEndpoints endpoints_;
   asio::steady_timer retry_timer_;
   std::shared_ptr<Connection> connection_;
+  FormatVersion peer_version_ = 0;
+  // The connections to discard after a rollback of the peer, since they may queue messages that it cannot
+  // read: the one that shows the rollback, and the next, which gets the messages that were being sent just
+  // then.
+  int stale_queue_count_ = 0;
   std::set<std::string> logged_close_reasons_;
   std::chrono::steady_clock::time_point last_close_time_;
 };

@@ -73,6 +73,13 @@ void PeerListener::start_connection(Tcp::socket socket) {
     handlers_.handle_unauthenticated_message(std::move(message));
     throw_error(ErrorCode::permission_denied, "a peer with an unknown key has offered a later configuration");
   };
+  handlers.handle_partial_input = [this, key](size_t byte_count, bool is_new_message) {
+    if (!*key) return;
+    auto& message = partial_messages_.at((*key)->first).at(static_cast<size_t>((*key)->second));
+    message.store({.sequence = message.load().sequence + (is_new_message ? 1 : 0),
+                   .received_bytes = static_cast<uint32_t>(byte_count)},
+                  std::memory_order_relaxed);
+  };
   handlers.handle_close = [this, key, handshake_key](Connection& connection, const std::string& reason) {
     if (*key) return remove_session(**key, connection);
     handshakes_.remove_connection(handshake_key);
@@ -98,7 +105,7 @@ PeerListener::ChannelKey PeerListener::register_session(Connection& connection, 
                                                         ByteView encoded_hello) {
   const std::scoped_lock lock(mutex_);
   const Hello hello = verify_hello(*configuration_, peer_key, encoded_hello);
-  announced_versions_.at(hello.sender) = hello.max_version;
+  record_announced_version(hello);
   const ChannelKey key{hello.sender, hello.channel};
   Session& session = sessions_[key];
   if (session.connection) session.connection->post_close("the peer opened a newer connection");

@@ -20,6 +20,12 @@ class PeerListener {
   // The first call starts accepting.
   void apply_configuration(std::shared_ptr<const Configuration> configuration, Connection::Options options);
   FormatVersion get_announced_version(ReplicaId peer) const { return announced_versions_.at(peer); }
+  void record_announced_version(const Hello& hello) {
+    announced_versions_.at(hello.sender) = hello.max_version;
+  }
+  PartialMessage get_partial_message(ReplicaId peer, Channel channel) const {
+    return partial_messages_.at(peer).at(static_cast<size_t>(channel));
+  }
 
  private:
   using ChannelKey = std::pair<ReplicaId, Channel>;
@@ -44,6 +50,7 @@ class PeerListener {
   ConnectionLimiter handshakes_{max_replica_count * channel_count};
   ConnectionLimiter unknown_peers_{4};
   std::array<std::atomic<FormatVersion>, max_replica_count> announced_versions_{};
+  std::array<std::array<std::atomic<PartialMessage>, channel_count>, max_replica_count> partial_messages_{};
 
   std::mutex mutex_;
   std::shared_ptr<const Configuration> configuration_;

@@ -68,6 +68,10 @@ class PeerTransport::State {
     return replica == id_ ? max_format_version : listener_.get_announced_version(replica);
   }
 
+  PartialMessage get_partial_message(ReplicaId peer, Channel channel) const {
+    return listener_.get_partial_message(peer, channel);
+  }
+
   const TransportCounters& get_counters() const { return counters_; }
 
  private:
@@ -95,6 +99,14 @@ class PeerTransport::State {
     return PeerLink::Target{peer, channel, address, record->public_key};
   }
 
+  // A peer announces its version in both directions, so one of them may be broken or open later.
+  void handle_outgoing_hello(Channel channel, const Hello& hello, ByteView encoded) {
+    listener_.record_announced_version(hello);
+    const auto number = parse_hello_configuration_number(encoded);
+    if (channel == Channel::bulk && number && handle_peer_configuration_)
+      handle_peer_configuration_(hello.sender, *number);
+  }
+
   void update_links() {
     const auto receivers = std::make_shared<Configuration>(*configuration_);
     // The others would refuse a removed replica, and notify it again.
@@ -116,14 +128,15 @@ class PeerTransport::State {
     // Consecutive indexes spread the busy `frames` links over the threads.
     link = std::make_shared<PeerLink>(threads_.get_context(peer + static_cast<size_t>(channel)), tls_context_,
                                       get_connection_options(*configuration, channel), configuration, *target,
-                                      counters_,
-                                      channel == Channel::bulk ? handle_peer_configuration_ : nullptr);
+                                      counters_, [this, channel](const Hello& hello, ByteView encoded) {
+                                        handle_outgoing_hello(channel, hello, encoded);
+                                      });
     link->start_link();
   }
 
   const TransportOptions options_;
   const ReplicaId id_;
-  const PeerLink::ConfigurationHandler handle_peer_configuration_;
+  const decltype(TransportHandlers::handle_peer_configuration) handle_peer_configuration_;
   TransportCounters counters_;
   asio::ssl::context tls_context_;
   IoThreads threads_;
@@ -157,6 +170,10 @@ ReplicaSet PeerTransport::get_connected_peers() const { return state_->get_conne
 
 FormatVersion PeerTransport::get_announced_version(ReplicaId replica) const {
   return state_->get_announced_version(replica);
+}
+
+PartialMessage PeerTransport::get_partial_message(ReplicaId peer, Channel channel) const {
+  return state_->get_partial_message(peer, channel);
 }
 
 const TransportCounters& PeerTransport::get_counters() const { return state_->get_counters(); }

@@ -68,6 +68,7 @@ class PeerTransport {
   ReplicaSet get_connected_peers() const;
   // See Environment::get_announced_version.
   FormatVersion get_announced_version(ReplicaId replica) const;
+  PartialMessage get_partial_message(ReplicaId peer, Channel channel) const;
   const TransportCounters& get_counters() const;
 
  private:

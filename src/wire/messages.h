@@ -389,15 +389,28 @@ struct BranchReply {
   }
 };
 
+// The state of the sender's input, repeated while it differs from the default. It needs format version 3, and
+// never affects safety.
+struct BacklogNotice {
+  static constexpr std::string_view name = "backlog_notice";
+  ReplicaSet slow_senders = 0;  // Their messages on the frames channel arrive slowly.
+  bool is_lagging = false;      // It lacks committed entries, and needs whole frames and no blocks.
+
+  bool operator==(const BacklogNotice&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.slow_senders, self.is_lagging); }
+};
+
 // The position of an alternative is its type tag on the wire, so new ones go last.
-using PeerMessage = std::variant<
-    Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply, Subscribe,
-    Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature, CertificateNotice,
-    BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature, SnapshotAnnouncement, SnapshotRequest,
-    SnapshotOffer, ChunkRequest, SnapshotChunk, HistoryRequest, HistoryReply, ConfigurationRequest,
-    ConfigurationReply, ForwardedBatch, Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup,
-    GroupRequest, BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
-    CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature, AddressedBatch>;
+using PeerMessage =
+    std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
+                 Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
+                 CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
+                 SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
+                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
+                 Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup, GroupRequest,
+                 BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
+                 CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
+                 AddressedBatch, BacklogNotice>;
 
 struct Envelope {
   Stamp stamp;

@@ -84,6 +84,9 @@ class SimulatedCluster final : private HostObserver {
 
  private:
   void handle_sent_message(ReplicaId sender, ReplicaId receiver, Channel channel, SharedBytes bytes) override;
+  PartialMessage get_partial_message(ReplicaId sender, ReplicaId receiver, Channel channel) const override {
+    return network_.get_partial_message(sender, receiver, channel);
+  }
   void handle_trace_event(ReplicaId replica, const TraceEvent& event) override;
   void handle_finished_task(ReplicaId replica) override;
   // lemarkd syncs its predecessor's trace before it replaces the signer's state file.

@@ -15,6 +15,7 @@ class HostObserver {
   virtual ~HostObserver() = default;
   virtual void handle_sent_message(ReplicaId sender, ReplicaId receiver, Channel channel,
                                    SharedBytes bytes) = 0;
+  virtual PartialMessage get_partial_message(ReplicaId sender, ReplicaId receiver, Channel channel) const = 0;
   virtual void handle_trace_event(ReplicaId replica, const TraceEvent& event) = 0;
   virtual void handle_finished_task(ReplicaId replica) = 0;
   virtual void handle_process_start(ReplicaId replica) = 0;
@@ -102,6 +103,9 @@ class SimulatedHost final : private Environment, private TraceSink {
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   FormatVersion get_announced_version(ReplicaId replica) override {
     return contains_replica(outdated_peers_, replica) ? outdated_version_ : max_format_version;
+  }
+  PartialMessage get_partial_message(ReplicaId peer, Channel channel) override {
+    return observer_.get_partial_message(peer, options_.id, channel);
   }
   Duration get_monotonic_time() override { return context_.get_time() + monotonic_clock_offset_; }
   Timestamp get_wall_time() override { return context_.get_wall_time() + wall_clock_offset_.count(); }

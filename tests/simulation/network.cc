@@ -3,9 +3,32 @@
 namespace lemark::simulation {
 
 void SimulatedNetwork::send_packet(const Packet& packet) {
-  RandomSource& random = context_.get_random();
   context_.update_fingerprint(packet.bytes.get_view());
   sent_packets_.push_back(packet);
+  for (Bottleneck& bottleneck : bottlenecks_) {
+    if (bottleneck.has_connection({packet.sender, packet.receiver, packet.channel}))
+      return bottleneck.enqueue_packet(packet);
+  }
+  propagate_packet(packet);
+}
+
+Bottleneck& SimulatedNetwork::add_bottleneck(ReplicaSet senders, ReplicaSet receivers,
+                                             uint64_t bytes_per_second) {
+  return bottlenecks_.emplace_back(context_, senders, receivers, bytes_per_second,
+                                   [this](const Packet& packet) { propagate_packet(packet); });
+}
+
+PartialMessage SimulatedNetwork::get_partial_message(ReplicaId sender, ReplicaId receiver,
+                                                     Channel channel) const {
+  for (const Bottleneck& bottleneck : bottlenecks_) {
+    if (bottleneck.has_connection({sender, receiver, channel}) && !is_link_blocked(sender, receiver))
+      return bottleneck.get_partial_message({sender, receiver, channel});
+  }
+  return {};
+}
+
+void SimulatedNetwork::propagate_packet(const Packet& packet) {
+  RandomSource& random = context_.get_random();
   if (random.draw_percent(conditions_.loss_percent)) return context_.increment_counter("fault.packet_lost");
 
   const Duration latency = enqueue_on_uplink(packet) + draw_link_latency(packet);

@@ -1,16 +1,8 @@
 #pragma once
 
-#include "runtime/environment.h"
-#include "simulation/context.h"
+#include "simulation/bottleneck.h"
 
 namespace lemark::simulation {
-
-struct Packet {
-  ReplicaId sender = 0;
-  ReplicaId receiver = 0;
-  Channel channel = Channel::control;
-  SharedBytes bytes;
-};
 
 struct NetworkConditions {
   Duration min_latency = 100us;
@@ -40,6 +32,10 @@ class SimulatedNetwork {
   void set_conditions(NetworkConditions conditions) { conditions_ = conditions; }
   // The frames and bulk data of `sender` then share one queue, which drains at this rate.
   void limit_uplink(ReplicaId sender, uint64_t bytes_per_second) { uplinks_[sender] = {bytes_per_second}; }
+  // The frames and bulk data from `senders` to `receivers` then share one link, unless they already have one.
+  Bottleneck& add_bottleneck(ReplicaSet senders, ReplicaSet receivers, uint64_t bytes_per_second);
+  // Only a packet in a bottleneck arrives in parts.
+  PartialMessage get_partial_message(ReplicaId sender, ReplicaId receiver, Channel channel) const;
   // Adds half of `round_trip` to the latency between `first` and `second`, in each direction.
   void set_round_trip(ReplicaSet first, ReplicaSet second, Duration round_trip);
   // As on TCP, a lost packet from or to `replicas` arrives `delay` late, and delays those behind it.
@@ -75,6 +71,7 @@ class SimulatedNetwork {
     Duration delay{};
   };
 
+  void propagate_packet(const Packet& packet);
   Duration draw_link_latency(const Packet& packet);
   // Returns how long `packet` takes to leave its sender.
   Duration enqueue_on_uplink(const Packet& packet);
@@ -86,6 +83,7 @@ class SimulatedNetwork {
   std::array<ReplicaSet, max_replica_count> blocked_receivers_{};
   std::map<std::tuple<ReplicaId, ReplicaId, Channel>, Duration> last_arrival_times_;
   std::map<ReplicaId, Uplink> uplinks_;
+  std::deque<Bottleneck> bottlenecks_;
   std::map<std::pair<ReplicaId, ReplicaId>, Duration> round_trips_;  // By the lower and the higher ID.
   Retransmissions retransmissions_;
   PacketFilter filter_;

@@ -30,6 +30,25 @@ LEMARK_SCENARIO(format_version_waits_for_the_last_replica, 3) {
   LEMARK_REQUIRE(script.get_status(1).format_version == max_format_version);
 }
 
+// Only the leader has not heard the announcement of r2.
+LEMARK_SCENARIO(follower_keeps_the_initial_version_as_long_as_its_leader, 2) {
+  script.start_replicas(3);
+  for (ReplicaId replica = 0; replica < 3; ++replica)
+    script.get_host(replica).set_outdated_peers(make_set({2}));
+  script.elect_leader(0);
+  script.commit_transfer();
+  script.wait_until_converged();
+  script.get_host(1).set_outdated_peers(0);
+  script.run_for(1s);
+  LEMARK_REQUIRE(script.get_status(1).format_version == initial_format_version);
+  const auto record = script.submit_batch(1, script.make_batch(), /*may_forward=*/true);
+  script.run_for(500ms);
+  LEMARK_REQUIRE(record->has_receipts());
+
+  script.get_host(0).set_outdated_peers(0);
+  script.wait_until([&] { return script.get_status(1).format_version == max_format_version; });
+}
+
 // The leader r0 and the follower r2 read only version 1. The origin passes the batch on before r0 gets it.
 LEMARK_SCENARIO(replica_of_initial_version_gets_no_conditional_batch, 2) {
   script.start_replicas(5);

@@ -1,0 +1,67 @@
+#include "pipeline/catch_up_router.h"
+
+namespace lemark {
+namespace {
+
+// In election timeouts. It doubles with each change of the source, which wastes the frames in transit.
+constexpr int min_check_interval = 16;
+constexpr size_t max_doubling_count = 5;
+
+}  // namespace
+
+ReplicaSet CatchUpRouter::get_lagging_replicas() const {
+  ReplicaSet replicas = 0;
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (backlog_monitor_.is_lagging(replica)) replicas |= to_replica_set(replica);
+  }
+  return replicas;
+}
+
+ReplicaId CatchUpRouter::select_source() const {
+  size_t rank = 0;  // The lagging replicas with lower IDs.
+  std::vector<ReplicaId> sources = {no_replica};
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    const LinkReport* report = link_monitor_.find_report(peer);
+    if (backlog_monitor_.is_lagging(peer)) {
+      if (peer < runtime_.get_self()) ++rank;
+    } else if (report != nullptr && report->can_lead && consensus_.is_voter(peer) &&
+               peer != leader_monitor_.get_leader()) {
+      sources.push_back(peer);
+    }
+  }
+  return sources[(rank + failure_count_) % sources.size()];
+}
+
+// Another source would not help a replica that cannot append the frames that it has.
+bool CatchUpRouter::is_catching_up(uint64_t checked_lag_entry_count) const {
+  const uint64_t lag_entry_count = commit_lag_.get_entry_count();
+  return lag_entry_count < checked_lag_entry_count || conditions_.is_backlogged() ||
+         (lag_entry_count == checked_lag_entry_count && backlog_monitor_.has_slow_input());
+}
+
+void CatchUpRouter::handle_tick() {
+  const Duration now = runtime_.get_time();
+  const Duration election_timeout = runtime_.options.election_timeout;
+  const ReplicaSet lagging_replicas = get_lagging_replicas();
+  // The leader's uplink may be full while another replica lags, or with the frames of earlier subscriptions.
+  if (lagging_replicas != 0) return_time_ = now + election_timeout * min_check_interval;
+  if (now >= return_time_) source_ = no_replica;
+  if (!contains_replica(lagging_replicas, runtime_.get_self())) {
+    failure_count_ = 0;
+    checked_lag_entry_count_.reset();
+    // Replicas that begin to lag together learn of each other before they select.
+    next_check_time_ = now + election_timeout / 2;
+  }
+  if (now < next_check_time_) return;
+  if (!checked_lag_entry_count_) {
+    if (source_ == no_replica && !conditions_.is_backlogged()) source_ = select_source();
+  } else if (!is_catching_up(*checked_lag_entry_count_)) {
+    ++failure_count_;
+    source_ = select_source();
+  }
+  checked_lag_entry_count_ = commit_lag_.get_entry_count();
+  next_check_time_ =
+      now + election_timeout * min_check_interval * (1 << std::min(failure_count_, max_doubling_count));
+}
+
+}  // namespace lemark

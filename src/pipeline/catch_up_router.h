@@ -1,0 +1,49 @@
+#pragma once
+
+#include "protocol/backlog_monitor.h"
+
+namespace lemark {
+
+// Selects the source of a lagging follower. Such a follower needs whole frames at more than the ledger's
+// rate, so only the one with the lowest ID begins with the leader, and each other one with a different peer.
+// It moves to the next source whenever its lag does not shrink.
+class CatchUpRouter : public Component {
+ public:
+  CatchUpRouter(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,
+                const LeaderMonitor& leader_monitor, const CommitLag& commit_lag,
+                const LinkMonitor& link_monitor, const BacklogMonitor& backlog_monitor)
+      : Component(runtime),
+        conditions_(conditions),
+        consensus_(consensus),
+        leader_monitor_(leader_monitor),
+        commit_lag_(commit_lag),
+        link_monitor_(link_monitor),
+        backlog_monitor_(backlog_monitor) {}
+
+  // Returns no_replica if the leader should be the source.
+  ReplicaId get_source() const { return source_; }
+  // Returns to the leader, at least until the next check of the lag.
+  void abandon_source() { source_ = no_replica; }
+
+  void handle_tick() override;
+
+ private:
+  ReplicaSet get_lagging_replicas() const;
+  ReplicaId select_source() const;
+  bool is_catching_up(uint64_t checked_lag_entry_count) const;
+
+  const LocalConditions& conditions_;
+  const Consensus& consensus_;
+  const LeaderMonitor& leader_monitor_;
+  const CommitLag& commit_lag_;
+  const LinkMonitor& link_monitor_;
+  const BacklogMonitor& backlog_monitor_;
+
+  ReplicaId source_ = no_replica;
+  size_t failure_count_ = 0;
+  Duration return_time_{};  // When the leader becomes the source again.
+  Duration next_check_time_{};
+  std::optional<uint64_t> checked_lag_entry_count_;  // Empty until the first check of this lag.
+};
+
+}  // namespace lemark

@@ -1,0 +1,86 @@
+#include "protocol/backlog_monitor.h"
+
+namespace lemark {
+namespace {
+
+// In election timeouts.
+constexpr int notice_lifetime = 3;
+// commit_wait_duration_ falls this many times more slowly than it rises, so that a leader which interrupts
+// its delays with single commits still reaches the limit.
+constexpr int wait_decay_divisor = 4;
+
+}  // namespace
+
+void BacklogMonitor::handle_message(const Cause& cause, const BacklogNotice& message) {
+  notices_.at(cause.sender) = {message,
+                               runtime_.get_time() + runtime_.options.election_timeout * notice_lifetime};
+}
+
+BacklogNotice BacklogMonitor::get_notice(ReplicaId replica) const {
+  if (replica == runtime_.get_self()) return own_notice_;
+  if (replica == no_replica || runtime_.get_time() >= notices_.at(replica).expiry_time) return {};
+  return notices_.at(replica).notice;
+}
+
+bool BacklogMonitor::has_slow_origin_link() const {
+  return has_slow_input() ||
+         contains_replica(get_notice(leader_monitor_.get_leader()).slow_senders, runtime_.get_self());
+}
+
+void BacklogMonitor::update_own_notice() {
+  const ReplicaOptions& options = runtime_.options;
+  const Duration now = runtime_.get_time();
+  const Duration max_lag = own_notice_.is_lagging ? options.heartbeat_interval * 2 : options.election_timeout;
+  const BacklogNotice notice{.slow_senders = input_monitor_.get_slow_senders(),
+                             .is_lagging = log_.get_highest_certified_id() > consensus_.get_last_id() &&
+                                           commit_lag_.get_duration() > max_lag};
+  if (notice.is_lagging) recent_lag_deadline_ = now + options.election_timeout;
+  const bool has_changed = std::exchange(own_notice_, notice) != notice;
+  if (conditions_.get_format_version() < guarded_format_version) return;
+  if (has_changed || (notice != BacklogNotice{} && now >= next_notice_time_)) {
+    next_notice_time_ = now + options.election_timeout / 2;
+    messenger_.broadcast_message(notice);
+  }
+}
+
+// The leader's own notice does not count, so it cannot obtain time without sending bytes.
+bool BacklogMonitor::does_majority_need_slow_link() const {
+  const ReplicaId leader = leader_monitor_.get_leader();
+  if (leader == no_replica) return false;
+  ReplicaSet fast_replicas = to_replica_set(leader);
+  ReplicaSet slow_replicas = 0;
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (replica == leader) continue;
+    if (get_notice(replica).slow_senders != 0) {
+      slow_replicas |= to_replica_set(replica);
+    } else if (link_monitor_.find_report(replica) != nullptr) {
+      fast_replicas |= to_replica_set(replica);
+    }
+  }
+  return !consensus_.has_quorum(fast_replicas) && consensus_.has_quorum(fast_replicas | slow_replicas);
+}
+
+void BacklogMonitor::update_commit_wait() {
+  const Duration now = runtime_.get_time();
+  const Duration election_timeout = runtime_.options.election_timeout;
+  const Duration elapsed_time = now - std::exchange(tick_time_, now);
+  const EntryId certified_id = log_.get_highest_certified_id();
+  if (std::exchange(certified_id_, certified_id) != certified_id) certified_time_ = now;
+  const ReplicaId leader = leader_monitor_.get_leader();
+  if (leader != no_replica && std::exchange(timed_leader_, leader) != leader) commit_wait_duration_ = {};
+
+  const bool is_waiting = now - certified_time_ > election_timeout && does_majority_need_slow_link();
+  const Duration max_duration = election_timeout * max_slow_link_duration;
+  commit_wait_duration_ =
+      std::clamp(commit_wait_duration_ + (is_waiting ? elapsed_time : -elapsed_time / wait_decay_divisor), {},
+                 max_duration);
+  is_commit_waiting_ = is_waiting && commit_wait_duration_ < max_duration;
+  if (is_waiting && !is_commit_waiting_) leader_monitor_.send_complaint();
+}
+
+void BacklogMonitor::handle_tick() {
+  update_own_notice();
+  update_commit_wait();
+}
+
+}  // namespace lemark

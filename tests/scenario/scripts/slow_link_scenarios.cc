@@ -1,0 +1,260 @@
+// Links that need longer for one message than any timeout, or that carry little more than the load.
+
+#include "scenario/scripts/script.h"
+
+namespace lemark::simulation {
+namespace {
+
+constexpr size_t load_payload_bytes = 4000;
+constexpr Duration load_interval = 10ms;
+constexpr uint64_t load_bytes_per_second = 420'000;
+
+Duration get_time(Script& script) { return script.get_cluster().get_context().get_time(); }
+
+// The payloads do not compress.
+SharedBatch make_random_batch(Script& script, size_t transfer_count, size_t payload_bytes = 50'000) {
+  SimulationContext& context = script.get_cluster().get_context();
+  std::vector<TestTransfer> transfers(transfer_count);
+  for (TestTransfer& transfer : transfers) {
+    transfer.reference = std::to_string(context.get_random().draw_number());
+    transfer.created_at = context.get_wall_time();
+    transfer.amount_minor = 1;
+    transfer.payload.resize(payload_bytes);
+    for (char& byte : transfer.payload) byte = static_cast<char>(context.get_random().draw_number());
+  }
+  return make_test_batch("bank01", transfers);
+}
+
+bool run_until(Script& script, Duration timeout, const std::function<bool()>& condition) {
+  return script.get_cluster().get_context().run_until(condition, timeout);
+}
+
+void start_direct_cluster(Script& script, size_t replica_count) {
+  script.get_options().replica.topology = Topology::direct;
+  script.start_cluster(replica_count);
+}
+
+// Commits a batch of 1 MB through `origin`, and requires that r0 stays the leader and nothing is repeated.
+void commit_large_batch(Script& script, ReplicaId origin) {
+  const Term term = script.get_status(0).term;
+  const auto record = script.submit_batch(origin, make_random_batch(script, 20), /*may_forward=*/true);
+  LEMARK_REQUIRE(run_until(script, 30s, [&] { return record->has_receipts(); }));
+  LEMARK_REQUIRE(script.get_status(0).term == term);
+  LEMARK_REQUIRE(script.get_counter("subscription_stalled") + script.get_counter("leader_distrusted") +
+                     script.get_counter("complaint_sent") ==
+                 0);
+}
+
+// The leader r0 claims slow links from all, and ignores `batch`.
+void require_receipts_despite_false_notices(Script& script, const SharedBatch& batch, Duration timeout) {
+  script.drop_messages<BatchGroup, AddressedBatch>(all_replicas, make_set({0}));
+  const Duration deadline = get_time(script) + timeout;
+  const auto record = script.submit_batch(1, batch, /*may_forward=*/true);
+  while (!record->has_receipts()) {
+    LEMARK_REQUIRE(get_time(script) < deadline);
+    for (const ReplicaId peer : {1, 2})
+      script.forge_message(0, peer, BacklogNotice{.slow_senders = all_replicas});
+    script.run_for(100ms);
+  }
+}
+
+void start_sharing_cluster(Script& script) {
+  script.get_options().replica.min_sharing_bytes_per_second = 0;
+  start_direct_cluster(script, 7);
+}
+
+// The origins are r1 and r2.
+void run_load(Script& script, Duration duration) {
+  for (int64_t number = 0; number < duration / load_interval; ++number) {
+    script.submit_batch(1 + get_time(script) / load_interval % 2,
+                        make_random_batch(script, 1, load_payload_bytes),
+                        /*may_forward=*/true);
+    script.run_for(load_interval);
+  }
+}
+
+// Cuts `replicas` off for 2 s, and requires that they catch up under the load and then stay up to date.
+void require_catch_up_under_load(Script& script, ReplicaSet replicas) {
+  run_load(script, 1s);
+  script.crash_replicas(replicas, CrashKind::kill);
+  run_load(script, 2s);
+  script.start_processes(replicas);
+  run_load(script, 10s);
+  for (int count = 0; count < 10; ++count) {
+    run_load(script, 500ms);
+    for (const ReplicaId replica : list_replica_ids(replicas))
+      LEMARK_REQUIRE(script.get_status(replica).commit_index + 30 > script.get_status(1).commit_index);
+  }
+}
+
+void start_snapshot_cluster(Script& script, uint64_t catch_up_entry_count) {
+  ReplicaOptions& options = script.get_options().replica;
+  options.snapshots = {.interval_entry_count = 4000, .catch_up_entry_count = catch_up_entry_count};
+  start_direct_cluster(script, 3);
+}
+
+void wait_for_certified_snapshot(Script& script) {
+  script.wait_until([&] { return script.get_counter("snapshot_certified") > 0; });
+  script.run_for(1s);
+}
+
+}  // namespace
+
+// The frame needs 15 s, which exceeds the commit timeouts of the leader and of the followers.
+LEMARK_SCENARIO(large_frame_commits_over_slow_uplinks, 2) {
+  start_direct_cluster(script, 7);
+  const Bottleneck& uplink = script.get_network().add_bottleneck(make_set({0}), all_replicas, 400'000);
+  commit_large_batch(script, 0);
+  LEMARK_REQUIRE(uplink.get_enqueued_bytes() < 6'500'000);
+}
+
+LEMARK_SCENARIO(origin_sends_large_batch_once_over_slow_links, 2) {
+  start_direct_cluster(script, 3);
+  const Bottleneck& origin_uplink = script.get_network().add_bottleneck(make_set({1}), all_replicas, 100'000);
+  script.get_network().add_bottleneck(make_set({0}), all_replicas, 200'000);
+  commit_large_batch(script, 1);
+  LEMARK_REQUIRE(origin_uplink.get_enqueued_bytes() < 1'100'000);
+}
+
+LEMARK_SCENARIO(shared_block_commits_over_slow_links, 2) {
+  start_sharing_cluster(script);
+  for (const ReplicaId replica : {0, 1})
+    script.get_network().add_bottleneck(make_set({replica}), all_replicas, 600'000);
+  commit_large_batch(script, 1);
+}
+
+// r1 has the frame at once, and must not conclude that the leader withholds the commit.
+LEMARK_SCENARIO(commit_waits_for_the_only_slow_voter_of_a_majority, 2) {
+  start_direct_cluster(script, 5);
+  script.crash_replicas(make_set({3, 4}));
+  script.get_network().add_bottleneck(all_replicas, make_set({2}), 80'000);
+  commit_large_batch(script, 0);
+}
+
+LEMARK_SCENARIO(leader_that_trickles_few_bytes_is_replaced_like_a_mute_one, 2) {
+  start_direct_cluster(script, 3);
+  Bottleneck& uplink = script.get_network().add_bottleneck(make_set({0}), all_replicas, 1000);
+  script.submit_batch(0, make_random_batch(script, 20));
+  LEMARK_REQUIRE(run_until(script, 5s, [&] {
+    return script.get_cluster().find_leader(make_set({1, 2})) != no_replica;
+  }));
+  uplink.set_rate(1'000'000'000);
+}
+
+// Each frame arrives within 20 s and commits, so only the sum of the delays shows the fault.
+LEMARK_SCENARIO(leader_that_trickles_one_frame_after_another_is_replaced, 2) {
+  start_direct_cluster(script, 3);
+  const Term term = script.get_status(0).term;
+  Bottleneck& uplink = script.get_network().add_bottleneck(make_set({0}), all_replicas, 50'000);
+  const Duration start_time = get_time(script);
+  int commit_count = 0;
+  for (; script.get_status(1).term == term; ++commit_count) {
+    const auto record = script.submit_batch(0, make_random_batch(script, 8));
+    run_until(script, 20s, [&] { return record->final_update || script.get_status(1).term != term; });
+    LEMARK_REQUIRE(get_time(script) - start_time < 45s);
+  }
+  LEMARK_REQUIRE(commit_count > 1);
+  script.wait_until([&] { return script.get_cluster().find_leader(make_set({1, 2})) != no_replica; });
+  uplink.set_rate(1'000'000'000);
+}
+
+LEMARK_SCENARIO(false_backlog_notice_does_not_delay_complaints_about_a_small_batch, 2) {
+  start_direct_cluster(script, 3);
+  require_receipts_despite_false_notices(script, script.make_batch(), 8s);
+}
+
+LEMARK_SCENARIO(false_backlog_notice_delays_complaints_about_a_large_batch_within_the_limit, 2) {
+  start_direct_cluster(script, 3);
+  require_receipts_despite_false_notices(script, make_random_batch(script, 2), 42s);
+}
+
+// The frames of the first subscription occupy the link for 8 s.
+LEMARK_SCENARIO(follower_waits_behind_the_frames_of_its_earlier_subscription, 2) {
+  start_direct_cluster(script, 3);
+  script.crash_replicas(make_set({2}));
+  for (int count = 0; count < 400; ++count) script.commit_batch(make_random_batch(script, 1, 2000));
+  const Bottleneck& link = script.get_network().add_bottleneck(all_replicas, make_set({2}), 120'000);
+  script.start_processes(make_set({2}));
+  script.wait_until([&] { return link.get_enqueued_bytes() > 800'000; });
+  script.get_host(2).post_call([](Replica& replica) { replica.handle_disconnect(0); });
+  LEMARK_REQUIRE(run_until(
+      script, 25s, [&] { return script.get_status(2).commit_index == script.get_status(0).commit_index; }));
+  LEMARK_REQUIRE(script.get_counter("subscription_stalled") == 0);
+}
+
+LEMARK_SCENARIO(follower_with_little_spare_bandwidth_catches_up_under_load, 2) {
+  start_sharing_cluster(script);
+  script.get_network().add_bottleneck(all_replicas, make_set({6}), load_bytes_per_second * 8 / 5);
+  require_catch_up_under_load(script, make_set({6}));
+}
+
+LEMARK_SCENARIO(site_catches_up_under_load_although_the_leader_has_a_slow_uplink, 2) {
+  start_sharing_cluster(script);
+  script.get_network().add_bottleneck(make_set({0}), all_replicas, load_bytes_per_second * 5 / 2);
+  require_catch_up_under_load(script, make_set({4, 5, 6}));
+}
+
+// The first source of r5 is the leader, and that of r6 is r1.
+LEMARK_SCENARIO(lagging_followers_leave_sources_that_send_too_slowly, 2) {
+  start_sharing_cluster(script);
+  script.crash_replicas(make_set({5, 6}), CrashKind::kill);
+  run_load(script, 2s);
+  script.get_network().add_bottleneck(make_set({0, 1}), make_set({6}), load_bytes_per_second / 2);
+  script.get_network().add_bottleneck(make_set({0}), make_set({5}), load_bytes_per_second / 2);
+  script.start_processes(make_set({5, 6}));
+  ReplicaSet caught_up_replicas = 0;
+  for (int count = 0; count < 700; ++count) {
+    run_load(script, load_interval);
+    for (const ReplicaId replica : {5, 6}) {
+      if (script.get_status(replica).commit_index + 30 > script.get_status(1).commit_index)
+        caught_up_replicas |= to_replica_set(replica);
+    }
+  }
+  LEMARK_REQUIRE(caught_up_replicas == make_set({5, 6}));
+}
+
+LEMARK_SCENARIO(snapshot_arrives_over_a_slow_link_without_repeated_chunks, 2) {
+  start_snapshot_cluster(script, /*catch_up_entry_count=*/100);
+  script.crash_replicas(make_set({2}));
+  for (int count = 0; count < 5; ++count) script.commit_batch(script.make_batch(1000));
+  wait_for_certified_snapshot(script);
+  script.get_network().add_bottleneck(all_replicas, make_set({2}), 30'000);
+  script.drop_messages<Subscribe>(make_set({2}));
+  script.start_processes(make_set({2}));
+  LEMARK_REQUIRE(run_until(script, 30s, [&] { return script.get_status(2).commit_index >= 4000; }));
+  std::set<std::pair<PieceId, uint64_t>> requested_chunks;
+  for (const Packet& packet : script.get_network().get_sent_packets()) {
+    if (!is_message<ChunkRequest>(packet)) continue;
+    const auto request = std::get<ChunkRequest>(decode_envelope(packet.bytes).message);
+    LEMARK_REQUIRE(requested_chunks.emplace(request.piece, request.offset).second);
+  }
+  LEMARK_REQUIRE(!requested_chunks.empty() && script.get_counter("snapshot_transfer_failed") == 0);
+}
+
+LEMARK_SCENARIO(follower_fetches_no_snapshot_while_its_next_frame_arrives, 2) {
+  start_snapshot_cluster(script, /*catch_up_entry_count=*/1'000'000);
+  script.get_network().add_bottleneck(all_replicas, make_set({2}), 100'000);
+  script.commit_batch(make_random_batch(script, 20));
+  for (int count = 0; count < 5; ++count) script.commit_batch(script.make_batch(1000));
+  wait_for_certified_snapshot(script);
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_counter("snapshot_piece_fetched") == 0);
+}
+
+// One reply needs 20 s, which exceeds the longest timeout of a request.
+LEMARK_SCENARIO(history_is_backfilled_over_a_slow_link, 2) {
+  start_snapshot_cluster(script, /*catch_up_entry_count=*/100);
+  script.crash_replicas(make_set({2}));
+  script.commit_batch(make_random_batch(script, 20));
+  for (int count = 0; count < 5; ++count) script.commit_batch(script.make_batch(1000));
+  wait_for_certified_snapshot(script);
+  script.get_network().add_bottleneck(all_replicas, make_set({2}), 50'000);
+  script.drop_messages<Subscribe>(make_set({2}));
+  script.start_processes(make_set({2}));
+  script.wait_until([&] { return script.get_status(2).history.missing_entry_count > 0; });
+  script.clear_message_rules();
+  LEMARK_REQUIRE(
+      run_until(script, 40s, [&] { return script.get_status(2).history.missing_entry_count == 0; }));
+}
+
+}  // namespace lemark::simulation
