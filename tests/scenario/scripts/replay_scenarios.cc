@@ -51,10 +51,17 @@ LEMARK_SCENARIO(only_submission_is_no_replay_after_snapshot_install, 3) {
   script.start_cluster(3);
   script.drop_messages<FrameDelivery, CompactFrame>(all_replicas, make_set({2}));
   const SharedRecord record = submit_to_origin(script, 2, script.make_batch());
+  script.run_for(20ms);
+  const auto drop_resends = [&] { script.drop_messages<BatchGroup, AddressedBatch>(make_set({2})); };
+  drop_resends();
   while (script.get_counter("snapshot_installed") == 0) {
     script.commit_batch(script.make_batch(50), make_set({0}));
     script.run_for(50ms);
   }
+  // Until it has the history, r2 could build no receipt.
+  script.clear_message_rules();
+  drop_resends();
+  script.wait_until_converged();
   script.clear_message_rules();
   script.wait_until([&] { return record->final_update.has_value(); });
   LEMARK_REQUIRE(std::ranges::none_of(record->final_update->receipts, &ReceiptRun::is_replay));
