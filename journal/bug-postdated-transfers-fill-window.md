@@ -11,3 +11,6 @@
 **Cost.** Such a transfer can settle up to 2 s later.
 
 **Test.** tests/integration/test_postdated_transfers.py.
+
+**Open in Python.** Later calls wait for a transfer that becomes valid within the timeout. Separating it is one line, and was not done: a debit could then overtake that funding and be rejected for good, which is worse than the delay.
+tests/known_issues/test_python_postdated_order.py shows it.
