@@ -18,7 +18,7 @@
 - A plain `lookup_index` for every batch. Each snapshot would have refused and reordered batches that wait, so `variants_only_flag` limits it to variants.
 - Exceptions in the certified catalog. A member could grow it without bound. It names the member, and a new replica reads the leaves.
 - Refusing checked batches at a leader with missing history. If that history is lost everywhere, the ledger would never pay again. So a leader
-  whose sources are exhausted takes them, and that case stays open for references that are not UUIDs (`tests/known_issues/test_spelling_in_lost_history.py`).
+  whose sources are exhausted takes them, after the search of the last section.
 
 **Cost.** Each replica reads all leaves once after the upgrade, and is not healthy until then. A new replica does so too if any member has a pattern, and redirects that member meanwhile.
 A backfilling replica is no origin for the libraries, so after a disaster recovery, payments wait for one complete history. Each sealed segment rewrites the `spellings` file. Each checked batch has 8 more bytes to the leader, and each transfer one `is_normalized_reference` on a pool thread.
@@ -37,3 +37,12 @@ again. Such an index is stale. The origin refuses the batch at its next resend i
 The same tester found two more cases. A wiped leader took writes once it had given up its sources, although its followers knew the spelling, so retries paid again during an outage of the archives. It now redirects while any
 responding voter has the whole history. And a status with `created_at` was `unknown` at a replica that was still scanning; only `committed` is answered then. The cost is that such a replica answers no
 status of an open transfer. `test_wiped_leader_denies_no_original_during_an_archive_outage` shows both.
+
+## Lost history
+
+A leader that had lost its `spellings` file, with history that no voter could supply, knew no pattern and paid a normalised retry. The duplicate window still has the hash of the padded reference.
+A reference is at most 64 printable characters, so one that is not a UUID has at most 2,079 other spellings, and such a leader looks up all of them. The retry then gets no answer, since its receipt is lost too, and new payments settle.
+A UUID already waited for the history.
+
+The cost is that many lookups per transfer on a pool thread, until the history returns. Ending the search once the lost entries have left the window was dropped, because a reset of ledger time makes that moment uncertain.
+`tests/integration/test_spelling_in_lost_history.py` shows it. As an expected failure it required an answer that is not settled; it requires the timeout, and an unchanged balance.

@@ -22,6 +22,25 @@ ReferenceCheck get_strictest_check(const Submission& submission) {
   return checks.empty() ? ReferenceCheck::none : std::ranges::max(checks);
 }
 
+// Returns the spellings of `reference` that `stored` has for `member`. A reference is printable ASCII, so
+// those of one that is not a UUID differ only in their surrounding spaces.
+std::vector<std::string> find_stored_paddings(const StoredReferences& stored, std::string_view member,
+                                              std::string_view reference) {
+  std::vector<std::string> spellings;
+  std::vector<RecordKey> keys;
+  for (size_t width = reference.size() + 1; width <= max_reference_bytes; ++width) {
+    for (size_t offset = 0; offset + reference.size() <= width; ++offset) {
+      const std::string& spelling =
+          spellings.emplace_back(width, ' ').replace(offset, reference.size(), reference);
+      keys.push_back(compute_identity_key(member, spelling));
+    }
+  }
+  std::vector<std::string> stored_spellings;
+  for (const ReferenceRecord& record : stored.find_records(keys))
+    stored_spellings.push_back(spellings.at(std::ranges::find(keys, record.key) - keys.begin()));
+  return stored_spellings;
+}
+
 }  // namespace
 
 struct ReferenceChecker::Check {
@@ -30,7 +49,8 @@ struct ReferenceChecker::Check {
   int remaining_job_count = 0;
   size_t first_probe = 0;  // In its job.
   size_t end_probe = 0;
-  LogIndex known_index = 0;  // The probes have every spelling through it.
+  LogIndex known_index = 0;          // The probes have every spelling through it.
+  bool probes_all_paddings = false;  // The history that would show the member's spellings is lost.
   std::optional<SubmitUpdate> refusal;
   BatchLookup originals;
 };
@@ -45,13 +65,25 @@ struct ReferenceChecker::CheckJob {
   std::deque<Probe> probes;
   bool is_lookup_complete = true;
 
+  std::vector<std::string> list_other_spellings(const History& history, const Check& check,
+                                                std::string_view reference) {
+    const std::string_view member = check.submission.batch->member;
+    std::vector<std::string> spellings = history.get_spellings().list_spellings(member, reference);
+    if (!check.probes_all_paddings || lookup.source == nullptr) return spellings;
+    auto paddings = try_lookup([&] { return find_stored_paddings(*lookup.source, member, reference); });
+    if (paddings) std::ranges::move(*paddings, std::back_inserter(spellings));
+    is_lookup_complete = is_lookup_complete && paddings.has_value();
+    return spellings;
+  }
+
   void run_lookups(const History& history) {
     std::vector<ReferenceName> old_names;
     std::vector<Probe*> old_probes;
     for (const SharedCheck& check : checks) {
       const SignedBatch& batch = *check->submission.batch;
       check->known_index = history.get_spellings().get_known_index(batch.member);
-      const bool has_patterns = history.get_spellings().has_patterns(batch.member);
+      const bool has_patterns =
+          check->probes_all_paddings || history.get_spellings().has_patterns(batch.member);
       check->first_probe = probes.size();
       for (uint32_t offset = 0; offset < batch.items.size(); ++offset) {
         const ReferenceCheck kind = check->submission.reference_checks[offset];
@@ -68,14 +100,14 @@ struct ReferenceChecker::CheckJob {
         };
         add_probe({}, kind == ReferenceCheck::any_age);
         if (!has_patterns) continue;
-        for (std::string& spelling : history.get_spellings().list_spellings(batch.member, fields.reference))
+        for (std::string& spelling : list_other_spellings(history, *check, fields.reference))
           add_probe(std::move(spelling), kind == ReferenceCheck::any_age || fields.created_at < horizon);
       }
       check->end_probe = probes.size();
     }
     if (lookup.source != nullptr) {
       auto records = try_lookup([&] { return lookup.source->find_records(lookup.identity_keys); });
-      is_lookup_complete = records.has_value();
+      is_lookup_complete = is_lookup_complete && records.has_value();
       if (records) lookup.records = std::move(*records);
       std::ranges::sort(lookup.records, {}, &ReferenceRecord::key);
     }
@@ -133,14 +165,17 @@ std::optional<SubmitUpdate> ReferenceChecker::check_recent_variants(Submission& 
   return std::nullopt;
 }
 
+bool ReferenceChecker::lacks_spellings(LogIndex known_index) const {
+  return known_index < ledger_.get_variant_base_index() &&
+         conditions_.get_format_version() != initial_format_version;
+}
+
 // The ledger must take writes without history that every voter has lost. A new leader has yet to hear from
 // them.
 bool ReferenceChecker::should_redirect(LogIndex known_index) const {
-  if (known_index >= ledger_.get_variant_base_index() ||
-      conditions_.get_format_version() == initial_format_version)
-    return false;
-  return !consensus_.is_leader() || consensus_.get_commit_id().term < consensus_.get_term() ||
-         leadership_.has_whole_history();
+  return lacks_spellings(known_index) &&
+         (!consensus_.is_leader() || consensus_.get_commit_id().term < consensus_.get_term() ||
+          leadership_.has_whole_history());
 }
 
 // A transfer is ahead of ledger time if it has executed before a reset of that time.
@@ -220,6 +255,10 @@ void ReferenceChecker::start_job() {
                ledger_.get_stored_index(),
                std::max(ledger_.get_retention_horizon(), ledger_.get_committed_retention_horizon())});
   job->checks = take_job_checks(unstarted_checks_);
+  for (const SharedCheck& check : job->checks) {
+    const LogIndex known_index = history_.get_spellings().get_known_index(check->submission.batch->member);
+    check->probes_all_paddings = lacks_spellings(known_index) && !should_redirect(known_index);
+  }
   runtime_.submit_job(JobQueue::pool, [this, &history = history_, job]() -> Completion {
     job->run_lookups(history);
     return [this, job] { finish_job(*job); };
@@ -234,7 +273,8 @@ void ReferenceChecker::finish_job(const CheckJob& job) {
     return;
   }
   for (const SharedCheck& check : job.checks) {
-    if (should_redirect(check->known_index)) {
+    if (check->probes_all_paddings ? should_redirect(check->known_index)
+                                   : lacks_spellings(check->known_index)) {
       runtime_.environment.increment_counter("batch_redirected_for_unknown_spellings");
       check->refusal = {.error = Error(ErrorCode::not_leader, "this replica is still reading the history"),
                         .is_final = true};

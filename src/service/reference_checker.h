@@ -48,6 +48,7 @@ class ReferenceChecker : public Component {
   // Completes a check that has covered the spellings through `known_index`, and lets the leader check the
   // entries that this replica lacks. Returns the refusal, if there is one.
   std::optional<SubmitUpdate> check_recent_variants(Submission& submission, LogIndex known_index) const;
+  bool lacks_spellings(LogIndex known_index) const;
   // True if this replica should redirect a batch whose member's spellings it knows only through
   // `known_index`.
   bool should_redirect(LogIndex known_index) const;

@@ -1,11 +1,11 @@
-"""Nothing records the spelling of a reference once the history and every `spellings` file are lost."""
+"""Once the history and every `spellings` file are lost, only the duplicate window shows a spelling."""
 
 import shutil
 from datetime import datetime, timezone
 
 import pytest
 
-from lemark import Transfer
+from lemark import Transfer, UnavailableError
 from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
 from support.programs import wait_until
 from support.raw_client import RawClient
@@ -28,15 +28,21 @@ def cluster_without_history(start_cluster, archives):
     return cluster
 
 
-def submit_payment(cluster, reference):
+def submit_payment(cluster, reference, **client_options):
     transfer = Transfer(reference, "bank01", "bank02", 1, "EUR", datetime.now(timezone.utc))
-    return cluster.connect_client("bank01").submit_transfer(transfer)
+    return cluster.connect_client("bank01", **client_options).submit_transfer(transfer)
 
 
 def test_ledger_takes_new_payments(cluster_without_history):
     assert submit_payment(cluster_without_history, "new").is_settled
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader takes writes without lost history")
 def test_normalized_retry_does_not_settle(cluster_without_history):
-    assert not submit_payment(cluster_without_history, "rent").is_settled
+    cluster = cluster_without_history
+    assert submit_payment(cluster, "new").is_settled
+    balance_options = ("balance", "--account=bank02", "--currency=EUR")
+    expected_balance = cluster.run_json(*balance_options)["balance_minor"]
+    # No replica has the original's receipt, so the retry gets no answer.
+    with pytest.raises(UnavailableError):
+        submit_payment(cluster, "rent", timeout=5)
+    assert cluster.run_json(*balance_options)["balance_minor"] == expected_balance
