@@ -9,12 +9,17 @@
 **Fix.** Frames from the log, an archive or a peer also pass `HistoryFrameVerifier`: the previous term, the proposal's signature, and the member's signature of each batch that created no entry. The next source replaces one that fails.
 A rebuild runs from the newest segment to the oldest and lacks the term's election, so the signature of any replica counts. A host has no key.
 
-**What remains.** The stated result of a skipped transfer and a frame's version byte are covered by no root and no signature. Only execution from an earlier state can check them, which a replica that backfills does not have.
-Comparing each frame with a majority of peers would, but would stop a backfill while only one has the range; that was not built. Receipts and balances do not depend on either field.
+**Skipped transfers.** No root and no signature covers their stated results. The verifier derives `unauthorized` from the configuration that the nearest checkpoint names, and `in_future` from the frame's time.
+Whether a transfer was too old, and which index a retry names, depends on a state that a backfilling replica lacks. So `ResultConfirmation` compares each frame that has a skipped transfer with the peers' copies.
+One equal copy accepts it. Two copies that agree on other results reject the source. Requiring a majority would stop a backfill while only one replica has the range.
 
-**Cost.** One signature check per checkpoint of a rebuilt segment.
+**What remains.** If at most one other peer answers, as among three replicas, an edited retry or `too_old` passes with a warning: each of the two copies is a possible execution, and refusing both would let one host stop every backfill.
+A signature over the results would decide it for new frames only, and changes the checkpoint or the leaves that every verifier reads. That was not built.
+A frame's version is not checked either: 1 and 2 differ in their leaves, and execution does not read the difference between 2 and 3. Receipts and balances depend on none of these fields.
 
-**Tests.** `test_edited_frame_does_not_spread_to_a_backfilling_replica`. `tests/known_issues/test_altered_skipped_result.py` shows what remains.
+**Cost.** One signature check per checkpoint of a rebuilt segment. Chunks with a skipped transfer are fetched twice, and a peer that is down adds up to a tenth to the time of such a backfill.
+
+**Tests.** `tests/adversary/test_backfill.py`. `tests/known_issues/test_altered_skipped_result.py` shows what remains.
 Their shared setup first waited for the rebuild of entry 1, and timed out in about 1 of 80 runs: the wiped replica had received its first segments by replication, and backfilled the rest.
 It waits for health instead, audits after every wipe, and wipes again until the first segment was requested from the edited replica.
 In 1 of 32 runs the expected failure then passed, since the audit reads a frame from the log if that has it. So a second audit runs without the log's first files.

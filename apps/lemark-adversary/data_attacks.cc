@@ -121,6 +121,12 @@ void edit_skipped_result(FrameContent& content) {
   content.results = SharedBytes(encode_results(results));
 }
 
+void edit_retry_index(FrameContent& content) {
+  std::vector<TransferResult> results = decode_results(content.results.get_view());
+  --results.back().result.detail;
+  content.results = SharedBytes(encode_results(results));
+}
+
 void swap_frames(std::vector<LogRecord>& records, ptrdiff_t position) {
   const auto next = std::find_if(records.begin() + position + 1, records.end(), [](const LogRecord& record) {
     return std::holds_alternative<SharedFrame>(record);
@@ -305,6 +311,7 @@ DiskAttacks list_data_attacks() {
            make_frame_attack([](FrameContent& content) { content.proposal->signature[0] ^= 1; })},
           {"edit_skipped_amount", make_skipped_transfer_attack(edit_amount)},
           {"edit_skipped_result", make_skipped_transfer_attack(edit_skipped_result)},
+          {"edit_retry_index", make_skipped_transfer_attack(edit_retry_index)},
           {"drop_frame", make_log_attack([](auto& records, ptrdiff_t position) {
              records.erase(records.begin() + position);
            })},

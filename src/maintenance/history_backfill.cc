@@ -25,7 +25,7 @@ Callback<Value> HistoryBackfill::bind_attempt(std::function<void(Value)> handle_
     } catch (const Error& error) {
       return fail_attempt(error);
     }
-    advance_attempt();
+    if (attempt_) advance_attempt();
   };
 }
 
@@ -195,7 +195,11 @@ void HistoryBackfill::fetch_frames(Task& task) {
   using Frames = std::vector<SharedFrame>;
   task.is_fetching = true;
   const LogIndex index = task.fetch_index;
-  auto callback = bind_attempt<Frames>([&task, index](Frames frames) {
+  auto accept_frames = bind_attempt<Frames>([&task](Frames frames) {
+    task.fetched_frames = std::move(frames);
+    task.is_fetching = false;
+  });
+  auto callback = bind_attempt<Frames>([this, &task, index, accept_frames](Frames frames) {
     if (frames.empty()) throw_error(ErrorCode::not_found, "the source has no frame at index {}", index);
     for (const SharedFrame& frame : frames) {
       if (frame->header.first_index != task.fetch_index) {
@@ -203,8 +207,10 @@ void HistoryBackfill::fetch_frames(Task& task) {
       }
       task.fetch_index += frame->header.entry_count;
     }
-    task.fetched_frames = std::move(frames);
-    task.is_fetching = false;
+    std::vector<ReplicaId> peers = attempt_->is_log ? std::vector<ReplicaId>() : list_peers();
+    std::erase(peers, attempt_->peer);
+    result_confirmation_.confirm_frames(std::move(frames), std::move(peers), get_request_timeout(),
+                                        accept_frames);
   });
   if (const auto source = attempt_->local_source) {
     return run_job<Frames>([=] { return source->read_frames(index); }, callback);
@@ -218,7 +224,7 @@ void HistoryBackfill::build_frames(Task& task) {
       [rebuild = task.rebuild, verifier = task.verifier, last_index = task.range.last_index,
        frames = std::exchange(task.fetched_frames, {})] {
         for (const SharedFrame& frame : frames) {
-          if (frame->header.first_index <= last_index) verifier->verify_frame(*frame);
+          if (frame->header.first_index <= last_index) verifier->verify_frame(frame);
         }
         rebuild->add_frames(frames);
         return std::monostate();

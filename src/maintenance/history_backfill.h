@@ -9,6 +9,7 @@
 #include "maintenance/history_exchange.h"
 #include "maintenance/history_frame_verifier.h"
 #include "maintenance/history_indexer.h"
+#include "maintenance/result_confirmation.h"
 #include "pipeline/log_writer.h"
 #include "protocol/configuration_chain.h"
 #include "runtime/runtime.h"
@@ -28,7 +29,8 @@ class HistoryBackfill : public Component {
         history_(history),
         history_indexer_(history_indexer),
         history_exchange_(history_exchange),
-        catalog_adopter_(catalog_adopter) {}
+        catalog_adopter_(catalog_adopter),
+        result_confirmation_(runtime, history_exchange) {}
 
   // True if every source has failed twice for every range since the last installed segment.
   bool has_exhausted_sources() const { return failed_round_count_ >= 2 * range_count_; }
@@ -85,6 +87,7 @@ class HistoryBackfill : public Component {
   HistoryIndexer& history_indexer_;
   HistoryExchange& history_exchange_;
   const CatalogAdopter& catalog_adopter_;
+  ResultConfirmation result_confirmation_;
 
   std::optional<Attempt> attempt_;
   uint64_t attempt_number_ = 0;

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/codec.h"
+#include "ledger/configuration_state.h"
 #include "ledger/frame_check.h"
 #include "receipt/batch_signatures.h"
 
@@ -18,30 +19,98 @@ void verify_previous_term(const Frame& frame) {
   parse_term_start(frame, previous_checkpoint);
 }
 
-// The signature commitment in any leaf covers its whole batch.
-void verify_skipped_batches(std::string_view origin, const Frame& frame) {
+bool is_appended(const TransferResult& result) { return result.disposition == Disposition::appended; }
+
+bool has_skipped_transfer(const Frame& frame) {
+  return !std::ranges::all_of(decode_results(frame.results.get_view()), is_appended);
+}
+
+void visit_batches(
+    const Frame& frame,
+    const std::function<void(const SharedBatch&, std::span<const TransferResult>)>& visit_batch) {
   const std::vector<TransferResult> results = decode_results(frame.results.get_view());
-  const auto is_appended = [](const TransferResult& result) {
-    return result.disposition == Disposition::appended;
-  };
-  if (std::ranges::all_of(results, is_appended)) return;
-  std::vector<SharedBatch> skipped_batches;
   std::span<const TransferResult> remaining_results = results;
   for (const SharedBatch& batch : decompress_batches(frame.batches)) {
     const size_t result_count = std::min(batch->items.size(), remaining_results.size());
-    if (std::ranges::none_of(remaining_results.first(result_count), is_appended))
-      skipped_batches.push_back(batch);
+    visit_batch(batch, remaining_results.first(result_count));
     remaining_results = remaining_results.subspan(result_count);
   }
+}
+
+[[noreturn]] void throw_impossible_result(const Frame& frame) {
+  throw_error(ErrorCode::bad_signature,
+              "the frame at index {} states an impossible result of a skipped transfer",
+              frame.header.first_index);
+}
+
+// True if some state of the ledger gives `stated` for a transfer with `created_at`.
+bool is_possible_result(const FrameHeader& header, Timestamp created_at, const TransferResult& stated) {
+  const bool is_in_future = created_at > header.ledger_time &&
+                            created_at - header.ledger_time > static_cast<Timestamp>(max_clock_skew.count());
+  const int64_t detail = stated.result.detail;
+  switch (stated.disposition) {
+    case Disposition::appended:
+      return true;
+    case Disposition::retry:
+      return stated.result == ExecutionResult{.detail = detail} && !is_in_future && detail > 0 &&
+             std::cmp_less_equal(detail, header.get_last_id().index);
+    case Disposition::too_old:
+      return stated.result == ExecutionResult{} && created_at < header.ledger_time;
+    case Disposition::in_future:
+      return stated.result == ExecutionResult{} && is_in_future;
+    default:
+      return stated.result == ExecutionResult{};
+  }
+}
+
+// The signature commitment in any leaf covers its whole batch.
+void verify_skipped_transfers(std::string_view origin, const Frame& frame) {
+  std::vector<SharedBatch> skipped_batches;
+  visit_batches(frame, [&](const SharedBatch& batch, std::span<const TransferResult> results) {
+    if (std::ranges::none_of(results, is_appended)) skipped_batches.push_back(batch);
+    for (size_t offset = 0; offset < results.size(); ++offset) {
+      if (!is_possible_result(frame.header, batch->items[offset].fields.created_at, results[offset]))
+        throw_impossible_result(frame);
+    }
+  });
   verify_batch_signatures(origin, skipped_batches, run_serial_loop);
+}
+
+void verify_authorization(const Configuration& configuration, const Frame& frame) {
+  visit_batches(frame, [&](const SharedBatch& batch, std::span<const TransferResult> results) {
+    const size_t expected_count = is_batch_authorized(configuration, *batch) ? 0 : results.size();
+    if (std::cmp_not_equal(
+            std::ranges::count(results, Disposition::unauthorized, &TransferResult::disposition),
+            expected_count))
+      throw_impossible_result(frame);
+  });
+}
+
+bool may_change_configuration(const Frame& frame) {
+  return std::ranges::any_of(frame.control_entries, [](const ControlEntry& entry) {
+    return entry.kind == EntryKind::governance || entry.kind == EntryKind::configuration;
+  });
 }
 
 }  // namespace
 
-void HistoryFrameVerifier::verify_frame(const Frame& frame) {
-  verify_previous_term(frame);
-  if (frame.proposal) verify_proposal(*frame.proposal);
-  verify_skipped_batches(configurations_->get_genesis().origin, frame);
+void HistoryFrameVerifier::verify_frame(const SharedFrame& frame) {
+  verify_previous_term(*frame);
+  if (frame->proposal) verify_proposal(*frame->proposal);
+  if (may_change_configuration(*frame)) {
+    current_configuration_ = nullptr;
+    pending_frames_.clear();
+  }
+  if (frame->proposal)
+    current_configuration_ =
+        configurations_->find_configuration(frame->proposal->checkpoint.configuration_number);
+  if (has_skipped_transfer(*frame)) {
+    verify_skipped_transfers(configurations_->get_genesis().origin, *frame);
+    pending_frames_.push_back(frame);
+  }
+  if (current_configuration_ == nullptr) return;
+  for (const SharedFrame& pending_frame : std::exchange(pending_frames_, {}))
+    verify_authorization(*current_configuration_, *pending_frame);
 }
 
 // Segments are rebuilt from the newest to the oldest, so the term's election is not known yet. Any replica's

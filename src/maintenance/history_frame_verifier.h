@@ -6,14 +6,14 @@
 namespace lemark {
 
 // Verifies the parts of old frames that no leaf covers: the previous term, the leader's proposal, and the
-// batches that created no entry. One thread at a time calls it.
+// skipped transfers. One thread at a time calls it.
 class HistoryFrameVerifier {
  public:
   explicit HistoryFrameVerifier(std::shared_ptr<const ConfigurationHistory> configurations)
       : configurations_(std::move(configurations)) {}
 
-  // Throws an Error if `frame` was altered.
-  void verify_frame(const Frame& frame);
+  // Throws an Error if `frame` or one of its predecessors was altered. Frames are passed in index order.
+  void verify_frame(const SharedFrame& frame);
 
  private:
   void verify_proposal(const CheckpointProposal& proposal);
@@ -21,6 +21,8 @@ class HistoryFrameVerifier {
   std::shared_ptr<const ConfigurationHistory> configurations_;
   const Configuration* leader_configuration_ = nullptr;  // With leader_, the signer of the last proposal.
   ReplicaId leader_ = no_replica;
+  const Configuration* current_configuration_ = nullptr;  // Null until a checkpoint names it.
+  std::vector<SharedFrame> pending_frames_;  // They have skipped transfers, and wait for that checkpoint.
 };
 
 }  // namespace lemark

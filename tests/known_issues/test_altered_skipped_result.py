@@ -5,6 +5,6 @@ import pytest
 from support.altered_history import audit_backfill_after_edit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backfill does not execute the frames")
-def test_edited_result_of_a_skipped_transfer_does_not_spread(start_cluster):
-    assert audit_backfill_after_edit(start_cluster, "edit_skipped_result") == []
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one other copy cannot outvote the source")
+def test_edited_index_of_a_retry_does_not_spread_among_three_replicas(start_cluster):
+    assert audit_backfill_after_edit(start_cluster, "edit_retry_index") == []

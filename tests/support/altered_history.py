@@ -17,19 +17,20 @@ MAX_EDITED_FILE_INDEX = 100
 MAX_WIPE_COUNT = 10
 
 
-def submit_skipped_transfer(cluster):
+def submit_skipped_transfer(cluster, is_retry):
     client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
-    transfer = Transfer("future", "bank01", "bank02", 1, "EUR")
-    encoded = encode_transfer("bank01", transfer, datetime.now(timezone.utc) + timedelta(days=1))
-    client.submit_batches(sign_batch(client.configuration.origin, "bank01", client.key, [encoded], 1))
+    transfer = Transfer("skipped", "bank01", "bank02", 1, "EUR")
+    created_at = datetime.now(timezone.utc) + timedelta(days=0 if is_retry else 1)
+    encoded = [encode_transfer("bank01", transfer, created_at)] * (2 if is_retry else 1)
+    client.submit_batches(sign_batch(client.configuration.origin, "bank01", client.key, encoded, 1))
 
 
-def audit_backfill_after_edit(start_cluster, attack):
+def audit_backfill_after_edit(start_cluster, attack, replica_count=3):
     """Returns the problems of r1, which backfills from r0 after r0 has rebuilt its edited history."""
-    cluster = start_cluster(settings=SMALL_HISTORY)
+    cluster = start_cluster(replicas=replica_count, settings=SMALL_HISTORY)
     client = cluster.connect_client("bank01")
     submit_history(client, "first", batch_count=1)
-    submit_skipped_transfer(cluster)
+    submit_skipped_transfer(cluster, is_retry=attack == "edit_retry_index")
     for number in range(8):
         client.submit_transfer(Transfer(f"single-{number}", "bank01", "bank02", 1, "EUR"))
     submit_history(client, "old", batch_count=30)
