@@ -29,8 +29,14 @@ The first guard for version 2 was a link named `halted`. The second tester showe
 
 **Cost.** About six syncs, once, at the activation, and one more page write per log file. While version 2 is active, only the other two directories' `identity` shows whose ledger a replica belongs to.
 
-**Remains.** 1.0.0 still starts on a ledger of version 2 that today's build has not opened last, and on a data directory alone, beside a signer directory of its own.
-Log files that hold only frames of version 2 still look torn to the tools of 1.0.0 (`tests/known_issues/test_first_release_audit.py`).
+**The tools of 1.0.0** took frames of version 2 for a torn write, and the build of version 2 refuses every log header that they refuse. So the guard of version 2 leaves a `.frames` file whose name is no index.
+At the top of the data directory, that also stopped the tools of version 2. They skip it beside an entry that makes its directory look like an archive (`tests/upgrade/test_first_release_audit.py`).
+
+**`cluster start --program`** could not start 1.0.0 on a local cluster with archives, because the cluster's configs have `history.allow_local_archives`. That release gets a copy without the key.
+
+**What cannot be fixed.** 1.0.0 still starts on a replica of version 2 that today's build has not opened last, and on a data directory alone, beside a signer directory of its own.
+In the first case only the two released programs have written to the directories, or the build of version 2 has removed the guard, and neither can change. Any guard that outlasts that build's start must pass its checks, which include all of those of 1.0.0.
+Archives and data directories that today's build has never opened have no guard against the old tools, for the same reason.
 
 **Tests.** `tests/upgrade/test_rollback_to_release.py`, `test_later_formats_are_refused_unchanged` and `DirectoryIdentityTest`.
 The tester's script waits for `format_version` 2, which an upgrade skips since version 3; the upgrade test checks its promise directly.

@@ -22,6 +22,22 @@ void replace_with_symlink(const fs::path& path, const fs::path& target) {
   publish_file(get_posix_file_system(), temporary_path, path);
 }
 
+fs::path get_tool_guard_directory(const ServerConfig& config) {
+  return config.replica.data_directory / "not-for-lemark-1.0.0";
+}
+
+// The audit and the recovery of version 1 fail on any `.frames` file whose name is no index. Later ones skip
+// the files beside an entry that is named like the subdirectory of an archive.
+void refuse_version_1_tools(const ServerConfig& config) {
+  FileSystem& file_system = get_posix_file_system();
+  const fs::path directory = get_tool_guard_directory(config);
+  file_system.create_directories(directory);
+  for (const char* name : {"9999999999999", "format-version-2.frames"}) {
+    if (!file_system.has_path(directory / name))
+      replace_file(file_system, directory / name, to_byte_view("Keep this file. It stops lemark 1.0.0.\n"));
+  }
+}
+
 }  // namespace
 
 FormatGuard::FormatGuard(const ServerConfig& config) : config_(config) {
@@ -47,6 +63,7 @@ void FormatGuard::refuse_version_1_builds() const {
   if (fs::is_directory(anchor_path)) return;
   replace_with_symlink(config_.replica.signer_directory / identity_file_name, "lemarkd-1.0.0/must-not-start");
   replace_with_symlink(anchor_path, identity_file_name);
+  refuse_version_1_tools(config_);
 }
 
 // A build of version 1 reads no identity, but cannot remove a directory.
@@ -62,6 +79,9 @@ void FormatGuard::refuse_builds_below(FormatVersion version) const {
                      "signer state of this ledger.\n"));
   }
   write_directory_format_version(config_, version);
+  // From here on, the headers of the log files stop those tools.
+  fs::remove(get_tool_guard_directory(config_) / "format-version-2.frames");
+  fs::remove_all(get_tool_guard_directory(config_));
 }
 
 }  // namespace lemark

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from support.history import submit_history
+from support.history import SMALL_HISTORY, format_directories_option, submit_history
 from support.previous_release import (
     REPLICA_NAMES,
     get_release_program,
@@ -85,3 +85,12 @@ def test_guarded_signer_directory_is_no_data_directory(tmp_path):
         config_path.write_text(cluster.get_config_path("r0").read_text().replace("data/r0", "signers/r1"))
         result = run_program("lemarkd", "--config", config_path, check=False, timeout=30)
         assert "is a signer_directory" in result.stderr
+
+
+def test_local_cluster_with_archives_starts_the_first_release(tmp_path, archives):
+    with start_release_cluster(tmp_path / "cluster", 1, format_directories_option(archives)) as cluster:
+        cluster.stop_replica("r0")
+        cluster.start_replica("r0", SMALL_HISTORY)
+        assert "allow_local_archives" in cluster.get_config_path("r0").read_text()
+        restart_processes(cluster, "r0", program=get_release_program(1))
+        assert pay_through_all(cluster, "rolled back") == 40

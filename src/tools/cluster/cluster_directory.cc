@@ -185,6 +185,15 @@ void ClusterDirectory::apply_settings(ReplicaId id, const std::vector<std::strin
   replace_file(config_path, text);
 }
 
+std::filesystem::path ClusterDirectory::write_first_release_config(const std::string& name) const {
+  toml::table table = toml::parse_file(get_config_path(name).string());
+  auto* history = table["history"].as_table();
+  if (history == nullptr || history->erase("allow_local_archives") == 0) return get_config_path(name);
+  std::filesystem::path path = get_config_path(name).string() + "-1.0.0";
+  replace_file(path, format_table(table));
+  return path;
+}
+
 ReplicaRecord ClusterDirectory::create_successor(const ReplicaRecord& predecessor, ReplicaId id) const {
   const std::string name = format_replica_name(id);
   const std::vector<std::string> addresses = assign_addresses({.replica_count = 1});

@@ -1,6 +1,4 @@
-"""The build of format version 2 refuses every log header that release 1.0.0 refuses."""
-
-import pytest
+"""The tools of release 1.0.0 would take frames of format version 2 for a torn write."""
 
 from support.history import submit_history
 from support.previous_release import (
@@ -12,9 +10,6 @@ from support.previous_release import (
 from support.programs import run_program
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="1.0.0 takes frames of version 2 for a torn write"
-)
 def test_first_release_does_not_call_an_unread_log_of_version_2_valid(tmp_path):
     program = get_release_program(1).with_name("lemark")
     with start_release_cluster(tmp_path / "cluster", 2) as cluster:
@@ -23,4 +18,6 @@ def test_first_release_does_not_call_an_unread_log_of_version_2_valid(tmp_path):
         cluster.stop_all()
         options = ("--genesis", cluster.genesis_path, cluster.directory / "data" / REPLICA_NAMES[0])
         result = run_program(program, "audit", *options, check=False)
-    assert result.returncode != 0, result.stdout
+        assert result.returncode != 0 and "not-for-lemark" in result.stdout + result.stderr, result.stdout
+        for later_program in (get_release_program(2).with_name("lemark"), "lemark"):
+            run_program(later_program, "audit", *options)
