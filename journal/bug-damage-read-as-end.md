@@ -38,8 +38,8 @@ The simulator's disaster test excuses a surviving disk whose replay ends early. 
 
 ## Cost
 
-- Damage at the end of a log that covers certificates as well as frames can still need `--allow-damage` although other disks have every frame: its size does not show that it hid no further one.
-  Leaving that disk out avoids the listed loss. `tests/known_issues/test_damaged_log_tail.py` shows it.
+- Damage at the end of a log needs `--allow-damage` unless another disk's frames, alone or with its certificate records, have exactly that size (`test_damaged_log_tail.py`). If the two disks wrote different certificates there,
+  the remaining bytes could as well have been a receipted frame that only this disk had. Nothing can show otherwise, so `prepare` stops.
 - A power loss can leave a hole in unsynced records that intact ones follow. That looks like damage, so it fails the audit and needs `--allow-damage`.
 - A flipped bit in the last record is only a warning if that record ends in a zero byte, or if it enlarges the record's size.
 - An archive whose last segment lacks its frames gets only a warning, since an interrupted upload leaves the same files.

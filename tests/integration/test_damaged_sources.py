@@ -230,6 +230,17 @@ def test_an_interrupted_upload_of_a_backlog_is_a_warning(retained, tmp_path, suf
     assert report["valid"] and f".{suffixes[-1]} is missing" in list_messages(report["warnings"]), report
 
 
+def test_a_disk_without_the_segment_does_not_excuse_its_missing_frames(retained, tmp_path):
+    disk, archive, other_archive = retained.copy_sources(tmp_path, "r0", "a0", "a1")
+    shutil.rmtree(disk / "history")
+    for path in sorted(disk.glob("log/*.log"))[:-1]:
+        path.unlink()
+    [path] = list_segment_objects(archive, 2, "frames")
+    path.unlink()
+    report = retained.run_audit(disk, "--archive", archive, "--archive", other_archive)
+    assert path.name in list_messages(report["problems"])
+
+
 @pytest.mark.parametrize("suffix, kept_count", [("frames", 0), ("frames", 2), ("index", 0), ("manifest", 0)])
 def test_an_archive_whose_last_segments_all_lack_an_object_is_invalid(retained, tmp_path, suffix, kept_count):
     disk, archive = retained.copy_sources(tmp_path, "r0", "a0")

@@ -38,6 +38,10 @@ uint64_t measure_damaged_certificate(const StoredLogFile& file, uint64_t offset)
 
 uint64_t get_log_record_size(const Frame& frame) { return record_header_bytes + frame.encoded.size(); }
 
+uint64_t get_log_record_size(const CommitCertificate& certificate) {
+  return record_header_bytes + encode_fields(certificate).size();
+}
+
 std::vector<StoredLogFile> list_stored_log_files(const std::filesystem::path& directory) {
   std::vector<StoredLogFile> files;
   if (!exists(directory / "log")) return files;

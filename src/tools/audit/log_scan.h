@@ -18,6 +18,7 @@ struct LogDamage {
 using DamageVisitor = std::function<void(const LogDamage&)>;
 
 uint64_t get_log_record_size(const Frame& frame);
+uint64_t get_log_record_size(const CommitCertificate& certificate);
 
 struct StoredLogFile {
   std::filesystem::path path;

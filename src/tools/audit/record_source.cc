@@ -70,12 +70,17 @@ class RecordMerger {
           }
           next_index = header.get_last_id().index + 1;
           visit_log_frame(*frame, file);
+          if (&file != &files.back() && header.first_index >= std::next(&file)->first_index)
+            overlap_digests_.try_emplace(header.first_index, compute_sha256({(*frame)->encoded.get_view()}));
         } else if (log_index_ >= source_.start_id.index) {
           pass_record(record);
         }
         return true;
       };
       scan_stored_log_file(file, visit_record, [&](const LogDamage& damage) {
+        // The next file has the entries from there on, so this one is a restored copy that was cut.
+        if (damage.is_torn && &file != &files.back() && next_index > std::next(&file)->first_index)
+          return add_object_damage(Kind::benign, damage.description);
         next_index.reset();
         if (pending_damage_.empty()) damaged_file_index_ = file.first_index;
         // A file is synced before its successor is created.
@@ -107,7 +112,6 @@ class RecordMerger {
         UINT64_MAX;  // Only a gap with an end is filled from other directories or damaged objects.
     bool has_branches = false;
     std::optional<Term> max_term;
-    uint64_t end_byte_count = UINT64_MAX;  // The gap also ends when copied_byte_count_ reaches this.
   };
 
   struct PendingDamage {
@@ -115,8 +119,23 @@ class RecordMerger {
     std::optional<uint64_t> max_frame_bytes;
   };
 
+  // Damaged records at the end of the log, and the copies that have continued the ledger in their place.
+  struct DamagedTail {
+    uint64_t byte_count = 0;
+    uint64_t frame_byte_count = 0;
+    uint64_t certificate_byte_count = 0;
+    uint64_t last_certificate_byte_count = 0;
+
+    // Replicas store the same frames, but each writes a certificate only if no frame has brought it yet.
+    bool is_replaced() const {
+      return byte_count == frame_byte_count || byte_count == frame_byte_count + last_certificate_byte_count ||
+             byte_count == frame_byte_count + certificate_byte_count;
+    }
+    bool is_exhausted() const { return is_replaced() || frame_byte_count > byte_count; }
+  };
+
   bool is_filled(const Gap& gap) const {
-    return last_id_.index + 1 >= gap.end_index || copied_byte_count_ >= gap.end_byte_count;
+    return last_id_.index + 1 >= gap.end_index || (damaged_tail_ && damaged_tail_->is_exhausted());
   }
 
   // Returns false if an entry that the directory's files show has no copy. An archive grows while it is read,
@@ -160,7 +179,7 @@ class RecordMerger {
     pending_damage_.push_back({{kind, std::move(description), last_id_.index + 1}, max_frame_bytes});
   }
 
-  // No later frame shows which entries these records held. Their size does: they are replaced once frames of
+  // No later frame shows which entries these records held. Their size does: they are replaced once records of
   // exactly as many bytes have continued the ledger. Longer ones may be a deposed leader's tail.
   void replace_damaged_tail() {
     uint64_t damaged_byte_count = 0;
@@ -174,9 +193,9 @@ class RecordMerger {
     for (PendingDamage& pending : pending_damage_) report_.damage.push_back(std::move(pending.damage));
     if (!is_bounded) return;
     if (damaged_byte_count > 0) fill_gap({damaged_file_index_, !recoveries_.empty()});
-    const uint64_t end_byte_count = copied_byte_count_ + damaged_byte_count;
-    fill_gap({.end_index = UINT64_MAX - 1, .has_branches = true, .end_byte_count = end_byte_count});
-    if (copied_byte_count_ != end_byte_count) return;
+    damaged_tail_ = DamagedTail{damaged_byte_count};
+    fill_gap({.end_index = UINT64_MAX - 1, .has_branches = true});
+    if (!std::exchange(damaged_tail_, std::nullopt)->is_replaced()) return;
     for (SourceDamage& damage : std::span(report_.damage).subspan(first_position, pending_damage_.size()))
       damage.kind = std::min(damage.kind, Kind::bypassed);
   }
@@ -188,17 +207,24 @@ class RecordMerger {
     damage->kind = std::max(damage->kind, kind);
   }
 
+  // A restore into a directory that was not empty leaves log files that overlap.
+  void check_repeated_frame(const Frame& frame, const StoredLogFile& file) {
+    const auto digest = overlap_digests_.find(frame.header.first_index);
+    if (digest != overlap_digests_.end() && digest->second == compute_sha256({frame.encoded.get_view()})) {
+      add_object_damage(Kind::benign,
+                        fmt::format("{} repeats entries of an earlier file", file.path.string()));
+    } else if (std::exchange(conflicting_file_index_, file.first_index) != file.first_index) {
+      add_log_damage(fmt::format("{}: entries from {} on are in the log twice, with different content",
+                                 file.path.string(), frame.header.first_index));
+    }
+  }
+
   void visit_log_frame(const SharedFrame& frame, const StoredLogFile& file) {
     const FrameHeader& header = frame->header;
     const bool is_repeated = header.get_last_id().index <= log_index_;
     log_index_ = std::max(log_index_, header.get_last_id().index);
     if (header.get_last_id().index <= source_.start_id.index) return pending_damage_.clear();
-    if (is_repeated && !std::exchange(is_in_overlap_, true)) {
-      add_log_damage(
-          fmt::format("{}: entries from {} on are in the log twice", file.path.string(), header.first_index));
-    }
-    if (is_repeated) return;
-    is_in_overlap_ = false;
+    if (is_repeated) return check_repeated_frame(*frame, file);
     bool is_repaired = false;
     if (header.first_index > last_id_.index + 1) {
       select_branch(*frame);
@@ -282,7 +308,10 @@ class RecordMerger {
       return false;
     pass_record(frame);
     last_id_ = header.get_last_id();
-    copied_byte_count_ += get_log_record_size(*frame);
+    if (damaged_tail_) {
+      damaged_tail_->frame_byte_count += get_log_record_size(*frame);
+      damaged_tail_->last_certificate_byte_count = 0;
+    }
     return true;
   }
 
@@ -314,7 +343,12 @@ class RecordMerger {
     const EntryId initial_id = last_id_;
     scan_stored_log_file(file, [&](const LogRecord& record) {
       if (const auto* frame = std::get_if<SharedFrame>(&record)) return visit_frame_copy(*frame, gap, true);
-      if (last_id_ != initial_id) pass_record(record);
+      if (last_id_ == initial_id) return true;
+      pass_record(record);
+      if (damaged_tail_ && !damaged_tail_->is_exhausted()) {
+        damaged_tail_->last_certificate_byte_count = get_log_record_size(std::get<CommitCertificate>(record));
+        damaged_tail_->certificate_byte_count += damaged_tail_->last_certificate_byte_count;
+      }
       return true;
     });
     return last_id_ != initial_id;
@@ -329,10 +363,11 @@ class RecordMerger {
   EntryId last_id_;
   LogIndex log_index_ = 0;  // The highest entry that the log has shown, also before source_.start_id.
   bool has_passed_log_frame_ = false;
-  bool is_in_overlap_ = false;
+  std::map<LogIndex, Digest> overlap_digests_;  // Of the frames that a later log file may repeat.
+  LogIndex conflicting_file_index_ = 0;
   std::vector<PendingDamage> pending_damage_;  // Since the log's last frame.
   LogIndex damaged_file_index_ = 0;            // The first index of the file in which pending_damage_ starts.
-  uint64_t copied_byte_count_ = 0;             // Of the frames that have filled gaps, as log records.
+  std::optional<DamagedTail> damaged_tail_;    // Only while it is being replaced.
   LogIndex tail_index_ = UINT64_MAX;           // A data directory has evicted no entry from this one on.
   LogIndex last_foreign_index_ = 0;            // The last entry that another directory has supplied.
 };

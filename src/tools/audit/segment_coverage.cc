@@ -16,7 +16,7 @@ struct IncompleteSegment {
 
 // What the audited data directories show about the uploads of segments.
 struct UploadProgress {
-  LogIndex last_logged_index = 0;
+  IndexRange stored_range{UINT64_MAX, 0};  // The disks have no frames outside it.
   std::vector<IndexRange> uploaded_ranges;
 };
 
@@ -26,8 +26,16 @@ UploadProgress read_upload_progress(const std::vector<std::filesystem::path>& di
   constexpr size_t stored_entry_bytes = catalog_entry_bytes + sizeof(Digest);
   UploadProgress progress;
   for (const std::filesystem::path& directory : directories) {
-    progress.last_logged_index =
-        std::max(progress.last_logged_index, read_last_frame_id(list_stored_log_files(directory)).index);
+    const std::vector<StoredLogFile> files = list_stored_log_files(directory);
+    auto& [first_index, last_index] = progress.stored_range;
+    if (!files.empty()) first_index = std::min(first_index, files.front().first_index);
+    last_index = std::max(last_index, read_last_frame_id(files).index);
+    SegmentFiles(directory, ObjectKind::frames)
+        .visit_files({1, UINT64_MAX}, [&progress](const SegmentFile& file) {
+          if (!is_archived_object(file.path))
+            progress.stored_range.first_index =
+                std::min(progress.stored_range.first_index, file.range.first_index);
+        });
     if (!exists(directory / "history/catalog")) continue;
     const Bytes catalog = read_file(get_posix_file_system(), directory / "history/catalog");
     for (size_t offset = 0; offset + stored_entry_bytes <= catalog.size(); offset += stored_entry_bytes) {
@@ -106,7 +114,7 @@ void check_segment_coverage(const std::filesystem::path& directory, IndexRange r
   std::optional<UploadProgress> progress;
   const auto is_awaiting_upload = [&](IndexRange segment_range) {
     if (!progress) progress = read_upload_progress(other_directories);
-    return segment_range.last_index <= progress->last_logged_index &&
+    return intersect_ranges(progress->stored_range, segment_range) == segment_range &&
            std::ranges::all_of(progress->uploaded_ranges, [&](IndexRange uploaded) {
              const IndexRange overlap = intersect_ranges(uploaded, segment_range);
              return overlap.first_index > overlap.last_index || is_covered(overlap);

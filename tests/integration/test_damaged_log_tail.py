@@ -1,8 +1,6 @@
-"""`recovery prepare` cannot tell that damage at the end of a log has hidden no further frame."""
+"""The records of another disk show `recovery prepare` that damage at a log's end hides no further frame."""
 
 import os
-
-import pytest
 
 from support.audit import copy_directory
 from support.stopped_ledger import StoppedLedger
@@ -15,7 +13,6 @@ from support.stored_frames import (
 )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the damaged bytes could also be a lost frame")
 def test_a_damaged_last_frame_and_certificate_need_no_consent_beside_an_intact_copy(start_cluster, tmp_path):
     ledger = StoppedLedger(start_cluster, tmp_path, {"segment_bytes": 1 << 20}, archive_count=0)
     [disk] = ledger.copy_sources(tmp_path, "r0")
