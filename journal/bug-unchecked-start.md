@@ -22,10 +22,13 @@ compared the older files with the catalog.
 long, although it votes and answers. Nothing changes on the path of a transfer.
 
 **Remains.** A file that is removed under a running replica is noticed by a read, an upload, the scrub or the next start.
-A restore over a directory that was not emptied can leave overlapping log files. The replica has every frame, but `lemark audit` of that directory reports the overlap.
 
 **Tests.** `test_start_syncs_the_files_that_it_finds`, `test_replica_is_healthy_only_with_all_its_frames` and
 `test_check_stop_does_not_count_replicas_that_lack_frames` in `tests/integration/test_damaged_starts.py`, and the scenario
 `learner_is_not_promoted_while_voters_can_fill_their_gaps`.
 
 `test_replica_is_healthy_only_with_all_its_frames` first flipped the middle byte of a log file. In 2 of 40 runs that was in a certificate record, which needs no repair, so it now corrupts a frame.
+
+## Ancestors
+
+The start did not sync the directories above its own, so a power loss could undo the move or restore of a whole directory. It syncs those on the same file system (`test_start_syncs_the_ancestors_of_its_directories`).

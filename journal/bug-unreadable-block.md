@@ -29,3 +29,6 @@ and the log continues in a copy of its readable records. A reader passes a bad b
 
 A second independent tester (a model) found that a read error on a run that the replay needs still deleted the intact piece. It is renamed too, and each start takes back a renamed piece that matches its digest.
 `test_run_that_was_unreadable_at_a_start_is_used_again` shows it.
+
+The same tester suspected a crash between the two renames of an unreadable log file. The readable records were then only in a `.log.tmp` that no start read, so the log ended early.
+A start completes that rename, and removes a copy whose original still exists. `LogStoreTest.KeepsTheRecordsOfAnInterruptedQuarantine` shows it.

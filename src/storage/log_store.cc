@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t max_buffered_bytes = size_t{1} << 20;
 constexpr size_t max_cached_table_count = 16;
+constexpr std::string_view copy_extension = ".tmp";
 
 constexpr size_t replay_group_record_count = 128;
 constexpr size_t replay_group_bytes = size_t{4} << 20;
@@ -150,15 +151,31 @@ struct LogStore::State {
   // copied.
   std::shared_ptr<File> quarantine_unreadable_file(LogIndex log_file, const File& file, uint64_t offset) {
     const std::filesystem::path path = get_file_path(log_file);
-    const std::filesystem::path temporary_path = path.string() + ".tmp";
+    const std::filesystem::path temporary_path = path.string() + std::string(copy_extension);
     const auto copy = file_system.open_file(temporary_path, OpenMode::create_or_truncate);
     copy->write_at(0, read_file_range(file, 0, offset));
     copy->sync_data();
+    file_system.sync_directory(directory);
     const auto target = make_damaged_path(log_file, 0);
     spdlog::warn("{} is unreadable after offset {}; moving it to {}", path.string(), offset, target.string());
     publish_file(file_system, path, target);
     publish_file(file_system, temporary_path, path);
     return file_system.open_file(path, OpenMode::read_write);
+  }
+
+  // Completes or undoes an interrupted quarantine_unreadable_file. The copy is whole once the original is
+  // gone.
+  void resolve_copies() {
+    for (const std::string& name : file_system.list_directory(directory)) {
+      if (!name.ends_with(fmt::format(".log{}", copy_extension))) continue;
+      const std::filesystem::path path = (directory / name).replace_extension();
+      if (file_system.has_path(path)) {
+        file_system.remove_file(directory / name);
+        file_system.sync_directory(directory);
+      } else {
+        publish_file(file_system, directory / name, path);
+      }
+    }
   }
 
   bool replay_record(const LogRecord& record, LogIndex first_index, const RecordFilter& accept_record) {
@@ -357,6 +374,7 @@ struct LogStore::State {
 LogStore::LogStore(FileSystem& file_system, const std::filesystem::path& directory, LogStoreOptions options)
     : state_(new State{file_system, directory, options}) {
   file_system.create_directories(directory);
+  state_->resolve_copies();
   for (const LogIndex log_file : list_log_files(file_system, directory)) state_->log_files.insert(log_file);
 }
 

@@ -3,6 +3,7 @@
 // msync removes it and fails with EIO. While $LEMARK_FAILING_DIRECTORY.hang exists, that fdatasync blocks.
 // While $LEMARK_FAILING_DIRECTORY.hang_msync exists, msync blocks, and makes that file non-empty.
 // While $LEMARK_FAILING_DIRECTORY.writes exists, each pwrite below the directory appends a line to it.
+// While $LEMARK_FAILING_DIRECTORY.fail_directory exists, fsync of the directory itself fails with EIO.
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -54,4 +55,14 @@ extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t o
         << ' ' << offset << ' ' << size << '\n';
   }
   return syscall(SYS_pwrite64, descriptor, data, size, offset);
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fsync(int descriptor) {
+  const char* directory = std::getenv("LEMARK_FAILING_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+  if (directory == nullptr || !std::filesystem::exists(std::string(directory) + ".fail_directory") ||
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)) != directory)
+    return static_cast<int>(syscall(SYS_fsync, descriptor));
+  errno = EIO;
+  return -1;
 }

@@ -66,6 +66,15 @@ class LogStoreTest : public testing::Test {
   std::optional<LogStore> log_;
 };
 
+TEST_F(LogStoreTest, KeepsTheRecordsOfAnInterruptedQuarantine) {
+  append_frames(1, 1, 10);
+  const LogContent expected_content = reopen_log();
+  file_system_.rename_file(get_file_path(7), get_file_path(7) + ".tmp");
+  file_system_.open_file(get_file_path(1) + ".tmp", OpenMode::create_or_truncate);
+  EXPECT_EQ(reopen_log(), expected_content);
+  EXPECT_FALSE(file_system_.has_path(get_file_path(1) + ".tmp"));
+}
+
 TEST_F(LogStoreTest, ReadsEveryIndexBeforeAndAfterRestart) {
   append_frames(1, 1, 40);
   ASSERT_GT(list_log_files(file_system_, "/log").size(), 5);
