@@ -8,8 +8,11 @@
 
 **Fix.** A table is proposed, signed and adopted only if the catalog's segments hold all the entries that it covers. An extension drops other tables from a catalog of an earlier release, so they cannot become covered later.
 
-**What remains.** If 449eaa9 has already extended such a catalog beyond the stale tables, nothing tells them from correct ones. A change of `history.segment_entry_count` on all replicas rebuilds every table.
+**Tables that 449eaa9 has already extended past** look like correct ones. The first repair was an upgrade step, a change of `history.segment_entry_count`. An independent tester (a model) of the operator's tools
+showed that a reference filter built from such tables survived it, and that retries paid twice. Tables have version 3 and the filter has a new key, so every replica discards both at its upgrade, and adopts no table of version 2.
+Limiting that to ledgers with a recovery would have repeated the rebuild after a future one, since a recovery's link names no release.
 
-**Cost.** While the catalog has such tables, voters of 449eaa9 and newer ones compute different extensions, so the catalog grows only once a majority runs one release.
+**Cost.** Each replica rebuilds its tables and its filter once, from the segments' key tables. Until the filter is complete, clients look up each UUID that they send there.
+Voters of 449eaa9 and newer ones sign different extensions, so the catalog grows only while a majority runs one release.
 
-**Test.** `SharedCatalogTest.TablesBeyondTheSegmentsAreNeitherCertifiedNorAdopted`.
+**Tests.** `SharedCatalogTest.TablesBeyondTheSegmentsAreNeitherCertifiedNorAdopted` and `tests/upgrade/test_reference_indexes_of_release.py`.

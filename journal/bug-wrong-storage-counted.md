@@ -20,10 +20,20 @@ The reproduction of the scratch buckets waits for an eviction, which no longer h
 A marker's PUT is repeated only after a definite rejection, and uses a new connection; after any other failure the next check writes another name. `test_marker_whose_write_may_have_been_applied_is_not_written_again` shows it.
 The same tester saw `chown -R` have that effect on a file system without creation times. That stays: the replica keeps its local copies, and names the command that ends it.
 
-**What remains.** A block-level clone, or a replicated bucket behind the same URL, equals the original in everything that a replica can read. Only a confirmation after every mount or reconnection would exclude it,
-which would stop archiving at every reboot. An empty bucket without an expiration rule equals the one that the operator has just created, and keeps the objects until someone deletes them.
+**Clones and empty buckets.** The first fix left both open.
 
-**Cost.** One `adopt-archive` per replica after an archive is restored or copied in place, and one for a new prefix in a shared bucket. The file `archives` gets lines that earlier releases ignore.
+- A new bucket needs `adopt-archive` for one replica, and the command refuses a URL that is not configured. A local cluster's bucket on a loopback address is exempt, as its directories are, through `history.allow_local_archives`.
+  So the test sets that key to its default, and runs three replicas; its assertion is unchanged.
+- The identity includes the creation time of the archive's root, which a tree of hard links lacks, and the volume's persistent ID from sysfs or the mount table. The device number would change at a reboot, and a file system's UUID is cloned.
+  Only loop devices were tested on a real kernel. The attributes of LVM, LUKS, RAID, SCSI and NVMe were not, and the server of a network mount only on a sample of the table.
+- The marker was renewed after every fourth segment, so a clone could lack three evicted ones. It is renewed between each upload and its eviction.
+- A lifecycle rule with a filter spared the small marker, as an independent tester (a model) of the operator's tools also showed. Every read-back checks for an expiration.
+
+**What cannot be fixed.** A complete clone that answers under the original's URL, server name or device ID gives the same answer to every call as the original would, and the failover need not interrupt a connection or a mount.
+No rule can refuse one and accept the other. Nothing is lost at that point, since the clone has every evicted segment, and the original is refused once it is behind. A loss needs an operator who discards such clones of both archives.
+
+**Cost.** One `adopt-archive` per replica after an archive is restored or copied in place, and one for each new bucket. One marker per segment, replica and archive, and one more catalog record per eviction. A volume that gets another persistent ID needs an adoption. The file `archives` gets lines that earlier releases ignore.
 
 **Tests.** `VolumeArchiveTest.VolumeThatIsMountedBetweenTwoChecksIsNeitherWrittenNorReadBack`, `test_recent_copy_of_an_archive_counts_only_after_its_adoption`, `test_copy_of_a_bucket_needs_adoption`,
-`test_bucket_with_unrelated_objects_needs_adoption` and `test_bucket_whose_objects_expire_is_no_copy`. In `tests/known_issues/`, `test_clone_of_an_archive.py` and `test_mistyped_empty_bucket.py` show what remains.
+`test_bucket_with_unrelated_objects_needs_adoption` and `test_bucket_whose_objects_expire_is_no_copy`. `test_clone_of_an_archive.py`, `test_mistyped_empty_bucket.py`, `test_bucket_in_which_only_large_objects_expire_is_no_copy`
+and `ArchiveChangeTest.CloneThatLacksTheLastEvictedSegmentIsNotCounted` show the later fixes. `tests/known_issues/test_bucket_replica.py` shows what remains.

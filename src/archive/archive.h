@@ -29,6 +29,7 @@ class Archive {
     return read_range(name, offset, max_bytes);
   }
   // Like read_range from offset 0, but returns only durable bytes, and bypasses caches where it can.
+  // Throws Error(unavailable) if the storage is going to delete the object.
   virtual Bytes read_back_object(const std::string& name, size_t max_bytes) = 0;
   // Returns the names of the objects in `directory`.
   virtual std::vector<std::string> list_objects(const std::string& directory) = 0;
@@ -39,7 +40,7 @@ class Archive {
   // volume, or throw Error(unavailable). It does not block.
   virtual void reset_volume_binding() {}
   // Returns a value without white space that differs for a copy of the object, or "" if the storage has none.
-  // Throws Error(unavailable) if the storage is going to delete the object.
+  // It fails like read_back_object.
   virtual std::string read_object_identity(const std::string& name) {
     read_back_object(name, 1);
     return "";

@@ -149,17 +149,11 @@ class S3Archive final : public Archive {
   }
 
   Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
-    const HttpRequest request{.url = get_location() + name,
-                              .range = fmt::format("{}-{}", offset, offset + max_bytes - 1),
-                              .max_response_bytes = max_bytes};
-    HttpResponse response = send_request(request);
-    if (response.status == 416) return {};  // The object ends at or before `offset`.
-    require_success(request, response);
-    return std::move(response.body);
+    return fetch_range(name, offset, max_bytes).body;
   }
 
   Bytes read_back_object(const std::string& name, size_t max_bytes) override {
-    return read_range(name, 0, max_bytes);
+    return fetch_retained_object(name, max_bytes).body;
   }
 
   std::vector<std::string> list_objects(const std::string& directory) override {
@@ -170,14 +164,7 @@ class S3Archive final : public Archive {
   }
 
   std::string read_object_identity(const std::string& name) override {
-    const HttpRequest request{.url = get_location() + name, .range = "0-0", .max_response_bytes = 1};
-    const HttpResponse response = send_request(request);
-    require_success(request, response);
-    if (response.has_expiration) {
-      throw_error(ErrorCode::unavailable,
-                  "a lifecycle rule of the bucket deletes its objects; remove the expiration from {}",
-                  get_location());
-    }
+    const HttpResponse response = fetch_retained_object(name, 1);
     return response.modification_time < 0 ? "" : std::to_string(response.modification_time);
   }
 
@@ -191,6 +178,27 @@ class S3Archive final : public Archive {
   }
 
  private:
+  HttpResponse fetch_range(const std::string& name, uint64_t offset, size_t max_bytes) {
+    const HttpRequest request{.url = get_location() + name,
+                              .range = fmt::format("{}-{}", offset, offset + max_bytes - 1),
+                              .max_response_bytes = max_bytes};
+    HttpResponse response = send_request(request);
+    if (response.status == 416) return {};  // The object ends at or before `offset`.
+    require_success(request, response);
+    return response;
+  }
+
+  // A lifecycle rule can select objects by their prefix, size or tags, so each is checked.
+  HttpResponse fetch_retained_object(const std::string& name, size_t max_bytes) {
+    HttpResponse response = fetch_range(name, 0, max_bytes);
+    if (response.has_expiration) {
+      throw_error(ErrorCode::unavailable,
+                  "a lifecycle rule of the bucket deletes {}; remove the expiration from {}", name,
+                  get_location());
+    }
+    return response;
+  }
+
   // A server that fails a listing without a prefix is asked for each initial letter and digit.
   std::vector<std::string> sample_bucket_keys() {
     std::vector<std::string> keys;

@@ -1,7 +1,5 @@
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -9,6 +7,7 @@
 #include <regex>
 
 #include "archive/forwarding_archive.h"
+#include "archive/volume_identity.h"
 #include "common/error.h"
 
 namespace lemark {
@@ -18,12 +17,10 @@ using std::filesystem::path;
 using VolumeId = std::pair<dev_t, ino_t>;
 
 constexpr auto max_temporary_file_age = std::chrono::hours(24);
-constexpr long zfs_super_magic = 0x2fc12fc1;
 
-[[noreturn]] void throw_system_error(const path& target, ErrorCode missing_path_code) {
+[[noreturn]] void throw_system_error(const path& target) {
   const std::error_code code(errno, std::generic_category());
-  throw_error(code == std::errc::no_such_file_or_directory ? missing_path_code : ErrorCode::unavailable,
-              "cannot stat {}: {}", target.string(), code.message());
+  throw_error(ErrorCode::unavailable, "cannot stat {}: {}", target.string(), code.message());
 }
 
 // Keeps the directory that `root` names at the construction accessible, whatever is mounted there later.
@@ -31,7 +28,7 @@ class OpenDirectory {
  public:
   explicit OpenDirectory(const path& root) : descriptor_(::open(root.c_str(), O_PATH | O_CLOEXEC)) {
     if (descriptor_ >= 0) return;
-    if (errno != ENOENT) throw_system_error(root, ErrorCode::unavailable);
+    if (errno != ENOENT) throw_system_error(root);
     throw_error(ErrorCode::unavailable, "archive directory {} does not exist", root.string());
   }
   OpenDirectory(const OpenDirectory&) = delete;
@@ -41,32 +38,13 @@ class OpenDirectory {
   path get_path() const { return fmt::format("/proc/self/fd/{}", descriptor_); }
   VolumeId get_volume_id() const {
     struct stat status {};
-    if (::fstat(descriptor_, &status) != 0) throw_system_error(get_path(), ErrorCode::unavailable);
+    if (::fstat(descriptor_, &status) != 0) throw_system_error(get_path());
     return {status.st_dev, status.st_ino};
   }
 
  private:
   int descriptor_;
 };
-
-// No program that copies a file can set its creation time or its change time.
-std::string read_file_identity(const path& file_path) {
-  struct statx status {};
-  struct statfs volume {};
-  if (::statx(AT_FDCWD, file_path.c_str(), AT_STATX_FORCE_SYNC, STATX_INO | STATX_BTIME | STATX_CTIME,
-              &status) != 0 ||
-      ::statfs(file_path.c_str(), &volume) != 0) {
-    throw_system_error(file_path, ErrorCode::not_found);
-  }
-  std::string identity =
-      (status.stx_mask & STATX_BTIME) != 0
-          ? fmt::format("{}-{}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec)
-          : fmt::format("{}.{}", status.stx_ctime.tv_sec, status.stx_ctime.tv_nsec);
-  // Their snapshots keep both times, but get another ID. That of other file systems can change at a reboot.
-  if (volume.f_type == BTRFS_SUPER_MAGIC || volume.f_type == zfs_super_magic)
-    identity += fmt::format("-{:x}", std::bit_cast<uint64_t>(volume.f_fsid));
-  return identity;
-}
 
 // A crash leaves its temporary file behind. A failure only postpones the removal.
 void remove_old_temporary_files(const path& directory) {
@@ -99,7 +77,7 @@ class VolumeArchive final : public ForwardingArchive {
   std::string read_object_identity(const std::string& name) override {
     return call_bound_volume([&](const path& root) {
       open_archive(root)->read_back_object(name, 1);
-      return read_file_identity(root / name);
+      return read_file_identity(root, name);
     });
   }
   // A listing decides whether a volume is registered, so the next write must reach the same one.

@@ -10,19 +10,26 @@ namespace {
 // Each has one writer at a time, so a request is never overwritten by the progress of an earlier one.
 constexpr const char* request_file_name = "refill-request";
 constexpr const char* progress_file_name = "refill-progress";
-constexpr size_t max_step_segment_count = 4;
-constexpr uint64_t segments_per_save = 64;
+constexpr size_t max_step_position_count = 4;
+constexpr uint64_t positions_per_save = 64;
 
-// The request's first line is its ID, and each further line is a target's location.
+// The first line of both files is the request's ID. Each further line of the request is a target's location,
+// and each further line of the progress is the positions and a location.
 RefillProgress read_progress(FileSystem& file_system, const std::filesystem::path& signer_directory) {
   const std::vector<std::string> request = read_file_lines(file_system, signer_directory / request_file_name);
   if (request.empty()) return {};
-  RefillProgress progress{request.front(), {request.begin() + 1, request.end()}};
+  RefillProgress progress{request.front()};
+  for (const std::string& location : std::span(request).subspan(1)) progress.positions[location] = {};
   const std::vector<std::string> lines = read_file_lines(file_system, signer_directory / progress_file_name);
-  std::istringstream fields(lines.empty() ? "" : lines.front());
-  RefillProgress saved;
-  fields >> saved.request_id >> saved.positions[0] >> saved.positions[1];
-  if (fields && saved.request_id == progress.request_id) progress.positions = saved.positions;
+  if (lines.empty() || lines.front() != progress.request_id) return progress;
+  for (const std::string& line : std::span(lines).subspan(1)) {
+    std::istringstream fields(line);
+    RefillPositions positions{};
+    for (uint64_t& position : positions) fields >> position;
+    std::string location;
+    if (std::getline(fields >> std::ws, location) && progress.positions.contains(location))
+      progress.positions[location] = positions;
+  }
   return progress;
 }
 
@@ -38,47 +45,101 @@ std::vector<std::string> read_file_lines(FileSystem& file_system, const std::fil
 
 void request_archive_refill(FileSystem& file_system, const std::filesystem::path& signer_directory,
                             const std::string& request_id, std::set<std::string> target_locations) {
-  RefillProgress previous = read_progress(file_system, signer_directory);
-  if (previous.positions[1] != UINT64_MAX) target_locations.merge(previous.target_locations);
+  for (const auto& [location, positions] : read_progress(file_system, signer_directory).positions) {
+    if (std::ranges::min(positions) != UINT64_MAX) target_locations.insert(location);
+  }
   replace_file(file_system, signer_directory / request_file_name,
                to_byte_view(fmt::format("{}\n{}\n", request_id, fmt::join(target_locations, "\n"))));
 }
 
+void ArchiveRefill::load_request() {
+  RefillProgress progress = read_progress(file_system_, signer_directory_);
+  if (progress.request_id == saved_progress_.request_id) return;
+  saved_progress_ = std::move(progress);
+  targets_.clear();
+  for (const auto& archive : archives_) {
+    const auto entry = saved_progress_.positions.find(archive->get_location());
+    if (entry == saved_progress_.positions.end()) continue;
+    Target& target = targets_.emplace_back(Target{archive.get()});
+    for (size_t index = 0; index < refill_source_count; ++index) {
+      if (entry->second[index] != UINT64_MAX) target.queues[index].push_back({entry->second[index]});
+    }
+  }
+}
+
 void ArchiveRefill::save_progress() {
-  const std::string text =
-      fmt::format("{} {} {}\n", progress_.request_id, progress_.positions[0], progress_.positions[1]);
+  RefillProgress progress = saved_progress_;
+  for (const Target& target : targets_) {
+    std::ranges::transform(target.queues, progress.positions[target.archive->get_location()].begin(),
+                           [](const PositionQueue& queue) {
+                             if (queue.empty()) return UINT64_MAX;
+                             const uint64_t position =
+                                 std::ranges::min(queue, {}, &PositionRange::begin).begin;
+                             return position - position % positions_per_save;
+                           });
+  }
+  if (progress.positions == saved_progress_.positions) return;
+  std::string text = progress.request_id + "\n";
+  for (const auto& [location, positions] : progress.positions)
+    text += fmt::format("{} {}\n", fmt::join(positions, " "), location);
   replace_file(file_system_, signer_directory_ / progress_file_name, to_byte_view(text));
+  saved_progress_ = std::move(progress);
 }
 
 void ArchiveRefill::update_remaining_count() {
-  uint64_t remaining_count = 0;
-  for (size_t index = 0; index < archivers_.size(); ++index) {
-    const uint64_t segment_count = archivers_[index]->get_segment_count();
-    remaining_count += segment_count - std::min(segment_count, progress_.positions[index]);
+  uint64_t max_count = 0;
+  for (const Target& target : targets_) {
+    uint64_t count = 0;
+    for (size_t index = 0; index < refill_source_count; ++index) {
+      for (const PositionRange range : target.queues[index])
+        count += std::max(range.begin, std::min(range.end, sources_[index].get_count())) - range.begin;
+    }
+    max_count = std::max(max_count, count);
   }
-  remaining_count_ = remaining_count;
+  remaining_count_ = max_count;
 }
 
-ArchiverStep ArchiveRefill::run_step(bool is_history_complete) {
-  if (auto saved = read_progress(file_system_, signer_directory_); saved.request_id != progress_.request_id)
-    progress_ = std::move(saved);
-  if (progress_.request_id.empty()) return {};
-  update_remaining_count();
-  // The history of a wiped replica is empty until it has a snapshot.
-  if (!is_history_complete || archivers_[0]->get_segment_count() == 0) return {};
+ArchiverStep ArchiveRefill::copy_elements(const RefillSource& source, PositionQueue& queue,
+                                          Archive& archive) {
   ArchiverStep total;
-  for (size_t count = 0; count < max_step_segment_count && progress_.positions[1] != UINT64_MAX; ++count) {
-    const size_t index = progress_.positions[0] == UINT64_MAX ? 1 : 0;
-    uint64_t& position = progress_.positions[index];
-    const bool is_at_end = position >= archivers_[index]->get_segment_count();
-    const ArchiverStep step = is_at_end
-                                  ? ArchiverStep{.has_progressed = true}
-                                  : archivers_[index]->refill_segment(position, progress_.target_locations);
+  for (size_t count = 0; count < max_step_position_count && !queue.empty(); ++count) {
+    const auto [position, end] = queue.front();
+    if (position >= source.get_count()) {
+      queue.pop_front();
+      continue;
+    }
+    if (++queue.front().begin == end) queue.pop_front();
+    ArchiverStep step;
+    if (auto error = describe_failure([&] { step = source.copy_element(position, archive); }); !error.empty())
+      step.error = std::move(error);
     total.add_step(step);
-    if (!step.has_progressed) break;
-    position = is_at_end ? UINT64_MAX : position + 1;
-    if (is_at_end || position % segments_per_save == 0) save_progress();
+    if (step.has_progressed) continue;
+    if (queue.empty() || queue.back().end != position) queue.push_back({position, position});
+    ++queue.back().end;
+    // Only a repeated failure makes the archiver back off.
+    total.has_progressed = total.has_progressed || end == UINT64_MAX;
+    break;
   }
+  return total;
+}
+
+ArchiverStep ArchiveRefill::fill_target(Target& target) {
+  if (std::ranges::all_of(target.queues, &PositionQueue::empty)) return {};
+  if (const std::string error = describe_failure([&] { verify_archive_(*target.archive); }); !error.empty())
+    return {.error = fmt::format("archive {}: {}", target.archive->get_location(), error)};
+  ArchiverStep total;
+  for (size_t index = 0; index < refill_source_count && !total.has_progressed; ++index)
+    total.add_step(copy_elements(sources_[index], target.queues[index], *target.archive));
+  return total;
+}
+
+ArchiverStep ArchiveRefill::run_step(bool are_sources_complete) {
+  load_request();
+  update_remaining_count();
+  if (!are_sources_complete) return {};
+  ArchiverStep total;
+  for (Target& target : targets_) total.add_step(fill_target(target));
+  save_progress();
   update_remaining_count();
   return total;
 }

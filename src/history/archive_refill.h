@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 
 #include "history/archiver.h"
 
@@ -10,38 +11,72 @@ namespace lemark {
 std::vector<std::string> read_file_lines(FileSystem& file_system, const std::filesystem::path& path);
 
 // Durably asks the replica of `signer_directory` for a new pass, which fills `target_locations` and the
-// targets of an unfinished pass. `request_id` is unique, and has no white space. Another process may call it.
+// unfinished targets of the previous pass. `request_id` is unique, and has no white space. Another process
+// may call it.
 void request_archive_refill(FileSystem& file_system, const std::filesystem::path& signer_directory,
                             const std::string& request_id, std::set<std::string> target_locations);
 
-struct RefillProgress {
-  std::string request_id;
-  std::set<std::string> target_locations;
-  std::array<uint64_t, 2> positions{};  // UINT64_MAX at the end of the pass.
+// A list that every archive should hold.
+struct RefillSource {
+  std::function<uint64_t()> get_count;
+  // The step has progressed if `target` needs nothing more for `position`. It may throw an Error.
+  std::function<ArchiverStep(uint64_t position, Archive& target)> copy_element;
 };
 
-// After an archive was added or replaced, one pass over all segments and tables copies what it lacks. The
-// pass continues after a restart. One thread at a time calls run_step.
+// Segments, tables, and the objects of the certified catalog for each of the two.
+constexpr size_t refill_source_count = 4;
+// Per source, the first position that a target may lack, or UINT64_MAX at the end of the pass.
+using RefillPositions = std::array<uint64_t, refill_source_count>;
+
+struct RefillProgress {
+  std::string request_id;
+  std::map<std::string, RefillPositions> positions;  // By the target's location.
+};
+
+// After an archive was added or replaced, one pass over all sources copies what it lacks. Each target has a
+// pass of its own, which continues after a restart. One thread at a time calls run_step.
 class ArchiveRefill {
  public:
-  // `archivers` must outlive the object.
   ArchiveRefill(FileSystem& file_system, std::filesystem::path signer_directory,
-                std::array<Archiver*, 2> archivers)
-      : file_system_(file_system), signer_directory_(std::move(signer_directory)), archivers_(archivers) {}
+                std::vector<std::shared_ptr<Archive>> archives, ArchiveVerifier verify_archive,
+                std::array<RefillSource, refill_source_count> sources)
+      : file_system_(file_system),
+        signer_directory_(std::move(signer_directory)),
+        archives_(std::move(archives)),
+        verify_archive_(std::move(verify_archive)),
+        sources_(std::move(sources)) {}
 
-  // Handles a few segments. An incomplete history shifts the positions of its segments, so the pass waits.
-  ArchiverStep run_step(bool is_history_complete);
-  // The segments and tables that the pass has not reached. Thread-safe.
+  // Handles a few positions of each target. The pass waits unless `are_sources_complete`, because a gap in a
+  // source shifts its positions.
+  ArchiverStep run_step(bool are_sources_complete);
+  // The number of positions that remain for the target that is furthest behind. Thread-safe.
   uint64_t get_remaining_count() const { return remaining_count_; }
 
  private:
+  struct PositionRange {
+    uint64_t begin = 0;
+    uint64_t end = UINT64_MAX;  // Only the positions that have had no attempt have this end.
+  };
+  // A position that fails moves to the back, so it blocks no other.
+  using PositionQueue = std::deque<PositionRange>;
+  struct Target {
+    Archive* archive = nullptr;
+    std::array<PositionQueue, refill_source_count> queues;
+  };
+
+  void load_request();
+  ArchiverStep fill_target(Target& target);
+  ArchiverStep copy_elements(const RefillSource& source, PositionQueue& queue, Archive& archive);
   void save_progress();
   void update_remaining_count();
 
   FileSystem& file_system_;
   const std::filesystem::path signer_directory_;
-  const std::array<Archiver*, 2> archivers_;
-  RefillProgress progress_;
+  const std::vector<std::shared_ptr<Archive>> archives_;
+  const ArchiveVerifier verify_archive_;
+  const std::array<RefillSource, refill_source_count> sources_;
+  RefillProgress saved_progress_;
+  std::vector<Target> targets_;  // Only configured archives.
   std::atomic<uint64_t> remaining_count_ = 0;
 };
 

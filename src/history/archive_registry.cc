@@ -14,7 +14,6 @@ namespace {
 constexpr std::string_view file_header = "lemark/archives/v1";
 constexpr size_t max_inspected_manifest_count = 64;
 constexpr const char* locations_file_name = "archives-configured";
-constexpr uint64_t segments_per_generation = 4;
 constexpr uint64_t generations_per_directory = 1024;
 constexpr auto lock_retry_interval = std::chrono::milliseconds(10);
 constexpr int max_lock_attempt_count = 3000;
@@ -30,6 +29,12 @@ std::string read_marker_identity(Archive& archive, const std::string& name) {
     if (error.get_code() != ErrorCode::not_found) throw;
     throw_unknown_archive(archive, "it lacks this replica's identity marker");
   }
+}
+
+uint64_t find_first_configuration_number(const ConfigurationHistory& history, ReplicaId replica) {
+  uint64_t number = history.get_latest().number;
+  while (number > 0 && history.find_configuration(number - 1)->find_replica(replica) != nullptr) --number;
+  return number;
 }
 
 // Storage that has another use is more likely to be named by mistake, and to be emptied by its owner.
@@ -146,8 +151,7 @@ bool ArchiveRegistry::holds_own_ledger(Archive& archive, LogIndex recent_index) 
 }
 
 bool ArchiveRegistry::has_joined_running_ledger() const {
-  uint64_t number = history_->get_latest().number;
-  while (number > 0 && history_->find_configuration(number - 1)->find_replica(replica_) != nullptr) --number;
+  const uint64_t number = find_first_configuration_number(*history_, replica_);
   return number > 0 && history_->find_resume_checkpoint(number - 1) == nullptr;
 }
 
@@ -194,9 +198,8 @@ void ArchiveRegistry::register_archive(Archive& archive, bool needs_refill) {
 }
 
 // These markers are outside archive_marker_directory, so that its listing stays short.
-void ArchiveRegistry::renew_marker(Archive& archive, uint64_t segment_count) {
+void ArchiveRegistry::renew_marker(Archive& archive, uint64_t generation) {
   const Marker current = read_marker_names()[archive.get_location()];
-  const uint64_t generation = segment_count / segments_per_generation;
   const std::string prefix = fmt::format("{}/{:08}/{:011}-", archive_generation_directory,
                                          generation / generations_per_directory, generation);
   if (generation == 0 || (current.name.starts_with(archive_generation_directory) && current.name >= prefix))
@@ -272,7 +275,10 @@ void ArchiveRegistry::verify_archive(Archive& archive, const Catalog& catalog) {
     if (!holds_own_ledger(archive, catalog.get_gaps().back().first_index - 1)) {
       claim_empty_archive(archive, names);
     }
-    register_archive(archive, totals.segment_count > totals.unarchived_count);
+    // The replicas of a disaster recovery adopt segments that were verified in archives which may be lost.
+    const bool has_recovered_ledger =
+        find_first_configuration_number(*history_, replica_) > 0 && !has_joined_running_ledger();
+    register_archive(archive, has_recovered_ledger || totals.segment_count > totals.unarchived_count);
     spdlog::info("registered the archive {}", archive.get_location());
   } else {
     verify_marker(archive, marker->second);

@@ -72,7 +72,8 @@ class ArchiveRegistry {
   void record_marker(const Archive& archive, Marker marker, bool needs_refill);
   // With `needs_refill`, the archive may lack segments that the replica counts as archived.
   void register_archive(Archive& archive, bool needs_refill);
-  void renew_marker(Archive& archive, uint64_t segment_count);
+  // `generation` is the number of archived segments.
+  void renew_marker(Archive& archive, uint64_t generation);
   void reject_duplicate(Archive& archive, const MarkerNames& names) const;
 
   FileSystem& file_system_;

@@ -43,6 +43,9 @@ class SegmentCheck {
     });
   }
 
+  void select_archive(Archive& archive) { verified_archives_ = {&archive}; }
+  void drop_unverified_archives() { visit_archives(verify_archive_); }
+
   // The number of archives in which every object was verified in this pass.
   size_t get_verified_archive_count() const { return verified_archives_.size(); }
   const std::vector<Archive*>& get_verified_archives() const { return verified_archives_; }
@@ -58,8 +61,6 @@ class SegmentCheck {
       }
     }
   }
-
-  void drop_unverified_archives() { visit_archives(verify_archive_); }
 
   bool synchronize_objects() {
     const auto manifest = synchronize_object(ObjectKind::manifest, record_.manifest);
@@ -93,13 +94,12 @@ class SegmentCheck {
     ++bad_copy_count_;
   }
 
-  // The digest proves the content, so an archive that is full, read-only or only a copy can supply it.
+  // The digest proves the content, so an archive that is full, read-only, expiring or a copy can supply it.
   std::optional<SharedBytes> read_unverified_copy(ObjectKind kind, const Extent& extent,
                                                   const std::string& name) const {
     std::optional<SharedBytes> content;
     for (const auto& archive : store_.get_archives()) {
-      if (content || archive->is_stalled() || std::ranges::count(verified_archives_, archive.get()) > 0)
-        continue;
+      if (content || archive->is_stalled()) continue;
       describe_failure(
           [&] { content = verify_object(kind, extent, archive->read_range(name, 0, extent.size + 1)); });
     }
@@ -196,6 +196,7 @@ LogIndex find_first_resident_index(const Catalog& catalog) {
 
 void ArchiverStep::add_step(const ArchiverStep& other) {
   has_progressed = has_progressed || other.has_progressed;
+  has_checked_copies = has_checked_copies || other.has_checked_copies;
   repaired_copy_count += other.repaired_copy_count;
   if (!other.error.empty()) error = other.error;
 }
@@ -303,20 +304,17 @@ ArchiverStep Archiver::scrub_segment() {
   return process_segment(*record, false).step;
 }
 
-ArchiverStep Archiver::refill_segment(uint64_t position, const std::set<std::string>& target_locations) {
+ArchiverStep Archiver::refill_segment(uint64_t position, Archive& target) {
   const auto record = store_.get_catalog().find_record_at(position);
-  if (!record || record->state == SegmentState::local ||
-      count_present_copies(store_, verify_archive_, *record) == store_.get_archives().size()) {
+  if (!record || record->state == SegmentState::local) return {.has_progressed = true};
+  ArchiverStep search_step;
+  SegmentCheck search(store_, verify_archive_, *record, search_step);
+  search.select_archive(target);
+  if (describe_failure([&] { search.find_copies(); }).empty() && search.get_verified_archive_count() > 0)
     return {.has_progressed = true};
-  }
   auto [step, verified_archives] = process_segment(*record, false);
-  if (verified_archives.empty())
-    return step;  // It has progressed if the segment is rebuilt and uploaded again.
-  for (const auto& archive : store_.get_archives()) {
-    if (target_locations.contains(archive->get_location()) &&
-        std::ranges::count(verified_archives, archive.get()) == 0)
-      step.has_progressed = false;
-  }
+  // Without a good copy, it has progressed if the segment is rebuilt and uploaded again.
+  if (!verified_archives.empty()) step.has_progressed = std::ranges::count(verified_archives, &target) > 0;
   return step;
 }
 
@@ -355,13 +353,20 @@ Archiver::CheckResult Archiver::process_segment(const SegmentRecord& record, boo
     }
     result.verified_archives = check.get_verified_archives();
     if (result.verified_archives.size() < std::min(archive_count, min_verified_archive_count)) return result;
-    if (record.state != SegmentState::evicted && archive_count > 0) {
-      store_.set_state(record, should_evict ? SegmentState::evicted : SegmentState::archived);
+    SegmentRecord current = record;
+    if (current.state == SegmentState::local && archive_count > 0) {
+      store_.set_state(current, SegmentState::archived);
+      current.state = SegmentState::archived;
+      // This renews the markers, so no clone that lacks the segment has them when the local copy goes.
+      check.drop_unverified_archives();
+      should_evict = should_evict && check.get_verified_archive_count() >= min_verified_archive_count;
     }
+    if (should_evict && current.state == SegmentState::archived)
+      store_.set_state(current, SegmentState::evicted);
     if ((should_evict || record.state == SegmentState::evicted) &&
         archive_count >= min_verified_archive_count && record.range.contains_index(first_unverified_index_))
       first_unverified_index_ = record.range.last_index + 1;
-    step.has_progressed = true;
+    step.has_progressed = step.has_checked_copies = true;
   } catch (const Error& error) {
     step.error = error.what();
   }

@@ -10,6 +10,7 @@ struct ArchiverStep {
   std::string error;            // Why a copy could not be verified or repaired, or empty.
   uint64_t repaired_copy_count = 0;
   bool is_awaiting_claims = false;  // A new archive lacks those of other replicas.
+  bool has_checked_copies = false;  // Without that, an empty `error` says nothing about the archives.
 
   // Keeps the later error.
   void add_step(const ArchiverStep& other);
@@ -46,9 +47,9 @@ class Archiver {
   ArchiverStep run_step(bool is_disk_low);
   // Checks and repairs all copies of the next segment. If that awaits its upload, it runs the next upload.
   ArchiverStep scrub_segment();
-  // Copies the segment at `position` to the archives that lack one of its objects. It reads no others.
-  // The step has progressed only if each configured archive of `target_locations` holds the segment.
-  ArchiverStep refill_segment(uint64_t position, const std::set<std::string>& target_locations);
+  // Copies the segment at `position` if `target` lacks one of its objects. The step has progressed if
+  // `target` holds the segment, or gets it with an upload.
+  ArchiverStep refill_segment(uint64_t position, Archive& target);
   // Verifies the oldest evicted segment whose frames are in `log`, unless this object has evicted it. An
   // adoption or a restart leaves such segments.
   ArchiverStep verify_logged_segment(const LogStore& log);

@@ -12,6 +12,12 @@ Digest derive_catalog_key(const Digest& genesis_leaf_hash, const SigningKey& rep
   return compute_sha256({to_byte_view("lemark/catalog-key/v1"), genesis_leaf_hash, replica_key.get_seed()});
 }
 
+// A filter with the catalog's own key may have been built from reference tables of version 2.
+Digest derive_filter_key(const Digest& genesis_leaf_hash, const SigningKey& replica_key) {
+  return compute_sha256(
+      {to_byte_view("lemark/filter-key/v2"), derive_catalog_key(genesis_leaf_hash, replica_key)});
+}
+
 template <typename Element>
 std::vector<Element> reverse_order(std::vector<Element> elements) {
   std::ranges::reverse(elements);
@@ -35,7 +41,7 @@ History::History(FileSystem& file_system, const std::filesystem::path& directory
       reference_tree_(file_system, directory / "references",
                       derive_catalog_key(genesis_leaf_hash_, replica_key), options, store_, log),
       reference_filter_(file_system, directory / "filter",
-                        derive_catalog_key(genesis_leaf_hash_, replica_key)),
+                        derive_filter_key(genesis_leaf_hash_, replica_key)),
       spellings_(file_system, directory / "spellings", derive_catalog_key(genesis_leaf_hash_, replica_key)) {}
 
 History::UnsealedSegments History::get_unsealed_segments() const {

@@ -1,6 +1,7 @@
 #include "history/maintenance.h"
 
 #include "common/error.h"
+#include "history/orphaned_files.h"
 
 namespace lemark {
 namespace {
@@ -12,6 +13,11 @@ void merge_step(const std::function<ArchiverStep()>& run_step, ArchiverStep& tot
   ArchiverStep step;
   if (std::string error = describe_failure([&] { step = run_step(); }); !error.empty()) step.error = error;
   total.add_step(step);
+}
+
+RefillSource make_archiver_source(Archiver& archiver) {
+  return {std::bind_front(&Archiver::get_segment_count, &archiver),
+          std::bind_front(&Archiver::refill_segment, &archiver)};
 }
 
 }  // namespace
@@ -31,8 +37,19 @@ HistoryMaintenance::HistoryMaintenance(const History& history, ArchiveRegistry& 
                         local_retention_bytes - local_retention_bytes / table_share_divisor, seed),
       table_archiver_(reference_tree_.get_store(), bind_archive_verifier(history, registry),
                       local_retention_bytes / table_share_divisor, seed),
-      refill_(registry.get_file_system(), registry.get_signer_directory(),
-              {&segment_archiver_, &table_archiver_}) {}
+      refill_(registry.get_file_system(), registry.get_signer_directory(), history.get_options().archives,
+              bind_archive_verifier(history, registry),
+              {make_archiver_source(segment_archiver_), make_archiver_source(table_archiver_),
+               make_catalog_source(&CatalogRoot::segments), make_catalog_source(&CatalogRoot::tables)}) {}
+
+RefillSource HistoryMaintenance::make_catalog_source(CatalogPage CatalogRoot::*entries) {
+  return {[=, this] { return count_segments((*certified_root_).*entries); },
+          [=, this](uint64_t position, Archive& target) {
+            SharedCatalog(history_, bind_archive_verifier(history_, registry_))
+                .refill_objects((*certified_root_).*entries, position, target);
+            return ArchiverStep{.has_progressed = true};
+          }};
+}
 
 ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   ArchiverStep total;
@@ -45,8 +62,22 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   merge_step([&] { return table_archiver_.run_step(is_disk_low); }, total);
   merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, total);
   merge_step([&] { return segment_archiver_.verify_logged_segment(history_.get_log()); }, total);
+  // A restore can also leave gaps, whose files become orphans only when the backfill ends.
+  if (!history_.get_missing_ranges().empty() || segment_archiver_.get_segment_count() == 0) {
+    has_removed_orphans_ = false;
+  } else if (!has_removed_orphans_) {
+    has_removed_orphans_ = describe_failure([&] {
+                             remove_orphaned_files(registry_.get_file_system(), history_.get_store());
+                             remove_orphaned_files(registry_.get_file_system(), reference_tree_.get_store());
+                           }).empty();
+  }
+  // The history of a wiped replica is empty until it has a snapshot.
+  const auto run_refill_step = [&] {
+    return refill_.run_step(history_.get_missing_ranges().empty() &&
+                            segment_archiver_.get_segment_count() > 0);
+  };
   if (history_.get_options().archives.size() >= min_verified_archive_count)
-    merge_step([&] { return refill_.run_step(history_.get_missing_ranges().empty()); }, total);
+    merge_step(run_refill_step, total);
   return total;
 }
 

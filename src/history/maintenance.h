@@ -4,6 +4,7 @@
 #include "history/archive_registry.h"
 #include "history/archiver.h"
 #include "history/history.h"
+#include "history/shared_catalog.h"
 
 namespace lemark {
 
@@ -17,6 +18,8 @@ class HistoryMaintenance {
   HistoryMaintenance(const History& history, ArchiveRegistry& registry, uint64_t local_retention_bytes,
                      uint64_t seed);
 
+  // A refill also copies the objects of `root`.
+  void set_certified_root(std::shared_ptr<const CatalogRoot> root) { certified_root_ = std::move(root); }
   // Builds a reference table if one is due, and runs a step of each archiver.
   ArchiverStep run_step(bool is_disk_low);
   // Checks and repairs all copies of the next segment, and after every few segments of the next table.
@@ -27,13 +30,17 @@ class HistoryMaintenance {
   uint64_t get_refill_count() const { return refill_.get_remaining_count(); }
 
  private:
+  RefillSource make_catalog_source(CatalogPage CatalogRoot::*entries);
+
   const History& history_;
   ArchiveRegistry& registry_;
   ReferenceTree& reference_tree_;
   Archiver segment_archiver_;
   Archiver table_archiver_;
+  std::shared_ptr<const CatalogRoot> certified_root_ = std::make_shared<const CatalogRoot>();
   ArchiveRefill refill_;
   uint64_t scrub_count_ = 0;
+  bool has_removed_orphans_ = false;
 };
 
 }  // namespace lemark

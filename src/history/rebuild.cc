@@ -229,6 +229,27 @@ class ArchiveSource final : public HistorySource {
   std::deque<SegmentRecord> recent_records_;
 };
 
+// The segment before `tree_size` may be damaged too, and is rebuilt only after its successor. The frontier is
+// then computed from the log, from the end of the last readable segment.
+MerkleFrontier compute_log_frontier(const History& history, const LogStore& log, uint64_t tree_size) {
+  auto stored = capture_error([&] { return build_frontier(history.open_node_reader(), tree_size); });
+  uint64_t start_size = tree_size;
+  while (const auto* error = std::get_if<Error>(&stored)) {
+    const auto record = history.get_store().get_catalog().find_record_from(start_size - 1);
+    if (!record || !record->range.contains_index(start_size - 1) || record->state == SegmentState::evicted)
+      throw *error;
+    start_size = record->range.first_index;
+    stored = capture_error([&] { return build_frontier(history.open_node_reader(), start_size); });
+  }
+  MerkleTree tree(std::get<MerkleFrontier>(stored));
+  while (tree.get_size() < tree_size) {
+    for (const SharedFrame& frame : log.read_frames(tree.get_size(), read_target_bytes)) {
+      if (tree.get_size() < tree_size) append_frame_to_tree(frame, tree);
+    }
+  }
+  return build_frontier(tree.get_node_reader(), tree_size);
+}
+
 }  // namespace
 
 CommittedFrame append_frame_to_tree(const SharedFrame& frame, MerkleTree& tree) {
@@ -250,8 +271,8 @@ std::shared_ptr<HistorySource> make_history_source(const History& history) {
 
 std::shared_ptr<HistorySource> make_log_source(const History& history, const LogStore& log,
                                                const HistoryOptions& options) {
-  const auto read_frontier = [&history](uint64_t tree_size) {
-    return build_frontier(history.open_node_reader(), tree_size);
+  const auto read_frontier = [&history, &log](uint64_t tree_size) {
+    return compute_log_frontier(history, log, tree_size);
   };
   return std::make_shared<LogSource>(read_frontier, log, options);
 }

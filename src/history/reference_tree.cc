@@ -12,7 +12,8 @@ constexpr unsigned fanout_bit_count = 4;
 constexpr uint32_t fanout = 1U << fanout_bit_count;
 // The block numbers of a span of level 1 fit the 16 bits of a value.
 constexpr uint64_t max_base_block_count = (key_value_mask + 1) / fanout;
-constexpr uint8_t table_format_version = 2;
+// Version 2 has the same layout, but its tables may cover entries that a disaster recovery has discarded.
+constexpr uint8_t table_format_version = 3;
 // With the default segment size, the top spans have 2^45 entries.
 constexpr unsigned max_level = 7;
 // Only references that were chosen for their hash can exceed this. Their table is then never built.

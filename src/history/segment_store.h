@@ -88,9 +88,9 @@ class SegmentStore {
   // scrubbing expires a result.
   void record_check(const SegmentRecord& record, bool has_two_copies);
   bool is_recently_verified(const SegmentRecord& record) const;
+  std::filesystem::path get_local_path(IndexRange range, ObjectKind kind) const;
 
  private:
-  std::filesystem::path get_local_path(IndexRange range, ObjectKind kind) const;
   // Reads the manifest and, if the segment is evicted, the unverified extent that `select_extent` returns.
   std::pair<std::shared_ptr<const SegmentManifest>, IndexPart> load_manifest_and_part(
       const SegmentRecord& record, const std::function<Extent(const IndexLayout&)>& select_extent);

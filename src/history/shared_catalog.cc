@@ -8,6 +8,9 @@
 namespace lemark {
 namespace {
 
+// Every archive is reachable, and lacks the object.
+struct LostObject : std::exception {};
+
 std::string format_manifest_name(const SegmentRecord& record) {
   return format_object_name(record.range, ObjectKind::manifest, record.manifest.digest);
 }
@@ -265,7 +268,8 @@ void SharedCatalog::require_copies(const std::function<void(Archive&)>& check_co
     throw_error(ErrorCode::unavailable, "{} archives have a copy{}", copy_count, causes);
 }
 
-Bytes SharedCatalog::synchronize_object(const std::string& name, const Extent& extent, Bytes content) const {
+Bytes SharedCatalog::synchronize_object(const std::string& name, const Extent& extent, Bytes content,
+                                        Archive* target) const {
   const auto consume_bytes = [&](Bytes copy) {
     verify_extent(copy, extent);
     content = std::move(copy);
@@ -274,13 +278,21 @@ Bytes SharedCatalog::synchronize_object(const std::string& name, const Extent& e
     ArchiveReader(history_.get_options().archives)
         .read_extent(name, extent, consume_bytes, [](const auto&...) {});
   }
+  const auto lacks_object = [&](const auto& archive) {
+    verify_archive_(*archive);
+    return !has_object(*archive, name);
+  };
+  if (content.empty() && target != nullptr &&
+      std::ranges::all_of(history_.get_options().archives, lacks_object))
+    throw LostObject();
   if (content.empty()) throw_error(ErrorCode::unavailable, "no archive has a readable copy of {}", name);
-  require_copies([&](Archive& archive) {
+  const auto repair_copy = [&](Archive& archive) {
     if (describe_failure([&] { verify_copy(archive, name, extent); }).empty()) return;
     verify_archive_(archive);  // An unmount or an outage may be why the copy is unreadable.
     archive.write_object(name, content);
     verify_copy(archive, name, extent);
-  });
+  };
+  target != nullptr ? repair_copy(*target) : require_copies(repair_copy);
   return content;
 }
 
@@ -323,12 +335,23 @@ void SharedCatalog::scrub_manifest(const CatalogRoot& root, ScrubCursor& cursor)
   synchronize_object(format_manifest_name(record), record.manifest);
 }
 
-SegmentRecord SharedCatalog::synchronize_pages(CatalogPage entries, uint64_t position) const {
+void SharedCatalog::refill_objects(const CatalogPage& entries, uint64_t position, Archive& target) const {
+  try {
+    const SegmentRecord record = synchronize_pages(entries, position, &target);
+    synchronize_object(format_manifest_name(record), record.manifest, {}, &target);
+  } catch (const LostObject&) {
+    return;
+  }
+  verify_archive_(target);
+}
+
+SegmentRecord SharedCatalog::synchronize_pages(CatalogPage entries, uint64_t position,
+                                               Archive* target) const {
   while (true) {
     const CatalogEntry entry = *find_entry_at(entries, position);
     if (entry.level == 0) return entry.record;
     const Extent& extent = entry.record.manifest;
-    entries = decode_catalog_page(synchronize_object(format_page_name(extent.digest), extent));
+    entries = decode_catalog_page(synchronize_object(format_page_name(extent.digest), extent, {}, target));
   }
 }
 

@@ -57,6 +57,9 @@ class SharedCatalog {
   void scrub_pages(const CatalogRoot& root, ScrubCursor& cursor) const;
   // The same for the certified manifest of one segment, which only its proposer has in its own catalog.
   void scrub_manifest(const CatalogRoot& root, ScrubCursor& cursor) const;
+  // Copies the certified manifest of the segment or table at `position` of `entries`, and the pages above it,
+  // if `target` lacks them. Throws an Error unless it then holds them, or no archive does.
+  void refill_objects(const CatalogPage& entries, uint64_t position, Archive& target) const;
 
  private:
   // Returns the checkpoint of its closing certificate.
@@ -64,11 +67,12 @@ class SharedCatalog {
   void verify_table(const SegmentRecord& record) const;
   void require_own_copies(SegmentStore& store, IndexRange range) const;
   void fold_entries(CatalogPage& entries) const;
-  // Returns the record at `position`, after it has repaired the pages above it.
-  SegmentRecord synchronize_pages(CatalogPage entries, uint64_t position) const;
+  // Returns the record at `position`, after it has repaired the pages above it, in `target` if that is given.
+  SegmentRecord synchronize_pages(CatalogPage entries, uint64_t position, Archive* target = nullptr) const;
   // Repairs the copies of an object from `content` or from each other, and returns it. Throws
-  // Error(unavailable) unless two archives then hold it.
-  Bytes synchronize_object(const std::string& name, const Extent& extent, Bytes content = {}) const;
+  // Error(unavailable) unless `target`, or without one two archives, then hold it.
+  Bytes synchronize_object(const std::string& name, const Extent& extent, Bytes content = {},
+                           Archive* target = nullptr) const;
   // Throws Error(unavailable) unless `check_copy` succeeds for two archives that prove their identity.
   // With `allow_outage`, one of the two may be unreachable instead, and `check_copy` must not write.
   void require_copies(const std::function<void(Archive&)>& check_copy, bool allow_outage = false) const;

@@ -20,6 +20,12 @@ class CatalogAdopter : public Component {
   // Both are empty before the first catalog.
   const CatalogVersion& get_version() const { return current_->version; }
   std::shared_ptr<const CatalogRoot> get_root() const { return {current_, &current_->root}; }
+  // Includes a catalog that is certified, but not yet found in the tree.
+  std::shared_ptr<const CatalogRoot> get_latest_root() const {
+    return candidate_ && !has_candidate_failed_
+               ? std::shared_ptr<const CatalogRoot>(candidate_, &candidate_->root)
+               : get_root();
+  }
   // The missing entries through this index are about to be adopted.
   LogIndex get_pending_index() const;
   // Takes `catalog`, whose signatures are verified, if it is the latest.

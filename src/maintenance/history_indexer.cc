@@ -121,6 +121,7 @@ void HistoryIndexer::run_archiver() {
   // A restart replays the log from the certified snapshot.
   const LogIndex limit = snapshotter_.get_certified_index() + 1;
   LogStore& log = log_writer_.get_store();
+  maintenance_.set_certified_root(get_certified_root_());
   runtime_.submit_job(JobQueue::archive, [=, this, &file_system, &log]() -> Completion {
     const ReplicaOptions& options = runtime_.options;
     const bool is_disk_low =
@@ -149,7 +150,7 @@ void HistoryIndexer::finish_archiver_step(ArchiverStep step, bool is_scrub) {
     runtime_.environment.increment_counter("archive_step_failed");
     if (archive_error_.empty()) spdlog::warn("{}; local copies are kept", step.error);
   }
-  if (!step.error.empty() || step.has_progressed) archive_error_ = step.error;
+  if (!step.error.empty() || step.has_checked_copies) archive_error_ = step.error;
   if (is_scrub) {
     if (step.has_progressed) runtime_.environment.increment_counter("segment_scrubbed");
     next_scrub_time_ = now + runtime_.options.history.scrub_interval;

@@ -29,6 +29,10 @@ class HistoryIndexer : public Component, public LogObserver {
   bool is_disk_low() const { return is_disk_low_; }
   // For jobs of the archive queue.
   ArchiveVerifier get_archive_verifier() { return bind_archive_verifier(history_, archive_registry_); }
+  // `get_root` returns the latest certified catalog, whose objects a refill copies too.
+  void set_root_provider(std::function<std::shared_ptr<const CatalogRoot>()> get_root) {
+    get_certified_root_ = std::move(get_root);
+  }
   HistoryStatus get_status() const;
   // Returns "" if the history is complete.
   std::string describe_health_problem() const;
@@ -53,6 +57,7 @@ class HistoryIndexer : public Component, public LogObserver {
   uint64_t random_seed_;
   ArchiveRegistry archive_registry_;
   HistoryMaintenance maintenance_;
+  std::function<std::shared_ptr<const CatalogRoot>()> get_certified_root_;
 
   LogIndex indexed_index_;
   LogIndex next_index_ = 0;   // After the last queued frame, or 0 before the first.

@@ -23,7 +23,9 @@ ReplicaComponents::ReplicaComponents(ReplicaOptions options, Environment& enviro
     : runtime(std::move(options), environment),
       consensus(runtime.get_self(), get_genesis_checkpoint(ledger), environment.draw_random_number(),
                 runtime),
-      configurations(load_configurations(runtime), consensus) {}
+      configurations(load_configurations(runtime), consensus) {
+  history_indexer.set_root_provider([this] { return catalog_adopter.get_latest_root(); });
+}
 
 // A leader that lacks one announcement would drop this replica's groups, and its clients' salted batches.
 FormatVersion ReplicaComponents::get_format_version() const {

@@ -143,7 +143,8 @@ void read_history_options(TomlReader& file, const std::filesystem::path& base_di
     const auto timeout_seconds = static_cast<unsigned>(
         entry.get_integer("timeout_seconds", 1, max_timeout_seconds, default_timeout_seconds));
     auto archive = is_directory ? read_directory_archive(entry, base_directory, options, allow_local_archives)
-                                : read_s3_archive(entry, base_directory, timeout_seconds);
+                                : make_bucket_guard(read_s3_archive(entry, base_directory, timeout_seconds),
+                                                    allow_local_archives);
     entry.reject_unknown_keys();
     for (const auto& earlier : history.archives) {
       if (is_inside(archive->get_location(), earlier->get_location()) ||

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <regex>
+
 #include "archive/forwarding_archive.h"
 #include "common/error.h"
 #include "history/archive_registry.h"
@@ -39,11 +41,28 @@ class MountGuard final : public ForwardingArchive {
   std::filesystem::path data_directory_;
 };
 
+class BucketGuard final : public ForwardingArchive {
+ public:
+  using ForwardingArchive::ForwardingArchive;
+
+  void write_object(const std::string& name, ByteView content) override {
+    if (name.starts_with(archive_claim_directory))
+      throw_unknown_archive(*this, "it is new, and no operator has confirmed its URL");
+    ForwardingArchive::write_object(name, content);
+  }
+};
+
 }  // namespace
 
 std::shared_ptr<Archive> make_mount_guard(std::shared_ptr<Archive> archive,
                                           std::filesystem::path data_directory) {
   return std::make_shared<MountGuard>(std::move(archive), std::move(data_directory));
+}
+
+std::shared_ptr<Archive> make_bucket_guard(std::shared_ptr<Archive> archive, bool allow_local_archives) {
+  static const std::regex loopback_url(R"(^https?://(127(\.\d+){3}|localhost|\[::1\])[:/])");
+  if (allow_local_archives && std::regex_search(archive->get_location(), loopback_url)) return archive;
+  return std::make_shared<BucketGuard>(std::move(archive));
 }
 
 }  // namespace lemark

@@ -10,4 +10,8 @@ namespace lemark {
 std::shared_ptr<Archive> make_mount_guard(std::shared_ptr<Archive> archive,
                                           std::filesystem::path data_directory);
 
+// Wraps an S3 archive, and refuses its claims: nothing tells an empty bucket from a mistyped one. With
+// `allow_local_archives`, it does not wrap a server on this host.
+std::shared_ptr<Archive> make_bucket_guard(std::shared_ptr<Archive> archive, bool allow_local_archives);
+
 }  // namespace lemark

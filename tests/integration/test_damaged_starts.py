@@ -7,7 +7,13 @@ import shutil
 import pytest
 
 from support.audit import flip_byte, run_audit
-from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
+from support.history import (
+    SMALL_HISTORY,
+    check_receipts,
+    format_directories_option,
+    submit_history,
+    wait_until_evicted,
+)
 from support.programs import BIN_DIRECTORY, run_program, wait_until
 from support.rollback import list_replica_files
 from support.stored_frames import corrupt_frame, list_frames
@@ -59,6 +65,55 @@ def test_start_syncs_the_files_that_it_finds(start_cluster, directory_name):
     assert result.returncode == 1 and f"cannot sync {old_path}" in result.stderr
 
 
+def test_start_syncs_the_ancestors_of_its_directories(start_cluster):
+    cluster = start_cluster(replicas=1)
+    cluster.stop_replica("r0")
+    ancestor = cluster.directory.resolve()
+    ancestor.with_name(f"{ancestor.name}.fail_directory").touch()
+    environment = {
+        **os.environ,
+        "LD_PRELOAD": str(BIN_DIRECTORY / "libsync_failure.so"),
+        "LEMARK_FAILING_DIRECTORY": str(ancestor),
+    }
+    config_path = cluster.get_config_path("r0")
+    result = run_program("lemarkd", "--config", config_path, check=False, env=environment, timeout=30)
+    assert result.returncode == 1 and f"{ancestor}:" in result.stderr
+
+
+def test_backup_after_a_restore_over_existing_files_is_valid(start_cluster):
+    """Replicas end their log files at different entries, so those of two replicas overlap."""
+    cluster = start_cluster(settings=UNSCRUBBED_HISTORY | {"segment_bytes": 16384})
+    submit_with_snapshot(cluster, "r1")
+    submit_history(cluster.connect_client("bank01"), "more", batch_count=60)
+    for name in ("r1", "r2"):
+        cluster.stop_replica(name)
+    data_directory = cluster.directory / "data/r2"
+    shutil.copytree(cluster.directory / "data/r1", data_directory, dirs_exist_ok=True)
+    for name in ("r1", "r2"):
+        cluster.start_replica(name)
+    submit_history(cluster.connect_client("bank01"), "restored")
+    cluster.wait_until_healthy()
+    cluster.stop_replica("r2")
+    assert run_audit(cluster, data_directory)["problems"] == []
+
+
+def test_start_removes_the_segments_of_an_interrupted_restore(start_cluster, archives):
+    cluster = start_cluster(format_directories_option(archives), replicas=1, settings=UNSCRUBBED_HISTORY)
+    submit_history(cluster.connect_client("bank01"), "old")
+    wait_until_evicted(cluster)
+    cluster.stop_replica("r0")
+    data_directory = cluster.directory / "data/r0"
+    restored_paths = []
+    for path in archives[0].glob(f"0*/{1:020}-*"):
+        restored_paths.append(data_directory / f"history/{1:020}{path.suffix}")
+        restored_paths[-1].write_bytes(path.read_bytes()[:-1])
+    assert run_audit(cluster, data_directory, "--archive", archives[0])["problems"]
+    cluster.start_replica("r0")
+    wait_until(lambda: not any(path.exists() for path in restored_paths), "the files are removed", 30)
+    cluster.stop_replica("r0")
+    assert run_audit(cluster, data_directory, "--archive", archives[0])["problems"] == []
+
+
 @pytest.mark.parametrize("fault", ["remove", "truncate", "flip"])
 def test_replica_is_healthy_only_with_all_its_frames(start_cluster, fault):
     cluster = start_cluster(settings=UNSCRUBBED_HISTORY)
@@ -78,6 +133,18 @@ def test_replica_is_healthy_only_with_all_its_frames(start_cluster, fault):
     if fault == "remove":
         cluster.stop_replica("r2")
         assert run_audit(cluster, data_directory)["problems"] == []
+
+
+def test_adjacent_damaged_manifests_are_rebuilt_from_the_log(start_cluster):
+    cluster = start_cluster(replicas=1, settings=UNSCRUBBED_HISTORY)
+    history = submit_with_snapshot(cluster, "r0")
+    cluster.stop_replica("r0")
+    for path in sorted(cluster.directory.glob("data/r0/history/*.manifest"))[1:3]:
+        flip_byte(path)
+    cluster.start_replica("r0")
+    wait_until(lambda: get_event_count(cluster, "r0", "segment_repaired") >= 2, "both are rebuilt")
+    cluster.wait_until_healthy()
+    check_receipts(cluster, "r0", history, stride=50)
 
 
 def test_check_stop_does_not_count_replicas_that_lack_frames(start_cluster):

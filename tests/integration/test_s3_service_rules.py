@@ -132,6 +132,20 @@ def test_bucket_whose_objects_expire_is_no_copy(s3_mock, start_cluster, monkeypa
     wait_until_evicted(cluster)
 
 
+def test_bucket_in_which_only_large_objects_expire_is_no_copy(s3_mock, start_cluster, monkeypatch):
+    s3_mock.expiring_suffix = ".frames"
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=SMALL_HISTORY)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=7)
+    wait_until(
+        lambda: "lifecycle rule" in cluster.read_log("r0")
+        or get_history_metric(cluster, "r0", "evicted_segments"),
+        "r0 has tried to evict",
+    )
+    assert get_history_metric(cluster, "r0", "evicted_segments") == 0
+    s3_mock.expiring_suffix = None
+    wait_until_evicted(cluster)
+
+
 @pytest.mark.parametrize("directory", ["identity", "generations"])
 def test_marker_whose_write_may_have_been_applied_is_not_written_again(
     s3_mock, start_cluster, monkeypatch, directory

@@ -82,6 +82,8 @@ class RequestHandler(BaseHTTPRequestHandler):
         self.send_header("Content-Length", len(body))
         for name, value in list(self.server.extra_headers.items()):
             self.send_header(name, value)
+        if self.server.expiring_suffix and self.path.endswith(self.server.expiring_suffix):
+            self.send_header("x-amz-expiration", 'expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="some"')
         self.end_headers()
         self.wfile.write(body)
 
@@ -97,6 +99,7 @@ def s3_mock():
         server.read_keys, server.extra_headers, server.has_empty_first_page = [], {}, False
         # The next PUT whose key matches the pattern is applied, and answered with status 504.
         server.gateway_timeout_pattern, server.write_counts = None, Counter()
+        server.expiring_suffix = None  # A lifecycle rule selects the keys that end with it.
         server.throttling_response = 503, "SlowDown"
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever).start()

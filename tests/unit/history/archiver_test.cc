@@ -332,6 +332,48 @@ TEST_F(ArchiveChangeTest, RefillWaitsForAThirdArchiveThatIsDown) {
   expect_all_segments("/archive2");
 }
 
+TEST_F(ArchiveChangeTest, OutageOfOneTargetDoesNotStopTheRefillOfAnother) {
+  configure_archives({0, 1, 2});
+  replica_.seal_segments();
+  run_maintenance();
+  configure_archives({0, 2, 3});
+  replica_.registry->adopt_archive(*archives_[3]);
+  file_system_.remove_directory("/archive2");
+  EXPECT_GE(run_maintenance(), replica_.get_totals().segment_count);
+  expect_all_segments("/archive3");
+}
+
+TEST_F(ArchiveChangeTest, UnreadableSegmentDoesNotBlockTheRefill) {
+  configure_archives({0, 1});
+  replica_.seal_segments();
+  run_maintenance();
+  configure_archives({0, 1, 2});
+  replica_.registry->adopt_archive(*archives_[2]);
+  file_system_.remove_file(replica_.list_files("/archive0", ".frames").at(1));
+  const DirectoryImage image = file_system_.copy_directory("/archive1");
+  file_system_.remove_directory("/archive1");
+  EXPECT_EQ(run_maintenance(), 1);
+  EXPECT_THAT(replica_.list_files("/archive2", ".frames"),
+              testing::SizeIs(replica_.get_totals().segment_count - 1));
+  file_system_.restore_directory("/archive1", image);
+  EXPECT_EQ(run_maintenance(), 0);
+  expect_all_segments("/archive2");
+}
+
+TEST_F(ArchiveChangeTest, CloneThatLacksTheLastEvictedSegmentIsNotCounted) {
+  configure_archives({0, 1});
+  Archiver archiver(replica_.history->get_store(), replica_.bind_verifier(), 0, 0);
+  replica_.history->seal_segment();
+  ASSERT_TRUE(archiver.run_step(false).has_progressed);
+  const DirectoryImage clone = file_system_.copy_directory("/archive1");
+  replica_.history->seal_segment();
+  ASSERT_TRUE(archiver.run_step(false).has_progressed);
+  ASSERT_EQ(replica_.get_totals().evicted_count, 2);
+  file_system_.restore_directory("/archive1", clone);
+  EXPECT_THAT(describe_failure([&] { replica_.bind_verifier()(*archives_[1]); }),
+              testing::HasSubstr("adopt-archive"));
+}
+
 TEST_F(ArchiveChangeTest, ArchiveThatReturnsToTheConfigurationIsFilled) {
   configure_archives({0, 1});
   replica_.history->seal_segment();

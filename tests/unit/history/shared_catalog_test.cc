@@ -248,6 +248,20 @@ TEST_F(SharedCatalogTest, CertificationFillsAnArchiveThatWasJustReplaced) {
   EXPECT_EQ(proposer_.list_files("/archive1", "").size(), proposer_.list_files("/archive0", "").size());
 }
 
+TEST_F(SharedCatalogTest, RefillCopiesThePagesAndManifestsOfTheCatalog) {
+  const CatalogRoot root = certify_history();
+  file_system_.restore_directory("/archive1", {});
+  signer_.registry->adopt_archive(*signer_.options.archives[1]);
+  HistoryMaintenance maintenance(*signer_.history, *signer_.registry, 0, 0);
+  maintenance.set_certified_root(std::make_shared<const CatalogRoot>(root));
+  while (maintenance.run_step(false).has_progressed) continue;
+  EXPECT_EQ(maintenance.get_refill_count(), 0);
+  start_new_replica(root);
+  file_system_.remove_directory("/archive0");
+  open_catalog(new_replica_).adopt_root(root);
+  new_replica_.expect_complete_history(7);
+}
+
 TEST_F(SharedCatalogTest, TablesBeyondTheSegmentsAreNeitherCertifiedNorAdopted) {
   const CatalogRoot full_root = certify_history();
   const SharedCatalog catalog = open_catalog(proposer_);
