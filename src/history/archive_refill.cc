@@ -103,7 +103,8 @@ ArchiverStep ArchiveRefill::copy_elements(const RefillSource& source, PositionQu
                                           Archive& archive) {
   ArchiverStep total;
   for (size_t count = 0; count < max_step_position_count && !queue.empty(); ++count) {
-    const auto [position, end] = queue.front();
+    const uint64_t position = queue.front().begin;
+    const uint64_t end = queue.front().end;
     if (position >= source.get_count()) {
       queue.pop_front();
       continue;

@@ -34,7 +34,8 @@ def has_evicted_after_start(cluster, prefix):
         return get_history_metric(cluster, "r0", "evicted_segments") > initial_count
 
     wait_until(
-        lambda: has_evicted() or "adopt-archive" in cluster.read_log("r0")[log_offset:], "r0 has tried to evict"
+        lambda: has_evicted() or "adopt-archive" in cluster.read_log("r0")[log_offset:],
+        "r0 has tried to evict",
     )
     return has_evicted()
 

@@ -83,7 +83,7 @@ class RequestHandler(BaseHTTPRequestHandler):
         for name, value in list(self.server.extra_headers.items()):
             self.send_header(name, value)
         if self.server.expiring_suffix and self.path.endswith(self.server.expiring_suffix):
-            self.send_header("x-amz-expiration", 'expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="some"')
+            self.send_header("x-amz-expiration", 'expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="big"')
         self.end_headers()
         self.wfile.write(body)
 
