@@ -17,6 +17,6 @@ Its position is durable, and `history_unarchived_segments` includes what it has 
 | An archive that returned to the configuration was not filled, nor the others when one of three left | Only a new marker requested a pass | So does every change of the configured locations, which `archives-configured` records | `ArchiveThatReturnsToTheConfigurationIsFilled`, `RemovalOfOneOfThreeArchivesFillsTheOthers` |
 | Full archives could not supply a pass, as in 449eaa9 | An archive that cannot renew its marker was dropped for reads too | Any archive supplies an object that matches its digest. It still does not count as a copy | `ReadOnlyArchivesSupplyTheRefill` |
 
-**Cost.** About 20 small requests per segment and replica for such a pass. On an old ledger it can outlast the threshold of LemarkArchiveBacklog.
+**Cost.** Each replica reads the whole target in such a pass ([refill-stalls](bug-refill-stalls.md)). On an old ledger it can outlast the threshold of LemarkArchiveBacklog.
 
 **Tests.** `ScrubTest.ReturnsToOldSegmentsWhileSealingIsFaster`, `RefillTest.FillsAReplacedArchiveAcrossARestartAndCountsWhatRemains` and `test_replaced_archive_is_filled_without_waiting_for_scrubs`.

@@ -307,11 +307,13 @@ ArchiverStep Archiver::scrub_segment() {
 ArchiverStep Archiver::refill_segment(uint64_t position, Archive& target) {
   const auto record = store_.get_catalog().find_record_at(position);
   if (!record || record->state == SegmentState::local) return {.has_progressed = true};
-  ArchiverStep search_step;
-  SegmentCheck search(store_, verify_archive_, *record, search_step);
-  search.select_archive(target);
-  if (describe_failure([&] { search.find_copies(); }).empty() && search.get_verified_archive_count() > 0)
-    return {.has_progressed = true};
+  ArchiverStep target_step;
+  SegmentCheck check(store_, verify_archive_, *record, target_step);
+  check.select_archive(target);
+  describe_failure([&] {
+    target_step.has_progressed = check.synchronize_copies() && check.get_verified_archive_count() > 0;
+  });
+  if (target_step.has_progressed) return target_step;
   auto [step, verified_archives] = process_segment(*record, false);
   // Without a good copy, it has progressed if the segment is rebuilt and uploaded again.
   if (!verified_archives.empty()) step.has_progressed = std::ranges::count(verified_archives, &target) > 0;

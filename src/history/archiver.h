@@ -47,7 +47,7 @@ class Archiver {
   ArchiverStep run_step(bool is_disk_low);
   // Checks and repairs all copies of the next segment. If that awaits its upload, it runs the next upload.
   ArchiverStep scrub_segment();
-  // Copies the segment at `position` if `target` lacks one of its objects. The step has progressed if
+  // Verifies the segment at `position` in `target` in full, and repairs it. The step has progressed if
   // `target` holds the segment, or gets it with an upload.
   ArchiverStep refill_segment(uint64_t position, Archive& target);
   // Verifies the oldest evicted segment whose frames are in `log`, unless this object has evicted it. An

@@ -1,5 +1,6 @@
 """A new or incomplete archive is filled without scrubbing, also while another archive is down."""
 
+from support.audit import flip_byte
 from support.history import (
     SMALL_HISTORY,
     format_directories_option,
@@ -80,3 +81,17 @@ def test_disaster_recovery_fills_an_incomplete_archive(start_cluster, archives):
         wait_until(lambda: get_history_metric(cluster, name, "unarchived_segments") == 0, "the pass ends")
     first_indexes = {name[:20] for name in expected_objects}
     wait_until(lambda: first_indexes <= {name[:20] for name in list_objects(archives[1])}, "it is filled", 30)
+
+
+def test_refill_repairs_a_damaged_object_of_the_right_size(start_cluster, archives):
+    settings = SMALL_HISTORY | {"history.scrub_interval_ms": 3_600_000}
+    cluster = start_cluster(format_directories_option(archives), replicas=1, settings=settings)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=20)
+    wait_until_evicted(cluster)
+    wait_until(lambda: get_history_metric(cluster, "r0", "certified_index") >= 400, "it is certified")
+    path = min(archives[1].glob("0*/*.frames"))
+    expected_content = path.read_bytes()
+    flip_byte(path)
+    run_program("lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive", archives[1])
+    wait_until((cluster.directory / "signers/r0/refill-progress").exists, "the refill has ended")
+    assert path.read_bytes() == expected_content
