@@ -16,6 +16,11 @@ def list_replay_flags(responses):
     return [run.is_replay for response in responses for run in response.receipts]
 
 
+def wait_for_submission_ids(cluster):
+    for name in cluster.get_replica_names():
+        wait_until(lambda: cluster.get_metric(name, "lemark_format_version") >= 3, "version 3 is active")
+
+
 def submit_until_receipted(client, requests):
     return wait_until(lambda: list_replay_flags(client.send_requests(requests)), "the batch has a receipt")
 
@@ -31,6 +36,7 @@ def test_retry_of_a_signed_batch_at_a_lagging_origin_is_a_replay(cluster):
             stack.enter_context(client.channel)
         for _ in range(3):
             cluster.wait_until_healthy()
+            wait_for_submission_ids(cluster)
             proxy.bytes_per_second = 100
             batch = first_client.sign_transfer(uuid4().hex, payload=os.urandom(60_000))
             requests = [SubmitRequest(batch=batch, forward=True)]
@@ -43,10 +49,8 @@ def test_retry_of_a_signed_batch_at_a_lagging_origin_is_a_replay(cluster):
 
 
 def test_exactly_one_of_concurrent_calls_with_a_signed_batch_is_no_replay(cluster):
-    names = cluster.get_replica_names()
-    for name in names:
-        wait_until(lambda: cluster.get_metric(name, "lemark_format_version") >= 3, "version 3 is active")
-    clients = [RawClient(cluster, name, "bank01") for name in names]
+    wait_for_submission_ids(cluster)
+    clients = [RawClient(cluster, name, "bank01") for name in cluster.get_replica_names()]
     original_counts = []
     with ExitStack() as stack:
         for client in clients:
