@@ -15,6 +15,7 @@ constexpr int startup_duration = 4;
 constexpr int lease_renewal_interval = 10;
 
 constexpr int max_retry_count = 3;
+constexpr size_t min_reduced_chunk_bytes = size_t{16} << 10;
 // One connection between machines carries about 230 MB/s, so more senders would exceed a disk's rate.
 constexpr size_t max_sender_count = 4;
 // Bounds the downloaded pieces that wait for the disk.
@@ -97,7 +98,7 @@ void SnapshotFetcher::start_download(ReplicaId source) {
   const uint64_t id = runtime_.environment.draw_random_number();
   download_ = Download{.cause = {.sender = source},
                        .id = id,
-                       .assembler = PieceAssembler(id, runtime_.options.snapshots.chunk_bytes),
+                       .assembler = PieceAssembler(id, chunk_bytes_),
                        .senders = {{source, {runtime_.get_time()}}},
                        .lease_time = runtime_.get_time()};
 }
@@ -275,6 +276,7 @@ void SnapshotFetcher::remove_abandoned_pieces() {
 void SnapshotFetcher::finish_download() {
   if (download_->is_repair) next_download_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
   download_.reset();
+  chunk_bytes_ = runtime_.options.snapshots.chunk_bytes;
   partial_snapshot_ = nullptr;
   startup_deadline_ = {};
   last_commit_time_ = runtime_.get_time();
@@ -287,7 +289,7 @@ void SnapshotFetcher::observe_partial_chunks() {
     if (time > sender.last_progress_time &&
         time - sender.wait_start_time < runtime_.options.election_timeout * max_bulk_message_duration) {
       sender.last_progress_time = time;
-      sender.retry_count = 0;
+      sender.has_partial_chunk = true;
     }
   }
 }
@@ -313,7 +315,12 @@ void SnapshotFetcher::retry_requests() {
   const ReplicaId source = download.cause.sender;
   if (has_timed_out(source)) {
     Sender& sender = download.senders.at(source);
-    if (++sender.retry_count > max_retry_count) return fail_download(source, "the source does not answer");
+    if (++sender.retry_count > max_retry_count) {
+      // A lossy link closes its connections before a large chunk is complete.
+      if (sender.has_partial_chunk)
+        chunk_bytes_ = std::max(chunk_bytes_ / 8, std::min(chunk_bytes_, min_reduced_chunk_bytes));
+      return fail_download(source, "the source does not answer");
+    }
     sender.last_progress_time = runtime_.get_time();
     if (download.is_awaiting_offer()) messenger_.send_message(source, SnapshotRequest{download.id});
     for (const ChunkRequest& request : download.assembler.get_outstanding_requests(source)) {

@@ -61,6 +61,7 @@ class SnapshotFetcher : public Component {
     Duration wait_start_time{};  // Of the wait for the next chunk.
     Duration last_progress_time = wait_start_time;
     int retry_count = 0;
+    bool has_partial_chunk = false;  // Bytes have arrived since the last whole chunk.
   };
   struct Download {
     Cause cause;  // Its sender is the source that offers the snapshot.
@@ -117,6 +118,7 @@ class SnapshotFetcher : public Component {
   SharedSnapshot partial_snapshot_;              // Keeps the pieces of a failed download for the next one.
   Duration startup_deadline_ = Duration::max();  // By then the peers have announced their snapshots.
   Duration next_download_time_{};
+  size_t chunk_bytes_ = runtime_.options.snapshots.chunk_bytes;
   bool lacked_space_ = false;
   LogIndex observed_commit_index_ = 0;
   Duration last_commit_time_{};

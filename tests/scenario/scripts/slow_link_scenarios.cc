@@ -231,6 +231,23 @@ LEMARK_SCENARIO(snapshot_arrives_over_a_slow_link_without_repeated_chunks, 2) {
   LEMARK_REQUIRE(!requested_chunks.empty() && script.get_counter("snapshot_transfer_failed") == 0);
 }
 
+// As under heavy packet loss, no connection lasts long enough for a message of over 20 KB.
+LEMARK_SCENARIO(snapshot_arrives_although_large_chunks_are_always_cut_off, 2) {
+  start_snapshot_cluster(script, /*catch_up_entry_count=*/100);
+  script.crash_replicas(make_set({2}));
+  for (int count = 0; count < 5; ++count) script.commit_batch(script.make_batch(1000));
+  wait_for_certified_snapshot(script);
+  script.get_network().add_bottleneck(all_replicas, make_set({2}), 200'000);
+  script.get_network().set_filter([](const Packet& packet) {
+    const bool is_lost = is_message<Subscribe>(packet) ? packet.sender == 2 : packet.bytes.size() > 20'000;
+    return is_lost ? FilterAction::drop : FilterAction::deliver;
+  });
+  script.start_processes(make_set({2}));
+  LEMARK_REQUIRE(run_until(script, 60s, [&] { return script.get_status(2).commit_index >= 4000; }));
+  LEMARK_REQUIRE(script.get_counter("snapshot_transfer_failed") > 0);
+  script.get_network().set_filter(nullptr);
+}
+
 LEMARK_SCENARIO(follower_fetches_no_snapshot_while_its_next_frame_arrives, 2) {
   start_snapshot_cluster(script, /*catch_up_entry_count=*/1'000'000);
   script.get_network().add_bottleneck(all_replicas, make_set({2}), 100'000);
