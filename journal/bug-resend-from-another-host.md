@@ -13,7 +13,9 @@ after a power loss, if release 1.0.0 had sent the original, or if it was flagged
 2. The queue is published under the next marker's reference, on condition that it is unused. Nothing is sent or answered before that.
 3. If another state directory has used it, its records are imported, the queued ones and all that depend on them are discarded, and the file is matched again.
 4. `RecentEntries` follows the member's feed for payments without a marker, and for the markers of other `MsgId`s, which flagged resends read.
-5. After a disaster recovery, a message's records are read from the ledger again.
+5. A run that has recorded a flagged payment as new reads the feed again. If another host has recorded it under another `MsgId` meanwhile, it cancels its own reference and answers AM05.
+   At least the later of two such runs sees the other. Both may refuse, and the payment then needs a new message.
+6. After a disaster recovery, a message's records are read from the ledger again.
 
 A marker is an `open_account` entry for an existing account, so it needs no format version and no change of the replicas.
 
@@ -24,7 +26,23 @@ A marker is an `open_account` entry for an existing account, so it needs no form
 - Matching without storing until the marker commits hides an original from a flagged resend on the same host for as long as the ledger is unavailable.
 - A rejected entry as the marker would raise alarms in programs that count rejections.
 
-**Remains.** docs/payment-files.md lists it: originals of earlier releases beyond the search, a flagged resend under another `MsgId` that two hosts record at the same moment,
-and the UETR of a resend under another `MsgId` on a host that has not read its marker. The last two need a second key for every transfer.
+**Cost.** Two alternating runs of each build, with three replicas on a shared 32-core host at a load average of 110 to 165:
+
+| | Before | After |
+|---|---|---|
+| One pacs.008 through the gateway, median of 200 | 11.5 ms, 12.0 ms | 25.5 ms, 22.7 ms |
+| Such messages per second, on 16 connections | 371, 296 | 195, 218 |
+| `submit` of one message with 100,000 transactions | 5.7 s, 6.3 s | 9.7 s, 8.9 s |
+| The next message, which reads those entries from the feed | 0.02 s, 0.02 s | 1.7 s, 0.8 s |
+| `submit` of 10,000 messages with one transaction | 1.7 s, 2.9 s | 3.5 s, 2.4 s |
+| Database file, per payment, with the free pages of the large message's queue | 280 bytes | 450 bytes |
+
+A message with one transaction takes two entries instead of one, and a large one 0.2% more. Its markers commit one after another, so a distant majority slows it down further.
+An ISO 20022 file needs the ledger's recent entries to be readable. A suspended member cannot record a resend under a new UETR, so that run fails.
+CSV rows and JSON transfers cost nothing more.
+
+**Remains.** An original of an earlier release that precedes the ledger's last 500,000 entries and that the state directory lacks: searching further would make a new host read the whole history before its first payment.
+The UETR of a resend pays as JSON, as CSV or under a new `MsgId` on a host that has not read its marker. An entry under that UETR would prevent it, but the client libraries would report that entry as the payment's status.
+`tests/known_issues/test_resends_beyond_markers.py` shows both.
 
 **Tests.** `tests/integration/test_resends_from_other_hosts.py`, `test_random_resends_from_several_hosts.py` and `tests/upgrade/test_resends_of_earlier_releases.py`.

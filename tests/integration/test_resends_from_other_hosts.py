@@ -86,6 +86,19 @@ def test_concurrent_copies_from_several_hosts_pay_once(sender, cluster, tmp_path
     assert sender.get_paid_minor() == 100 * round_count * transaction_count
 
 
+def test_concurrent_flagged_copies_under_other_message_ids_pay_at_most_once(sender, cluster, tmp_path):
+    gateways = [Gateway(create_other_host(cluster), "bank01", tmp_path / "token") for _ in range(3)]
+    settled_count = 0
+    with ThreadPoolExecutor(len(gateways)) as executor:
+        for index in range(15):
+            transactions = [sender.format_transaction(generate_uetr(), f"T{index}") for _ in gateways]
+            texts = [format_message(generate_uetr()[:8], [item], POSSIBLE_DUPLICATE) for item in transactions]
+            codes = [list_codes(report)[0] for report in executor.map(sender.send_text, texts, gateways)]
+            assert codes.count("ACSC") <= 1 and set(codes) <= {"ACSC", "ACSC replay", "AM05"}
+            settled_count += codes.count("ACSC")
+    assert sender.get_paid_minor() == 100 * settled_count
+
+
 def test_marker_moves_no_money_and_is_in_no_statement_or_incoming_feed(sender, cluster, tmp_path):
     path = sender.write_file(format_payment(sender))
     for _ in range(2):

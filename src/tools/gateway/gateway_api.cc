@@ -13,6 +13,7 @@
 #include "tools/common/formats.h"
 #include "tools/gateway/transfer_json.h"
 #include "tools/payments/bound_reference.h"
+#include "tools/payments/branch_admissions.h"
 #include "tools/payments/instruction_binder.h"
 #include "tools/payments/instruction_submitter.h"
 #include "tools/payments/payment_reader.h"
@@ -352,6 +353,8 @@ void GatewayApi::submit_payment_file(const Call& call) const {
   options.max_created_at = get_max_created_at();
   options.min_duplicate_window_seconds =
       find_min_duplicate_window(*client_.get_context().get_configurations());
+  options.precedes_branch_admission =
+      std::bind_front(&BranchAdmissions::precedes_admission, BranchAdmissions(client_));
   std::istringstream input(call.request.body);
   const auto instructions = std::make_shared<Instructions>();
   const auto summary =

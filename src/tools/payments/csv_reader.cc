@@ -326,6 +326,7 @@ void read_csv_instructions(std::istream& input, InstructionChecker& checker) {
     for (const CsvRow& row : parser.parse_chunk(chunk)) {
       if (row.fields == header.names) continue;
       checker.add_instruction(row.line_number, [&]() -> PaymentInstruction& {
+        checker.set_current_transfer(instruction.transfer);
         row_parser.parse_row(row, instruction.transfer);
         return instruction;
       });

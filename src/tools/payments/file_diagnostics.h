@@ -22,6 +22,8 @@ class FileDiagnostics {
       check();
       return true;
     } catch (const Error& error) {
+      // The failure of a lookup says nothing about the file.
+      if (error.get_code() == ErrorCode::unavailable) throw;
       record_error(line_number, error.what());
       return false;
     }

@@ -33,13 +33,20 @@ void InstructionBinder::bind_instructions() {
   using Selection = MessageMatcher::MessageSelection;
   // Any other message has a new record, whose publication fails if the ledger has a marker.
   matcher_.visit_messages(Selection::possible_resends, std::bind_front(&MessageLog::import_markers, &log_));
+  bool has_read_new_markers = false;
   for (int match_count = 0; match_count < max_match_count; ++match_count) {
     const int64_t discard_count = log_.read_discard_count();
     matcher_.bind_transactions();
     // A marker must not name a reference whose own record can still be discarded.
     for (const Selection selection : {Selection::of_originals, Selection::of_file})
       matcher_.visit_messages(selection, std::bind_front(&MessageLog::publish_records, &log_));
-    if (log_.read_discard_count() == discard_count && !replace_unused_references()) return;
+    if (log_.read_discard_count() != discard_count) continue;
+    // Of two hosts that record one flagged payment under two MsgIds, the later one sees both markers here.
+    if (matcher_.has_flagged_origin() && !std::exchange(has_read_new_markers, true)) {
+      search_.import_new_markers();
+    } else if (!replace_unused_references()) {
+      return;
+    }
   }
   throw_error(ErrorCode::unavailable, "other senders keep changing the records of the file's messages");
 }

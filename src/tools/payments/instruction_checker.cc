@@ -63,6 +63,14 @@ const MemberRecord* InstructionChecker::find_member(std::string_view name_or_bic
   }
   const std::string bic = normalize_bic(name_or_bic);
   auto match = members_by_bic_.find(bic);
+  if (current_transfer_ != nullptr && options_.precedes_branch_admission && bic.size() == branch_bic_size) {
+    const auto primary = members_by_bic_.find(bic.substr(0, institution_bic_size));
+    const bool is_alias = match != members_by_bic_.end() &&
+                          (match->second == nullptr || normalize_bic(match->second->bic) != bic);
+    if (primary != members_by_bic_.end() && !is_alias &&
+        options_.precedes_branch_admission(primary->first, *current_transfer_))
+      return primary->second;
+  }
   // An unlisted branch belongs to the member that has the BIC of its primary office. If another member is a
   // branch of that institution, the code can as well be that member's, mistyped.
   if (match == members_by_bic_.end() && bic.size() == branch_bic_size) {
@@ -120,6 +128,7 @@ void InstructionChecker::add_instruction(uint64_t line_number,
     if (!is_printable_ascii(reference)) reference = normalize_reference(reference);
     check_instruction(*instruction);
   });
+  current_transfer_ = nullptr;
   if (!is_valid) return;
   const TransferRequest& transfer = instruction->transfer;
   amount_sum_.add_amount(transfer.amount_minor,

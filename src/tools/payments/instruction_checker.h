@@ -37,6 +37,9 @@ class InstructionChecker : public FileDiagnostics {
   std::string resolve_account(std::string_view column_name, std::string_view text) const;
   const CurrencyRecord& resolve_currency(std::string_view text) const;
 
+  // Until add_instruction returns, a BIC has the meaning that it had when `transfer` executed, if it has.
+  // Its reference and created_at must be set before any BIC is resolved.
+  void set_current_transfer(const TransferRequest& transfer) { current_transfer_ = &transfer; }
   // Checks the result of `build_instruction` and passes it to the handler, or records its error.
   void add_instruction(uint64_t line_number, const std::function<PaymentInstruction&()>& build_instruction);
   // Throws Error(invalid_argument) with the recorded errors, if any. Returns the warnings.
@@ -56,6 +59,7 @@ class InstructionChecker : public FileDiagnostics {
   MemberMap members_by_uppercase_name_;
   MemberMap members_by_bic_;
   MemberMap members_by_institution_;  // By the first 8 characters of a BIC.
+  const TransferRequest* current_transfer_ = nullptr;
   std::vector<ReferenceRecord> references_;
   ControlSum amount_sum_;
 };

@@ -1,6 +1,7 @@
 #include "tools/payments/instruction_submitter.h"
 
 #include "api/reference.h"
+#include "client/batch_attempts.h"
 #include "client/errors.h"
 #include "client/original_transfer.h"
 #include "client/send_order.h"
@@ -69,6 +70,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     bool is_lookup_by_time = false;
     size_t send_count = 0;
     SendOrder::Slot slot = nullptr;
+    // Of the sends that have come back unexecuted. An earlier attempt of each can still have executed.
+    std::vector<std::shared_ptr<BatchAttempts>> attempts;
   };
   using SharedCall = std::shared_ptr<Call>;
 
@@ -287,7 +290,14 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   }
 
   void answer_with_original(Call& call) {
-    finish_unsent_call(call, InstructionAnswer{.receipt = call.original, .is_replay = true});
+    finish_unsent_call(call, create_receipt_answer(call, *call.original, true));
+  }
+
+  // An entry that one of the call's own attempts has executed is no replay.
+  static InstructionAnswer create_receipt_answer(const Call& call, const Receipt& receipt, bool is_replay) {
+    for (const auto& attempts : call.attempts)
+      is_replay = is_replay && attempts->resolve_replay(receipt.get_leaf(), true);
+    return {.receipt = receipt, .is_replay = is_replay};
   }
 
   void finish_unsent_call(Call& call, Result<InstructionAnswer> result) {
@@ -347,10 +357,12 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     start_call(std::make_shared<Call>(Call{.instruction = call.instruction,
                                            .callback = call.callback,
                                            .spelling = std::move(spelling),
-                                           .send_count = call.send_count + 1}));
+                                           .send_count = call.send_count + 1,
+                                           .attempts = call.attempts}));
   }
 
   void handle_submission_answer(Call& call, const TransferAnswer& answer) {
+    if (answer.attempts) call.attempts.push_back(answer.attempts);
     // Another submission has used the reference, or may have.
     if (call.requires_unused_reference &&
         (answer.status == TransferStatus::unknown || is_rejected_as_duplicate(answer)))
@@ -360,7 +372,7 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
                                              .reason_code = "DT01",
                                              .reason = "created_at is older than the duplicate window"});
     }
-    call.callback(InstructionAnswer{.receipt = answer.receipt, .is_replay = answer.is_replay});
+    call.callback(create_receipt_answer(call, *answer.receipt, answer.is_replay));
   }
 
   Client& client_;

@@ -57,7 +57,7 @@ bool MessageLog::is_unread_marker(SqliteConnection& connection, std::string_view
 }
 
 void MessageLog::add_record(const PaymentRecord& record) {
-  const auto [has_new_binding, has_new_payment] = sent_messages_.insert_record(connection_, record);
+  const auto [has_new_binding, has_new_payment] = sent_messages_.insert_record(connection_, record, false);
   if (record.identity.message_key == 0 || !(has_new_binding || has_new_payment)) return;
   // A replacement follows from the ledger's entries, so it stays in effect if it is discarded.
   connection_.execute_sql("INSERT INTO unpublished VALUES(NULL, ?, ?, ?, ?)", record.identity.message_key,
@@ -162,7 +162,7 @@ void MessageLog::store_markers(const std::vector<Marker>& markers) {
       if (!remove_published_records(message_key, records)) {
         discard_records(message_key);
         for (const PaymentRecord& record : decode_records(records))
-          sent_messages_.insert_record(connection_, record);
+          sent_messages_.insert_record(connection_, record, true);
       }
       connection_.execute_sql(
           "INSERT INTO messages VALUES(?1, ?2, ?3, 0) ON CONFLICT DO UPDATE SET marker_count = ?2, "

@@ -149,7 +149,7 @@ void MessageMatcher::bind_transactions() {
   if (std::exchange(has_bindings_, true)) {
     connection_.execute_sql(
         "UPDATE staged SET ledger_reference = NULL, is_certain = 0, is_shared = 0, may_execute = 1, "
-        "is_provisional = 0, is_origin = 0, origin_message_key = 0, origin_record_id = 0, "
+        "is_provisional = 0, is_unflagged = 0, is_origin = 0, origin_message_key = 0, origin_record_id = 0, "
         "possible_original = NULL, is_replacement = 0");
   }
   for (int64_t index = 0; index < staged_count_;) {
@@ -169,6 +169,14 @@ void MessageMatcher::bind_transactions() {
           "original_references");
     });
   }
+}
+
+bool MessageMatcher::has_flagged_origin() {
+  return connection_
+      .execute_sql(
+          "SELECT 1 FROM staged WHERE is_flagged AND (is_origin OR (origin_record_id > 0 AND NOT "
+          "is_unflagged))")
+      .has_row();
 }
 
 MessageMatcher::Message MessageMatcher::read_message(int64_t first_index) {
@@ -337,15 +345,17 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
   }
   const bool is_settled_scope = scope == Scope::settled || scope == Scope::other_release;
   if (is_settled_scope) {
-    // ?9 is the message in which the provisional reference was new, or 0, and ?10 is that record.
-    scope_condition = scope == Scope::settled
-                          ? "is_settled AND NOT EXISTS(SELECT 1 FROM payments AS origin INDEXED BY "
-                            "payments_by_reference WHERE "
-                            "origin.reference_key = payments.reference_key AND origin.message_key = ?9 AND "
-                            "?9 != 0 AND origin.is_origin)"
-                          : "message_key = ?5 AND iif(?9 = 0, is_origin, is_imported AND +rowid > ?10)";
+    // ?9 is the message in which the provisional reference was new, or 0, and ?10 is that record. ?12 is 1 if
+    // that message was flagged.
+    scope_condition =
+        scope == Scope::settled
+            ? "(is_settled OR (?12 AND is_foreign AND is_origin AND NOT is_unflagged)) AND NOT EXISTS(SELECT "
+              "1 "
+              "FROM payments AS origin INDEXED BY payments_by_reference WHERE origin.reference_key = "
+              "payments.reference_key AND origin.message_key = ?9 AND ?9 != 0 AND origin.is_origin)"
+            : "message_key = ?5 AND iif(?9 = 0, is_origin, is_imported AND +rowid > ?10)";
     transaction_filter.replace(0, std::string_view("ledger_reference IS NULL").size(), "is_provisional");
-    group_columns += ", origin_message_key";
+    group_columns += ", origin_message_key, is_unflagged";
     // An InstrId alone does not refuse a transaction that an earlier run can still send.
     if (!rule.has_equal_values) {
       scope_condition +=
@@ -383,7 +393,8 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
       return connection_.execute_sql(
           sql, identity.value_key, identity.transaction_id_key, identity.date_key, identity.instruction_key,
           identity.message_key, max_sorted_count, identity.creditor_key, last_match, rows.get_integer(3),
-          rows.get_integer(4), rows.get_integer(7) != 0 ? last_earlier_record_id_ : INT64_MAX);
+          rows.get_integer(4), rows.get_integer(7) != 0 ? last_earlier_record_id_ : INT64_MAX,
+          rows.get_integer(3) != 0 && rows.get_integer(6) == 0);
     };
     if (rows.get_integer(1) == 1) {
       candidates.reset();
@@ -414,7 +425,9 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
       connection_.execute_sql(
           "UPDATE staged SET possible_original = ?, is_replacement = ?, is_provisional = 0 WHERE file_index "
           "= ?",
-          last_match, rows.get_integer(5) != 0 && is_certain && !is_shared && is_identified,
+          last_match,
+          rows.get_integer(5) != 0 && is_certain && !is_shared && is_identified &&
+              (scope != Scope::settled || candidate.get_integer(11) != 0),
           rows.get_integer(0));
       continue;
     }

@@ -10,7 +10,8 @@ namespace lemark {
 //
 // A reference without an entry proves nothing about payment. So a flagged transaction that is bound to one is
 // also compared, by the same rules, with every settled payment that is not known to be another. Only two
-// payments that were both new in one message are known to differ.
+// payments that were both new in one message are known to differ. If both were first sent with a flag,
+// another host's unsettled payment counts too.
 class MessageMatcher {
  public:
   // The arguments must outlive the matcher.
@@ -21,6 +22,9 @@ class MessageMatcher {
                          bool may_be_new);
   // Each call decides anew, from the current records.
   void bind_transactions();
+  // True if the last bind_transactions has bound a flagged transaction to an unsettled reference that no
+  // unflagged message has.
+  bool has_flagged_origin();
   // `possible_resends` are the file's flagged or recorded messages. `of_originals` are the messages in
   // which the ledger references of its transactions were new.
   enum class MessageSelection : uint8_t { possible_resends, of_originals, of_file };

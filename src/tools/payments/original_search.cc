@@ -39,6 +39,12 @@ void OriginalSearch::import_recent_markers() {
   sent_messages_.write_cached_records(connection_, [&] { recent_entries_.remove_entries(markers); });
 }
 
+void OriginalSearch::import_new_markers() {
+  recent_entries_.read_feed();
+  has_read_markers_ = false;
+  import_recent_markers();
+}
+
 void OriginalSearch::import_recent_originals(std::span<const PaymentInstruction> instructions) {
   if (!std::exchange(has_read_feed_, true)) recent_entries_.read_feed();
   std::set<int64_t> candidate_keys;

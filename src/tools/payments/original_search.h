@@ -19,6 +19,8 @@ class OriginalSearch {
       : client_(client), sent_messages_(sent_messages), connection_(connection), log_(log) {}
 
   void import_originals(std::span<const PaymentInstruction> instructions);
+  // Imports the markers that have committed since import_originals.
+  void import_new_markers();
   // True if import_originals has read every settled transfer with the money of `transfer`.
   bool is_complete(const TransferRequest& transfer) const;
 

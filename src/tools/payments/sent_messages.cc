@@ -1,6 +1,7 @@
 #include "tools/payments/sent_messages.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_replace.h>
 #include <unistd.h>
 
 #include "api/reference.h"
@@ -27,7 +28,7 @@ constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS payments(reference_key INTEGER, reference BLOB, created_at INTEGER,
       value_key INTEGER, transaction_id_key INTEGER, date_key INTEGER, instruction_key INTEGER,
       message_key INTEGER, is_settled INTEGER, is_unflagged INTEGER, creditor_key INTEGER,
-      is_imported INTEGER, is_origin INTEGER);
+      is_imported INTEGER, is_origin INTEGER, is_foreign INTEGER);
   CREATE INDEX IF NOT EXISTS settled_payments ON payments(reference_key) WHERE is_settled;
   CREATE INDEX IF NOT EXISTS payments_by_message ON payments(message_key) WHERE NOT is_imported;
   CREATE UNIQUE INDEX IF NOT EXISTS payments_by_reference ON payments(reference_key, message_key, value_key);
@@ -72,12 +73,33 @@ SentMessages::SentMessages(const std::function<std::filesystem::path()>& get_sta
     path_ = directory / format_file_name(genesis);
     check_writable(directory);
     check_writable(path_);
+    create_schema();
   } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::unavailable) throw;
     fmt::print(stderr, "warning: the record of sent messages is not kept for later commands: {}\n",
                error.what());
-    path_ = fmt::format("file:/{}?vfs=memdb", generate_random_hex(16));
+    idle_connections_.clear();
+    const std::string source_path =
+        std::exchange(path_, fmt::format("file:/{}?vfs=memdb", generate_random_hex(16)));
+    create_schema();
+    if (!source_path.empty()) copy_bindings(source_path);
   }
-  create_schema();
+}
+
+void SentMessages::copy_bindings(const std::string& source_path) {
+  const Connection connection = acquire_connection();
+  const std::string uri =
+      "file:" + absl::StrReplaceAll(source_path, {{"%", "%25"}, {"?", "%3f"}, {"#", "%23"}}) + "?vfs=unix&";
+  // Without space for its shared memory file, SQLite reads only a database that it takes for immutable.
+  for (const char* option : {"mode=ro", "mode=ro&immutable=1"}) {
+    describe_failure([&] {
+      connection->execute_sql("ATTACH CAST(? AS TEXT) AS source", uri + option);
+      connection->execute_script(
+          "INSERT OR IGNORE INTO aliases SELECT * FROM source.aliases; "
+          "INSERT OR IGNORE INTO bindings SELECT * FROM source.bindings");
+    });
+    describe_failure([&] { connection->execute_script("DETACH source"); });
+  }
 }
 
 std::optional<Binding> SentMessages::find_stored_binding(
@@ -172,12 +194,13 @@ bool SentMessages::is_provisional(SqliteConnection& connection, std::string_view
 
 bool SentMessages::insert_payment(SqliteConnection& connection, std::string_view reference,
                                   const PaymentIdentity& identity, bool is_imported,
-                                  const PaymentRecord& record) const {
-  connection.execute_sql(
-      "INSERT OR IGNORE INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?)",
-      compute_stable_key(member_, reference), reference, static_cast<int64_t>(record.created_at),
-      identity.value_key, identity.transaction_id_key, identity.date_key, identity.instruction_key,
-      identity.message_key, record.is_unflagged, identity.creditor_key, is_imported, record.is_origin);
+                                  const PaymentRecord& record, bool is_foreign) const {
+  connection.execute_sql("INSERT OR IGNORE INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?, ?)",
+                         compute_stable_key(member_, reference), reference,
+                         static_cast<int64_t>(record.created_at), identity.value_key,
+                         identity.transaction_id_key, identity.date_key, identity.instruction_key,
+                         identity.message_key, record.is_unflagged, identity.creditor_key, is_imported,
+                         record.is_origin, is_foreign);
   if (connection.get_change_count() == 0) return false;
   if (identity.message_key != 0) {
     connection.execute_sql(
@@ -189,7 +212,7 @@ bool SentMessages::insert_payment(SqliteConnection& connection, std::string_view
 
 void SentMessages::import_payment(SqliteConnection& connection, std::string_view reference,
                                   const PaymentIdentity& identity, bool is_settled) const {
-  insert_payment(connection, reference, identity, true, {});
+  insert_payment(connection, reference, identity, true, {}, true);
   if (!is_settled) return;
   connection.execute_sql(
       "UPDATE payments INDEXED BY payments_by_reference SET is_settled = 1 WHERE reference_key = ? AND "
@@ -214,7 +237,7 @@ void SentMessages::replace_reference(SqliteConnection& connection, std::string_v
 }
 
 SentMessages::Insertions SentMessages::insert_record(SqliteConnection& connection,
-                                                     const PaymentRecord& record) const {
+                                                     const PaymentRecord& record, bool is_foreign) const {
   if (record.is_replacement) replace_reference(connection, record.reference, record.ledger_reference);
   Insertions insertions;
   PaymentIdentity identity = record.identity;
@@ -226,7 +249,8 @@ SentMessages::Insertions SentMessages::insert_record(SqliteConnection& connectio
     insertions.has_new_binding = connection.get_change_count() > 0;
   }
   if (!record.keeps_values) identity.value_key = identity.date_key = 0;
-  insertions.has_new_payment = insert_payment(connection, record.ledger_reference, identity, false, record);
+  insertions.has_new_payment =
+      insert_payment(connection, record.ledger_reference, identity, false, record, is_foreign);
   if (insertions.has_new_payment) return insertions;
   connection.execute_sql(
       "UPDATE payments INDEXED BY payments_by_reference SET created_at = max(created_at, ?1), "

@@ -41,8 +41,9 @@ class SentMessages {
   // Returns to the pool when it is destroyed, which must precede the destruction of SentMessages.
   using Connection = std::unique_ptr<SqliteConnection, std::function<void(SqliteConnection*)>>;
 
-  // If `get_state_directory` throws, or its result is not writable, prints a warning and keeps the records
-  // only while the process runs.
+  // If `get_state_directory` throws, or its database is unwritable, full or damaged, prints a warning, and
+  // keeps the records only while the process runs. It then starts with the database's bindings, if they are
+  // readable.
   SentMessages(const std::function<std::filesystem::path()>& get_state_directory,
                const Configuration& genesis, std::string member, Duration lock_timeout);
 
@@ -67,8 +68,8 @@ class SentMessages {
     bool has_new_binding = false;
     bool has_new_payment = false;
   };
-  // These two require write_records.
-  Insertions insert_record(SqliteConnection& connection, const PaymentRecord& record) const;
+  // These two require write_records. `is_foreign` is set for a record of another state directory.
+  Insertions insert_record(SqliteConnection& connection, const PaymentRecord& record, bool is_foreign) const;
   // Stores a payment that a ledger entry or a record of schema version 1 describes.
   void import_payment(SqliteConnection& connection, std::string_view reference,
                       const PaymentIdentity& identity, bool is_settled) const;
@@ -78,9 +79,11 @@ class SentMessages {
 
  private:
   void create_schema();
+  void copy_bindings(const std::string& source_path);
   // Returns false if the payment has a row already.
   bool insert_payment(SqliteConnection& connection, std::string_view reference,
-                      const PaymentIdentity& identity, bool is_imported, const PaymentRecord& record) const;
+                      const PaymentIdentity& identity, bool is_imported, const PaymentRecord& record,
+                      bool is_foreign) const;
   void replace_reference(SqliteConnection& connection, std::string_view unused_reference,
                          std::string_view new_reference) const;
 

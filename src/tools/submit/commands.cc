@@ -10,6 +10,7 @@
 #include "tools/common/created_at.h"
 #include "tools/common/formats.h"
 #include "tools/common/output_option.h"
+#include "tools/payments/branch_admissions.h"
 #include "tools/payments/file_options.h"
 #include "tools/submit/file_submission.h"
 #include "tools/submit/receipt_journal.h"
@@ -179,6 +180,8 @@ void run_submit(SubmitCommandOptions& options) {
     SentMessages sent_messages(std::bind_front(get_state_directory, options.connection),
                                client->get_context().get_configurations()->get_genesis(), client->get_name(),
                                options.connection.get_timeout());
+    submission.file.precedes_branch_admission =
+        std::bind_front(&BranchAdmissions::precedes_admission, BranchAdmissions(*client));
     summary = submit_payment_file(submission, directory, *client, sent_messages);
   } catch (...) {
     directory.move_previous_receipts();

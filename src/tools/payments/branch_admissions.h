@@ -1,0 +1,27 @@
+#pragma once
+
+#include "client/client.h"
+
+namespace lemark {
+
+// The BIC of a branch names its primary office until a branch of that institution becomes a member. This
+// keeps that meaning for the transfers that have executed before, so that their files can be sent again.
+// For one thread at a time.
+class BranchAdmissions {
+ public:
+  // `client` must outlive this object and its copies.
+  explicit BranchAdmissions(Client& client) : client_(client) {}
+
+  // True if the entry of `transfer`, of which only the reference and created_at are read, precedes the
+  // admission of the first branch of `institution_bic`. Blocks, and throws Error(unavailable).
+  bool precedes_admission(std::string_view institution_bic, const TransferRequest& transfer);
+
+ private:
+  void read_admission_times();
+
+  Client& client_;
+  std::shared_ptr<const ConfigurationHistory> history_;
+  std::map<std::string, Timestamp, std::less<>> admission_times_;  // By institution.
+};
+
+}  // namespace lemark
