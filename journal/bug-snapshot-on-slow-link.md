@@ -20,7 +20,8 @@ The last three rows come from reading the code.
 
 **Packet loss.** A simulator seed had shown a learner that fetched snapshot after snapshot at 30% loss. On real processes with 30% loss in both directions and 400 entries/s, a follower failed three transfers
 and installed none in 40 s, because connections close before a chunk is complete. With chunks of 16 KiB it installed two. So a transfer that fails with a partial chunk divides the chunk size by 8
-(scenario `snapshot_arrives_although_large_chunks_are_always_cut_off`). Such a link still carries less than that load, so the follower falls behind between snapshots. It caught up within 8 s after the loss ended.
+(scenario `snapshot_arrives_although_large_chunks_are_always_cut_off`). That did not fix the case: in one more run, five transfers failed and none was installed in 40 s. The reason was not examined.
+In every run the follower caught up within 8 s after the loss had ended. This stays open, without an expected failure, because random loss gives no result that repeats.
 
 **Cost.** A sender that trickles on purpose holds one chunk for up to 154 s.
 
