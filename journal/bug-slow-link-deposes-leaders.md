@@ -20,5 +20,8 @@ Counting all time with slow messages would depose a correct leader whose uplink 
 an origin's batches of over 32 KiB from 4.8 to 38 s. The timeouts for a dead or mute leader, and for smaller batches, are unchanged. A frame that needs over 38 s to reach a majority still ends its leader's term.
 Before format version 3 is active, only the follower's stall timeout counts bytes. The transport stores one atomic value per read.
 
+**Remains.** The tester's script passed four of four runs, with gaps of up to 8 s after the batch. In one, the batch missed its client's 30 s, and the term rose by 5. In two others, single followers
+distrusted the leader during the transfer. Those links drop packets when they are full, so pauses of TCP are the probable cause; that was not confirmed.
+
 **Tests.** `test_large_batch_on_slow_links_does_not_depose_the_leader` in `tests/integration/test_slow_links.py`, and `tests/scenario/scripts/slow_link_scenarios.cc`, which also has the trickling and the lying leader.
 The simulator's `Bottleneck` shares a link among connections and delivers messages in parts.
