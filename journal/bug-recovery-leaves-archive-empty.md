@@ -8,6 +8,9 @@
 
 **Fix.** A replica that a recovery has added requests a refill of each archive that it registers. Other new replicas do not, since the replicas that they join have their own passes.
 
-**Cost.** One pass per archive and replica after each recovery: about 20 small requests per segment.
+Without the outage, the same tester saw payments wait for a backfill of the whole history, because an adoption refused a reachable archive that lacked the catalog's end.
+One copy suffices while the replica has a refill of the other archive pending. With only one configured archive a replica still backfills, which makes its disk the second copy.
 
-**Test.** `test_disaster_recovery_fills_an_incomplete_archive`.
+**Cost.** Each replica reads each archive once after a recovery.
+
+**Tests.** `test_disaster_recovery_fills_an_incomplete_archive` and `SharedCatalogTest.AdoptionDoesNotWaitForTheRefillOfAReplacedArchive`.

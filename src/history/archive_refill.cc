@@ -52,6 +52,13 @@ void request_archive_refill(FileSystem& file_system, const std::filesystem::path
                to_byte_view(fmt::format("{}\n{}\n", request_id, fmt::join(target_locations, "\n"))));
 }
 
+bool is_refill_pending(FileSystem& file_system, const std::filesystem::path& signer_directory,
+                       const std::string& location) {
+  const RefillProgress progress = read_progress(file_system, signer_directory);
+  const auto entry = progress.positions.find(location);
+  return entry != progress.positions.end() && std::ranges::min(entry->second) != UINT64_MAX;
+}
+
 void ArchiveRefill::load_request() {
   RefillProgress progress = read_progress(file_system_, signer_directory_);
   if (progress.request_id == saved_progress_.request_id) return;

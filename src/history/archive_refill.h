@@ -16,6 +16,10 @@ std::vector<std::string> read_file_lines(FileSystem& file_system, const std::fil
 void request_archive_refill(FileSystem& file_system, const std::filesystem::path& signer_directory,
                             const std::string& request_id, std::set<std::string> target_locations);
 
+// True if the requested pass has not finished the archive at `location`.
+bool is_refill_pending(FileSystem& file_system, const std::filesystem::path& signer_directory,
+                       const std::string& location);
+
 // A list that every archive should hold.
 struct RefillSource {
   std::function<uint64_t()> get_count;

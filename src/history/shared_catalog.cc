@@ -238,16 +238,8 @@ void SharedCatalog::fold_entries(CatalogPage& entries) const {
                        });
 }
 
-void SharedCatalog::require_copies(const std::function<void(Archive&)>& check_copy, bool allow_outage) const {
-  // verify_archive_ reports an empty location as unavailable too, so only a read can distinguish an outage.
-  const auto is_unreachable = [&](Archive* archive) {
-    try {
-      check_copy(*archive);
-      return false;
-    } catch (const Error& error) {
-      return error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::io_failure;
-    }
-  };
+void SharedCatalog::require_copies(const std::function<void(Archive&)>& check_copy,
+                                   const ArchivePredicate& is_excused) const {
   std::vector<Archive*> failed_archives;
   size_t copy_count = 0;
   std::string causes;
@@ -261,8 +253,8 @@ void SharedCatalog::require_copies(const std::function<void(Archive&)>& check_co
       failed_archives.push_back(archive.get());
     }
   }
-  if (allow_outage && copy_count + 1 == min_verified_archive_count &&
-      std::ranges::any_of(failed_archives, is_unreachable))
+  if (is_excused && copy_count + 1 == min_verified_archive_count &&
+      std::ranges::any_of(failed_archives, [&](Archive* archive) { return is_excused(*archive); }))
     return;
   if (copy_count < min_verified_archive_count)
     throw_error(ErrorCode::unavailable, "{} archives have a copy{}", copy_count, causes);
@@ -306,7 +298,7 @@ void SharedCatalog::verify_checkpoint(const Checkpoint& checkpoint) const {
   }
 }
 
-uint64_t SharedCatalog::adopt_root(const CatalogRoot& root) const {
+uint64_t SharedCatalog::adopt_root(const CatalogRoot& root, const ArchivePredicate& is_being_filled) const {
   const CatalogEntry& last_entry = root.segments.back();
   const Extent& extent = last_entry.record.manifest;
   const auto check_copy = [&](Archive& archive) {
@@ -315,8 +307,18 @@ uint64_t SharedCatalog::adopt_root(const CatalogRoot& root) const {
         last_entry.level == 0 ? format_manifest_name(last_entry.record) : format_page_name(extent.digest),
         extent);
   };
+  // verify_archive_ reports an empty location as unavailable too, so only a read can distinguish an outage.
+  const auto is_excused = [&](Archive& archive) {
+    if (is_being_filled && is_being_filled(archive)) return true;
+    try {
+      check_copy(archive);
+      return false;
+    } catch (const Error& error) {
+      return error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::io_failure;
+    }
+  };
   // A majority has verified two copies, and the log keeps its frames until this replica has.
-  require_copies(check_copy, /*allow_outage=*/true);
+  require_copies(check_copy, is_excused);
   history_.get_spellings().adopt_elements(root.spelling_patterns, root.get_last_index());
   history_.get_spellings().save_changes(/*includes_ranges=*/false);
   // The tables come first, or the replica would build them from the adopted segments.

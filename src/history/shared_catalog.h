@@ -34,6 +34,8 @@ struct CatalogExtension {
 // which block on the archives. Each CatalogRoot argument is certified, or empty.
 class SharedCatalog {
  public:
+  using ArchivePredicate = std::function<bool(Archive&)>;
+
   SharedCatalog(const History& history, ArchiveVerifier verify_archive)
       : history_(history), verify_archive_(std::move(verify_archive)) {}
 
@@ -50,8 +52,8 @@ class SharedCatalog {
   void verify_checkpoint(const Checkpoint& checkpoint) const;
   // Fills the missing ranges and the reference tree from `root`, whose checkpoint is verified. Returns the
   // number of adopted segments. Throws an Error unless one archive holds the end of `root`, and another
-  // holds it or is unreachable.
-  uint64_t adopt_root(const CatalogRoot& root) const;
+  // holds it, is unreachable, or satisfies `is_being_filled`.
+  uint64_t adopt_root(const CatalogRoot& root, const ArchivePredicate& is_being_filled = {}) const;
   // Checks and repairs the archived pages above one segment or table. Successive calls with one `cursor`
   // cover all.
   void scrub_pages(const CatalogRoot& root, ScrubCursor& cursor) const;
@@ -74,8 +76,9 @@ class SharedCatalog {
   Bytes synchronize_object(const std::string& name, const Extent& extent, Bytes content = {},
                            Archive* target = nullptr) const;
   // Throws Error(unavailable) unless `check_copy` succeeds for two archives that prove their identity.
-  // With `allow_outage`, one of the two may be unreachable instead, and `check_copy` must not write.
-  void require_copies(const std::function<void(Archive&)>& check_copy, bool allow_outage = false) const;
+  // One of the two may satisfy `is_excused` instead.
+  void require_copies(const std::function<void(Archive&)>& check_copy,
+                      const ArchivePredicate& is_excused = {}) const;
 
   const History& history_;
   ArchiveVerifier verify_archive_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "history/archive_refill.h"
+
 namespace lemark {
 namespace {
 
@@ -155,7 +157,11 @@ void CatalogAdopter::verify_candidate() {
 }
 
 void CatalogAdopter::adopt_entries() {
-  run_job([this, root = get_root()] { return shared_catalog_.adopt_root(*root); },
+  const auto is_being_filled = [this,
+                                &file_system = runtime_.environment.get_file_system()](Archive& archive) {
+    return is_refill_pending(file_system, runtime_.options.signer_directory, archive.get_location());
+  };
+  run_job([=, this, root = get_root()] { return shared_catalog_.adopt_root(*root, is_being_filled); },
           [this](const Result<uint64_t>& result) {
             next_adoption_time_ = runtime_.get_time() + runtime_.options.election_timeout * retry_interval;
             if (const auto* error = std::get_if<Error>(&result)) {

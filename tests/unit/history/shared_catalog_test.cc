@@ -219,6 +219,21 @@ TEST_F(SharedCatalogTest, NothingIsAdoptedUnlessTwoArchivesHoldIt) {
   EXPECT_ERROR(open_catalog(new_replica_).adopt_root(root), unavailable, "/archive1");
 }
 
+TEST_F(SharedCatalogTest, AdoptionDoesNotWaitForTheRefillOfAReplacedArchive) {
+  const CatalogRoot root = certify_history();
+  start_new_replica(root);
+  file_system_.restore_directory("/archive1", {});
+  for (const auto& archive : new_replica_.options.archives) new_replica_.registry->adopt_archive(*archive);
+  const auto is_being_filled = [&](Archive& archive) {
+    return is_refill_pending(file_system_, new_replica_.registry->get_signer_directory(),
+                             archive.get_location());
+  };
+  EXPECT_EQ(open_catalog(new_replica_).adopt_root(root, is_being_filled),
+            proposer_.get_totals().segment_count);
+  new_replica_.archive_segments(0);
+  EXPECT_GE(new_replica_.list_files("/archive1", ".frames").size(), count_segments(root.segments));
+}
+
 TEST_F(SharedCatalogTest, CertificationFillsAnArchiveThatWasAddedLater) {
   signer_.commit_from(1);
   signer_.seal_segments();
