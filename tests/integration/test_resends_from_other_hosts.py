@@ -128,10 +128,12 @@ def test_suspended_member_reruns_a_recorded_message_and_sends_no_other(sender, c
     text = format_payment(sender)
     sender.send_text(text)
     row = f"{CSV_HEADER}row,{get_current_time().isoformat()},bank01,bank02,1,EUR\n"
-    sender.submit_path(sender.write_file(row))
+    uuid_row = f"{generate_uetr()},{{}},bank01,bank02,1,EUR\n"
+    sender.submit_path(sender.write_file(row + uuid_row.format(get_current_time().isoformat())))
     apply_change(cluster, "--suspend-member", "bank01")
     assert list_codes(create_other_sender(sender).send_text(text)) == ["ACSC replay"]
-    assert sender.submit_path(sender.write_file(row))[0].returncode == 0
+    path = sender.write_file(row + uuid_row.format(get_current_time().isoformat()))
+    assert sender.submit_path(path)[0].returncode == 0
     result, statuses = sender.submit_path(sender.write_file(format_payment(sender, "N")))
     assert statuses is None and "suspended" in result.stderr
 
