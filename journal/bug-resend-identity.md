@@ -100,7 +100,7 @@ A retryable error in place of AM05 would block the file's report for the whole d
 **Cost.** More AM05. After a killed run, a flagged resend is refused if an earlier message has a settled payment with equal values, such as last month's, and its UETR is then used up.
 A member that sends only placeholders cannot pay one creditor the same amount in two files.
 
-**Tests.** `test_random_resends_from_several_hosts.py` generates payments with hidden identities, and checks every report against the ledger's entries. It was written after the rule, and passed 28 seeds.
+**Tests.** `test_random_resends_from_several_hosts.py` generates payments with hidden identities, and checks every report against the ledger's entries. It was written after the rule, and passed 44 seeds, 8 of them with one unwritable state directory.
 `test_flagged_resend_after_other_attempt.py`, `test_doubtful_resends.py` and `tests/upgrade/test_resend_of_unsent_record_of_release.py` have the single cases.
 
 Four tests asserted a payment in doubt, and assert the refusal instead:
