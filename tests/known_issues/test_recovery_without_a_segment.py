@@ -1,0 +1,37 @@
+"""With one archive, a replica adopts no catalog, and its backfill cannot pass a lost segment."""
+
+import shutil
+import uuid
+
+import pytest
+
+from support.governance import run_transfer, sign_proposal
+from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
+from support.programs import wait_until
+from support.recovery import finish_recovery, prepare_recovery
+
+NAMES = ["r3", "r4", "r5"]
+
+
+@pytest.mark.own_assertion
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gap in the history may hold any UUID")
+def test_new_uuid_settles_after_a_recovery_without_an_old_segment(start_cluster, archives):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=20)
+    wait_until_evicted(cluster)
+    disk = cluster.directory / "data/r0"
+    wait_until(lambda: min(int(path.stem) for path in disk.glob("log/*.log")) > 400, "it is trimmed")
+    cluster.stop_all()
+    for path in archives[0].glob("0*/*.frames"):
+        if int(path.name[:20]) <= 100 <= int(path.name[21:41]):
+            path.unlink()
+    shutil.rmtree(cluster.directory / "traces")
+    (cluster.directory / "traces").mkdir()
+    prepare_recovery(cluster, [disk, archives[0]], NAMES, "--allow-damage").check_returncode()
+    sign_proposal(cluster, cluster.directory / "recovery-r3.toml")
+    finish_recovery(cluster, "r3").check_returncode()
+    cluster.start_replica("validator")
+    for name in NAMES:
+        cluster.run_command("cluster", "start", "--replica", name, format_directories_option(archives[:1]))
+    result = run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), "--timeout", 10)
+    assert result.returncode == 0, result.stderr
