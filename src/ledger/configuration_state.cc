@@ -2,6 +2,7 @@
 
 #include "common/codec.h"
 #include "ledger/ledger.h"
+#include "receipt/frozen_keys.h"
 
 namespace lemark {
 namespace {
@@ -11,7 +12,7 @@ constexpr size_t nonce_entry_bytes = sizeof(ReplicaId) + sizeof(uint64_t);
 SharedConfigurationState append_link(const ConfigurationState& state, std::string_view link) {
   ConfigurationHistory history = state.history;
   history.append_link(link);
-  return make_configuration_state(std::move(history));
+  return make_configuration_state(std::move(history), state.frozen_keys);
 }
 
 void check_rules_version(const Configuration& configuration) {
@@ -41,8 +42,15 @@ SharedConfigurationState apply_governance_entry(const ConfigurationState& state,
   auto signed_proposal = decode_value<SignedProposal>(std::get<ByteView>(leaf.body));
   if (signed_proposal.proposal.find_resume_checkpoint() != nullptr)
     return apply_recovery(state, signed_proposal, leaf.id, tree);
-  validate_governance(state, signed_proposal);
   auto next_state = std::make_shared<ConfigurationState>(state);
+  if (const MemberRecord* member = verify_suspended_freeze(state.configuration, signed_proposal)) {
+    if (state.pending || state.has_frozen_key(member->public_key))
+      throw_error(ErrorCode::invalid_argument, "the key of {} is frozen, or a change is pending",
+                  member->name);
+    next_state->frozen_keys.push_back(member->public_key);
+    return next_state;
+  }
+  validate_governance(state, signed_proposal);
   next_state->pending = PendingChange{std::move(signed_proposal.proposal.configuration), leaf.id.index, {}};
   append_leaf(leaf, next_state->pending->leaf);
   return next_state;
@@ -92,11 +100,12 @@ SharedConfigurationState apply_control_entry(const SharedConfigurationState& sta
 
 }  // namespace
 
-SharedConfigurationState make_configuration_state(ConfigurationHistory history) {
+SharedConfigurationState make_configuration_state(ConfigurationHistory history,
+                                                  std::vector<PublicKey> frozen_keys) {
   check_rules_version(history.get_latest());
   Configuration configuration = history.get_latest();
   return std::make_shared<const ConfigurationState>(
-      ConfigurationState{std::move(configuration), std::move(history), std::nullopt});
+      ConfigurationState{std::move(configuration), std::move(history), std::nullopt, std::move(frozen_keys)});
 }
 
 void verify_configuration_state(const Configuration& genesis, const ConfigurationState& state) {
@@ -122,6 +131,10 @@ void validate_governance(const ConfigurationState& state, const SignedProposal& 
   verify_proposal_signatures(state.configuration, signed_proposal);
   state.history.validate_proposal(signed_proposal.proposal);
   check_rules_version(signed_proposal.proposal.configuration);
+  for (const MemberRecord& member : signed_proposal.proposal.configuration.members) {
+    if (!member.is_suspended && state.has_frozen_key(member.public_key))
+      throw create_frozen_key_error(member);
+  }
 }
 
 SharedConfigurationState apply_control_entries(const SharedConfigurationState& state, const FrameInput& input,

@@ -30,12 +30,17 @@ struct ConfigurationState {
   Configuration configuration;  // The latest of `history`.
   ConfigurationHistory history;
   std::optional<PendingChange> pending;
+  // The keys that suspended members have frozen, which no link shows. Only a manifest of version 3 encodes
+  // them.
+  std::vector<PublicKey> frozen_keys;
 
+  bool has_frozen_key(const PublicKey& key) const { return std::ranges::count(frozen_keys, key) > 0; }
   static auto tie_fields(auto& self) { return std::tie(self.configuration, self.history, self.pending); }
 };
 using SharedConfigurationState = std::shared_ptr<const ConfigurationState>;
 
-SharedConfigurationState make_configuration_state(ConfigurationHistory history);
+SharedConfigurationState make_configuration_state(ConfigurationHistory history,
+                                                  std::vector<PublicKey> frozen_keys = {});
 
 // Throws an Error unless the links of `state`, which is untrusted, prove all of it from `genesis`.
 void verify_configuration_state(const Configuration& genesis, const ConfigurationState& state);

@@ -9,6 +9,9 @@
 
 namespace lemark {
 
+// The version of every manifest with ConfigurationState::frozen_keys.
+constexpr uint8_t frozen_keys_manifest_version = 3;
+
 // The state at a snapshot point, apart from accounts and references.
 struct LedgerSummary {
   EntryId last_id;

@@ -7,7 +7,7 @@
 namespace lemark {
 
 uint64_t compute_configuration_checksum(const ConfigurationState& state) {
-  const Bytes encoded = encode_fields(state.configuration, state.pending);
+  const Bytes encoded = encode_fields(state.configuration, state.pending, state.frozen_keys);
   return XXH3_64bits(encoded.data(), encoded.size());
 }
 

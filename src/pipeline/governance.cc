@@ -46,6 +46,8 @@ void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback
     if (has_executed(state->history, signed_proposal.proposal)) {
       return callback(std::string(state->history.get_link(next.number)));
     }
+    if (const MemberRecord* member = verify_suspended_freeze(state->configuration, signed_proposal))
+      return record_frozen_key(*member, signed_proposal, callback);
     validate_governance(*state, signed_proposal);
     reject_weak_keys(next, state->configuration);
     reject_frozen_keys(state->history, next);
@@ -57,6 +59,21 @@ void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback
   proposer_.append_control_entry({EntryKind::governance, encode_fields(signed_proposal)});
   runtime_.environment.increment_counter("configuration_change_begun");
   request_ = {signed_proposal.proposal, std::move(callback)};
+}
+
+void Governance::record_frozen_key(const MemberRecord& member, const SignedProposal& signed_proposal,
+                                   const Callback<std::string>& callback) {
+  if (ledger_.get_configuration_state()->has_frozen_key(member.public_key)) return callback(std::string());
+  if (conditions_.get_format_version() < guarded_format_version) {
+    throw_error(
+        ErrorCode::permission_denied,
+        "the key of {} is NOT frozen, because a suspended member cannot freeze it until every replica "
+        "is upgraded; ask the governors to pass --rotate-key before they resume the member",
+        member.name);
+  }
+  spdlog::info("recording the frozen key of {}", member.name);
+  request_ = {signed_proposal.proposal, callback, member.public_key};
+  proposer_.append_control_entry({EntryKind::governance, encode_fields(signed_proposal)});
 }
 
 void Governance::append_configuration_entry(const PendingChange& pending) {
@@ -72,9 +89,12 @@ void Governance::append_configuration_entry(const PendingChange& pending) {
 }
 
 void Governance::answer_request() {
-  const ConfigurationHistory& history = ledger_.get_committed_configuration_state()->history;
+  const ConfigurationState& state = *ledger_.get_committed_configuration_state();
+  const ConfigurationHistory& history = state.history;
   const uint64_t number = request_->proposal.configuration.number;
-  if (has_executed(history, request_->proposal)) {
+  if (request_->frozen_key && state.has_frozen_key(*request_->frozen_key)) {
+    std::exchange(request_, std::nullopt)->callback(std::string());
+  } else if (has_executed(history, request_->proposal)) {
     std::exchange(request_, std::nullopt)->callback(std::string(history.get_link(number)));
   } else if (history.find_configuration(number) != nullptr || !consensus_.is_leader()) {
     std::exchange(request_, std::nullopt)

@@ -5,6 +5,7 @@
 #include "ledger/ledger.h"
 #include "pipeline/proposer.h"
 #include "protocol/leadership.h"
+#include "protocol/local_conditions.h"
 #include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
 
@@ -14,17 +15,18 @@ namespace lemark {
 // once the first has committed. Any later leader finishes a change that it finds in its log.
 class Governance : public Component {
  public:
-  Governance(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, ProtocolLog& log,
-             Leadership& leadership, Proposer& proposer)
+  Governance(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+             const Consensus& consensus, ProtocolLog& log, Leadership& leadership, Proposer& proposer)
       : Component(runtime),
+        conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         log_(log),
         leadership_(leadership),
         proposer_(proposer) {}
 
-  // The callback gets the link once the new configuration is committed. `overloaded` means that the change
-  // must wait, and says for what.
+  // The callback gets the link once the new configuration is committed, or an empty one once a suspended
+  // member's freeze is. `overloaded` means that the change must wait, and says for what.
   void submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback);
 
   void make_progress() override;
@@ -33,13 +35,17 @@ class Governance : public Component {
   struct Request {
     Proposal proposal;
     Callback<std::string> callback;
+    std::optional<PublicKey> frozen_key;  // Of a suspended member's freeze.
   };
 
   void check_readiness(const Configuration& next) const;
+  void record_frozen_key(const MemberRecord& member, const SignedProposal& signed_proposal,
+                         const Callback<std::string>& callback);
   void append_configuration_entry(const PendingChange& pending);
   void answer_request();
   void hand_over_if_demoted();
 
+  const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   ProtocolLog& log_;

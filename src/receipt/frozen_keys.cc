@@ -20,16 +20,19 @@ bool is_key_frozen(const ConfigurationHistory& history, const PublicKey& public_
   });
 }
 
+Error create_frozen_key_error(const MemberRecord& member) {
+  return {ErrorCode::invalid_argument,
+          fmt::format("the key of {} was frozen, so it may be stolen; pass --rotate-key with a new key too",
+                      member.name)};
+}
+
 void reject_frozen_keys(const ConfigurationHistory& history, const Configuration& next) {
   for (const MemberRecord& member : next.members) {
     const MemberRecord* previous = history.get_latest().find_member(member.name);
     const bool was_active =
         previous != nullptr && !previous->is_suspended && previous->public_key == member.public_key;
-    if (!member.is_suspended && !was_active && is_key_frozen(history, member.public_key)) {
-      throw_error(ErrorCode::invalid_argument,
-                  "the key of {} was frozen, so it may be stolen; pass --rotate-key with a new key too",
-                  member.name);
-    }
+    if (!member.is_suspended && !was_active && is_key_frozen(history, member.public_key))
+      throw create_frozen_key_error(member);
   }
 }
 

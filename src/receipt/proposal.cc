@@ -85,13 +85,24 @@ Proposal make_freeze_proposal(const Configuration& base, std::string_view member
   return proposal;
 }
 
-const MemberRecord* find_freezing_member(const Configuration& base, const SignedProposal& signed_proposal) {
+const MemberRecord* find_freezing_member(const Configuration& base, const SignedProposal& signed_proposal,
+                                         bool is_suspended) {
   if (signed_proposal.signatures.size() != 1) return nullptr;
   const MemberRecord* member = base.find_member(signed_proposal.signatures.front().name);
-  if (member == nullptr || member->is_suspended) return nullptr;
+  if (member == nullptr || member->is_suspended != is_suspended) return nullptr;
   const bool is_freeze =
       encode_fields(signed_proposal.proposal) == encode_fields(make_freeze_proposal(base, member->name));
   return is_freeze ? member : nullptr;
+}
+
+const MemberRecord* verify_suspended_freeze(const Configuration& base,
+                                            const SignedProposal& signed_proposal) {
+  const MemberRecord* member = find_freezing_member(base, signed_proposal, /*is_suspended=*/true);
+  if (member != nullptr) {
+    verify_party_signature(member->public_key, encode_proposal_message(signed_proposal.proposal),
+                           signed_proposal.signatures.front());
+  }
+  return member;
 }
 
 void add_signature(SignedProposal& signed_proposal, std::string_view name, const SigningKey& key) {

@@ -66,7 +66,11 @@ Proposal start_proposal(const Configuration& base);
 // The one proposal that a member can authorise alone: it suspends that member.
 Proposal make_freeze_proposal(const Configuration& base, std::string_view member_name);
 // Returns the member of `base` whose only signature makes `signed_proposal` a freeze, or nullptr.
-const MemberRecord* find_freezing_member(const Configuration& base, const SignedProposal& signed_proposal);
+const MemberRecord* find_freezing_member(const Configuration& base, const SignedProposal& signed_proposal,
+                                         bool is_suspended = false);
+// The freeze of a suspended member would change nothing, so it is no link: the ledger records the key
+// instead. Returns that member, or nullptr for any other proposal. Throws Error(bad_signature).
+const MemberRecord* verify_suspended_freeze(const Configuration& base, const SignedProposal& signed_proposal);
 
 // Adds the signature of the party `name`, or replaces its earlier one.
 void add_signature(SignedProposal& signed_proposal, std::string_view name, const SigningKey& key);

@@ -142,7 +142,7 @@ struct ReplicaComponents final : LocalConditions {
                            leader_monitor, link_monitor, backlog_monitor, block_cache};
   FrameAssembler frame_assembler{runtime, messenger, backlog_monitor, block_cache, frame_receiver};
   Proposer proposer{runtime, ledger, consensus, leader_monitor, log, leadership, log_writer, frame_log};
-  Governance governance{runtime, ledger, consensus, log, leadership, proposer};
+  Governance governance{runtime, *this, ledger, consensus, log, leadership, proposer};
   GroupInbox group_inbox{runtime, *this, ledger, consensus, messenger, leadership, proposer};
   GroupSender group_sender{runtime, *this, messenger, block_router, proposer};
 

@@ -47,6 +47,7 @@ SignedProposal verify_encoded_proposal(const ConfigurationHistory& history, Byte
                 "the proposal creates configuration {}, but the replica's current configuration is {}",
                 next.number, latest_number);
   }
+  if (verify_suspended_freeze(history.get_latest(), signed_proposal) != nullptr) return signed_proposal;
   // Former governors can still sign for an old configuration. Only a proposal that has executed gets further.
   const Configuration& base = has_executed(history, signed_proposal.proposal)
                                   ? *history.find_configuration(next.number - 1)

@@ -30,17 +30,22 @@ Bytes encode_manifest(const Manifest& manifest) {
   Manifest shortened = manifest;
   ConfigurationHistory& history = shortened.summary.configuration_state.history;
   history = history.copy_prefix(0);
-  return encode_fields(version, shortened, manifest.link_pieces);
+  if (version == 2) return encode_fields(version, shortened, manifest.link_pieces);
+  return encode_fields(version, shortened, manifest.link_pieces,
+                       manifest.summary.configuration_state.frozen_keys);
 }
 
 Manifest parse_manifest(ByteView encoded) {
   ByteReader reader(encoded);
   const auto version = reader.read_value<uint8_t>();
   if (version == 0 || version > max_manifest_version)
-    throw_error(ErrorCode::invalid_argument, "manifest version is {}, expected 1 or 2", version);
+    throw_error(ErrorCode::invalid_argument, "manifest version is {}, expected 1 to {}", version,
+                max_manifest_version);
   auto manifest = reader.read_value<Manifest>();
   manifest.summary.manifest_version = version;
-  if (version == 2) reader.read_fields(manifest.link_pieces);
+  if (version >= 2) reader.read_fields(manifest.link_pieces);
+  if (version >= frozen_keys_manifest_version)
+    reader.read_fields(manifest.summary.configuration_state.frozen_keys);
   reader.expect_end();
   if (manifest.summary.configuration_state.history.find_configuration(0) == nullptr)
     throw_error(ErrorCode::invalid_argument, "the manifest has no genesis");
@@ -84,7 +89,7 @@ void load_links(Manifest& manifest, const ConfigurationHistory& known, const Pie
     throw_error(ErrorCode::bad_signature, "configuration {} does not follow from genesis",
                 state.configuration.number);
   }
-  state = *make_configuration_state(std::move(history));
+  state = *make_configuration_state(std::move(history), state.frozen_keys);
 }
 
 Manifest verify_manifest(const ConfigurationHistory& known, const SnapshotProof& proof,

@@ -7,7 +7,7 @@
 
 namespace lemark {
 
-constexpr uint8_t max_manifest_version = 2;
+constexpr uint8_t max_manifest_version = frozen_keys_manifest_version;
 
 constexpr size_t max_manifest_bytes = size_t{64} << 20;
 
@@ -46,8 +46,8 @@ std::vector<PieceId> write_link_pieces(const PieceStore& store, const Configurat
 
 // Returns the content of a piece, verified against its digest.
 using PieceReader = std::function<Bytes(const PieceId&)>;
-// Sets the configuration history of a manifest of version 2. Links beyond `known` are verified. Without
-// `read_piece`, the links are those of `known`, which prove the same configurations.
+// Sets the configuration history of a manifest of version 2 or later. Links beyond `known` are verified.
+// Without `read_piece`, the links are those of `known`, which prove the same configurations.
 void load_links(Manifest& manifest, const ConfigurationHistory& known, const PieceReader& read_piece);
 
 // Returns the manifest if it derives from `known` and `proof` certifies it. Only `known` is trusted. Throws

@@ -1,12 +1,16 @@
 """A key that governors have replaced, or that its member has frozen, neither reads later state nor pays."""
 
 import shutil
+import uuid
 from contextlib import suppress
 
 import grpc
+import pytest
 
+from lemark import Transfer
 from lemark.v1.ledger_pb2 import GetBalanceRequest, ReadRequest
 from support.governance import apply_change, generate_party_key, propose_change, run_transfer
+from support.programs import run_lemark, wait_until
 from support.raw_client import RawClient
 
 
@@ -48,7 +52,40 @@ def test_frozen_key_never_pays_again(cluster, tmp_path):
     assert "SETTLED" in run_transfer(cluster, "bank01", "bank02").stdout
 
 
-def test_freeze_of_a_suspended_member_reports_that_it_has_no_effect(cluster):
-    apply_change(cluster, "--suspend-member", "bank01")
-    result = cluster.run_command("governance", "freeze", "--as", "bank01", check=False)
-    assert result.returncode != 0 and "NOT frozen" in result.stderr
+def restart_from_new_snapshots(cluster):
+    def count_snapshots():
+        names = cluster.get_replica_names()
+        return [cluster.get_metric(name, "lemark_events_total", event="snapshot_certified") for name in names]
+
+    # The first that is certified may have begun earlier.
+    expected_count = max(count_snapshots()) + 2
+
+    def submit_and_check():
+        transfers = (Transfer(uuid.uuid4().hex, "bank03", "bank04", 1, "EUR") for _ in range(100))
+        client.submit_transfers(transfers)
+        return min(count_snapshots()) >= expected_count
+
+    client = cluster.connect_client("bank03")
+    wait_until(submit_and_check, "every replica has certified two snapshots")
+    cluster.stop_all()
+    cluster.start_all()
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["running", "from_snapshot"])
+def test_key_that_a_suspended_member_freezes_never_pays_again(start_cluster, tmp_path, is_restored):
+    cluster = start_cluster(settings={"snapshot_interval_entry_count": 100})
+    number = apply_change(cluster, "--suspend-member", "bank01")
+    resumption_path = propose_change(cluster, "--resume-member", "bank01")
+    for _ in range(2):
+        assert cluster.run_json("governance", "freeze", "--as", "bank01")["configuration_number"] == number
+    if is_restored:
+        restart_from_new_snapshots(cluster)
+    assert "was frozen" in cluster.run_command("governance", "submit", resumption_path, check=False).stderr
+    assert "suspended" in run_transfer(cluster, "bank01", "bank02").stderr
+
+    key_path, public_path = generate_party_key(tmp_path, "member", "bank01")
+    apply_change(cluster, "--rotate-key", public_path, "--resume-member", "bank01")
+    shutil.copy(key_path, cluster.directory / "keys")
+    assert "SETTLED" in run_transfer(cluster, "bank01", "bank02").stdout
+    cluster.stop_all()
+    run_lemark("audit", "--genesis", cluster.genesis_path, cluster.directory / "data/r0")

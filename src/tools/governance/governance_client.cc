@@ -56,13 +56,15 @@ ConfigurationHistory GovernanceClient::fetch_configurations() {
   throw create_timeout_error(timeout_, last_failure);
 }
 
-void GovernanceClient::call_submit(ReplicaId replica, const SignedProposal& step) {
+bool GovernanceClient::call_submit(ReplicaId replica, const SignedProposal& step) {
   v1::SubmitProposalRequest request;
   request.set_signed_proposal(std::string(to_string_view(encode_fields(step))));
   const auto response = call_replica<v1::SubmitProposalResponse>(client_, replica, submit_call_timeout,
                                                                  "Ledger/SubmitProposal", request);
+  if (response.link().empty()) return false;
   client_.get_context().extend_configurations(step.proposal.configuration.number,
                                               {{to_bytes(to_byte_view(response.link()))}});
+  return true;
 }
 
 bool GovernanceClient::is_applied(const SignedProposal& step) const {
@@ -85,7 +87,8 @@ void GovernanceClient::submit_proposal(const SignedProposal& step,
     if (is_applied(step)) return;
     for (const ReplicaRecord& replica : history.get_latest().replicas) {
       try {
-        call_submit(replica.id, step);
+        if (!call_submit(replica.id, step) && verify_suspended_freeze(history.get_latest(), step) != nullptr)
+          return;
         if (is_applied(step)) return;
       } catch (const Error& error) {
         if (!is_retryable(error)) throw;

@@ -18,13 +18,14 @@ class GovernanceClient {
   // Extends it from `replica` alone. Returns true if that knows no later configuration.
   bool fetch_page(ReplicaId replica);
 
-  // Returns once the configuration of `step` is committed, at once if it already is. Calls report_delay
+  // Returns once `step` is committed, at once if its configuration already is. Calls report_delay
   // with each new reason for waiting, such as a learner that has not caught up.
   void submit_proposal(const SignedProposal& step,
                        const std::function<void(std::string_view)>& report_delay = {});
 
  private:
-  void call_submit(ReplicaId replica, const SignedProposal& step);
+  // Returns whether the answer has a link.
+  bool call_submit(ReplicaId replica, const SignedProposal& step);
   // Throws if the history has another configuration with the number of `step`.
   bool is_applied(const SignedProposal& step) const;
 

@@ -97,25 +97,22 @@ void run_freeze_command(const CommandOptions& options) {
   const Identity member = load_identity(options.connection, "");
   const auto client = connect_client(options.connection, "");
   GovernanceClient governance(*client, options.connection.get_timeout());
+  std::optional<uint64_t> submitted_base;
   // Another change can take the next configuration number first.
   for (int attempt_count = 1;; ++attempt_count) {
     const ConfigurationHistory history = governance.fetch_configurations();
-    SignedProposal freeze{make_freeze_proposal(history.get_latest(), member.name), {}};
-    const MemberRecord& record = *history.get_latest().find_member(member.name);
-    if (record.is_suspended) {
-      if (!is_key_frozen(history, record.public_key)) {
-        throw_error(
-            ErrorCode::permission_denied,
-            "the key of {} is NOT frozen, because governors have suspended the member and can resume it "
-            "with this key; ask them to pass --rotate-key first",
-            member.name);
-      }
+    const Configuration& base = history.get_latest();
+    SignedProposal freeze{make_freeze_proposal(base, member.name), {}};
+    const MemberRecord& record = *base.find_member(member.name);
+    // The freeze of a suspended member commits without a new configuration.
+    if (record.is_suspended && (submitted_base == base.number || is_key_frozen(history, record.public_key))) {
       const std::filesystem::path path = get_history_path(options.connection);
       return report_history(history, path, try_save_history(history, path), options.use_json);
     }
     add_signature(freeze, member.name, member.key);
     try {
       governance.submit_proposal(freeze);
+      submitted_base = base.number;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::invalid_argument || attempt_count >= max_freeze_attempt_count) throw;
     }
