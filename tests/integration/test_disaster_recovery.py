@@ -7,7 +7,13 @@ from datetime import datetime, timedelta, timezone
 import pytest
 
 from lemark import Status, Transfer
-from support.governance import apply_change, run_transfer, sign_proposal, verify_receipt_file
+from support.governance import (
+    apply_change,
+    generate_party_key,
+    run_transfer,
+    sign_proposal,
+    verify_receipt_file,
+)
 from support.history import (
     SMALL_HISTORY,
     check_receipts,
@@ -201,6 +207,20 @@ def test_transfer_expired_under_a_lost_window_stays_expired(cluster, tmp_path):
     recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
     assert cluster.connect_client("bank01").submit_transfer(transfer).status == Status.EXPIRED
     assert get_balance(cluster) == 100
+
+
+def test_key_that_a_lost_configuration_has_revoked_stays_revoked(cluster, tmp_path):
+    pay_once(cluster, "kept", tmp_path)
+    kept_index = cluster.connect_client("bank01").get_status("kept").receipt.index
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept_index)
+    key_path, public_path = generate_party_key(tmp_path, "member", "bank01")
+    apply_change(cluster, "--rotate-key", public_path)
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    assert "through configuration 1" in (cluster.directory / "recovery-r3.toml").read_text()
+    assert run_transfer(cluster, "bank01", "bank02").returncode != 0
+    shutil.copy(key_path, cluster.directory / "keys")
+    run_transfer(cluster, "bank01", "bank02", check=True)
 
 
 def test_a_recovery_whose_resume_time_is_in_the_future_settles_transfers(cluster, tmp_path):

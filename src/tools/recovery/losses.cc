@@ -37,14 +37,34 @@ LogIndex find_common_index(const AuditedLedger& ledger, const StoredSnapshot& sn
 
 }  // namespace
 
+std::vector<const Configuration*> list_lost_configurations(const ConfigurationHistory& known_configurations,
+                                                           const ConfigurationHistory& salvaged) {
+  // The governors of a later recovery have decided what to keep of such a history.
+  if (has_further_recoveries(salvaged, known_configurations)) return {};
+  std::vector<const Configuration*> lost = known_configurations.list_configurations();
+  std::erase_if(lost, [&](const Configuration* known) {
+    const Configuration* kept = salvaged.find_configuration(known->number);
+    return kept != nullptr && *kept == *known;
+  });
+  return lost;
+}
+
 Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selected,
                    const ConfigurationHistory& history) {
   Losses losses{.last_kept_index = selected.last_index};
   for (const AuditedLedger& ledger : replayed.ledgers) add_source_losses(ledger, selected, history, losses);
   for (const RecoveryBase& candidate : replayed.snapshots) {
     const StoredSnapshot& snapshot = *candidate.snapshot;
-    if (selected.contains_checkpoint(snapshot.get_checkpoint()) || is_discarded_snapshot(history, snapshot))
+    if (is_discarded_snapshot(history, snapshot)) continue;
+    if (selected.contains_checkpoint(snapshot.get_checkpoint())) {
+      const Checkpoint& certified = candidate.proof.certificate.checkpoint;
+      if (certified.id.index > selected.last_index && !find_discarding_recovery(history, certified)) {
+        losses.by_disaster.push_back(
+            fmt::format("entries {} to {} committed, but {} has only their certificate",
+                        selected.last_index + 1, certified.id.index, candidate.directory.string()));
+      }
       continue;
+    }
     const LogIndex common_index = find_common_index(selected, snapshot);
     losses.by_damage.push_back(
         fmt::format("the snapshot of {} shows that entries {} to {} committed, but no source holds them",
@@ -69,6 +89,11 @@ Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selecte
     losses.by_disaster.push_back(
         fmt::format("no source holds the earlier recovery from {}, so it is discarded with all later entries",
                     format_transaction_id(list_recoveries(history).back().resume_id)));
+  } else if (const auto lost = list_lost_configurations(history, *selected.history); !lost.empty()) {
+    losses.by_disaster.push_back(
+        fmt::format("entries {} and later committed, through configuration {}, but no source holds them; the "
+                    "proposal repeats the changes of --history",
+                    selected.last_index + 1, lost.back()->number));
   }
   return losses;
 }

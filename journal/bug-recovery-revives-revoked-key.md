@@ -1,0 +1,11 @@
+# A disaster recovery brought a revoked key back
+
+**Found by** an independent tester (a model) of the operator's tools. A recovery from a backup older than a key rotation listed no loss, and the old key paid again, although `--history` proved the rotation.
+
+**Cause.** `prepare` started from the salvaged configuration, and compared `--history` with it only for recoveries.
+
+**Fix.** The proposal starts from the latest configuration of `--history`, so governors see and sign the lost changes again, and `losses` names them. It also names the entries that only a snapshot's certificate shows.
+
+**Cost.** The same sources give another proposal with another `--history`. A change that no history file has is still lost, and so is a freeze by a suspended member that no source holds.
+
+**Test.** `test_key_that_a_lost_configuration_has_revoked_stays_revoked`.
