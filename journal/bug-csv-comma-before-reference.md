@@ -4,6 +4,8 @@
 
 **Cause.** The reader tolerates surplus empty fields where a shifted value would fail the check of the next required column. `reference` is required, but accepts any text.
 
-**Fix.** The column after `reference` decides in that case. **Cost.** A file with that order of columns needs the same number of fields in each row as in its header.
+With semicolons, an unquoted one in a note before the amount, or an omitted note, moved another number into the amount in the same way.
 
-**Test.** `RefusesAnUnquotedCommaThatSpillsIntoTheReference`.
+**Fix.** The column after `reference` decides, and a text before the amount counts like a comma in it. **Cost.** A file with such an order of columns needs the same number of fields in each row as in its header.
+
+**Tests.** `RefusesAnUnquotedCommaThatSpillsIntoTheReference` and `RefusesARowWhoseTextMovesAnotherValueIntoTheAmount`.

@@ -147,15 +147,20 @@ CsvHeader read_header(std::string_view text, InstructionChecker& checker) {
   return header;
 }
 
-// An unquoted comma in an amount moves part of it into the next field, and every later value too. That always
-// fails a check if the next column is unnamed, or required and not `reference`, which accepts any text. It
-// also does if the reference then moves into such a column. Otherwise only the field count reveals it.
-bool requires_exact_field_count(const CsvHeader& header) {
-  size_t next_index = *header.field_indexes[amount] + 1;
-  if (next_index == header.field_indexes[reference]) ++next_index;
+// Whether a value that has moved into column `index` always fails a check. A reference may be any text.
+bool is_checked_column(const CsvHeader& header, size_t index) {
   const auto required_indexes = std::span(header.field_indexes).first(required_column_count);
-  return header.delimiter == ',' && next_index < header.names.size() && !header.names[next_index].empty() &&
-         std::ranges::find(required_indexes, next_index) == required_indexes.end();
+  return index >= header.names.size() || header.names[index].empty() ||
+         (index != header.field_indexes[reference] && std::ranges::count(required_indexes, index) > 0);
+}
+
+// An unquoted delimiter or an omitted field moves every later value. Only the field count reveals that if it
+// can happen in the amount, or in a text directly before it, and no checked column follows.
+bool requires_exact_field_count(const CsvHeader& header) {
+  const size_t amount_index = *header.field_indexes[amount];
+  const size_t next_index = amount_index + (header.field_indexes[reference] == amount_index + 1 ? 2 : 1);
+  const bool follows_text = amount_index > 0 && !is_checked_column(header, amount_index - 1);
+  return (header.delimiter == ',' || follows_text) && !is_checked_column(header, next_index);
 }
 
 void check_field_count(const CsvHeader& header, const std::vector<std::string>& fields) {
@@ -172,7 +177,7 @@ void check_field_count(const CsvHeader& header, const std::vector<std::string>& 
   }
 }
 
-// A spreadsheet rounds a long numeric reference, and the transfer would be paid again under the new one.
+// A spreadsheet can replace a reference, and the transfer would be paid again under the right one.
 void check_reference(const std::string& text) {
   static const std::regex scientific_notation(R"(\d([.,]\d+)?[Ee]\+\d+|\d[.,]\d+[Ee]\d+)");
   if (text.size() <= max_reference_bytes && text.find_first_of("+.,") != std::string::npos &&
@@ -180,6 +185,13 @@ void check_reference(const std::string& text) {
     throw_error(ErrorCode::invalid_argument,
                 "reference {} is a number that a spreadsheet has rounded; format the column as text",
                 quote_text(text));
+  }
+  // Such as #N/A, #REF! and their translations, or a column that is too narrow.
+  static const std::regex error_value(R"(#\S+[!?]|#N/?[A-Z]|##+|Err:\d{3})");
+  if (text.size() <= max_reference_bytes && (text.starts_with('#') || text.starts_with("Err:")) &&
+      std::regex_match(text, error_value)) {
+    throw_error(ErrorCode::invalid_argument,
+                "reference {} is a spreadsheet's error value; repair its formula", quote_text(text));
   }
 }
 

@@ -88,6 +88,25 @@ TEST_F(CsvReader, RefusesAnUnquotedCommaThatSpillsIntoTheReference) {
   EXPECT_EQ(read_instructions(names + row + "12,a,").size(), 1U);
 }
 
+TEST_F(CsvReader, RefusesARowWhoseTextMovesAnotherValueIntoTheAmount) {
+  const std::string start =
+      "reference;created_at;debtor_account;creditor_account;currency;note;amount;balance\n"
+      "a;2027-01-05;bank01;bank02;EUR;";
+  options.ignored_columns = {"note", "balance"};
+  EXPECT_ERROR(read_instructions(start + "Invoice 12; 13;100.00;"), invalid_argument, "line 2: the row's");
+  EXPECT_ERROR(read_instructions(start + "100.00;999.00"), invalid_argument, "line 2: the row's");
+  EXPECT_EQ(read_instructions(start + ";100.00;999.00").size(), 1U);
+}
+
+TEST_F(CsvReader, RefusesASpreadsheetErrorAsReference) {
+  const std::string start =
+      "created_at,debtor_account,creditor_account,amount,currency,reference\n"
+      "2027-01-05,bank01,bank02,1,EUR,";
+  for (const char* text : {"#N/A", "#NV", "#REF!", "#DIV/0!", "#NAME?", "####", "Err:502"})
+    EXPECT_ERROR(read_instructions(start + text), invalid_argument, "error value");
+  EXPECT_EQ(read_instructions(start + "#4711").size(), 1U);
+}
+
 TEST_F(CsvReader, ReportsSeveralErrorsAndStopsAtTheLimit) {
   std::string text = header;
   for (int index = 0; index < 100; ++index) text += "a,never,bank01,bank02,1,EUR\n";
