@@ -103,8 +103,8 @@ TEST_F(CsvReader, RefusesASpreadsheetErrorAsReference) {
       "created_at,debtor_account,creditor_account,amount,currency,reference\n"
       "2027-01-05,bank01,bank02,1,EUR,";
   for (const char* text : {"#N/A", "#NV", "#REF!", "#DIV/0!", "#NAME?", "####", "Err:502"})
-    EXPECT_ERROR(read_instructions(start + text), invalid_argument, "error value");
-  EXPECT_EQ(read_instructions(start + "#4711").size(), 1U);
+    EXPECT_ERROR(read_instructions(start + text + "\n"), invalid_argument, "error value");
+  EXPECT_EQ(read_instructions(start + "#4711\n").size(), 1U);
 }
 
 TEST_F(CsvReader, ReportsSeveralErrorsAndStopsAtTheLimit) {
