@@ -177,6 +177,7 @@ begin
              & !is_at_least(checkpoint_term, checkpoint_index, gaps.restored[voter].term,
                             gaps.restored[voter].index))) then
       record_vote(voter, term, candidate, checkpoint_term, checkpoint_index);
+      record_confirmed_vote(voter, term, candidate, checkpoint_index);
     end;
   end;
 end;
@@ -186,6 +187,21 @@ function assume_voted(term: Term; candidate: Replica; checkpoint_term: Term; che
 begin
   rebuild_votes(term, candidate, checkpoint_term, checkpoint_index, voters);
   return was_voted(term, candidate, checkpoint_term, checkpoint_index, voters);
+end;
+
+-- A gap can hide a voter's confirmation, and its grant of the vote.
+function assume_election_tolerant(term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index;
+                                  voters: ReplicaSet): boolean;
+begin
+  rebuild_votes(term, candidate, checkpoint_term, checkpoint_index, voters);
+  for voter: Replica do
+    if voter != candidate & contains_replica(voters, voter) & has_gap_in_term(voter, term) then
+      record_grant(voter, term, candidate);
+    end;
+  end;
+  return was_election_tolerant(term, candidate, checkpoint_term, checkpoint_index, voters)
+    | (checkpoint_term > 0 & history.proposals[checkpoint_term][checkpoint_index].quorum.voters = 0
+       & has_leader_gap(checkpoint_term));
 end;
 
 -- Replays a become_leader in a bounded tail, if a quorum had saved its votes for the candidate.
@@ -289,6 +305,7 @@ begin
          | (!gaps.is_limited_to_tails
             & is_at_least(gaps.ended[signer].signed_term, gaps.ended[signer].signed_index, term, index))) then
       record_cosignature(signer, term, index, history.proposals[term][index].root);
+      record_confirmed_cosignature(signer, term, index);
       if is_at_least(term, index, gaps.rebuilt_term, gaps.rebuilt_index) then
         gaps.rebuilt_term := term;
         gaps.rebuilt_index := index;
@@ -357,6 +374,8 @@ end;
 
 -- No missing event can make these guards true.
 function assume_genesis_shared(voters: ReplicaSet): boolean; begin return false; end;
+function assume_signer_current(replica: Replica): boolean; begin return false; end;
+function assume_no_other_rolled_back(replica: Replica): boolean; begin return false; end;
 function assume_recovery_shared(term: Term; index: Index): boolean; begin return false; end;
 function assume_recovery_reached(index: Index): boolean; begin return false; end;
 function assume_nonce_unused(requester: Replica; nonce: Nonce): boolean; begin return false; end;

@@ -15,6 +15,9 @@
 -- Each checkpoint has a quorum: a majority of `voters` and a majority of `next_voters`. The two sets are
 -- equal except during a change of the voters. A replica uses the quorum of its last checkpoint, committed
 -- or not.
+--
+-- A process that cannot show that its signer state is the latest is *unconfirmed*. It answers no barrier, and a
+-- quorum that counts its vote or co-signature must remain one without it. So one replica's disks may be rolled back.
 
 const
   REPLICA_COUNT: 3;
@@ -28,6 +31,7 @@ const
   ENABLE_SPLIT_VOTES: false;
   ENABLE_UNSIGNED_TAILS: false;
   ENABLE_SIGNER_LOSS: false;
+  ENABLE_ROLLBACKS: false;
   ENABLE_SNAPSHOTS: false;
   ENABLE_READS: false;
   ENABLE_CONCURRENT_READS: false;
@@ -103,7 +107,7 @@ type
     signer: SignerState;        -- In memory.
     saved_signer: SignerState;  -- On disk.
     is_signer_lost: boolean;
-    nonce: Nonce;               -- While the signer state is lost: the nonce, and its entry once found.
+    nonce: Nonce;               -- While the signer state is lost or unconfirmed: the nonce, and its entry once found.
     nonce_term: Term;
     nonce_index: Index;
     is_loss_pending: boolean;   -- From lose_signer until an intact state is known to be on disk.
@@ -132,6 +136,7 @@ type
     is_barrier_suspended: array [Nonce] of boolean;
     absent_reference: Reference;  -- The latest that a search of the committed history did not find.
     finished_nonce: Nonce;      -- The highest nonce of a barrier that this process has finished.
+    is_unconfirmed: boolean;
   end;
 
   History: record
@@ -144,6 +149,7 @@ type
     ballots: array [Term] of array [Replica] of array [Index] of record
       checkpoint_term: Term;
       voters: ReplicaSet;
+      unconfirmed_voters: ReplicaSet;  -- Those that have sent the vote only while they were unconfirmed.
     end;
     -- Each term's entries follow its base, so these records form the tree of all logs.
     terms: array [Term] of record
@@ -159,6 +165,8 @@ type
       quorum: Quorum;
       signers: ReplicaSet;
       witnesses: ReplicaSet;    -- The replicas that have denied it.
+      -- Those that have co-signed it only while they were unconfirmed. `signers` omits one whose state was stale.
+      unconfirmed_signers: ReplicaSet;
     end;
     nonce_entries: array [Term] of array [Index] of record
       requesters: ReplicaSet;
@@ -178,6 +186,12 @@ type
     state_digests: array [Index] of StateDigest;
     last_state_index: Index;
     snapshot_digests: array [Index] of StateDigest;
+    is_unconfirmed: array [Replica] of boolean;
+    -- By unconfirmed candidate and term: the replicas that have granted their vote since its process started.
+    fresh_voters: array [Replica] of array [Term] of ReplicaSet;
+    has_rollback: boolean;
+    rolled_back_replica: Replica;
+    is_rollback_pending: boolean;  -- Its signer state is *stale*: rolled back, and not confirmed or lost since.
   end;
 
 var
@@ -204,9 +218,19 @@ begin
   return (members + 0) | (1 << replica);
 end;
 
+function remove_replica(members: ReplicaSet; replica: Replica): ReplicaSet;
+begin
+  return intersect_sets(ALL_REPLICAS - (1 << replica), members);
+end;
+
 function contains_replica(members: ReplicaSet; replica: Replica): boolean;
 begin
   return intersect_sets(members, 1 << replica) != 0;
+end;
+
+function contains_all(members: ReplicaSet; subset: ReplicaSet): boolean;
+begin
+  return intersect_sets(members, subset) = subset;
 end;
 
 function count_replicas(members: ReplicaSet): OptionalReplica;
@@ -232,6 +256,16 @@ function contains_quorum(members: ReplicaSet; quorum: Quorum): boolean;
 begin
   return contains_majority(members, quorum.voters)
     & (quorum.next_voters = quorum.voters | contains_majority(members, quorum.next_voters));
+end;
+
+-- Whether `members` remain a quorum without any one of them that is in `unconfirmed`.
+function tolerates_rollback(members: ReplicaSet; unconfirmed: ReplicaSet; quorum: Quorum): boolean;
+begin
+  return unconfirmed = 0
+    | forall replica: Replica do
+        contains_replica(unconfirmed, replica) & contains_replica(members, replica) ->
+          contains_quorum(remove_replica(members, replica), quorum)
+      end;
 end;
 
 function is_voter(replica: Replica; quorum: Quorum): boolean;
@@ -439,6 +473,30 @@ begin
   forget_discarded_signer(self);
 end;
 
+procedure load_signer(self: Replica; term: Term; vote: OptionalReplica; mark_term: Term; mark_index: Index;
+                      signed_term: Term; signed_index: Index);
+begin
+  reset_volatile_state(self);
+  reset_log(self, 0, 0, 0);
+  replicas[self].is_signer_lost := false;
+  replicas[self].is_unconfirmed := false;
+  replicas[self].signer.term := term;
+  replicas[self].signer.vote := vote;
+  replicas[self].signer.mark_term := mark_term;
+  replicas[self].signer.mark_index := mark_index;
+  replicas[self].signer.signed_term := signed_term;
+  replicas[self].signer.signed_index := signed_index;
+  replicas[self].finished_nonce := 0;
+  mark_signer_saved(self);
+end;
+
+procedure set_nonce(self: Replica; nonce: Nonce);
+begin
+  replicas[self].nonce := nonce;
+  replicas[self].nonce_term := 0;
+  replicas[self].nonce_index := 0;
+end;
+
 procedure set_mark(self: Replica; term: Term; index: Index);
 begin
   replicas[self].signer.mark_term := term;
@@ -464,6 +522,22 @@ function is_vouched_for(term: Term; index: Index; is_checkpoint: boolean): boole
 begin
   return index < history.resume_index | history.resume_index = 0
     | (index = history.resume_index & term = history.resume_term & is_checkpoint);
+end;
+
+function is_signer_stale(replica: Replica): boolean;
+begin
+  return history.is_rollback_pending & history.rolled_back_replica = replica;
+end;
+
+function was_signer_current(replica: Replica): boolean;
+begin
+  return !is_signer_stale(replica);
+end;
+
+-- The promises hold if the disks of only one replica are ever rolled back, any number of times.
+function was_no_other_rolled_back(replica: Replica): boolean;
+begin
+  return !history.has_rollback | history.rolled_back_replica = replica;
 end;
 
 function was_genesis_shared(voters: ReplicaSet): boolean;
@@ -517,6 +591,27 @@ begin
     & intersect_sets(history.ballots[term][candidate][checkpoint_index].voters, voters) = voters;
 end;
 
+function is_checkpoint_quorum(members: ReplicaSet; term: Term; index: Index): boolean;
+begin
+  return term = 0 ? contains_majority(members, history.genesis_voters)
+                  : contains_quorum(members, history.proposals[term][index].quorum);
+end;
+
+-- The voters remain a quorum without any one that is unconfirmed. An unconfirmed candidate may have forgotten that it
+-- has led this term, so it needs a quorum of votes that were granted to its current process.
+function was_election_tolerant(term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index;
+                               voters: ReplicaSet): boolean;
+begin
+  return forall voter: Replica do
+      contains_replica(history.ballots[term][candidate][checkpoint_index].unconfirmed_voters, voter)
+      & contains_replica(voters, voter) ->
+        is_checkpoint_quorum(remove_replica(voters, voter), checkpoint_term, checkpoint_index)
+    end
+    & (history.is_unconfirmed[candidate] ->
+       is_checkpoint_quorum(intersect_sets(history.fresh_voters[candidate][term], voters), checkpoint_term,
+                            checkpoint_index));
+end;
+
 -- A candidate's own vote is its request.
 function was_vote_requested(term: Term; candidate: Replica; checkpoint_term: Term;
                             checkpoint_index: Index): boolean;
@@ -568,7 +663,11 @@ end;
 
 function was_cosigned(term: Term; index: Index; signers: ReplicaSet): boolean;
 begin
-  return precedes_recovery(term) | intersect_sets(history.proposals[term][index].signers, signers) = signers;
+  return precedes_recovery(term)
+    | (contains_all(history.proposals[term][index].signers,
+                    intersect_sets(ALL_REPLICAS - history.proposals[term][index].unconfirmed_signers, signers))
+       & tolerates_rollback(signers, history.proposals[term][index].unconfirmed_signers,
+                            history.proposals[term][index].quorum));
 end;
 
 function was_certified(term: Term; index: Index): boolean;
@@ -688,14 +787,57 @@ begin
   history.snapshot_indexes[replica] := index;
 end;
 
+procedure clear_suspicion(replica: Replica);
+begin
+  history.is_unconfirmed[replica] := false;
+  clear history.fresh_voters[replica];
+  if is_signer_stale(replica) then
+    history.is_rollback_pending := false;
+  end;
+end;
+
+procedure record_confirmation(replica: Replica);
+begin
+  clear_suspicion(replica);
+end;
+
+procedure record_suspicion(replica: Replica);
+begin
+  history.is_unconfirmed[replica] := true;
+  clear history.fresh_voters[replica];
+end;
+
+procedure record_rollback(replica: Replica);
+begin
+  history.is_unconfirmed[replica] := true;
+  history.has_rollback := true;
+  history.rolled_back_replica := replica;
+  history.is_rollback_pending := true;
+end;
+
 procedure record_restart(replica: Replica; is_new_process: boolean);
 begin
   if is_new_process then
     clear history.finished_barriers[replica];
+    clear_suspicion(replica);
   end;
+  clear history.fresh_voters[replica];
   if history.restart_count < MAX_RESTART_COUNT then
     history.restart_count := history.restart_count + 1;
   end;
+end;
+
+procedure record_grant(voter: Replica; term: Term; candidate: Replica);
+begin
+  if history.is_unconfirmed[candidate] then
+    history.fresh_voters[candidate][term] := add_replica(history.fresh_voters[candidate][term], voter);
+  end;
+end;
+
+procedure record_confirmed_vote(voter: Replica; term: Term; candidate: Replica; checkpoint_index: Index);
+begin
+  history.ballots[term][candidate][checkpoint_index].unconfirmed_voters :=
+    remove_replica(history.ballots[term][candidate][checkpoint_index].unconfirmed_voters, voter);
 end;
 
 procedure record_vote(voter: Replica; term: Term; candidate: Replica; checkpoint_term: Term;
@@ -704,6 +846,13 @@ begin
   if history.ballots[term][candidate][checkpoint_index].checkpoint_term != checkpoint_term then
     history.ballots[term][candidate][checkpoint_index].checkpoint_term := checkpoint_term;
     history.ballots[term][candidate][checkpoint_index].voters := 0;
+    history.ballots[term][candidate][checkpoint_index].unconfirmed_voters := 0;
+  end;
+  if !history.is_unconfirmed[voter] then
+    record_confirmed_vote(voter, term, candidate, checkpoint_index);
+  elsif !contains_replica(history.ballots[term][candidate][checkpoint_index].voters, voter) then
+    history.ballots[term][candidate][checkpoint_index].unconfirmed_voters :=
+      add_replica(history.ballots[term][candidate][checkpoint_index].unconfirmed_voters, voter);
   end;
   history.ballots[term][candidate][checkpoint_index].voters :=
     add_replica(history.ballots[term][candidate][checkpoint_index].voters, voter);
@@ -739,12 +888,27 @@ begin
   history.nonce_entries[term][index].nonce := nonce;
 end;
 
--- Commit is the existence of a certificate, so it is derived here from the emitted co-signatures.
+procedure record_confirmed_cosignature(signer: Replica; term: Term; index: Index);
+begin
+  history.proposals[term][index].unconfirmed_signers :=
+    remove_replica(history.proposals[term][index].unconfirmed_signers, signer);
+end;
+
+-- Commit is the existence of a certificate, so it is derived here from the emitted co-signatures. No certificate
+-- rests on that of a stale signer.
 procedure record_cosignature(signer: Replica; term: Term; index: Index; root: Root);
 begin
   assert was_proposed(term, index, root) "P5: a co-signed root is the one that the leader proposed";
-  history.proposals[term][index].signers := add_replica(history.proposals[term][index].signers, signer);
-  if was_certified(term, index) then
+  if !history.is_unconfirmed[signer] then
+    record_confirmed_cosignature(signer, term, index);
+  elsif !contains_replica(history.proposals[term][index].signers, signer) then
+    history.proposals[term][index].unconfirmed_signers :=
+      add_replica(history.proposals[term][index].unconfirmed_signers, signer);
+  end;
+  if !is_signer_stale(signer) then
+    history.proposals[term][index].signers := add_replica(history.proposals[term][index].signers, signer);
+  end;
+  if !is_signer_stale(signer) & was_certified(term, index) then
     if is_at_least(term, index, history.certified_term, history.certified_index) then
       assert was_entry_in_log(history.certified_term, history.certified_index, term, index)
         "P2: a certified checkpoint extends the previous one";
@@ -992,19 +1156,86 @@ ruleset self: Replica; term: Term; vote: OptionalReplica; mark_term: Term; mark_
        | (replicas[self].has_discarded_signer
           & is_signer_between(replicas[self].discarded_saved_signer, replicas[self].discarded_signer,
                               term, vote, mark_term, mark_index, signed_term, signed_index)))
+    & was_signer_current(self)
+  ==> begin
+    load_signer(self, term, vote, mark_term, mark_index, signed_term, signed_index);
+    record_restart(self, true);
+  end;
+end;
+
+-- A process starts with any signer state, and without a volatile record. This replaces `restart` while the state is
+-- stale. No replica can tell the two apart, so only the simulator and the searches take this step.
+ruleset self: Replica; term: Term; vote: OptionalReplica; mark_term: Term; mark_index: Index;
+        signed_term: Term; signed_index: Index do
+  rule "roll_back_signer"
+    is_explored_feature(ENABLE_ROLLBACKS)
+    & is_explored_restart()
+    & is_explored_argument(term <= replicas[self].saved_signer.term)
+    & is_explored_argument(vote = NO_REPLICA)
+    & is_explored_argument(mark_term = 0 | mark_term = replicas[self].saved_signer.mark_term)
+    & (mark_term = 0) = (mark_index = 0)
+    & is_explored_argument(mark_index <= replicas[self].saved_signer.mark_index)
+    & is_explored_argument(signed_term = mark_term)
+    & signed_term <= term
+    & is_explored_argument(signed_index = mark_index)
+    & is_at_least(signed_term, signed_index, mark_term, mark_index)
+    & was_no_other_rolled_back(self)
+  ==> begin
+    load_signer(self, term, vote, mark_term, mark_index, signed_term, signed_index);
+    replicas[self].is_unconfirmed := true;
+    set_nonce(self, 0);
+    record_restart(self, true);
+    record_rollback(self);
+  end;
+end;
+
+-- The process has started without a volatile record, so its signer state may be stale.
+ruleset self: Replica; nonce: Nonce do
+  rule "suspect_signer"
+    is_explored_feature(ENABLE_ROLLBACKS)
+    & is_explored_nonce(nonce, replicas[self].nonce)
+    & nonce != 0
+    & !replicas[self].is_signer_lost
+    & replicas[self].last_index = 0
+    & was_nonce_unused(self, nonce)
   ==> begin
     reset_volatile_state(self);
-    reset_log(self, 0, 0, 0);
-    replicas[self].is_signer_lost := false;
-    replicas[self].signer.term := term;
-    replicas[self].signer.vote := vote;
-    replicas[self].signer.mark_term := mark_term;
-    replicas[self].signer.mark_index := mark_index;
-    replicas[self].signer.signed_term := signed_term;
-    replicas[self].signer.signed_index := signed_index;
-    replicas[self].finished_nonce := 0;
-    mark_signer_saved(self);
-    record_restart(self, true);
+    replicas[self].is_unconfirmed := true;
+    set_nonce(self, nonce);
+    record_suspicion(self);
+  end;
+end;
+
+-- The nonce has committed, in a certificate that does not rest on this replica. As after restore_signer, no forgotten
+-- promise can still complete a majority against this log, and the saved mark covers those that already have.
+ruleset self: Replica; term: Term; index: Index do
+  rule "confirm_signer"
+    replicas[self].is_unconfirmed
+    & !replicas[self].is_loss_pending
+    & term = replicas[self].commit_term
+    & term = replicas[self].signer.term
+    & index = replicas[self].commit_index
+    & replicas[self].nonce_index > 0
+    & replicas[self].nonce_index <= index
+    & holds_entry(self, replicas[self].nonce_term, replicas[self].nonce_index)
+    & is_at_least(replicas[self].saved_signer.mark_term, replicas[self].saved_signer.mark_index,
+                  term, replicas[self].nonce_index)
+    & was_certified(term, index)
+  ==> begin
+    replicas[self].is_unconfirmed := false;
+    record_confirmation(self);
+  end;
+end;
+
+-- An operator states that the replica's disks were not restored. The promises rest on that statement.
+ruleset self: Replica do
+  rule "vouch_for_signer"
+    replicas[self].is_unconfirmed
+    & !replicas[self].is_signer_lost
+    & was_signer_current(self)
+  ==> begin
+    replicas[self].is_unconfirmed := false;
+    record_confirmation(self);
   end;
 end;
 
@@ -1023,6 +1254,7 @@ ruleset self: Replica; nonce: Nonce; is_restart: boolean do
       reset_log(self, 0, 0, 0);
       forget_discarded_signer(self);
       replicas[self].finished_nonce := 0;
+      replicas[self].is_unconfirmed := false;
     elsif !replicas[self].is_loss_pending then
       replicas[self].has_discarded_signer := true;
       replicas[self].discarded_signer := replicas[self].signer;
@@ -1035,9 +1267,7 @@ ruleset self: Replica; nonce: Nonce; is_restart: boolean do
     replicas[self].saved_signer := replicas[self].signer;
     replicas[self].signer.term := replicas[self].last_term;
     replicas[self].is_signer_lost := true;
-    replicas[self].nonce := nonce;
-    replicas[self].nonce_term := 0;
-    replicas[self].nonce_index := 0;
+    set_nonce(self, nonce);
     record_restart(self, is_restart);
   end;
 end;
@@ -1096,10 +1326,10 @@ ruleset self: Replica do
   end;
 end;
 
--- The leader's entry at `index` holds the nonce of a replica that lost its signer state.
+-- The leader's entry at `index` holds the nonce of a replica whose signer state is lost or unconfirmed.
 ruleset self: Replica; requester: Replica; nonce: Nonce; term: Term; index: Index do
   rule "append_nonce"
-    is_explored_feature(ENABLE_SIGNER_LOSS)
+    is_explored_feature(ENABLE_SIGNER_LOSS | ENABLE_ROLLBACKS)
     & is_explored_nonce_request(requester, nonce)
     & replicas[self].role = LEADER
     & term = replicas[self].signer.term
@@ -1112,7 +1342,7 @@ end;
 -- The replica finds its current nonce in its log.
 ruleset self: Replica; nonce: Nonce; term: Term; index: Index do
   rule "find_nonce"
-    replicas[self].is_signer_lost
+    (replicas[self].is_signer_lost | (replicas[self].is_unconfirmed & replicas[self].nonce != 0))
     & nonce = replicas[self].nonce
     & holds_entry(self, term, index)
     & was_nonce_appended(self, nonce, term, index)
@@ -1194,6 +1424,7 @@ ruleset self: Replica; term: Term; candidate: Replica; checkpoint_term: Term; ch
     is_explored_vote(term)
     & term = replicas[self].signer.term
     & replicas[self].signer.vote = NO_REPLICA
+    & replicas[self].signer.signed_term < term
     & candidate != self
     & !is_recovering(self)
     & is_at_least(checkpoint_term, checkpoint_index, replicas[self].checkpoint_term,
@@ -1201,6 +1432,7 @@ ruleset self: Replica; term: Term; candidate: Replica; checkpoint_term: Term; ch
     & was_vote_requested(term, candidate, checkpoint_term, checkpoint_index)
   ==> begin
     replicas[self].signer.vote := candidate;
+    record_grant(self, term, candidate);
   end;
 end;
 
@@ -1210,6 +1442,7 @@ ruleset self: Replica; term: Term; candidate: Replica; checkpoint_term: Term; ch
     is_explored_vote(term)
     & term = replicas[self].signer.term
     & term = replicas[self].saved_signer.term
+    & replicas[self].signer.signed_term < term
     & candidate = replicas[self].saved_signer.vote
     & !is_recovering(self)
     & is_at_least(checkpoint_term, checkpoint_index, replicas[self].checkpoint_term,
@@ -1229,11 +1462,14 @@ ruleset self: Replica; term: Term; checkpoint_term: Term; checkpoint_index: Inde
   rule "become_leader"
     replicas[self].role = CANDIDATE
     & term = replicas[self].signer.term
+    & term = replicas[self].saved_signer.term
+    & replicas[self].saved_signer.vote = self
     & checkpoint_term = replicas[self].checkpoint_term
     & checkpoint_index = replicas[self].checkpoint_index
     & contains_replica(voters, self)
     & contains_quorum(voters, replicas[self].quorum)
     & was_voted(term, self, checkpoint_term, checkpoint_index, voters)
+    & was_election_tolerant(term, self, checkpoint_term, checkpoint_index, voters)
   ==> begin
     replicas[self].role := LEADER;
     cut_log(self, checkpoint_term, checkpoint_index);
@@ -1339,6 +1575,7 @@ ruleset self: Replica; term: Term; index: Index; root: Root do
     & term < replicas[self].saved_signer.term
     & index >= replicas[self].commit_index
     & !is_recovering(self)
+    & !replicas[self].is_unconfirmed
     & !(holds_checkpoint(self, term, index) & root = replicas[self].checkpoints[index].root)
   ==> begin
     record_denial(self, term, index, root);
@@ -1550,6 +1787,7 @@ ruleset self: Replica; requester: Replica; nonce: Nonce; term: Term; index: Inde
   rule "answer_barrier"
     is_explored_barrier_request(requester, nonce)
     & !is_recovering(self)
+    & !replicas[self].is_unconfirmed
     & term = replicas[self].signer.signed_term
     & index = replicas[self].signer.signed_index
   ==> begin
@@ -1741,7 +1979,7 @@ invariant "P1: every leader holds the certified entries of earlier terms"
 invariant "P1, P8: a signer of the latest certificate holds it on disk, or is recovering"
   forall replica: Replica do
     contains_replica(history.proposals[history.certified_term][history.certified_index].signers, replica) ->
-      is_recovering(replica)
+      is_recovering(replica) | is_signer_stale(replica)
       | was_entry_in_log(history.certified_term, history.certified_index, replicas[replica].durable_term,
                          replicas[replica].durable_index)
   end;

@@ -35,7 +35,7 @@ var
     epochs: array [Epoch] of record term: Term; index: Index; voters: ReplicaSet; end;
     last_epoch: Epoch;
     choices: array [Replica] of array [Term] of OptionalReplica;  -- The candidate of the latest vote sent.
-    loss_indexes: array [Replica] of array [Term] of Index;       -- Each term's last index at lose_signer.
+    loss_indexes: array [Replica] of array [Term] of Index;       -- Each term's last index when the nonce was set.
   end;
 
 ----------------------------------------------------------------------------------------------------
@@ -116,9 +116,32 @@ end;
 
 function is_deciding_cosignature(signer: Replica; term: Term; index: Index): boolean;
 begin
-  return index > ghost.terms[term].decided_index
+  return index > ghost.terms[term].decided_index & !is_signer_stale(signer)
     & contains_quorum(add_replica(history.proposals[term][index].signers, signer),
                       history.proposals[term][index].quorum);
+end;
+
+function was_ever_rolled_back(replica: Replica): boolean;
+begin
+  return history.has_rollback & history.rolled_back_replica = replica;
+end;
+
+-- The proof ignores the votes that the rolled-back replica has sent only while it was unconfirmed.
+function is_vote_ignored(voter: Replica; term: Term; candidate: Replica; index: Index): boolean;
+begin
+  return was_ever_rolled_back(voter)
+    & contains_replica(history.ballots[term][candidate][index].unconfirmed_voters, voter);
+end;
+
+function get_electors(self: Replica; term: Term; checkpoint_index: Index; voters: ReplicaSet): ReplicaSet;
+begin
+  if is_signer_stale(self) then
+    return intersect_sets(history.fresh_voters[self][term], voters);
+  elsif is_vote_ignored(history.rolled_back_replica, term, self, checkpoint_index)
+    & contains_replica(voters, history.rolled_back_replica) then
+    return remove_replica(voters, history.rolled_back_replica);
+  end;
+  return voters;
 end;
 
 function is_ending_change(self: Replica; is_checkpoint: boolean): boolean;
@@ -135,6 +158,16 @@ begin
   for term: Term do
     ghost.loss_indexes[self][term] := history.terms[term].last_index;
   end;
+end;
+
+procedure track_roll_back_signer(self: Replica);
+begin
+  track_lose_signer(self);
+end;
+
+procedure track_suspect_signer(self: Replica);
+begin
+  track_lose_signer(self);
 end;
 
 -- The certificate voids every ballot of a later term for a lower checkpoint.
@@ -160,14 +193,24 @@ begin
   end; end; end;
 end;
 
-procedure track_send_vote(self: Replica; term: Term; candidate: Replica);
+procedure track_confirm_signer(self: Replica; term: Term);
 begin
-  ghost.choices[self][term] := candidate;
+  if is_signer_stale(self) then
+    track_restore_signer(term);
+  end;
 end;
 
-procedure track_become_leader(term: Term; checkpoint_term: Term; checkpoint_index: Index; voters: ReplicaSet);
+procedure track_send_vote(self: Replica; term: Term; candidate: Replica);
 begin
-  ghost.terms[term].electors := voters;
+  if !is_signer_stale(self) then
+    ghost.choices[self][term] := candidate;
+  end;
+end;
+
+procedure track_become_leader(self: Replica; term: Term; checkpoint_term: Term; checkpoint_index: Index;
+                              voters: ReplicaSet);
+begin
+  ghost.terms[term].electors := get_electors(self, term, checkpoint_index, voters);
   ghost.terms[term].run_ends := ghost.terms[checkpoint_term].run_ends;
   ghost.terms[term].run_ends[checkpoint_term] := checkpoint_index;
   for old_term: Term do for old_index: Index do

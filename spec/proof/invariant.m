@@ -21,7 +21,8 @@ end;
 
 function has_voted(self: Replica; term: Term; candidate: Replica; index: Index): boolean;
 begin
-  return contains_replica(history.ballots[term][candidate][index].voters, self);
+  return contains_replica(history.ballots[term][candidate][index].voters, self)
+    & !is_vote_ignored(self, term, candidate, index);
 end;
 
 function has_binding_vote(self: Replica; term: Term; candidate: Replica; index: Index): boolean;
@@ -255,19 +256,30 @@ end;
 -- A replica keeps its promises in every signer state that it can restart with
 ----------------------------------------------------------------------------------------------------
 
--- The vote of the term is spent on `candidate`, or on the replica itself by restore_signer.
+-- The vote of the term is spent on `candidate`, on the replica itself by restore_signer, or by a mark in that term.
 function is_vote_spent(signer: SignerState; self: Replica; term: Term; candidate: OptionalReplica): boolean;
 begin
-  return signer.term > term | (signer.term = term & (signer.vote = candidate | signer.vote = self));
+  return signer.term > term
+    | (signer.term = term & (signer.vote = candidate | signer.vote = self | signer.signed_term = term));
 end;
 
-function keeps_vote(self: Replica; term: Term; candidate: OptionalReplica): boolean;
+function saves_vote(self: Replica; term: Term; candidate: OptionalReplica): boolean;
 begin
   return (replicas[self].is_loss_pending | is_vote_spent(replicas[self].saved_signer, self, term, candidate))
     & (replicas[self].is_loss_pending & !replicas[self].is_signer_lost ->
        is_vote_spent(replicas[self].restored_signer, self, term, candidate))
     & (replicas[self].has_discarded_signer ->
        is_vote_spent(replicas[self].discarded_saved_signer, self, term, candidate));
+end;
+
+function keeps_vote(self: Replica; term: Term; candidate: OptionalReplica): boolean;
+begin
+  return saves_vote(self, term, candidate) | is_signer_stale(self);
+end;
+
+function is_standing(self: Replica; term: Term): boolean;
+begin
+  return replicas[self].role = CANDIDATE & replicas[self].signer.term = term;
 end;
 
 function has_left_term(self: Replica; term: Term): boolean;
@@ -290,7 +302,7 @@ begin
     & is_at_least(newest.signed_term, newest.signed_index, oldest.signed_term, oldest.signed_index)
     & is_at_least(oldest.signed_term, oldest.signed_index, oldest.mark_term, oldest.mark_index)
     & is_at_least(newest.signed_term, newest.signed_index, newest.mark_term, newest.mark_index)
-    & newest.signed_term <= newest.term
+    & newest.signed_term <= newest.term & oldest.signed_term <= oldest.term
     & (oldest.mark_term >= newest.term ->
        is_at_least(newest.mark_term, newest.mark_index, oldest.mark_term, oldest.mark_index));
 end;
@@ -311,9 +323,32 @@ begin
        & replicas[self].saved_signer.mark_term = 0 & replicas[self].saved_signer.mark_index = 0);
 end;
 
+function invariant_unconfirmed(self: Replica): boolean;
+begin
+  return replicas[self].is_unconfirmed = history.is_unconfirmed[self];
+end;
+
+function invariant_rollback(): boolean;
+begin
+  return history.is_rollback_pending ->
+    history.has_rollback & history.is_unconfirmed[history.rolled_back_replica]
+    & replicas[history.rolled_back_replica].is_unconfirmed;
+end;
+
+function invariant_unconfirmed_signer(self: Replica; term: Term; index: Index): boolean;
+begin
+  return contains_replica(history.proposals[term][index].unconfirmed_signers, self) ->
+    has_signed(self, term, index) | was_ever_rolled_back(self);
+end;
+
+function invariant_cosignature_is_proposed(self: Replica; term: Term; index: Index): boolean;
+begin
+  return has_signed(self, term, index) -> history.proposals[term][index].is_proposed;
+end;
+
 function invariant_cosignature_is_kept(self: Replica; term: Term; index: Index): boolean;
 begin
-  return has_signed(self, term, index) ->
+  return has_signed(self, term, index) & !is_signer_stale(self) ->
     history.proposals[term][index].is_proposed
     & (replicas[self].is_signer_lost | covers_cosignature(replicas[self].signer, term, index))
     & (replicas[self].is_loss_pending | covers_cosignature(replicas[self].saved_signer, term, index))
@@ -328,14 +363,14 @@ function invariant_vote_is_kept(self: Replica; term: Term; candidate: Replica; i
 begin
   return has_binding_vote(self, term, candidate, index) ->
     keeps_vote(self, term, candidate) & ghost.choices[self][term] = candidate
-    & (replicas[self].role = CANDIDATE & replicas[self].signer.term = term -> candidate = self);
+    & (is_standing(self, term) -> candidate = self | is_signer_stale(self));
 end;
 
 function invariant_denial_is_kept(self: Replica; term: Term; index: Index): boolean;
 begin
   return has_denied(self, term, index) ->
     history.proposals[term][index].is_proposed
-    & (index > ghost.terms[term].decided_index -> has_left_term(self, term));
+    & (index > ghost.terms[term].decided_index -> has_left_term(self, term) | is_signer_stale(self));
 end;
 
 ----------------------------------------------------------------------------------------------------
@@ -363,7 +398,7 @@ function invariant_election(term: Term): boolean;
 begin
   return ghost.terms[term].electors != 0 | history.terms[term].has_leader ->
     history.terms[term].has_leader
-    & contains_replica(ghost.terms[term].electors, history.terms[term].leader)
+    & ghost.terms[term].electors != 0
     & is_checkpoint_entry(history.terms[term].base_term, history.terms[term].base_index)
     & is_quorum_of(ghost.terms[term].electors, history.terms[term].base_term, history.terms[term].base_index)
     & reaches_own_epoch(history.terms[term].base_term, history.terms[term].base_index);
@@ -373,12 +408,28 @@ function invariant_elector(self: Replica; term: Term): boolean;
 begin
   return contains_replica(ghost.terms[term].electors, self) ->
     keeps_vote(self, term, history.terms[term].leader) & ghost.choices[self][term] = history.terms[term].leader
-    & !(replicas[self].role = CANDIDATE & replicas[self].signer.term = term);
+    & (!is_standing(self, term) | is_signer_stale(self));
+end;
+
+function invariant_term_is_led_once(self: Replica; term: Term): boolean;
+begin
+  return history.terms[term].has_leader & trigger_on(replicas[self].signer.term) & history.terms[term].leader = self ->
+    keeps_vote(self, term, self) & (!is_standing(self, term) | is_signer_stale(self));
+end;
+
+-- An elector that has granted its vote to the current process of a stale leader has elected that process.
+function invariant_fresh_voter(self: Replica; term: Term; responder: Replica): boolean;
+begin
+  return contains_replica(history.fresh_voters[self][term], responder) ->
+    responder != self
+    & (is_signer_stale(self) & contains_replica(ghost.terms[term].electors, responder)
+       & history.terms[term].leader = self ->
+       replicas[self].signer.term >= term & !is_standing(self, term));
 end;
 
 function invariant_ballot(self: Replica; term: Term; candidate: Replica; index: Index): boolean;
 begin
-  return has_voted(self, term, candidate, index) ->
+  return contains_replica(history.ballots[term][candidate][index].voters, self) ->
     is_checkpoint_entry(history.ballots[term][candidate][index].checkpoint_term, index);
 end;
 
@@ -640,12 +691,13 @@ begin
 end;
 
 ----------------------------------------------------------------------------------------------------
--- What a replica promised before it lost its signer state precedes its nonce
+-- What a replica promised before its signer state was lost or rolled back precedes its nonce
 ----------------------------------------------------------------------------------------------------
 
 function precedes_loss(self: Replica; term: Term; index: Index): boolean;
 begin
-  return replicas[self].is_signer_lost & term > history.resume_term -> index <= ghost.loss_indexes[self][term];
+  return (replicas[self].is_signer_lost | is_signer_stale(self)) & term > history.resume_term ->
+    index <= ghost.loss_indexes[self][term];
 end;
 
 function invariant_loss_index(self: Replica; term: Term): boolean;
@@ -663,13 +715,14 @@ end;
 
 function invariant_nonce_follows_loss(self: Replica; term: Term; index: Index): boolean;
 begin
-  return was_nonce_appended(self, replicas[self].nonce, term, index) & replicas[self].is_signer_lost ->
+  return was_nonce_appended(self, replicas[self].nonce, term, index)
+    & (replicas[self].is_signer_lost | (is_signer_stale(self) & replicas[self].nonce != 0)) ->
     history.terms[term].has_leader & index > ghost.loss_indexes[self][term];
 end;
 
 function invariant_found_nonce_follows_loss(self: Replica): boolean;
 begin
-  return replicas[self].is_signer_lost & replicas[self].nonce_index > 0 ->
+  return (replicas[self].is_signer_lost | is_signer_stale(self)) & replicas[self].nonce_index > 0 ->
     history.terms[replicas[self].nonce_term].has_leader
     & replicas[self].nonce_index > ghost.loss_indexes[self][replicas[self].nonce_term];
 end;
@@ -688,6 +741,14 @@ function invariant_ballot_precedes_loss(self: Replica; term: Term; candidate: Re
 begin
   return has_voted(self, term, candidate, index) ->
     precedes_loss(self, history.ballots[term][candidate][index].checkpoint_term, index);
+end;
+
+function invariant_leadership_precedes_loss(self: Replica; term: Term): boolean;
+begin
+  return history.terms[term].has_leader & trigger_on(replicas[self].signer.term) & history.terms[term].leader = self
+    & ghost.terms[term].electors != 0 ->
+    precedes_loss(self, history.terms[term].base_term, history.terms[term].base_index)
+    | (!replicas[self].is_signer_lost & replicas[self].signer.term >= term);
 end;
 
 function invariant_election_precedes_loss(self: Replica; term: Term): boolean;

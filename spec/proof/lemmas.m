@@ -9,7 +9,7 @@
 
 function lemma_log_holds_viable(self: Replica; term: Term; index: Index): boolean;
 begin
-  return has_signed(self, term, index) & is_viable(term, index) & !is_recovering(self) ->
+  return has_signed(self, term, index) & is_viable(term, index) & !is_recovering(self) & !is_signer_stale(self) ->
     is_ancestor(term, index, replicas[self].durable_term, replicas[self].durable_index)
     & is_at_least(replicas[self].checkpoint_term, replicas[self].checkpoint_index, term, index)
     & (holds_checkpoint(self, term, index) | (index < replicas[self].base_index & term <= replicas[self].commit_term));
@@ -113,33 +113,66 @@ begin
   return is_separated(old_term, old_index, term, ghost.terms[term].decided_index);
 end;
 
-function become_leader_lemma_quorum(checkpoint_term: Term; checkpoint_index: Index; voters: ReplicaSet): boolean;
+function confirm_signer_lemma_follows_loss(self: Replica; term: Term): boolean;
 begin
-  return is_checkpoint_entry(checkpoint_term, checkpoint_index)
-    & is_quorum_of(voters, checkpoint_term, checkpoint_index);
+  return trigger_on(ghost.terms[term].run_ends[replicas[self].nonce_term]) & is_signer_stale(self) ->
+    term > history.resume_term & replicas[self].nonce_index > ghost.loss_indexes[self][term];
 end;
 
-function become_leader_lemma_not_void(term: Term; checkpoint_term: Term; checkpoint_index: Index;
+function confirm_signer_lemma_is_decided(self: Replica; term: Term; index: Index): boolean;
+begin
+  return is_signer_stale(self) ->
+    index <= ghost.terms[term].decided_index & ghost.entries[term][ghost.terms[term].decided_index].is_decided;
+end;
+
+function confirm_signer_lemma_no_later_term(self: Replica; term: Term; later_term: Term): boolean;
+begin
+  return ghost.loss_indexes[self][later_term] > 0 & is_signer_stale(self) -> later_term <= term;
+end;
+
+function confirm_signer_lemma_separation(self: Replica; term: Term; old_term: Term; old_index: Index): boolean;
+begin
+  return is_separated(old_term, old_index, term, ghost.terms[term].decided_index) | !is_signer_stale(self);
+end;
+
+function become_leader_lemma_quorum(self: Replica; term: Term; checkpoint_term: Term; checkpoint_index: Index;
+                                    voters: ReplicaSet): boolean;
+begin
+  return is_checkpoint_entry(checkpoint_term, checkpoint_index)
+    & is_quorum_of(get_electors(self, term, checkpoint_index, voters), checkpoint_term, checkpoint_index);
+end;
+
+function become_leader_lemma_elector(self: Replica; term: Term; checkpoint_index: Index; voters: ReplicaSet;
+                                     replica: Replica): boolean;
+begin
+  return contains_replica(voters, replica)
+    & contains_replica(get_electors(self, term, checkpoint_index, voters), replica) ->
+    has_voted(replica, term, self, checkpoint_index) & (replica != self | !is_signer_stale(self));
+end;
+
+function become_leader_lemma_not_void(self: Replica; term: Term; checkpoint_term: Term; checkpoint_index: Index;
                                       voters: ReplicaSet): boolean;
 begin
-  return meets_deciders(voters, checkpoint_term, checkpoint_index,
+  return meets_deciders(get_electors(self, term, checkpoint_index, voters), checkpoint_term, checkpoint_index,
                         ghost.entries[checkpoint_term][checkpoint_index].blockers[term].term,
                         ghost.entries[checkpoint_term][checkpoint_index].blockers[term].index)
     & ghost.entries[checkpoint_term][checkpoint_index].blockers[term].term = 0;
 end;
 
-function become_leader_lemma_own_epoch(checkpoint_term: Term; checkpoint_index: Index; voters: ReplicaSet): boolean;
+function become_leader_lemma_own_epoch(self: Replica; term: Term; checkpoint_term: Term; checkpoint_index: Index;
+                                       voters: ReplicaSet): boolean;
 begin
-  return meets_epoch_deciders(voters, checkpoint_term, checkpoint_index,
+  return meets_epoch_deciders(get_electors(self, term, checkpoint_index, voters), checkpoint_term, checkpoint_index,
                               ghost.entries[checkpoint_term][checkpoint_index].epoch)
     & reaches_own_epoch(checkpoint_term, checkpoint_index);
 end;
 
-function become_leader_lemma_not_blocked(term: Term; checkpoint_term: Term; checkpoint_index: Index;
+function become_leader_lemma_not_blocked(self: Replica; term: Term; checkpoint_term: Term; checkpoint_index: Index;
                                          voters: ReplicaSet; old_term: Term; old_index: Index): boolean;
 begin
   return ghost.entries[old_term][old_index].is_decided & old_term < term ->
-    meets_deciders(voters, checkpoint_term, checkpoint_index, old_term, old_index)
+    meets_deciders(get_electors(self, term, checkpoint_index, voters), checkpoint_term, checkpoint_index,
+                   old_term, old_index)
     & !is_blocking(checkpoint_term, checkpoint_index, old_term, old_index);
 end;
 

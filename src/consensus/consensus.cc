@@ -109,6 +109,36 @@ void Consensus::restore_signer(ReplicaSet commit_signers) {
   record_step(Step::restore_signer, {checkpoint.term, checkpoint.index, commit_signers});
 }
 
+void Consensus::suspect_signer(uint64_t nonce) {
+  is_signer_unconfirmed_ = true;
+  nonce_ = nonce;
+  record_step(Step::suspect_signer, {nonce});
+}
+
+bool Consensus::is_nonce_committed_in_term() const {
+  return is_signer_unconfirmed_ && get_nonce_index() > 0 && get_nonce_index() <= get_commit_id().index &&
+         get_commit_id().term == signer_.term;
+}
+
+bool Consensus::can_raise_mark_to_nonce() const {
+  return is_nonce_committed_in_term() && !is_recovering() && get_commit_id().index <= durable_id_.index &&
+         signer_.mark < EntryId{signer_.term, get_nonce_index()};
+}
+
+bool Consensus::can_confirm_signer() const {
+  return is_nonce_committed_in_term() && saved_signer_.mark >= EntryId{signer_.term, get_nonce_index()};
+}
+
+void Consensus::confirm_signer() {
+  is_signer_unconfirmed_ = false;
+  record_step(Step::confirm_signer, {get_commit_id().term, get_commit_id().index});
+}
+
+void Consensus::vouch_for_signer() {
+  is_signer_unconfirmed_ = false;
+  record_step(Step::vouch_for_signer, {});
+}
+
 void Consensus::reject_message(const Cause& cause) { record_step(Step::reject_message, {}, cause); }
 
 }  // namespace lemark

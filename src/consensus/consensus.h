@@ -33,6 +33,11 @@ class Consensus {
   const SignerState& get_signer_state() const { return signer_; }
   const SignerState& get_saved_signer_state() const { return saved_signer_; }
   bool is_signer_lost() const { return is_signer_lost_; }
+  // True while the signer state may have been rolled back. The replica then answers no read, and its votes
+  // and co-signatures count only in a quorum that does not need them.
+  bool is_signer_unconfirmed() const { return is_signer_unconfirmed_; }
+  // Whether the replica waits for the commit of get_nonce().
+  bool has_nonce() const { return is_signer_lost_ || is_signer_unconfirmed_; }
   // True until the first vote or mark after the signer directory was initialised.
   bool is_signer_unused() const;
   uint64_t get_nonce() const { return nonce_; }
@@ -69,8 +74,8 @@ class Consensus {
   // These three use the last checkpoint, committed or not.
   const Quorum& get_quorum() const { return quorums_.rbegin()->second; }
   bool is_voter(ReplicaId replica) const { return is_voter_at(get_last_id().index, replica); }
-  bool has_quorum(ReplicaSet replicas) const {
-    return get_quorum().is_met_by(replicas & ~get_ambiguous_replicas());
+  bool has_quorum(ReplicaSet replicas, ReplicaSet unconfirmed = 0) const {
+    return get_quorum().tolerates_rollback(replicas & ~get_ambiguous_replicas(), unconfirmed);
   }
   // A demoted voter counts until its demotion commits, because it may have the only log that can win.
   bool is_eligible_to_lead() const { return is_voter(self_) || is_voter_at(get_commit_id().index, self_); }
@@ -89,6 +94,12 @@ class Consensus {
   void find_nonce(EntryId id, const Cause& cause);
   bool can_restore_signer(ReplicaSet commit_signers) const;
   void restore_signer(ReplicaSet commit_signers);
+  void suspect_signer(uint64_t nonce);
+  // Whether confirm_signer lacks only a mark, which the committed checkpoint can provide.
+  bool can_raise_mark_to_nonce() const;
+  bool can_confirm_signer() const;
+  void confirm_signer();
+  void vouch_for_signer();
 
   // Elections.
   void observe_term(Term term, const Cause& cause);
@@ -142,7 +153,8 @@ class Consensus {
 
   // Reads and answers.
   bool can_answer() const {
-    return !is_recovering() && !is_signer_unused() && get_commit_id().index >= resume_index_;
+    return !is_recovering() && !is_signer_unused() && !is_signer_unconfirmed_ &&
+           get_commit_id().index >= resume_index_;
   }
   // The group of a read that arrives now.
   SharedReadGroup get_read_group();
@@ -176,6 +188,7 @@ class Consensus {
   };
 
   bool is_durable_checkpoint_of_term(EntryId checkpoint) const;
+  bool is_nonce_committed_in_term() const;
   void set_mark(EntryId checkpoint);
   void extend_log(EntryId last_id, const Checkpoint* checkpoint);
   void cut_log(EntryId checkpoint);
@@ -194,6 +207,7 @@ class Consensus {
   SignerState signer_;
   SignerState saved_signer_;
   bool is_signer_lost_ = false;
+  bool is_signer_unconfirmed_ = false;
   uint64_t nonce_ = 0;
   EntryId nonce_id_;
 

@@ -338,7 +338,9 @@ DirectoryImage SimulatedFileSystem::copy_directory(const path& target) const {
   const path directory = normalize_path(target);
   DirectoryImage image;
   for (const auto& [name, inode] : state_->files) {
-    if (is_under(name, directory)) image.files[name.lexically_relative(directory)] = inode->get_content();
+    if (!is_under(name, directory)) continue;
+    image.files[name.lexically_relative(directory)] = inode->get_content();
+    image.inode_numbers[name.lexically_relative(directory)] = inode->get_number();
   }
   return image;
 }
@@ -352,6 +354,16 @@ void SimulatedFileSystem::restore_directory(const path& target, const DirectoryI
     const path name = directory / relative_path;
     state_->add_directories(name.parent_path());
     state_->files[name] = std::make_shared<SimulatedInode>(state_->next_inode_number++, content);
+    state_->durable_files[name] = state_->files[name];
+  }
+}
+
+void SimulatedFileSystem::revert_directory(const path& target, const DirectoryImage& image) {
+  restore_directory(target, image);
+  const std::lock_guard lock(state_->mutex);
+  for (const auto& [relative_path, content] : image.files) {
+    const path name = normalize_path(target) / relative_path;
+    state_->files[name] = std::make_shared<SimulatedInode>(image.inode_numbers.at(relative_path), content);
     state_->durable_files[name] = state_->files[name];
   }
 }

@@ -21,6 +21,7 @@ struct DirectoryImage {
     uint64_t size = 0;  // At least prefix.size().
   };
   std::map<std::filesystem::path, FileImage> files;
+  std::map<std::filesystem::path, uint64_t> inode_numbers;
 };
 
 // One in-memory disk. Equal seeds and calls give equal results. Preallocated space uses no memory.
@@ -56,6 +57,8 @@ class SimulatedFileSystem final : public FileSystem {
   DirectoryImage copy_directory(const std::filesystem::path& path) const;
   // Replaces everything under `path`. Every restored file has a new identity.
   void restore_directory(const std::filesystem::path& path, const DirectoryImage& image);
+  // As restore_directory, but each file keeps the identity that it had in `image`, like a volume's snapshot.
+  void revert_directory(const std::filesystem::path& path, const DirectoryImage& image);
   void remove_directory(const std::filesystem::path& path);
   // Inverts the byte at `offset`, which is below the size of the existing file `path`.
   void corrupt_byte(const std::filesystem::path& path, uint64_t offset);

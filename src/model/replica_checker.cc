@@ -35,7 +35,7 @@ void check_arguments(const TraceEvent& event) {
 
 bool is_process_start(const TraceEvent& event) {
   constexpr size_t is_restart_index = 1;
-  return event.step == Step::restart ||
+  return event.step == Step::restart || event.step == Step::roll_back_signer ||
          (event.step == Step::lose_signer && event.arguments[is_restart_index] != 0);
 }
 

@@ -103,9 +103,15 @@ void Proposer::handle_message(const Cause& cause, const NonceRequest& message) {
   Duration& next_nonce_time = next_nonce_times_.at(cause.sender);
   if (!consensus_.is_leader() || runtime_.get_time() < next_nonce_time) return;
   next_nonce_time = runtime_.get_time() + runtime_.options.election_timeout / 2;
+  append_nonce(cause.sender, message.nonce, cause);
+}
+
+LogIndex Proposer::append_nonce(ReplicaId requester, uint64_t nonce, const Cause& cause) {
   frame_log_.flush_executed_frames();
-  log_.append_nonce(message.nonce, cause);
-  append_control_entry({EntryKind::nonce, encode_nonce_entry(cause.sender, message.nonce)});
+  const LogIndex index = consensus_.get_last_id().index + 1;
+  log_.append_nonce(requester, nonce, cause);
+  append_control_entry({EntryKind::nonce, encode_nonce_entry(requester, nonce)});
+  return index;
 }
 
 void Proposer::append_control_entry(ControlEntry entry) {
@@ -263,6 +269,8 @@ void Proposer::drop_waiting_batches() {
 }
 
 void Proposer::make_progress() {
+  if (consensus_.is_leader() && consensus_.has_nonce() && consensus_.get_nonce_index() == 0)
+    log_.find_own_nonce(append_nonce(runtime_.get_self(), consensus_.get_nonce(), {}));
   if (!accepts_batches()) return drop_waiting_batches();
   if (!consensus_.is_leader() || ledger_.get_configuration_state()->pending) return;
   for (const auto& frame : pending_frames_) {

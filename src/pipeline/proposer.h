@@ -63,6 +63,8 @@ class Proposer : public Component {
   void make_progress() override;
 
  private:
+  // Returns the index of the entry.
+  LogIndex append_nonce(ReplicaId requester, uint64_t nonce, const Cause& cause);
   struct PendingFrame {
     FramePreparation preparation;
     std::vector<QueuedGroup> groups;

@@ -12,19 +12,21 @@ Bytes Certifier::encode_checkpoint(const Checkpoint& checkpoint) const {
   return to_bytes(to_byte_view(format_checkpoint_text(runtime_.get_origin(), checkpoint)));
 }
 
-void Certifier::handle_message(const Cause& cause, const CoSignature& message) {
+void Certifier::receive_cosignature(const ReceivedCosignature& received) {
+  const Cause& cause = received.cause;
+  const CoSignature& message = received.message;
   leadership_.observe_cosignature(cause.sender, message.checkpoint);
   PeerSignatures& peer = peers_[cause.sender];
   const bool is_repeated = std::exchange(peer.last_checkpoint, message.checkpoint) == message.checkpoint;
   if (message.checkpoint > consensus_.get_last_checkpoint().id) {
     if (is_repeated) return;
     if (peer.early_cosignatures.size() == max_early_cosignature_count) peer.early_cosignatures.pop_front();
-    return peer.early_cosignatures.push_back({cause, message});
+    return peer.early_cosignatures.push_back(received);
   }
   // A signer may have crashed after it reached some peers, who then committed without signing.
   if (is_repeated && message.checkpoint <= consensus_.get_commit_id() && log_.get_certificate())
     return messenger_.send_message(cause.sender, CertificateNotice{*log_.get_certificate()});
-  verify_cosignature(cause, message);
+  verify_cosignature(received);
 }
 
 void Certifier::apply_early_cosignatures() {
@@ -33,7 +35,7 @@ void Certifier::apply_early_cosignatures() {
     for (; !queue.empty() && queue.front().message.checkpoint <= consensus_.get_last_checkpoint().id;
          queue.pop_front()) {
       try {
-        verify_cosignature(queue.front().cause, queue.front().message);
+        verify_cosignature(queue.front());
       } catch (const Error& error) {
         messenger_.reject_message(queue.front().cause, CoSignature::name, error);
       }
@@ -48,10 +50,13 @@ Certifier::SignatureSet& Certifier::get_signature_set(const Checkpoint& checkpoi
   return set;
 }
 
-void Certifier::verify_cosignature(const Cause& cause, const CoSignature& message) {
+void Certifier::verify_cosignature(const ReceivedCosignature& received) {
+  const auto& [cause, message, is_unconfirmed] = received;
   const Checkpoint* checkpoint = consensus_.find_checkpoint(message.checkpoint);
   if (checkpoint == nullptr || message.checkpoint <= consensus_.get_commit_id()) return;
-  if (contains_replica(get_signature_set(*checkpoint).signers, cause.sender)) return;
+  // A signer repeats its co-signature once it is confirmed.
+  const SignatureSet& set = get_signature_set(*checkpoint);
+  if (contains_replica(set.signers & ~(is_unconfirmed ? 0 : set.unconfirmed_signers), cause.sender)) return;
   if (!consensus_.is_voter_at(message.checkpoint.index, cause.sender)) return;
   // A correct peer may be on another branch, so a failure causes a pause and never enough rejections to
   // throttle it.
@@ -61,7 +66,7 @@ void Certifier::verify_cosignature(const Cause& cause, const CoSignature& messag
   signatures_.verify_replica_signature(*checkpoint, cause.sender, encode_checkpoint(*checkpoint),
                                        message.signature);
   next_verification_time = {};
-  add_cosignature(*checkpoint, {cause.sender, message.signature}, cause);
+  add_cosignature(*checkpoint, {cause.sender, message.signature}, is_unconfirmed, cause);
 }
 
 void Certifier::handle_message(const Cause& cause, const CertificateNotice& message) {
@@ -69,11 +74,18 @@ void Certifier::handle_message(const Cause& cause, const CertificateNotice& mess
 }
 
 void Certifier::add_cosignature(const Checkpoint& checkpoint, const ReplicaSignature& signature,
-                                const Cause& cause) {
+                                bool is_unconfirmed, const Cause& cause) {
   SignatureSet& set = get_signature_set(checkpoint);
-  set.signatures.push_back(signature);
-  set.signers |= to_replica_set(signature.replica);
+  const ReplicaSet signer = to_replica_set(signature.replica);
+  if ((set.signers & signer) == 0) set.signatures.push_back(signature);
+  set.signers |= signer;
+  set.unconfirmed_signers =
+      is_unconfirmed ? set.unconfirmed_signers | signer : set.unconfirmed_signers & ~signer;
   if (!consensus_.can_advance_commit(checkpoint, set.signers)) return;
+  if (set.unconfirmed_signers != 0 && !consensus_.get_quorum_at(checkpoint.id.index)
+                                           .tolerates_rollback(set.signers, set.unconfirmed_signers)) {
+    return;
+  }
   const auto certificate =
       std::make_shared<const CommitCertificate>(CommitCertificate{checkpoint, std::move(set.signatures)});
   signer_.check_freshness(*certificate, set.signers, cause);
@@ -122,6 +134,10 @@ void Certifier::make_progress() {
   apply_early_cosignatures();
   if (!consensus_.is_voter(runtime_.get_self())) return;
   if (!conditions_.is_replay_checked()) return;
+  if (std::exchange(is_cosignature_unconfirmed_, consensus_.is_signer_unconfirmed()) !=
+      consensus_.is_signer_unconfirmed()) {
+    last_cosignature_ = {};
+  }
   if (consensus_.get_saved_signer_state().mark > last_cosignature_.checkpoint) cosign_checkpoints();
   // A mark that changed during every save would never become durable.
   if (!signer_.is_saving()) raise_mark();
@@ -139,7 +155,8 @@ void Certifier::cosign_checkpoints() {
   for (const Checkpoint& checkpoint : checkpoints) {
     last_cosignature_ = {checkpoint.id, signer_.sign_statement(consensus_.cosign_checkpoint(checkpoint))};
     send_cosignature(last_cosignature_);
-    add_cosignature(checkpoint, {runtime_.get_self(), last_cosignature_.signature}, {});
+    add_cosignature(checkpoint, {runtime_.get_self(), last_cosignature_.signature},
+                    is_cosignature_unconfirmed_, {});
   }
 }
 
@@ -154,6 +171,8 @@ void Certifier::raise_mark() {
 
 void Certifier::send_cosignature(const CoSignature& cosignature) {
   last_send_time_ = runtime_.get_time();
+  if (is_cosignature_unconfirmed_)
+    return messenger_.broadcast_unconfirmed(UnconfirmedCoSignature{cosignature});
   if (are_cosignatures_shared()) return messenger_.broadcast_message(cosignature);
   const ReplicaId leader = log_.get_last_proposal().election->ballot.candidate;
   if (leader != runtime_.get_self()) messenger_.send_message(leader, cosignature);

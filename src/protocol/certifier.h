@@ -30,7 +30,12 @@ class Certifier : public Component {
         log_(log),
         leadership_(leadership) {}
 
-  void handle_message(const Cause& cause, const CoSignature& message);
+  void handle_message(const Cause& cause, const CoSignature& message) {
+    receive_cosignature({cause, message});
+  }
+  void handle_message(const Cause& cause, const UnconfirmedCoSignature& message) {
+    receive_cosignature({cause, message.cosignature, /*is_unconfirmed=*/true});
+  }
   void handle_message(const Cause& cause, const CertificateNotice& message);
 
   // Verifies `certificate` if it is useful, and commits on it once the log holds its checkpoint.
@@ -55,11 +60,13 @@ class Certifier : public Component {
     Checkpoint checkpoint;
     std::vector<ReplicaSignature> signatures;
     ReplicaSet signers = 0;
+    ReplicaSet unconfirmed_signers = 0;
   };
 
   struct ReceivedCosignature {
     Cause cause;
     CoSignature message;
+    bool is_unconfirmed = false;
   };
   struct PeerSignatures {
     EntryId last_checkpoint;
@@ -70,13 +77,15 @@ class Certifier : public Component {
   // In format version 1, the leader collects them and sends the certificate.
   bool are_cosignatures_shared() const { return conditions_.get_format_version() > initial_format_version; }
   SignatureSet& get_signature_set(const Checkpoint& checkpoint);
-  void verify_cosignature(const Cause& cause, const CoSignature& message);
+  void receive_cosignature(const ReceivedCosignature& received);
+  void verify_cosignature(const ReceivedCosignature& received);
   void apply_early_cosignatures();
   Bytes encode_checkpoint(const Checkpoint& checkpoint) const;
   void cosign_checkpoints();
   void raise_mark();
   void send_cosignature(const CoSignature& cosignature);
-  void add_cosignature(const Checkpoint& checkpoint, const ReplicaSignature& signature, const Cause& cause);
+  void add_cosignature(const Checkpoint& checkpoint, const ReplicaSignature& signature, bool is_unconfirmed,
+                       const Cause& cause);
 
   const LocalConditions& conditions_;
   Consensus& consensus_;
@@ -91,6 +100,7 @@ class Certifier : public Component {
   std::map<ReplicaId, PeerSignatures> peers_;
   std::optional<EntryId> stale_leader_commit_id_;
   CoSignature last_cosignature_;
+  bool is_cosignature_unconfirmed_ = false;
   Duration last_send_time_{};
 };
 

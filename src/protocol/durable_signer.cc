@@ -36,6 +36,11 @@ DurableSigner::DurableSigner(Runtime& runtime, Consensus& consensus, const Confi
   }
   if (const auto& state = signer_.get_initial_state()) {
     consensus_.restart(*state);
+    if (signer_.is_confirmed()) return;
+    spdlog::warn(
+        "no volatile record shows that the signer state is the latest; confirming it through a nonce entry");
+    runtime_.environment.increment_counter("signer_unconfirmed_at_start");
+    consensus_.suspect_signer(std::max<uint64_t>(runtime_.environment.draw_random_number(), 1));
     return;
   }
   spdlog::warn(
@@ -101,7 +106,7 @@ void DurableSigner::erase_key() {
 }
 
 void DurableSigner::find_nonce(const Frame& frame, const Cause& cause) {
-  if (!consensus_.is_signer_lost() || consensus_.get_nonce_index() != 0) return;
+  if (!consensus_.has_nonce() || consensus_.get_nonce_index() != 0) return;
   const Bytes expected_body = encode_nonce_entry(runtime_.get_self(), consensus_.get_nonce());
   for (size_t offset = 0; offset < frame.control_entries.size(); ++offset) {
     const ControlEntry& entry = frame.control_entries[offset];
@@ -114,13 +119,15 @@ void DurableSigner::find_nonce(const Frame& frame, const Cause& cause) {
 
 bool DurableSigner::is_awaiting_sync() const {
   const LogIndex commit_index = consensus_.get_commit_id().index;
-  return consensus_.is_signer_lost() && consensus_.get_nonce_index() != 0 &&
+  return consensus_.has_nonce() && consensus_.get_nonce_index() != 0 &&
          consensus_.get_nonce_index() <= commit_index && consensus_.get_durable_id().index < commit_index;
 }
 
 void DurableSigner::handle_tick() {
   const ReplicaId leader = leader_monitor_.get_leader();
-  if (!consensus_.is_signer_lost() || consensus_.get_nonce_index() != 0 || leader == no_replica) return;
+  if (!consensus_.has_nonce() || consensus_.get_nonce_index() != 0 || leader == no_replica ||
+      leader == runtime_.get_self())
+    return;
   if (runtime_.get_time() < next_nonce_request_time_) return;
   next_nonce_request_time_ = runtime_.get_time() + runtime_.options.election_timeout;
   messenger_.send_message(leader, NonceRequest{consensus_.get_nonce()});
@@ -132,8 +139,33 @@ void DurableSigner::restore_state(ReplicaSet commit_signers) {
   spdlog::info("restored the signer state at {}", format_transaction_id(consensus_.get_commit_id()));
 }
 
+void DurableSigner::vouch_for_state(Callback<bool> callback) {
+  vouch_callbacks_.push_back(std::move(callback));
+}
+
+void DurableSigner::confirm_state() {
+  if (consensus_.can_raise_mark_to_nonce()) consensus_.raise_mark(consensus_.get_commit_id());
+  if (consensus_.can_confirm_signer()) {
+    consensus_.confirm_signer();
+    spdlog::info("the cluster has confirmed the signer state");
+  } else if (!vouch_callbacks_.empty() || configurations_.get_latest()->replicas.size() == 1) {
+    // No other disk holds anything that a ledger's only replica has lost.
+    consensus_.vouch_for_signer();
+    spdlog::warn("accepting the signer state without a confirmation by the cluster");
+    runtime_.environment.increment_counter("signer_vouched_for");
+  } else {
+    return;
+  }
+  signer_.confirm_state(consensus_.get_saved_signer_state());
+  for (const auto& callback : std::exchange(vouch_callbacks_, {})) callback(true);
+}
+
 void DurableSigner::make_progress() {
+  if (consensus_.is_signer_lost() || !consensus_.is_signer_unconfirmed()) {
+    for (const auto& callback : std::exchange(vouch_callbacks_, {})) callback(false);
+  }
   if (is_saving_ || consensus_.is_signer_lost()) return;
+  if (consensus_.is_signer_unconfirmed()) confirm_state();
   // A term without a vote promises nothing, so it is saved only along with a promise.
   const SignerState& state = consensus_.get_signer_state();
   const SignerState& saved_state = consensus_.get_saved_signer_state();

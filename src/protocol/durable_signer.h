@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/requests.h"
 #include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/leader_monitor.h"
@@ -11,10 +12,10 @@
 namespace lemark {
 
 // Signs with the replica's key, saves the signer state whenever it holds a new promise, and recovers
-// from the loss of that state.
+// from the loss of that state. It also gets a state confirmed that no volatile record shows to be the latest.
 class DurableSigner : public Component {
  public:
-  // Records the first step of the process: restart, or lose_signer.
+  // Records the first step of the process: restart, or lose_signer. suspect_signer may follow.
   DurableSigner(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
                 Messenger& messenger, LeaderMonitor& leader_monitor);
 
@@ -43,6 +44,9 @@ class DurableSigner : public Component {
   void find_nonce(const Frame& frame, const Cause& cause);
   // Ends the loss of the state, if the certificate of `commit_signers` covers the nonce.
   void restore_state(ReplicaSet commit_signers);
+  // An operator states that no disk of this replica was restored. `callback` gets whether that confirmed the
+  // state.
+  void vouch_for_state(Callback<bool> callback);
   // True while the log must become durable through the commit index before it grows again.
   bool is_awaiting_sync() const;
 
@@ -50,6 +54,8 @@ class DurableSigner : public Component {
   void make_progress() override;
 
  private:
+  // Requires that no save is in progress.
+  void confirm_state();
   void save_state();
   // Returns the events so far, for the write of the state file that is submitted next.
   PendingBackup prepare_trace_backup();
@@ -65,6 +71,7 @@ class DurableSigner : public Component {
   Duration save_start_time_{};
   Term required_term_ = 0;
   Duration next_nonce_request_time_{};
+  std::vector<Callback<bool>> vouch_callbacks_;
 };
 
 // The body of a nonce entry.

@@ -115,7 +115,8 @@ void Election::start_pre_vote() {
   pre_vote_term_ = consensus_.get_term() + 1;
   claim_resume_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval / 2;
   pre_voters_ = to_replica_set(runtime_.get_self());
-  if (consensus_.has_quorum(pre_voters_)) return start_election();
+  unconfirmed_pre_voters_ = 0;
+  if (consensus_.has_quorum(pre_voters_, get_self_if_unconfirmed())) return start_election();
   send_requests();
 }
 
@@ -124,7 +125,8 @@ void Election::send_requests() {
   if (pre_vote_term_ != 0) {
     pre_vote_term_ = std::max(pre_vote_term_, consensus_.get_term() + 1);
     for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
-      if (consensus_.is_voter(replica.id) && replica.id != runtime_.get_self())
+      if (consensus_.is_voter(replica.id) && replica.id != runtime_.get_self() &&
+          can_exchange_votes(replica.id))
         messenger_.send_message(replica.id,
                                 PreVoteRequest{pre_vote_term_, consensus_.get_last_checkpoint().id});
     }
@@ -149,8 +151,9 @@ void Election::handle_message(const Cause& cause, const PreVoteRequest& message)
   const bool is_open = is_open_to_candidate(cause.sender);
   if (is_open) yield_learner_log(message.checkpoint);
   const EntryId own_checkpoint = consensus_.get_last_checkpoint().id;
-  const bool is_granted =
-      is_open && message.term > consensus_.get_term() && consensus_.can_support_candidate(message.checkpoint);
+  const bool is_granted = is_open && message.term > consensus_.get_term() &&
+                          consensus_.can_support_candidate(message.checkpoint) &&
+                          can_exchange_votes(cause.sender);
   // Of two simultaneous pre-votes one yields, which avoids most split votes.
   if (is_granted && (message.checkpoint > own_checkpoint || cause.sender < runtime_.get_self()))
     pre_vote_term_ = 0;
@@ -166,18 +169,23 @@ void Election::handle_message(const Cause& cause, const PreVoteRequest& message)
   if (is_open && message.checkpoint < own_checkpoint && pre_vote_term_ == 0 && failed_election_count_ == 0) {
     expedite_election(runtime_.draw_duration(runtime_.options.heartbeat_interval));
   }
-  messenger_.send_message(cause.sender,
-                          PreVoteReply{message.term, is_granted, consensus_.get_term(), own_checkpoint});
+  const PreVoteReply reply{message.term, is_granted, consensus_.get_term(), own_checkpoint};
+  if (is_granted && consensus_.is_signer_unconfirmed())
+    return messenger_.send_message(cause.sender, UnconfirmedPreVote{reply});
+  messenger_.send_message(cause.sender, reply);
 }
 
-void Election::handle_message(const Cause& cause, const PreVoteReply& message) {
+void Election::handle_pre_vote(const Cause& cause, const PreVoteReply& message, bool is_unconfirmed) {
   if (pre_vote_term_ == 0 || message.requested_term != pre_vote_term_) return;
   peer_checkpoints_.at(cause.sender) = message.checkpoint;
   // A pre-vote that a majority grants needs no higher term, so the first refusals are ignored.
   if (!message.is_granted && runtime_.get_time() < claim_resume_time_) return;
   if (!message.is_granted) return observe_claimed_term(message.term, cause);
   pre_voters_ |= to_replica_set(cause.sender);
-  if (consensus_.has_quorum(pre_voters_)) start_election();
+  unconfirmed_pre_voters_ &= ~to_replica_set(cause.sender);
+  if (is_unconfirmed) unconfirmed_pre_voters_ |= to_replica_set(cause.sender);
+  if (consensus_.has_quorum(pre_voters_, unconfirmed_pre_voters_ | get_self_if_unconfirmed()))
+    start_election();
 }
 
 void Election::start_election() {
@@ -192,17 +200,21 @@ void Election::start_election() {
 }
 
 void Election::send_vote_request(ReplicaId voter) {
-  messenger_.send_message(
-      voter, VoteRequest{election_.ballot, vote_proofs_.build_vote_evidence(peer_checkpoints_.at(voter))});
+  VoteRequest request{election_.ballot, vote_proofs_.build_vote_evidence(peer_checkpoints_.at(voter))};
+  if (!contains_replica(unconfirmed_voters_, runtime_.get_self()))
+    return messenger_.send_message(voter, std::move(request));
+  if (messenger_.accepts_unconfirmed(voter))
+    messenger_.send_message(voter, UnconfirmedVoteRequest{std::move(request)});
 }
 
-void Election::handle_message(const Cause& cause, const VoteRequest& message) {
+void Election::handle_request(const ReceivedRequest& request) {
+  const auto& [cause, message, is_unconfirmed] = request;
   const Ballot& ballot = message.ballot;
   if (ballot.candidate != cause.sender) {
     throw_error(ErrorCode::permission_denied, "the ballot of term {} is for another replica", ballot.term);
   }
   if (!is_open_to_candidate(cause.sender)) {
-    early_request_ = {cause, message};
+    early_request_ = request;
     return;
   }
   if (message.evidence.certificate) certifier_.learn_certificate(*message.evidence.certificate, cause);
@@ -212,7 +224,8 @@ void Election::handle_message(const Cause& cause, const VoteRequest& message) {
   observe_claimed_term(ballot.term, cause, max_voter_term_step);
   // A correct candidate that is far ahead needs several steps, which observe_claimed_term limits.
   const bool has_moved_term = consensus_.get_term() != previous_term && consensus_.get_term() == ballot.term;
-  const bool is_eligible = is_supported && ballot.term == consensus_.get_term();
+  const bool is_eligible =
+      is_supported && ballot.term == consensus_.get_term() && can_exchange_votes(cause.sender);
   const bool is_granting = is_eligible && consensus_.can_grant_vote(ballot.candidate, ballot.checkpoint.id);
   if ((has_moved_term || is_granting) &&
       ++unused_vote_counts_.at(ballot.candidate) % max_unused_vote_count == 0) {
@@ -222,33 +235,40 @@ void Election::handle_message(const Cause& cause, const VoteRequest& message) {
 
   if (is_granting) {
     consensus_.grant_vote(ballot.candidate, ballot.checkpoint.id, cause);
+    last_grant_ = {ballot.term, cause.stamp.incarnation};
     ++failed_election_count_;
     postpone_election();
   }
+  if (is_unconfirmed && last_grant_ != std::pair(ballot.term, cause.stamp.incarnation)) return;
   if (consensus_.get_signer_state().vote == ballot.candidate) {
     unsent_ballot_ = ballot;
+    is_candidate_unconfirmed_ = is_unconfirmed;
     checkpoint_at_request_ = consensus_.get_last_checkpoint();
   }
 }
 
 void Election::handle_early_request(ReplicaId successor) {
   const auto request = std::exchange(early_request_, std::nullopt);
-  if (!request || request->first.sender != successor ||
-      request->second.ballot.term != consensus_.get_term() + 1) {
+  if (!request || request->cause.sender != successor ||
+      request->message.ballot.term != consensus_.get_term() + 1) {
     return;
   }
   runtime_.environment.increment_counter("vote_request_overtook_handover");
   try {
-    handle_message(request->first, request->second);
+    handle_request(*request);
   } catch (const Error& error) {
-    messenger_.reject_message(request->first, VoteRequest::name, error);
+    messenger_.reject_message(request->cause, VoteRequest::name, error);
   }
 }
 
 void Election::send_vote_reply(ReplicaId candidate, std::optional<Signature> vote) {
-  messenger_.send_message(candidate,
-                          VoteReply{consensus_.get_term(), vote, consensus_.get_last_checkpoint().id,
-                                    runtime_.environment.get_wall_time()});
+  const VoteReply reply{consensus_.get_term(), vote, consensus_.get_last_checkpoint().id,
+                        runtime_.environment.get_wall_time()};
+  if (!vote || (!is_candidate_unconfirmed_ && !consensus_.is_signer_unconfirmed()))
+    return messenger_.send_message(candidate, reply);
+  QualifiedVote qualified{reply, consensus_.is_signer_unconfirmed()};
+  if (is_candidate_unconfirmed_) qualified.candidate_incarnation = last_grant_.second;
+  messenger_.send_message(candidate, qualified);
 }
 
 Signature Election::sign_vote(const Ballot& ballot) {
@@ -270,11 +290,13 @@ void Election::make_progress() {
   if (!is_own_ballot) return send_vote_reply(ballot.candidate, sign_vote(ballot));
   election_ = {ballot, {}};
   voters_ = 0;
+  unconfirmed_voters_ = get_self_if_unconfirmed();
   add_vote({ballot.candidate, sign_vote(ballot)}, {});
   send_requests();
 }
 
-void Election::handle_message(const Cause& cause, const VoteReply& message) {
+void Election::handle_message(const Cause& cause, const QualifiedVote& vote) {
+  const VoteReply& message = vote.reply;
   if (!is_collecting_votes() || contains_replica(voters_, cause.sender)) return;
   if (message.term != election_.ballot.term) return observe_claimed_term(message.term, cause);
   if (!message.vote) {
@@ -284,17 +306,22 @@ void Election::handle_message(const Cause& cause, const VoteReply& message) {
     return;
   }
   if (!consensus_.is_voter(cause.sender)) return;
+  if (contains_replica(unconfirmed_voters_, runtime_.get_self()) &&
+      vote.candidate_incarnation != consensus_.get_stamp().incarnation) {
+    return;
+  }
   signatures_.verify_replica_signature(election_.ballot.checkpoint, cause.sender,
                                        encode_vote_statement(runtime_.get_origin(), election_.ballot),
                                        *message.vote);
   leadership_.observe_clock(cause.sender, message.wall_time);
+  if (vote.is_voter_unconfirmed) unconfirmed_voters_ |= to_replica_set(cause.sender);
   add_vote({cause.sender, *message.vote}, cause);
 }
 
 void Election::add_vote(const ReplicaSignature& vote, const Cause& cause) {
   election_.votes.push_back(vote);
   voters_ |= to_replica_set(vote.replica);
-  if (!consensus_.has_quorum(voters_)) return;
+  if (!consensus_.has_quorum(voters_, unconfirmed_voters_)) return;
   acknowledge_leader();
   leadership_.start_term(election_, cause);
 }

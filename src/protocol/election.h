@@ -44,9 +44,20 @@ class Election : public Component {
         certifier_(certifier) {}
 
   void handle_message(const Cause& cause, const PreVoteRequest& message);
-  void handle_message(const Cause& cause, const PreVoteReply& message);
-  void handle_message(const Cause& cause, const VoteRequest& message);
-  void handle_message(const Cause& cause, const VoteReply& message);
+  void handle_message(const Cause& cause, const PreVoteReply& message) {
+    handle_pre_vote(cause, message, /*is_unconfirmed=*/false);
+  }
+  void handle_message(const Cause& cause, const UnconfirmedPreVote& message) {
+    handle_pre_vote(cause, message.reply, /*is_unconfirmed=*/true);
+  }
+  void handle_message(const Cause& cause, const VoteRequest& message) { handle_request({cause, message}); }
+  void handle_message(const Cause& cause, const UnconfirmedVoteRequest& message) {
+    handle_request({cause, message.request, /*is_unconfirmed=*/true});
+  }
+  void handle_message(const Cause& cause, const VoteReply& message) {
+    handle_message(cause, QualifiedVote{message});
+  }
+  void handle_message(const Cause& cause, const QualifiedVote& vote);
   void handle_message(const Cause& cause, const HeartbeatReply& message);
 
   // Restarts the election timer and abandons a pre-vote.
@@ -71,6 +82,21 @@ class Election : public Component {
   void make_progress() override;
 
  private:
+  struct ReceivedRequest {
+    Cause cause;
+    VoteRequest message;
+    bool is_unconfirmed = false;
+  };
+
+  void handle_pre_vote(const Cause& cause, const PreVoteReply& message, bool is_unconfirmed);
+  void handle_request(const ReceivedRequest& request);
+  // An unconfirmed replica takes part in no election with a peer of an earlier format version.
+  bool can_exchange_votes(ReplicaId peer) const {
+    return !consensus_.is_signer_unconfirmed() || messenger_.accepts_unconfirmed(peer);
+  }
+  ReplicaSet get_self_if_unconfirmed() const {
+    return consensus_.is_signer_unconfirmed() ? to_replica_set(runtime_.get_self()) : 0;
+  }
   void expedite_election(Duration delay);
   bool is_open_to_candidate(ReplicaId candidate) const;
   void yield_learner_log(EntryId candidate_checkpoint);
@@ -107,9 +133,11 @@ class Election : public Component {
   // As a candidate.
   Term pre_vote_term_ = 0;  // 0 outside a pre-vote.
   ReplicaSet pre_voters_ = 0;
+  ReplicaSet unconfirmed_pre_voters_ = 0;
   Duration claim_resume_time_{};
   ElectionCertificate election_;
   ReplicaSet voters_ = 0;
+  ReplicaSet unconfirmed_voters_ = 0;
   std::array<EntryId, max_replica_count> peer_checkpoints_{};
 
   // As a voter.
@@ -117,8 +145,10 @@ class Election : public Component {
   Checkpoint checkpoint_at_request_;
   EntryId candidate_checkpoint_;
   Duration candidate_expiry_time_{};
-  std::optional<std::pair<Cause, VoteRequest>>
-      early_request_;                                        // The latest that arrived under a live leader.
+  // The term of this process's latest vote, and the incarnation of the candidate that it was granted to.
+  std::pair<Term, uint64_t> last_grant_;
+  bool is_candidate_unconfirmed_ = false;                    // Of unsent_ballot_.
+  std::optional<ReceivedRequest> early_request_;             // The latest that arrived under a live leader.
   std::array<int, max_replica_count> unused_vote_counts_{};  // Votes given since the last leader.
 };
 

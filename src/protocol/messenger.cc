@@ -39,6 +39,13 @@ void Messenger::broadcast_message(const PeerMessage& message) {
   }
 }
 
+void Messenger::broadcast_unconfirmed(const PeerMessage& message) {
+  for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
+    if (replica.id != runtime_.get_self() && accepts_unconfirmed(replica.id))
+      send_message(replica.id, message);
+  }
+}
+
 void Messenger::receive_message(ReplicaId sender, const SharedBytes& encoded, const Handler& handle_message) {
   if (sender >= max_replica_count || sender == runtime_.get_self() || peer_throttle_.is_throttled(sender))
     return;

@@ -27,6 +27,12 @@ class Messenger {
 
   // See Environment::defer_message for `max_delay`, which needs a control message.
   void send_message(ReplicaId peer, PeerMessage message, Duration max_delay = {});
+  // Whether `peer` reads the messages of a replica whose signer state is unconfirmed.
+  bool accepts_unconfirmed(ReplicaId peer) const {
+    return runtime_.environment.get_announced_version(peer) >= guarded_format_version;
+  }
+  // Sends `message` to every peer that accepts_unconfirmed.
+  void broadcast_unconfirmed(const PeerMessage& message);
   void broadcast_message(const PeerMessage& message);
   // `sender` is authenticated. An Error from `handle_message` rejects the message.
   void receive_message(ReplicaId sender, const SharedBytes& encoded, const Handler& handle_message);

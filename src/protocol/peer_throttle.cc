@@ -21,10 +21,10 @@ constexpr int max_throttle_duration = 128;
 template <typename Message>
 Duration estimate_cost(const Message& message, size_t encoded_bytes) {
   if constexpr (requires { message.tail; }) encoded_bytes -= message.tail.size();
-  constexpr bool is_expensive = std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, Subscribe> ||
-                                std::is_same_v<Message, SnapshotRequest> ||
-                                std::is_same_v<Message, BranchRequest> ||
-                                std::is_same_v<Message, BranchReply>;
+  constexpr bool is_expensive =
+      std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, UnconfirmedVoteRequest> ||
+      std::is_same_v<Message, Subscribe> || std::is_same_v<Message, SnapshotRequest> ||
+      std::is_same_v<Message, BranchRequest> || std::is_same_v<Message, BranchReply>;
   return (is_expensive ? expensive_message_cost : message_cost) +
          Duration(encoded_bytes / decoded_bytes_per_microsecond);
 }

@@ -52,8 +52,8 @@ CheckpointProposal ProtocolLog::propose_checkpoint(const Checkpoint& checkpoint)
 
 void ProtocolLog::append_unsigned_frame(LogIndex last_index) { consensus_.append_frame(last_index); }
 
-void ProtocolLog::append_nonce(uint64_t nonce, const Cause& cause) {
-  consensus_.append_nonce(cause.sender, nonce, consensus_.get_last_id().index + 1, cause);
+void ProtocolLog::append_nonce(ReplicaId requester, uint64_t nonce, const Cause& cause) {
+  consensus_.append_nonce(requester, nonce, consensus_.get_last_id().index + 1, cause);
 }
 
 SharedElection ProtocolLog::verify_leadership(const Frame& frame) const {

@@ -50,7 +50,9 @@ class ProtocolLog {
   CheckpointProposal propose_checkpoint(const Checkpoint& checkpoint);
   void append_unsigned_frame(LogIndex last_index);
   // Precedes the frame that starts with the nonce entry.
-  void append_nonce(uint64_t nonce, const Cause& cause);
+  void append_nonce(ReplicaId requester, uint64_t nonce, const Cause& cause);
+  // The leader has appended its own nonce at `index`.
+  void find_own_nonce(LogIndex index) { consensus_.find_nonce({consensus_.get_term(), index}, {}); }
 
   // As a follower. Throws an Error unless the leader of its term may have sent `frame`, which follows the
   // last entry. Returns the election of that term.

@@ -50,6 +50,11 @@ std::string describe_health_problem(const ReplicaComponents& components) {
         format_transaction_id(consensus.get_durable_id()),
         format_transaction_id(consensus.get_signer_state().mark));
   }
+  if (consensus.is_signer_unconfirmed()) {
+    return "the signer state is unconfirmed after a reboot; waiting for a majority of the voters other than "
+           "this "
+           "replica. If too few can run and no disk was restored, run: lemark replica confirm-state";
+  }
   if (components.leader_monitor.get_leader() == no_replica) return "no leader is known";
   if (!consensus.can_answer() || consensus.get_commit_id().term < consensus.get_term()) {
     return fmt::format("no checkpoint of term {} has committed here yet", consensus.get_term());

@@ -149,6 +149,11 @@ void Replica::hand_over_leadership(ReplicaId target, Callback<ReplicaId> callbac
 
 void Replica::set_draining(bool is_draining) { components_->link_monitor.set_draining(is_draining); }
 
+void Replica::vouch_for_signer(Callback<bool> callback) {
+  components_->signer.vouch_for_state(std::move(callback));
+  components_->runtime.make_progress();
+}
+
 std::string Replica::get_write_problem() const { return describe_write_problem(*components_); }
 
 ReplicaStatus Replica::get_status() const {

@@ -63,6 +63,9 @@ class Replica {
   void hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback);
   // No leader selects a draining replica as its successor while another is healthy.
   void set_draining(bool is_draining);
+  // An operator states that no disk of this replica was restored. `callback` gets false unless the signer
+  // state was unconfirmed and intact.
+  void vouch_for_signer(Callback<bool> callback);
   ReplicaStatus get_status() const;
   std::string get_write_problem() const;
 

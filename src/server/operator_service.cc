@@ -37,6 +37,20 @@ void handle_set_draining(ServiceContext& context,
   call.send_response({});
 }
 
+void handle_confirm_signer_state(
+    ServiceContext& /*context*/,
+    UnaryCall<v1::ConfirmSignerStateRequest, v1::ConfirmSignerStateResponse>& call) {
+  call.get_caller().require_role(CallerRole::operator_role);
+  spdlog::warn("{} states that no disk of this replica was restored", call.get_caller().name);
+  auto callback = call.create_callback<bool>([](bool was_unconfirmed) {
+    v1::ConfirmSignerStateResponse response;
+    response.set_was_unconfirmed(was_unconfirmed);
+    return response;
+  });
+  call.post_request(
+      [callback = std::move(callback)](Replica& replica) { replica.vouch_for_signer(callback); });
+}
+
 struct ReplicaCondition {
   ReplicaStatus status;
   std::string write_problem;
@@ -82,6 +96,7 @@ void handle_get_statistics(ServiceContext& context,
 void add_operator_service(RpcServer& server) {
   server.add_unary_method("/lemark.v1.Operator/TransferLeadership", handle_transfer_leadership);
   server.add_unary_method("/lemark.v1.Operator/SetDraining", handle_set_draining);
+  server.add_unary_method("/lemark.v1.Operator/ConfirmSignerState", handle_confirm_signer_state);
   server.add_unary_method("/lemark.v1.Operator/GetStatistics", handle_get_statistics);
 }
 

@@ -16,6 +16,7 @@ struct Signer::State {
   SigningKey key;
   VolatileRecord volatile_record;
   StateFile state_file;
+  bool is_confirmed = false;
 };
 
 void Signer::initialize_directory(FileSystem& file_system, const std::filesystem::path& directory,
@@ -50,11 +51,14 @@ Signer::Signer(FileSystem& file_system, const std::filesystem::path& directory,
   auto key_file = file_system.open_file(directory / key_file_name, OpenMode::read_only);
   key_file->acquire_lock();
   const SigningKey key = load_key(file_system, directory);
+  const bool is_recorded = volatile_file != nullptr;
   const VolatileRecord record(std::move(volatile_file), key);
-  state_ = std::make_unique<State>(
-      State{std::move(key_file), key, record,
-            StateFile(file_system, directory, key.get_public_key(), LatestState{record.load_state()})});
-  if (const auto& state = get_initial_state()) state_->volatile_record.store_state(*state);
+  const LatestState latest(record.load_state());
+  state_ = std::make_unique<State>(State{std::move(key_file), key, record,
+                                         StateFile(file_system, directory, key.get_public_key(), latest)});
+  const auto& state = get_initial_state();
+  state_->is_confirmed = !state || latest.state || !is_recorded;
+  if (state && is_confirmed()) state_->volatile_record.store_state(*state);
 }
 
 Signer::~Signer() = default;
@@ -63,10 +67,15 @@ const SigningKey& Signer::get_key() const { return state_->key; }
 const std::optional<SignerState>& Signer::get_initial_state() const {
   return state_->state_file.get_initial_state();
 }
+bool Signer::is_confirmed() const { return state_->is_confirmed; }
+void Signer::confirm_state(const SignerState& saved_state) {
+  state_->volatile_record.store_state(saved_state);
+  state_->is_confirmed = true;
+}
 bool Signer::has_attachments() const { return state_->state_file.has_attachments(); }
 void Signer::save_state(const SignerState& state, const StateAttachment& attachment) {
   state_->state_file.write_state(state, attachment);
-  state_->volatile_record.store_state(state);
+  if (is_confirmed()) state_->volatile_record.store_state(state);
 }
 void Signer::discard_state(const StateAttachment& attachment) {
   state_->state_file.write_state(std::nullopt, attachment);

@@ -10,7 +10,8 @@ namespace lemark {
 // The signer directory: `key.pem` and `state`.
 class Signer {
  public:
-  // Writes the key and the initial state. Throws if `directory` already has either file.
+  // Writes the key and the initial state. Throws if `directory` already has either file. The state is
+  // unconfirmed until record_new_signer.
   static void initialize_directory(FileSystem& file_system, const std::filesystem::path& directory,
                                    const SigningKey& key);
   static SigningKey load_key(FileSystem& file_system, const std::filesystem::path& directory);
@@ -25,6 +26,12 @@ class Signer {
   const SigningKey& get_key() const;
   // The state at construction. Empty if it is lost: missing, corrupt, restored from a copy, or rolled back.
   const std::optional<SignerState>& get_initial_state() const;
+
+  // False if no volatile record shows that the initial state is the latest, until confirm_state. No save is
+  // recorded meanwhile. A lost state counts as confirmed, because the one that replaces it is.
+  bool is_confirmed() const;
+  // Starts the volatile record with `saved_state`. Requires that no save is in progress.
+  void confirm_state(const SignerState& saved_state);
 
   // Whether the latest save had an attachment, also if an earlier process made it.
   bool has_attachments() const;

@@ -45,4 +45,9 @@ std::shared_ptr<File> open_volatile_record_file(const std::filesystem::path& dir
       path, file_system.has_path(path) ? OpenMode::read_write : OpenMode::create_or_truncate);
 }
 
+void record_new_signer(const std::filesystem::path& directory, const SigningKey& key) {
+  if (access("/dev/shm", W_OK) != 0) return;
+  VolatileRecord(open_volatile_record_file(directory, key.get_public_key()), key).store_state({});
+}
+
 }  // namespace lemark

@@ -28,5 +28,8 @@ class VolatileRecord {
 // "lemark-signer-" and the inode number of `directory`.
 std::shared_ptr<File> open_volatile_record_file(const std::filesystem::path& directory,
                                                 const PublicKey& public_key);
+// Records the initial state that Signer::initialize_directory has just written to `directory`, so that a
+// first start in this boot and by this user is confirmed. Does nothing if /dev/shm is not writable.
+void record_new_signer(const std::filesystem::path& directory, const SigningKey& key);
 
 }  // namespace lemark

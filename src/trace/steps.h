@@ -51,6 +51,10 @@ enum class Step : uint8_t {
   attest_snapshot,
   attest_catalog,
   recheck_signature,
+  roll_back_signer,
+  suspect_signer,
+  confirm_signer,
+  vouch_for_signer,
 };
 
 }  // namespace lemark

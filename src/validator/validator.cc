@@ -52,6 +52,8 @@ void Validator::finish_validation() {
 }
 
 void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
+  if (event.step == Step::roll_back_signer && !options_.accepts_rollbacks)
+    throw model::ConditionFailure("a replica starts with its latest signer state", "", {});
   trace.checker.check_event(event);
   const model::ReplicaState& state = trace.checker.get_state();
   if (event.stamp.sequence == 1) {
@@ -154,7 +156,7 @@ void Validator::replay_next_event(ReplicaTrace& trace, bool is_checked) {
   } catch (const model::ConditionFailure& failure) {
     add_violation(trace.id, trace.id, record, failure);
   }
-  if (event.step == Step::restart || event.step == Step::lose_signer)
+  if (event.step == Step::restart || event.step == Step::lose_signer || event.step == Step::roll_back_signer)
     model::drop_suspended_barriers(global_state_, trace.id);
   if (event.step == Step::start_barrier) model::mark_barrier_start(global_state_, trace.id);
   if (event.step == Step::suspend_barrier)

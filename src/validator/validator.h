@@ -22,6 +22,8 @@ struct ValidatorOptions {
   uint64_t pruning_period_steps = uint64_t{1} << 20;
   // Called with the wall time of each event whose check is complete.
   std::function<void(Timestamp)> observe_replay;
+  // For the simulator, which knows when it has rolled a replica back. No replica records that step.
+  bool accepts_rollbacks = false;
 };
 
 class Validator {

@@ -198,7 +198,7 @@ struct BarrierReply {
   static auto tie_fields(auto& self) { return std::tie(self.nonce, self.highest_signed); }
 };
 
-// Asks the leader to append the nonce of a replica that lost its signer state.
+// Asks the leader to append the nonce of a replica whose signer state is lost or unconfirmed.
 struct NonceRequest {
   static constexpr std::string_view name = "nonce_request";
   uint64_t nonce = 0;
@@ -400,17 +400,55 @@ struct BacklogNotice {
   static auto tie_fields(auto& self) { return std::tie(self.slow_senders, self.is_lagging); }
 };
 
+// The next four exist from format version 3 on, for a replica whose signer state is unconfirmed. It counts
+// only in a quorum that does not need it, so it sends no vote or co-signature to a peer that cannot read
+// them.
+
+struct UnconfirmedPreVote {
+  static constexpr std::string_view name = "unconfirmed_pre_vote";
+  PreVoteReply reply;
+
+  static auto tie_fields(auto& self) { return std::tie(self.reply); }
+};
+
+// The candidate may have forgotten that it has led the term. So a voter repeats no vote that it has granted
+// to an earlier process, and answers with a QualifiedVote.
+struct UnconfirmedVoteRequest {
+  static constexpr std::string_view name = "unconfirmed_vote_request";
+  VoteRequest request;
+
+  static auto tie_fields(auto& self) { return std::tie(self.request); }
+};
+
+// A vote by or for an unconfirmed replica.
+struct QualifiedVote {
+  static constexpr std::string_view name = "qualified_vote";
+  VoteReply reply;
+  bool is_voter_unconfirmed = false;
+  std::optional<uint64_t> candidate_incarnation;  // Of the process to which the vote was granted.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.reply, self.is_voter_unconfirmed, self.candidate_incarnation);
+  }
+};
+
+struct UnconfirmedCoSignature {
+  static constexpr std::string_view name = "unconfirmed_cosignature";
+  CoSignature cosignature;
+
+  static auto tie_fields(auto& self) { return std::tie(self.cosignature); }
+};
+
 // The position of an alternative is its type tag on the wire, so new ones go last.
-using PeerMessage =
-    std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
-                 Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
-                 CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
-                 SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
-                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
-                 Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup, GroupRequest,
-                 BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
-                 CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
-                 AddressedBatch, BacklogNotice>;
+using PeerMessage = std::variant<
+    Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply, Subscribe,
+    Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature, CertificateNotice,
+    BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature, SnapshotAnnouncement, SnapshotRequest,
+    SnapshotOffer, ChunkRequest, SnapshotChunk, HistoryRequest, HistoryReply, ConfigurationRequest,
+    ConfigurationReply, ForwardedBatch, Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup,
+    GroupRequest, BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
+    CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature, AddressedBatch,
+    BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote, UnconfirmedCoSignature>;
 
 struct Envelope {
   Stamp stamp;

@@ -164,7 +164,7 @@ def test_only_members_submit_and_only_operators_operate(shared_cluster, connect_
         with pytest.raises(grpc.RpcError) as failure:
             client.submit_batches(batch)
         assert failure.value.code() == DENIED
-    for method in ("TransferLeadership", "SetDraining", "GetStatistics"):
+    for method in ("TransferLeadership", "SetDraining", "ConfirmSignerState", "GetStatistics"):
         call = connect_party("bank01").channel.unary_unary(f"/lemark.v1.Operator/{method}").future(b"")
         assert call.code() == DENIED
 

@@ -54,8 +54,9 @@ class GuidedWalk {
 
  private:
   static constexpr uint64_t attempt_count = 4000 * replica_count;
-  static constexpr std::array<std::string_view, 6> fault_rule_names{
-      "truncate_log", "start_election", "step_down", "restart", "lose_signer", "start_barrier"};
+  static constexpr std::array<std::string_view, 9> fault_rule_names{
+      "truncate_log",  "start_election",   "step_down",      "restart",         "lose_signer",
+      "start_barrier", "roll_back_signer", "suspect_signer", "vouch_for_signer"};
 
   double draw_log_uniform(double minimum, double maximum) {
     return std::exp(std::uniform_real_distribution(std::log(minimum), std::log(maximum))(random_));

@@ -12,6 +12,11 @@ MAX_STATE_COUNTS = {"rumur": 1_000_000, "explorer": 30_000_000}
 WALK_COUNT = 5_000
 # A mutant's walks stop at the first failure.
 MAX_MUTANT_WALK_COUNT = 200_000
+# The rules that only the walk with this name enables.
+FEATURE_RULES = {
+    "reconfiguration": {"stage_quorum"},
+    "rollbacks": {"roll_back_signer", "suspect_signer", "confirm_signer", "vouch_for_signer"},
+}
 
 
 def load_configuration(kind, name):
@@ -48,7 +53,8 @@ def test_guided_walks_find_no_failure_and_fire_every_rule(name):
     result = run_explorer(specification, "walk", WALK_COUNT)
     assert_no_failure(name, result)
     unfired_rules = {rule.name for rule in parse_specification(specification).rules} - result.fired_rules
-    assert unfired_rules == {"load_recovery"} | (set() if name == "reconfiguration" else {"stage_quorum"})
+    disabled_rules = [rules for feature, rules in FEATURE_RULES.items() if feature != name]
+    assert unfired_rules == {"load_recovery"}.union(*disabled_rules)
 
 
 def test_guided_walks_with_every_bound_lifted_find_no_failure():

@@ -21,6 +21,7 @@ WALK_CONSTANTS = load_toml("configurations.toml")["walk_defaults"] | {"MAX_TERM"
 WALK_VARIANTS = [
     {"GENESIS_VOTERS": 0b011, "TARGET_VOTERS": 0b111},
     {"ENABLE_RECOVERY": True},
+    {"ENABLE_ROLLBACKS": True, "ENABLE_READS": False, "ENABLE_SNAPSHOTS": False},
     # With every feature enabled, a walk rarely reaches lower_mark.
     {"MAX_TERM": 3, "MAX_INDEX": 3}
     | dict.fromkeys(["ENABLE_READS", "ENABLE_SIGNER_LOSS", "ENABLE_SNAPSHOTS", "ENABLE_DENIALS"], False),

@@ -200,7 +200,7 @@ void SimulatedCluster::handle_finished_task(ReplicaId replica) {
     context_.report_failure("P2: r{} is the second leader of term {}", replica, status.term);
   }
   const LogIndex certified_index = checker_.get_certified_index(replica);
-  if (status.durable_index >= certified_index) return;
+  if (status.durable_index >= certified_index || get_host(replica).is_signer_stale()) return;
   if (!get_host(replica).is_damaged() && !is_refetching(replica, certified_index)) {
     context_.report_failure("P1: r{} co-signed a receipt at index {}, but its durable index is {}", replica,
                             certified_index, status.durable_index);

@@ -26,6 +26,8 @@ struct ClusterOptions {
   bool damages_majority = false;
   // The random simulation adds, promotes, demotes and removes replicas.
   bool changes_replicas = false;
+  // The random simulation reverts the disk of one replica, repeatedly.
+  bool reverts_replica = false;
   bool is_verbose = false;
 };
 

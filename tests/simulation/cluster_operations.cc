@@ -101,6 +101,15 @@ void wait_until_converged(SimulatedCluster& cluster, ReplicaSet replicas) {
   wait_until(cluster, has_converged, "healthy replicas with equal logs");
 }
 
+void vouch_for_bare_majority(SimulatedCluster& cluster, ReplicaSet replicas) {
+  const std::vector<ReplicaId> ids = list_replica_ids(replicas & cluster.get_replicas());
+  const auto is_redundant = [&](ReplicaId id) {
+    return cluster.contains_all_majorities(replicas & ~to_replica_set(id));
+  };
+  if (std::ranges::all_of(ids, is_redundant)) return;
+  for (const ReplicaId id : ids) cluster.get_host(id).vouch_for_signer();
+}
+
 SharedBatch make_transfer_batch(SimulatedCluster& cluster, std::string_view prefix, size_t transfer_count) {
   std::vector<TestTransfer> transfers;
   transfers.reserve(transfer_count);
@@ -141,7 +150,7 @@ Result<StatusAnswer> query_status(SimulatedCluster& cluster, ReplicaId replica, 
 
 void audit_ledger(SimulatedCluster& cluster) {
   wait_until_converged(cluster, cluster.get_replicas());
-  const LogIndex last_index = cluster.get_host(cluster.find_leader()).get_status().commit_index;
+  LogIndex last_index = cluster.get_host(cluster.find_leader()).get_status().commit_index;
   require_condition(last_index >= cluster.get_checker().get_known_commit_index(),
                     "P1: the final ledger ends at index {}, but a client saw commit index {}", last_index,
                     cluster.get_checker().get_known_commit_index());
@@ -152,6 +161,8 @@ void audit_ledger(SimulatedCluster& cluster) {
       check_deadline(cluster, start_time, fmt::format("a balance from r{}", replica));
     }
   }
+  // A late transfer can have committed during those reads.
+  last_index = std::max(last_index, cluster.get_checker().get_known_commit_index());
   const auto terms = std::make_shared<std::vector<Term>>(last_index + 1);
   while (fetch_missing_receipts(cluster, terms))
     check_deadline(cluster, start_time, "the receipts of all entries");

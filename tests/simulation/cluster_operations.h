@@ -16,6 +16,8 @@ void wait_until(SimulatedCluster& cluster, const std::function<bool()>& conditio
 ReplicaId wait_for_leader(SimulatedCluster& cluster, ReplicaSet candidates);
 // Waits until `replicas` are healthy, have one leader, and have committed equal logs.
 void wait_until_converged(SimulatedCluster& cluster, ReplicaSet replicas);
+// The operator confirms the signer states of `replicas`, unless they have a voter to spare.
+void vouch_for_bare_majority(SimulatedCluster& cluster, ReplicaSet replicas);
 
 // A batch of `transfer_count` transfers of 1 minor unit from bank01 to bank02, created now, with the
 // references "<prefix>-0" and so on.

@@ -18,6 +18,7 @@ constexpr std::array required_counters{"barrier_repeated_for_new_quorum",
                                        "configuration_received_from_peer",
                                        "fault.crash_inside_job",
                                        "fault.crash_inside_step",
+                                       "fault.reverted_disk",
                                        "fault.stop_on_disk_failure",
                                        "forwarded_batch_answered",
                                        "origin_stream_restarted",
@@ -73,6 +74,7 @@ std::vector<std::string> list_uncovered_counters(const Counters& counters) {
   std::vector<std::string> names(required_counters.begin(), required_counters.end());
   for (const Step step : list_steps()) {
     if (step == Step::answer_read || step == Step::issue_receipts) continue;  // Only release 1.0 takes them.
+    if (step == Step::roll_back_signer) continue;  // A replica records it as a restart.
     // Only a bad replica causes the first two, and only real clusters go through a disaster recovery.
     if (step != Step::reject_message && step != Step::abandon_checkpoints && step != Step::load_recovery)
       names.push_back(format_step_counter(step));

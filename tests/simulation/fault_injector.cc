@@ -61,6 +61,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
       [this](ReplicaId replica, const TraceEvent& event) { handle_trace_event(replica, event); });
   schedule_next_fault();
   restart_stopped_replicas();
+  if (cluster_.get_options().reverts_replica)
+    schedule_reversion(random_.draw_replica(cluster_.get_replicas()));
 }
 
 void FaultInjector::protect_replicas(ReplicaSet replicas) {
@@ -128,6 +130,7 @@ void FaultInjector::restart_stopped_replicas() {
       if (random_.draw_percent(10) && !is_protected) crash_at_disk_call(replica);
       host.start_process();
     }
+    if (protected_replicas_ == 0 && random_.draw_percent(5)) host.vouch_for_signer();
     if (!signer_copies_.contains(replica) || (protected_replicas_ == 0 && random_.draw_percent(4))) {
       data_copies_[replica] = host.get_disk().copy_directory(host.get_options().data_directory);
       signer_copies_[replica] = host.get_disk().copy_directory(host.get_options().signer_directory);

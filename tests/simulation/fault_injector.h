@@ -29,6 +29,8 @@ class FaultInjector {
   void inject_fault(ReplicaId replica);
   void handle_trace_event(ReplicaId replica, const TraceEvent& event);
   void restart_stopped_replicas();
+  // Alternates between a snapshot of the disk of `replica` and the reversion to one.
+  void schedule_reversion(ReplicaId replica);
   // Runs `action` after a random fault duration.
   void schedule_repair(std::function<void()> action);
   void schedule_host_repair(ReplicaId replica);
@@ -83,6 +85,7 @@ class FaultInjector {
 
   std::map<ReplicaId, DirectoryImage> data_copies_;
   std::map<ReplicaId, DirectoryImage> signer_copies_;
+  std::vector<DiskSnapshot> disk_snapshots_;
 };
 
 }  // namespace lemark::simulation

@@ -55,6 +55,21 @@ void FaultInjector::restore_signer_copy(ReplicaId replica) {
   if (random_.draw_percent(50)) host.restore_data_directory(data_copies_.at(replica));
 }
 
+void FaultInjector::schedule_reversion(ReplicaId replica) {
+  context_.schedule_event(random_.draw_log_duration(20ms, 1600ms), [this, replica] {
+    if (protected_replicas_ != 0) return;
+    SimulatedHost& host = cluster_.get_host(replica);
+    if (disk_snapshots_.empty() || random_.draw_percent(50)) {
+      disk_snapshots_.push_back(host.take_disk_snapshot());
+    } else if (can_damage(replica)) {
+      context_.increment_counter("fault.reverted_disk");
+      host.revert_disk(random_.draw_element(disk_snapshots_));
+      host.start_process();
+    }
+    schedule_reversion(replica);
+  });
+}
+
 // The second archive only has outages, and the first may also lose all its segments, or be unmounted. What is
 // written to its mount point is then lost.
 void FaultInjector::fail_archive(ReplicaId /*replica*/) {

@@ -5,6 +5,7 @@
 #include "common/memory_corruption.h"
 #include "model/checked_trace_sink.h"
 #include "signer/signer.h"
+#include "signer/volatile_record.h"
 #include "simulation/simulated_archive.h"
 #include "testing/test_genesis.h"
 
@@ -45,6 +46,7 @@ SimulatedHost::SimulatedHost(SimulationContext& context, HostObserver& observer,
   disk_.set_capacity(disk_capacity_bytes);
   disk_.create_directories(options_.data_directory);
   Signer::initialize_directory(disk_, options_.signer_directory, make_replica_key(options_.id));
+  VolatileRecord(open_volatile_record(), make_replica_key(options_.id)).store_state({});
 }
 
 SimulatedHost::~SimulatedHost() = default;
@@ -72,7 +74,10 @@ void SimulatedHost::crash_process(CrashKind kind) {
   ++process_number_;
   scheduled_crash_.reset();
   disk_.schedule_failures(0, 0);
-  if (kind == CrashKind::power_loss) disk_.lose_power();
+  if (kind == CrashKind::power_loss) {
+    disk_.lose_power();
+    erase_volatile_record();
+  }
   if (was_running) observer_.handle_process_end(options_.id, kind);
 }
 
@@ -160,6 +165,30 @@ void SimulatedHost::remove_signer_state() {
   DirectoryImage image = disk_.copy_directory(options_.signer_directory);
   std::erase_if(image.files, [](const auto& file) { return file.first != "key.pem"; });
   restore_signer_directory(image);
+}
+
+DiskSnapshot SimulatedHost::take_disk_snapshot() const {
+  return {disk_.copy_directory(options_.data_directory), disk_.copy_directory(options_.signer_directory)};
+}
+
+void SimulatedHost::revert_disk(const DiskSnapshot& snapshot) {
+  crash_process(CrashKind::power_loss);
+  context_.log_line("r{} is reverted to a snapshot", options_.id);
+  mark_damaged();
+  is_signer_stale_ = true;
+  disk_.revert_directory(options_.data_directory, snapshot.data);
+  disk_.revert_directory(options_.signer_directory, snapshot.signer);
+}
+
+void SimulatedHost::vouch_for_signer() {
+  if (!is_signer_stale_)
+    post_call([](Replica& replica) { replica.vouch_for_signer([](const Result<bool>&) {}); });
+}
+
+std::shared_ptr<File> SimulatedHost::open_volatile_record() {
+  const std::filesystem::path path = "/record";
+  return memory_.open_file(path,
+                           memory_.has_path(path) ? OpenMode::read_write : OpenMode::create_or_truncate);
 }
 
 void SimulatedHost::corrupt_data_byte() {
@@ -268,7 +297,15 @@ void SimulatedHost::record_event(const TraceEvent& event) {
   last_stamp_ = event.stamp;
   ++step_counts_.at(static_cast<size_t>(event.step));
   process_->has_cosigned |= event.step == Step::cosign_checkpoint;
-  observer_.handle_trace_event(options_.id, event);
+  if (is_signer_stale_ && event.step == Step::restart) {
+    TraceEvent rollback = event;
+    rollback.step = Step::roll_back_signer;
+    observer_.handle_trace_event(options_.id, rollback);
+  } else {
+    observer_.handle_trace_event(options_.id, event);
+  }
+  if (event.step == Step::confirm_signer || (event.step == Step::lose_signer && event.stamp.sequence == 1))
+    is_signer_stale_ = false;
   if (scheduled_crash_ && scheduled_crash_->remaining_event_count > 0 &&
       --scheduled_crash_->remaining_event_count == 0) {
     throw ProcessCrash{};

@@ -9,6 +9,12 @@ namespace lemark::simulation {
 
 enum class CrashKind : uint8_t { kill, power_loss };
 
+// The directories of one host at one time.
+struct DiskSnapshot {
+  DirectoryImage data;
+  DirectoryImage signer;
+};
+
 // Receives everything that leaves a host.
 class HostObserver {
  public:
@@ -85,6 +91,15 @@ class SimulatedHost final : private Environment, private TraceSink {
   // undetected, so it counts for the rest of the run.
   bool is_damaged() const { return is_damaged_ || was_data_corrupted_; }
 
+  DiskSnapshot take_disk_snapshot() const;
+  // Reverts the machine: it loses power, and its files get their earlier contents and identities.
+  void revert_disk(const DiskSnapshot& snapshot);
+  // True from revert_disk until the signer state is confirmed, or found lost at a start.
+  bool is_signer_stale() const { return is_signer_stale_; }
+  // The operator's statement that no disk was restored. Does nothing if that would be false.
+  void vouch_for_signer();
+  void erase_volatile_record() { memory_.restore_directory("/", {}); }
+
   uint64_t get_step_count(Step step) const { return step_counts_.at(static_cast<size_t>(step)); }
 
  private:
@@ -111,6 +126,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   Timestamp get_wall_time() override { return context_.get_wall_time() + wall_clock_offset_.count(); }
   uint64_t draw_random_number() override { return context_.get_random().draw_number(); }
   FileSystem& get_file_system() override { return disk_; }
+  std::shared_ptr<File> open_volatile_record() override;
   Duration get_read_stall_duration() override {
     return read_stall_start_time_ ? context_.get_time() - *read_stall_start_time_ : Duration{};
   }
@@ -130,6 +146,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   HostLatencies latencies_;
   std::optional<OperationCosts> costs_;
   SimulatedFileSystem disk_;
+  SimulatedFileSystem memory_{0};  // A power loss erases it.
   Stamp last_stamp_;
   Duration wall_clock_offset_{};
   Duration monotonic_clock_offset_{};
@@ -139,6 +156,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   ReplicaSet outdated_peers_ = 0;
   FormatVersion outdated_version_ = initial_format_version;
   bool is_damaged_ = false;
+  bool is_signer_stale_ = false;
   bool was_disk_limited_ = false;
   bool was_data_corrupted_ = false;
   std::array<uint64_t, 256> step_counts_{};

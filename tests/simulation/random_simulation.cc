@@ -86,6 +86,9 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   options.loses_trace_tails = random.draw_percent(25);
   options.changes_replicas = random.draw_percent(35);
   options.damages_majority = random.draw_percent(10);
+  // The validator bounds a lost tail by the signer state at the next start, which must therefore be the
+  // latest.
+  options.reverts_replica = !options.loses_trace_tails && random.draw_percent(35);
   return options;
 }
 
@@ -119,6 +122,7 @@ void run_random_simulation(SimulatedCluster& cluster) {
   injector.protect_replicas(majority);
   supply_missing_histories(cluster, majority);
   if (is_new_cluster || random.draw_percent(50)) injector.isolate_unprotected_replicas();
+  vouch_for_bare_majority(cluster, majority);
   require_majority_progress(cluster, majority);
 
   injector.protect_replicas(~ReplicaSet{0});

@@ -46,7 +46,7 @@ class TraceMonitor {
   bool loses_trace_tails_;
   bool has_unbounded_tail_ = false;
   ReplicaId excused_replica_ = no_replica;
-  Validator validator_;
+  Validator validator_{{.accepts_rollbacks = true}};
   std::vector<RecordedEvent> recording_;
   size_t reported_violation_count_ = 0;
   std::array<Stamp, max_replica_count> last_stamps_{};

@@ -15,7 +15,16 @@ def find_volatile_record(cluster, name):
     return [target for target in targets if target.name.startswith("lemark-signer-")]
 
 
-def roll_back_after_transfers(cluster, should_reboot, should_move=False):
+def reboot_replicas(cluster, *names):
+    """Kills the replicas, and erases their volatile records."""
+    cluster.wait_until_healthy()
+    paths = [path for name in names for path in find_volatile_record(cluster, name)]
+    cluster.kill_replicas(*names)
+    for path in paths:
+        path.unlink()
+
+
+def roll_back_after_transfers(cluster, should_reboot, should_move=False, includes_memory=False):
     """r0 and r1 commit transfers without r2. Then r0 is rolled back, and runs with r2 alone.
 
     Returns the history of those transfers."""
@@ -27,7 +36,8 @@ def roll_back_after_transfers(cluster, should_reboot, should_move=False):
     cluster.kill_replicas("r2")
     submit_history(client, "lagging", batch_count=1)
     cluster.pause_replica("r0")
-    contents = {path: path.read_bytes() for path in list_replica_files(cluster, "r0")}
+    paths = list_replica_files(cluster, "r0") + (volatile_paths if includes_memory else [])
+    contents = {path: path.read_bytes() for path in paths}
     cluster.resume_replica("r0")
     history = submit_history(client, "receipted", batch_count=1)
     cluster.kill_replicas("r0", "r1")

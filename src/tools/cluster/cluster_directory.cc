@@ -10,6 +10,7 @@
 #include "crypto/random_text.h"
 #include "server/server_config.h"
 #include "signer/signer.h"
+#include "signer/volatile_record.h"
 #include "tools/common/local_origin.h"
 #include "tools/governance/configuration_editor.h"
 #include "transport/socket_address.h"
@@ -125,6 +126,7 @@ void ClusterDirectory::write_files(const ClusterLayout& layout,
     const auto replica_addresses = std::span(addresses).subspan(id * ports_per_replica);
     const SigningKey key = SigningKey::generate_key();
     Signer::initialize_directory(get_posix_file_system(), path_ / "signers" / name, key);
+    record_new_signer(path_ / "signers" / name, key);
     genesis.replicas.push_back({id, get_site_name(layout, id), format_key_name(genesis.origin, id),
                                 key.get_public_key(), replica_addresses[0], replica_addresses[1]});
     create_new_file(get_config_path(name),
@@ -199,6 +201,7 @@ ReplicaRecord ClusterDirectory::create_successor(const ReplicaRecord& predecesso
   const std::vector<std::string> addresses = assign_addresses({.replica_count = 1});
   const SigningKey key = SigningKey::generate_key();
   Signer::initialize_directory(get_posix_file_system(), path_ / "signers" / name, key);
+  record_new_signer(path_ / "signers" / name, key);
   toml::table table = toml::parse_file(get_config_path(format_replica_name(predecessor.id)).string());
   for (const char* address_key : {"peer_listen_address", "client_listen_address", "peer_addresses"})
     table.erase(address_key);

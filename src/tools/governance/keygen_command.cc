@@ -2,6 +2,7 @@
 #include "crypto/key_file.h"
 #include "receipt/record_toml.h"
 #include "signer/signer.h"
+#include "signer/volatile_record.h"
 #include "tools/common/formats.h"
 #include "tools/governance/commands.h"
 
@@ -40,6 +41,7 @@ void generate_replica_key(const KeygenOptions& options) {
   validate_replica_record(replica);
   write_key_pair(options, records,
                  [&] { Signer::initialize_directory(get_posix_file_system(), options.private_path, key); });
+  record_new_signer(options.private_path, key);
 }
 
 // `parties` is null for a member.

@@ -111,6 +111,13 @@ void OperatorClient::set_draining(ReplicaId replica, bool is_draining) const {
   call_replica<v1::SetDrainingResponse>(*client_, replica, command_timeout, "Operator/SetDraining", request);
 }
 
+bool OperatorClient::confirm_signer_state(ReplicaId replica) const {
+  return call_replica<v1::ConfirmSignerStateResponse>(*client_, replica, command_timeout,
+                                                      "Operator/ConfirmSignerState",
+                                                      v1::ConfirmSignerStateRequest())
+      .was_unconfirmed();
+}
+
 const ReplicaReport* find_leader(const std::vector<ReplicaReport>& reports) {
   const ReplicaReport* leader = nullptr;
   for (const ReplicaReport& report : reports) {

@@ -29,6 +29,8 @@ class OperatorClient {
   // Returns the leader that `replica` knows afterwards.
   ReplicaId hand_over_leadership(ReplicaId replica, ReplicaId target) const;
   void set_draining(ReplicaId replica, bool is_draining) const;
+  // Returns whether the replica's signer state was unconfirmed.
+  bool confirm_signer_state(ReplicaId replica) const;
 
  private:
   std::vector<ReplicaReport> fetch_known_replicas() const;

@@ -1,4 +1,6 @@
 
+#include <set>
+
 #include "tools/common/table.h"
 #include "tools/common/wait_until.h"
 #include "tools/operations/commands.h"
@@ -83,6 +85,22 @@ void run_drain(const ReplicaCommandOptions& options) {
                fmt::format("r{} is drained", id));
 }
 
+void run_confirm_state(const ReplicaCommandOptions& options) {
+  const OperatorClient client(options.connection);
+  std::set<ReplicaId> replicas;
+  for (const std::string& name : options.replica_names) replicas.insert(client.find_replica(name));
+  std::vector<std::string> confirmed_names;
+  std::vector<std::string> lines;
+  for (const ReplicaId id : replicas) {
+    const bool was_unconfirmed = client.confirm_signer_state(id);
+    if (was_unconfirmed) confirmed_names.push_back(format_replica_name(id));
+    lines.push_back(fmt::format(
+        "r{} {}", id,
+        was_unconfirmed ? "is confirmed" : "is unchanged: its state is confirmed already, or lost"));
+  }
+  print_result(options, {{"confirmed", confirmed_names}}, fmt::format("{}", fmt::join(lines, "\n")));
+}
+
 void run_resume(const ReplicaCommandOptions& options) {
   const OperatorClient client(options.connection);
   const ReplicaId id = client.find_replica(options.replica_name);
@@ -112,6 +130,15 @@ void add_replica_commands(CLI::App& app) {
   CLI::App* drain = add_command("drain", "Move leadership and clients away from a replica", run_drain);
   drain->add_option("--replica", options->replica_name, "The replica, such as r0")->required();
   drain->add_flag("--force", options->is_forced, "Drain even if check-stop fails");
+  CLI::App* confirm =
+      add_command("confirm-state", "Let a bare majority resume after a reboot", run_confirm_state);
+  confirm->add_option("--replica", options->replica_names, "One or more replicas, such as r0")->required();
+  confirm->add_flag("--no-disk-was-restored")
+      ->description(
+          "State that no disk of these replicas was reverted to an earlier time. If one was, receipted "
+          "transfers can be lost")
+      ->required()
+      ->disable_flag_override();
   add_command("resume", "End the draining of a replica", run_resume)
       ->add_option("--replica", options->replica_name, "The replica, such as r0")
       ->required();

@@ -17,6 +17,7 @@ LEMARK_SCENARIO(older_term_entry_does_not_commit_by_replication, 5) {
 
   script.heal_network();
   script.start_processes(make_set({0}));
+  script.vouch_for_signers(make_set({0}));
   script.hold_messages<FrameDelivery>(make_set({0}));
   script.elect_leader(0);
   script.run_for(20ms);
@@ -29,6 +30,7 @@ LEMARK_SCENARIO(older_term_entry_does_not_commit_by_replication, 5) {
 
   script.crash_replicas(make_set({0}));
   script.start_processes(make_set({2}));
+  script.vouch_for_signers(make_set({2}));
   script.elect_leader(2);
   script.wait_until_converged(make_set({1, 2}));
   LEMARK_REQUIRE(script.read_status(1, id) == TransferStatus::invalid);
@@ -119,6 +121,8 @@ LEMARK_SCENARIO(new_leader_drops_unsigned_tail, 3) {
   script.elect_leader(1);
   script.wait_until_converged(make_set({1, 2}));
   LEMARK_REQUIRE(script.read_status(1, id) == TransferStatus::invalid);
+  script.start_processes(make_set({0}));
+  script.vouch_for_signers(make_set({0}));
 }
 
 // CCF issue 2803. A former leader holds a checkpoint that only it has co-signed.

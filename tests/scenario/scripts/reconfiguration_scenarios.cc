@@ -72,6 +72,30 @@ LEMARK_SCENARIO(election_needs_majority_of_each_voter_set, 5) {
   LEMARK_REQUIRE(script.get_status(1).configuration_number == 1);
 }
 
+LEMARK_SCENARIO(voters_confirm_rebooted_learners, 2) {
+  start_with_learners(script);
+  script.crash_replicas(new_voters);
+  script.start_processes(new_voters);
+  script.wait_until_converged();
+  LEMARK_REQUIRE(count_steps(script, new_voters, Step::confirm_signer) == 3);
+}
+
+// Five of the six replicas run, but one voter set has none to spare.
+LEMARK_SCENARIO(joint_quorum_of_rebooted_replicas_needs_one_more_voter_of_each_set, 4) {
+  start_with_learners(script);
+  script.drop_messages<CoSignature>(all_replicas);
+  begin_swap(script);
+  wait_for_last_index(script, old_voters | new_voters, script.get_status(0).last_index);
+  script.crash_replicas(all_replicas);
+  script.heal_network();
+  const ReplicaSet group = (old_voters | new_voters) &
+                           ~make_set({script.get_options().seed % 2 == 0 ? ReplicaId{2} : ReplicaId{5}});
+  script.start_processes(group);
+  require_group_is_silent(script, group);
+  script.start_processes(all_replicas);
+  script.commit_transfer(new_voters);
+}
+
 // Neither the old voters nor the new ones commit a joint checkpoint alone, and no transfer follows it.
 LEMARK_SCENARIO(joint_checkpoint_needs_both_majorities, 6) {
   start_with_learners(script);
@@ -271,6 +295,7 @@ LEMARK_SCENARIO(learner_with_latest_log_does_not_block_election, 5) {
   script.crash_replicas(make_set({1}));
   script.heal_network();
   script.start_processes(make_set({0}));
+  script.vouch_for_signers(make_set({0}));
   script.commit_transfer();
 }
 
@@ -296,11 +321,13 @@ LEMARK_SCENARIO(learner_that_diverges_from_every_voter_does_not_block_election, 
 
   script.drop_messages<Subscribe>(make_set({2}));
   script.start_processes(make_set({2}));
+  script.vouch_for_signers(make_set({2}));
   script.elect_leader(1);
   script.wait_for_step(3, Step::accept_frame);
   script.crash_replicas(make_set({1}));
   script.heal_network();
   script.start_processes(make_set({0}));
+  script.vouch_for_signers(make_set({0}));
   script.commit_transfer();
   LEMARK_REQUIRE(script.get_counter("learner_log_yielded") > 0);
 }

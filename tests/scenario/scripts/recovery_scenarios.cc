@@ -5,7 +5,7 @@
 
 namespace lemark::simulation {
 
-static void require_group_is_silent(Script& script, ReplicaSet group) {
+void require_group_is_silent(Script& script, ReplicaSet group) {
   const SharedBatch batch = script.make_batch();
   for (const ReplicaId replica : list_replica_ids(group)) {
     const auto record = script.submit_batch(replica, batch);
@@ -79,6 +79,7 @@ LEMARK_SCENARIO(any_four_resume_after_power_loss_and_three_do_not, 35) {
   script.start_processes(minority);
   require_group_is_silent(script, minority);
   script.start_processes(majority);
+  script.vouch_for_signers(majority);
   script.commit_transfer();
   for (const ReplicaId replica : list_replica_ids(majority)) {
     LEMARK_REQUIRE(script.read_status(replica, id) == TransferStatus::committed);
@@ -91,6 +92,7 @@ LEMARK_SCENARIO(recovering_replica_pulls_from_follower, 5) {
   script.crash_replicas(all_replicas);
   script.get_host(1).restore_data_directory({});
   script.start_processes(make_set({1, 2}));
+  script.vouch_for_signers(make_set({1, 2}));
   LEMARK_REQUIRE(script.get_status(1).role == "recovering");
   script.commit_transfer();
   LEMARK_REQUIRE(script.get_counter("subscribed_without_leader") > 0);
@@ -140,6 +142,8 @@ LEMARK_SCENARIO(first_start_is_never_inferred, 3) {
   script.get_host(1).remove_signer_state();
   script.start_processes(make_set({1}));
   require_group_is_silent(script, make_set({0, 1}));
+  script.start_processes(make_set({2}));
+  script.vouch_for_signers(make_set({2}));
 }
 
 // An operator initializes a new machine with the old key.
@@ -168,6 +172,7 @@ LEMARK_SCENARIO(power_loss_at_any_file_call_leaves_usable_log, 40) {
     script.run_for(20ms);
   }
   script.start_processes(make_set({1}));
+  script.vouch_for_signers(make_set({1}));
   LEMARK_REQUIRE(script.get_status(1).role == "follower");
   script.wait_until_converged(make_set({0, 1}));
   LEMARK_REQUIRE(script.read_settled_count(1) == settled_count);
@@ -181,6 +186,7 @@ LEMARK_SCENARIO(corrupt_data_is_repaired_from_peers, 20) {
   script.get_host(1).corrupt_data_byte();
   script.crash_replicas(make_set({0}));
   script.start_processes(make_set({1}));
+  script.vouch_for_signers(make_set({1}));
   script.commit_transfer();
   LEMARK_REQUIRE(script.read_settled_count(1) == 102);
 }
@@ -228,7 +234,7 @@ LEMARK_SCENARIO(full_disks_refuse_writes_but_serve_reads_and_elect, 3) {
   LEMARK_REQUIRE(script.read_settled_count(leader) == 1);
 }
 
-// A rollback in place keeps the file's identity, so only a certificate reveals it.
+// A rollback in place keeps the file's identity, so after a reboot only a certificate reveals it.
 LEMARK_SCENARIO(signer_behind_its_own_cosignature_is_lost, 3) {
   script.start_cluster(3);
   script.crash_replicas(make_set({2}));
@@ -239,11 +245,14 @@ LEMARK_SCENARIO(signer_behind_its_own_cosignature_is_lost, 3) {
   script.run_for(200ms);
   script.crash_replicas(make_set({1}), CrashKind::kill);
   script.get_host(1).mark_damaged();
+  script.get_host(1).erase_volatile_record();
   disk.open_file(path, OpenMode::read_write)->write_at(0, old_state);
   script.get_cluster().get_trace_monitor().discard_trace(1);
   script.start_processes(make_set({1}));
   script.wait_until([&] { return script.get_counter("signer_behind_own_signature") == 1; });
   LEMARK_REQUIRE(!script.read_settled_count(1));
+  script.start_processes(make_set({2}));
+  script.vouch_for_signers(make_set({2}));
 }
 
 }  // namespace lemark::simulation

@@ -118,6 +118,7 @@ static void require_no_receipt_while_stalled(Script& script, JobQueue queue) {
   script.wait_until([&] { return record->has_receipts(); });
   script.crash_replicas(all_replicas);
   script.start_processes(make_set({1, 2}));
+  script.vouch_for_signers(make_set({1, 2}));
   script.wait_until_converged(make_set({1, 2}));
   LEMARK_REQUIRE(script.read_status(2, record->pending.front().first_id) == TransferStatus::committed);
 }
@@ -162,6 +163,7 @@ LEMARK_SCENARIO(mark_is_lowered_before_truncation, 12) {
   script.run_for(100ms);
   script.crash_replicas(make_set({1}));
   script.start_processes(make_set({1}));
+  script.vouch_for_signers(make_set({1}));
   LEMARK_REQUIRE(script.get_status(1).role == "follower");
   script.commit_transfer();
 }

@@ -86,6 +86,11 @@ void Script::start_processes(ReplicaSet replicas) {
   }
 }
 
+void Script::vouch_for_signers(ReplicaSet replicas) {
+  for (const ReplicaId replica : list_replica_ids(replicas & get_cluster().get_replicas()))
+    get_host(replica).vouch_for_signer();
+}
+
 void Script::elect_leader(ReplicaId replica, SourceLocation location) {
   drop_messages<PreVoteRequest>(~to_replica_set(replica));
   wait_for_step(replica, Step::become_leader, location);

@@ -74,6 +74,8 @@ class Script {
 
   void crash_replicas(ReplicaSet replicas, CrashKind kind = CrashKind::power_loss);
   void start_processes(ReplicaSet replicas);
+  // The operator confirms that no disk of `replicas` was restored.
+  void vouch_for_signers(ReplicaSet replicas);
   // Drops the pre-votes of all others until `replica` leads a new term.
   void elect_leader(ReplicaId replica, SourceLocation location = SourceLocation::current());
 
@@ -122,6 +124,8 @@ class Script {
   std::optional<SimulatedCluster> cluster_;
 };
 
+// Requires that no replica of `group` leads, issues a receipt or answers a read.
+void require_group_is_silent(Script& script, ReplicaSet group);
 Leaf get_first_leaf(const SubmitUpdate& update);
 ReferenceKey get_reference_key(const SharedBatch& batch);
 

@@ -616,6 +616,7 @@ LEMARK_SCENARIO(candidate_with_only_a_snapshot_sends_valid_evidence, 3) {
   script.drop_messages<FrameDelivery>(all_replicas, make_set({3, 4}));
   script.drop_messages<Heartbeat, SnapshotOffer>(all_replicas, make_set({3}));
   script.start_processes(make_set({3, 4}));
+  script.vouch_for_signers(make_set({3, 4}));
   script.wait_for_step(4, Step::install_snapshot);
   script.get_network().isolate_group(make_set({3, 4}));
   script.hold_messages<VoteRequest, VoteReply>(make_set({3}));
@@ -652,7 +653,9 @@ LEMARK_SCENARIO(id_of_earlier_term_stays_committed_after_snapshot, 1) {
   const EntryId id = script.commit_transfer();
   script.crash_replicas(all_replicas);
   script.start_processes(all_replicas);
+  script.vouch_for_signers(all_replicas);
   start_lagging_replica(script);
+  script.vouch_for_signers(make_set({2}));
   script.wait_for_step(2, Step::install_snapshot);
   LEMARK_REQUIRE(std::get<StatusAnswer>(query_status(script.get_cluster(), 2, {id})).status ==
                  TransferStatus::committed);

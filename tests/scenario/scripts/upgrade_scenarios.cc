@@ -25,6 +25,7 @@ LEMARK_SCENARIO(format_version_waits_for_the_last_replica, 3) {
   script.wait_until_converged();
   script.crash_replicas(all_replicas);
   script.start_processes(make_set({1, 2, 3}));
+  script.vouch_for_signers(make_set({1, 2, 3}));
   script.elect_leader(1);
   script.commit_batch(script.make_batch(2), make_set({1, 2, 3}));
   LEMARK_REQUIRE(script.get_status(1).format_version == max_format_version);

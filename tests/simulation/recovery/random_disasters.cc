@@ -46,6 +46,9 @@ std::unique_ptr<SimulatedCluster> start_with_power_losses(const Disaster& disast
     host.clear_faults();
     host.start_process();
   }
+  // A replica that misses the first certificate has a lost signer state, which can leave a bare majority.
+  for (const ReplicaId id : list_replica_ids(cluster->get_replicas()))
+    cluster->get_host(id).vouch_for_signer();
   return cluster;
 }
 

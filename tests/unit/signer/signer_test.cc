@@ -43,8 +43,17 @@ TEST_F(SignerTest, MissingStateStaysLostUntilSaved) {
   EXPECT_EQ(load_state(file_system_), std::nullopt);
 }
 
+TEST_F(SignerTest, NoStartOrSaveConfirmsAStateWithoutARecord) {
+  const auto volatile_file = file_system_.open_file("/record", OpenMode::create_or_truncate);
+  Signer(file_system_, "/signer", volatile_file).save_state(make_state(1));
+  EXPECT_FALSE(Signer(file_system_, "/signer", volatile_file).is_confirmed());
+  Signer(file_system_, "/signer", volatile_file).confirm_state(make_state(1));
+  EXPECT_TRUE(Signer(file_system_, "/signer", volatile_file).is_confirmed());
+}
+
 TEST_F(SignerTest, StateThatLacksARecordedPromiseIsLost) {
   const auto volatile_file = file_system_.open_file("/record", OpenMode::create_or_truncate);
+  Signer(file_system_, "/signer", volatile_file).confirm_state({});
   const SignerState latest{3, 2, {2, 20}, {2, 20}};
   const auto load_after_rollback = [&](const SignerState& state) {
     Signer(file_system_, "/signer", volatile_file).save_state(latest);

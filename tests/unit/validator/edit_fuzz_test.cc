@@ -126,7 +126,7 @@ TEST(EditFuzzTest, RejectsEditedArgumentsUnlessTheResultIsAnotherLegalRun) {
       "append_nonce.index", "send_vote.checkpoint_index", "send_vote.checkpoint_term", "start_barrier.nonce",
       "lose_signer.nonce", "append_frame.is_checkpoint", "append_frame.root", "deny_checkpoint.term",
       "deny_checkpoint.index", "deny_checkpoint.root", "attest_snapshot.index", "attest_catalog.last_index",
-      "attest_catalog.digest",
+      "attest_catalog.digest", "suspect_signer.nonce",
       // Another answer that is also true.
       "answer_status.index", "answer_status.term", "send_receipts.last_index", "send_receipts.signers",
       "answer_pending.first_index", "answer_pending.last_index", "answer_query.state_index",

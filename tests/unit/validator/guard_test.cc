@@ -103,6 +103,23 @@ TEST_F(RunningLedgerGuardTest, AcceptsARestartWithAStateWhoseDiscardWasNotDurabl
   expect_no_violation();
 }
 
+TEST_F(RunningLedgerGuardTest, RefusesARollbackInTheTraceOfAReplica) {
+  run_.restart_replica(1, {});
+  Recording recording = run_.get_recording();
+  const auto restart = std::find_if(recording.rbegin(), recording.rend(), [](const RecordedEvent& recorded) {
+    return recorded.event->step == Step::restart;
+  });
+  restart->event->step = Step::roll_back_signer;
+  EXPECT_THAT(format_report(validate_recording(recording)), ::testing::HasSubstr("its latest signer state"));
+}
+
+TEST_F(RunningLedgerGuardTest, RefusesAConfirmationWithoutACommittedNonce) {
+  run_.restart_replica(1, run_[1].get_saved_signer_state());
+  run_[1].suspect_signer(nonce);
+  run_[1].confirm_signer();
+  expect_violation(Step::confirm_signer, "term", 1);
+}
+
 TEST_F(RunningLedgerGuardTest, RefusesANonceThatTheLogAlreadyHolds) {
   run_[0].append_nonce(1, nonce, 2, {});
   run_[1].lose_signer(nonce, /*is_restart=*/false, run_.cite_latest_event(0));
@@ -110,8 +127,9 @@ TEST_F(RunningLedgerGuardTest, RefusesANonceThatTheLogAlreadyHolds) {
 }
 
 TEST_F(RunningLedgerGuardTest, RefusesAVoteForABallotThatItsCandidateNeverRequested) {
-  run_[1].send_vote({run_[1].get_term(), 0, {{1, 5}}});
-  expect_violation(Step::send_vote, "was_ballot_requested", 0);
+  run_.elect_leader(2, 2, {1});
+  run_[1].send_vote({run_[1].get_term(), 2, {{1, 5}}});
+  expect_violation(Step::send_vote, "was_ballot_requested", 2);
 }
 
 TEST_F(GuardTest, RefusesAFrameThatTheRecoveryDiscarded) {

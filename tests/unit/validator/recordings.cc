@@ -10,6 +10,7 @@ namespace {
 Recording run_simulation(uint64_t seed, bool loses_trace_tails) {
   simulation::ClusterOptions options = simulation::draw_cluster_options(seed);
   options.loses_trace_tails = loses_trace_tails;
+  options.reverts_replica = false;  // Only the simulator's own validator accepts that step.
   simulation::SimulatedCluster cluster(options);
   simulation::run_random_simulation(cluster);
   return cluster.get_trace_monitor().get_recording();

@@ -100,6 +100,10 @@ TEST_F(VerdictTest, RebuildsTheSameTailIfItWasLost) {
 }
 
 TEST_F(VerdictTest, IsIncompleteWhileASilentReplicaIsCitedAndInvalidIfItReturnsWithoutTheEvents) {
+  // The validator does not wait for a replica that a change of the voters has removed.
+  recording_.erase(std::ranges::find(recording_, Step::stage_quorum,
+                                     [](const RecordedEvent& recorded) { return recorded.event->step; }),
+                   recording_.end());
   remove_tail(leader_, first_frame_index_);
   Validator validator({.is_live = true});
   validator.set_silent(leader_, true);
