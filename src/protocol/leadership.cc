@@ -25,6 +25,7 @@ constexpr Timestamp max_wall_time = Timestamp{1} << 62;
 void Leadership::start_term(const ElectionCertificate& election, const Cause& cause) {
   spdlog::info("leading term {}", election.ballot.term);
   election_ = election;
+  inherited_ledger_time_ = ledger_.get_time();
   term_start_time_ = last_commit_time_ = runtime_.get_time();
   relay_plan_ = RelayPlan(runtime_.options.topology, runtime_.options.election_timeout * min_relay_duration);
   announced_indexes_.clear();
@@ -39,9 +40,16 @@ void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
   follower.wall_time_arrival = runtime_.environment.get_monotonic_time();
 }
 
+// A power loss can take a new ledger's only certificate. The entries that a leader inherits then limit a step
+// of the clocks.
+Timestamp Leadership::get_reference_time() const {
+  const Timestamp committed_time = ledger_.get_committed_time();
+  return committed_time != 0 ? committed_time : inherited_ledger_time_;
+}
+
 Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times) {
   const Duration now = runtime_.environment.get_monotonic_time();
-  ledger_clock_.observe_times(ledger_.get_committed_time(), runtime_.environment.get_wall_time(), now);
+  ledger_clock_.observe_times(get_reference_time(), runtime_.environment.get_wall_time(), now);
   const VoterTimes voters = get_supported_times();
   const Timestamp time = ledger_clock_.select_frame_time(
       voters, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
@@ -167,7 +175,7 @@ void Leadership::send_heartbeats() {
 }
 
 void Leadership::handle_tick() {
-  ledger_clock_.observe_times(ledger_.get_committed_time(), runtime_.environment.get_wall_time(),
+  ledger_clock_.observe_times(get_reference_time(), runtime_.environment.get_wall_time(),
                               runtime_.environment.get_monotonic_time());
   if (!consensus_.is_leader()) return;
   if (runtime_.get_time() >= next_heartbeat_time_ || successor_ != no_replica) send_heartbeats();

@@ -85,6 +85,7 @@ class Leadership : public Component {
   VoterTimes get_supported_times() const;
   ReplicaId select_successor() const;
   void send_heartbeats();
+  Timestamp get_reference_time() const;
   void check_health();
   void advance_handover();
   void resign_leadership(ReplicaId successor);
@@ -104,6 +105,7 @@ class Leadership : public Component {
   std::array<Follower, max_replica_count> followers_{};
   RelayPlan relay_plan_;
   TopologySelector topology_selector_;
+  Timestamp inherited_ledger_time_ = 0;  // Of the log at the start of the latest term.
   Duration term_start_time_{};
   Duration next_heartbeat_time_{};
   // The last index of recent heartbeats, oldest first.
