@@ -11,7 +11,7 @@ constexpr int candidate_claim_lifetime = 4;
 constexpr unsigned max_usual_term_step = 16;
 constexpr int max_large_step_count = 6;
 // Slow disks or processors can make an election outlast the timeout, so the timeout grows.
-constexpr int max_timeout_factor = 8;
+constexpr int max_timeout_factor = 32;
 // A candidate that gets this many votes, or moves the term this often, without ever leading is distrusted.
 constexpr int max_unused_vote_count = 4;
 
