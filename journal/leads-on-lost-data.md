@@ -37,7 +37,7 @@ Independent testers (models) of the history, storage, known issues, operator's t
 | Lead | Why |
 |---|---|
 | One of 100 receipts was unreadable after the loss of an archive | The script's first call to each restarted replica used a closed connection: [unreadable-receipt-lead](bug-unreadable-receipt-lead.md) |
-| The installation of a snapshot records only format version 2 | By reading: a snapshot has the layout of version 2, which that build reads. The first frame of version 3 that reaches the log records its version before it is written |
+| The installation of a snapshot records only format version 2 | By reading: a snapshot has the layout of version 2, which that build reads, and one with frozen keys records version 3. The first frame of version 3 that reaches the log records its version before it is written |
 | `prepare` cannot use a ledger in which every copy has an altered frame | By reading: it executes the frames and stops, so it loses nothing unasked. A backfill refuses such a frame, within the limit of altered-history-spreads |
 
 ## Not run

@@ -249,8 +249,10 @@ void SnapshotFetcher::load_snapshot() {
        hash_seed = runtime_.environment.draw_random_number()](SnapshotStore& store) -> Completion {
         const auto loaded =
             std::make_shared<LoadedSnapshot>(store.load_snapshot(certified.snapshot, hash_seed));
-        if (certified.snapshot->manifest.summary.manifest_version > 1)
-          runtime_.environment.record_format_version(salted_format_version);
+        if (const uint8_t version = certified.snapshot->manifest.summary.manifest_version; version > 1) {
+          runtime_.environment.record_format_version(
+              version < frozen_keys_manifest_version ? salted_format_version : guarded_format_version);
+        }
         if (!is_repair) store.save_certified(certified);
         return [this, certified, loaded, is_repair] {
           const Cause cause = download_->cause;

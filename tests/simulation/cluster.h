@@ -29,6 +29,8 @@ struct ClusterOptions {
   // The random simulation reverts the disk of one replica, repeatedly.
   bool reverts_replica = false;
   bool is_verbose = false;
+  // The leaves of the resume checkpoints in `replica`'s history, whose IDs replicas answer as invalid.
+  std::vector<Bytes> resume_leaves;
 };
 
 // Runs inside the replica's step, so it must not change the cluster, but may schedule events.

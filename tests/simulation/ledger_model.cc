@@ -111,6 +111,14 @@ std::vector<LogIndex> LedgerModel::list_feed_entries(std::string_view member, Lo
   return indexes;
 }
 
+// A recovery's first frame has a term-start entry, and then the governors' proposal.
+bool LedgerModel::is_resume_id(EntryId id) const {
+  if (id.index + 2 > get_last_index() || leaves_[id.index + 2].kind != EntryKind::governance) return false;
+  const Proposal proposal =
+      decode_value<SignedProposal>(std::get<ByteView>(leaves_[id.index + 2].body)).proposal;
+  return proposal.find_resume_checkpoint() != nullptr && proposal.find_resume_checkpoint()->id == id;
+}
+
 bool LedgerModel::is_outside_window(Timestamp created_at, LogIndex index) const {
   if (index >= reset_index_ && created_at < reset_time_) return true;
   return leaves_.at(index).ledger_time > created_at + genesis_.duplicate_window_seconds * 1'000'000;

@@ -35,6 +35,7 @@ class LedgerModel {
   std::vector<LogIndex> list_feed_entries(std::string_view member, LogIndex cursor,
                                           LogIndex last_index) const;
   bool is_outside_window(Timestamp created_at, LogIndex index) const;
+  bool is_resume_id(EntryId id) const;
 
  private:
   using NamePair = std::pair<std::string_view, std::string_view>;

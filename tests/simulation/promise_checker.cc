@@ -15,6 +15,11 @@ bool is_final_status(TransferStatus status) {
 }
 
 void check_status(const LedgerModel& model, EntryId id, const StatusAnswer& answer) {
+  if (model.is_resume_id(id) && answer.commit_index > id.index) {
+    return require_condition(answer.status == TransferStatus::invalid,
+                             "D7: the discarded ID {} had status {}", format_transaction_id(id),
+                             static_cast<int>(answer.status));
+  }
   const Term committed_term = model.get_leaf(std::min(id.index, answer.commit_index)).id.term;
   const bool is_covered = id.index <= answer.commit_index;
   const bool is_committed = is_covered && committed_term == id.term;

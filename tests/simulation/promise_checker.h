@@ -17,6 +17,8 @@ class PromiseChecker {
 
   // Certificates are verified against the configurations that were recorded.
   void record_configuration(const Configuration& configuration);
+  // For an entry that no receipt shows. check_history compares it with the certified roots.
+  void record_leaf(const Bytes& leaf) { leaves_.emplace(parse_leaf(leaf).id.index, leaf); }
   void record_submit_update(const SharedBatch& batch, const SubmitUpdate& update);
   // `required_index` is get_known_commit_index() at the time when the query was sent.
   void record_balance(const BalanceQuery& query, LogIndex required_index, const BalanceAnswer& answer);

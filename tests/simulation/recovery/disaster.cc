@@ -62,6 +62,18 @@ Bytes encode_entry(const PromiseChecker& checker, LogIndex index) {
   return encoded;
 }
 
+Bytes read_last_leaf(const std::filesystem::path& data_directory, EntryId id) {
+  Bytes leaf;
+  LogStore(get_posix_file_system(), data_directory / "log", {})
+      .replay_records(id.index, [&](const LogRecord& record) {
+        if (const auto* frame = std::get_if<SharedFrame>(&record);
+            frame && (*frame)->header.get_last_id() == id)
+          leaf = to_bytes(build_frame_leaves(**frame).get_leaf(0));
+        return true;
+      });
+  return leaf;
+}
+
 // Splits the audit of the last ledger at the snapshots of all, of which some are on other branches.
 void check_split_audit(const AuditContext& context, const std::vector<AuditedLedger>& ledgers) {
   LedgerRanges ranges;
@@ -153,8 +165,13 @@ std::unique_ptr<SimulatedCluster> Disaster::start_cluster(size_t copy_count) con
   ClusterOptions options = cluster_.get_options();
   options.seed = cluster_.get_context().get_random().draw_number();
   options.replica.configuration_history = history_;
+  const std::vector<Recovery> recoveries = list_recoveries(history_);
+  options.resume_leaves.resize(recoveries.size() - 1);
+  options.resume_leaves.push_back(
+      read_last_leaf(directory_.get_path() / "salvaged", recoveries.back().resume_id));
   const DirectoryImage salvaged = read_image(directory_.get_path() / "salvaged");
   return std::make_unique<SimulatedCluster>(options, [&](SimulatedCluster& recovered) {
+    for (const Bytes& leaf : options.resume_leaves) recovered.get_checker().record_leaf(leaf);
     recovered.get_context().run_for(cluster_.get_context().get_time());
     for (size_t index = 0; index < 2; ++index) {
       recovered.get_archive_disk(index).restore_directory(
@@ -176,7 +193,7 @@ void Disaster::check_lost_entries(SimulatedCluster& recovered) const {
     const std::optional<Leaf> leaf = before.find_leaf(index);
     if (!leaf) continue;
     const std::string id = format_transaction_id(leaf->id);
-    // The resume checkpoint has the ID of the first entry that it displaced. Clients report that as invalid.
+    // The resume checkpoint has the ID of the first entry that it displaced. Replicas report that as invalid.
     if (has_entry(after, leaf->id) && leaf->id != recovery.resume_id) {
       require_condition(encode_entry(before, index) == encode_entry(after, index), "P4: ID {} is reused", id);
       recovered.get_context().increment_counter("recovery.kept_receipt");
