@@ -16,13 +16,14 @@ constexpr size_t max_logged_reason_count = 16;
 
 PeerLink::PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
                    std::shared_ptr<const Configuration> configuration, Target target,
-                   TransportCounters& counters, HelloHandler handle_hello)
+                   TransportCounters& counters, VersionRecorder record_version, HelloHandler handle_hello)
     : context_(context),
       tls_context_(tls_context),
       options_(std::move(options)),
       configuration_(std::move(configuration)),
       target_(std::move(target)),
       counters_(counters),
+      record_version_(std::move(record_version)),
       handle_hello_(std::move(handle_hello)),
       endpoints_(parse_socket_address(target_.address)),
       retry_timer_(context) {}
@@ -100,7 +101,8 @@ size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
     throw_error(ErrorCode::permission_denied, "the address belongs to r{}", hello.sender);
   }
   endpoints_.confirm_endpoint();
-  if (hello.max_version < std::exchange(peer_version_, hello.max_version)) stale_queue_count_ = 2;
+  const uint64_t rollback_count = record_version_(hello);
+  if (std::exchange(rollback_count_, rollback_count) != rollback_count) stale_queue_count_ = 2;
   if (stale_queue_count_ == 0) set_established_connection(connection_);
   handle_hello_(hello, encoded);
   if (stale_queue_count_ > 0) {

@@ -99,9 +99,7 @@ class PeerTransport::State {
     return PeerLink::Target{peer, channel, address, record->public_key};
   }
 
-  // A peer announces its version in both directions, so one of them may be broken or open later.
   void handle_outgoing_hello(Channel channel, const Hello& hello, ByteView encoded) {
-    listener_.record_announced_version(hello);
     const auto number = parse_hello_configuration_number(encoded);
     if (channel == Channel::bulk && number && handle_peer_configuration_)
       handle_peer_configuration_(hello.sender, *number);
@@ -125,10 +123,15 @@ class PeerTransport::State {
     std::shared_ptr<PeerLink>& link = get_link(peer, channel);
     if (link && link->get_target() != target) std::exchange(link, nullptr)->stop_link();
     if (link || !target) return;
+    // A peer announces its version in both directions, so one of them may be broken or open later.
+    const auto record_version = [this](const Hello& hello) {
+      return listener_.record_announced_version(hello);
+    };
     // Consecutive indexes spread the busy `frames` links over the threads.
     link = std::make_shared<PeerLink>(threads_.get_context(peer + static_cast<size_t>(channel)), tls_context_,
                                       get_connection_options(*configuration, channel), configuration, *target,
-                                      counters_, [this, channel](const Hello& hello, ByteView encoded) {
+                                      counters_, record_version,
+                                      [this, channel](const Hello& hello, ByteView encoded) {
                                         handle_outgoing_hello(channel, hello, encoded);
                                       });
     link->start_link();

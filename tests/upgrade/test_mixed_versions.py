@@ -1,5 +1,7 @@
 """Each replica has its own view of its peers' format versions, which connections in either direction set."""
 
+import time
+
 from lemark.v1 import ledger_pb2
 from support.governance import select_leader
 from support.history import SMALL_HISTORY, format_directories_option, get_history_metric, submit_history
@@ -28,6 +30,32 @@ def test_rollback_before_the_activation_charges_nobody(tmp_path, archives):
         PreviousReleaseCluster(cluster.directory).start_replica("r0", block_connections_to("r1"))
         # r1 announces its catalog once per election timeout, and r0 would record a rejection of each.
         assert not is_true_within(10, lambda: fetch_status(cluster)["violations"])
+
+
+def test_rollback_charges_nobody_if_only_an_incoming_connection_announced_the_upgrade(tmp_path, archives):
+    option = format_directories_option(archives)
+    settings = SMALL_HISTORY | {"peer_timeout_ms": 10000}
+    with start_release_cluster(tmp_path / "cluster", 1, option, settings=settings) as cluster:
+        release_config = cluster.get_config_path("r0").read_text()
+        restart_processes(cluster, "r0", "r1")
+        submit_history(cluster.connect_client("bank01"), "archived")
+        wait_until(lambda: get_history_metric(cluster, "r1", "certified_index"), "r1 has a certified catalog")
+        for name in ("r0", "r1"):
+            cluster.stop_replica(name)
+        cluster.start_replica("r1")
+        # r0 connects to r1, but r1 cannot connect to r0.
+        cluster.start_replica("r0", {"peer_listen_address": f"127.0.0.1:{find_free_ports(1)[0]}"})
+        cluster.wait_until_healthy("r1")
+        cluster.stop_replica("r0")
+        cluster.pause_replica("r1")
+        cluster.get_config_path("r0").write_text(release_config)
+        PreviousReleaseCluster(cluster.directory).start_replica("r0", block_connections_to("r1"))
+        cluster.pause_replica("r0")
+        cluster.resume_replica("r1")
+        # r1 queues its announcements during the handshake with r0.
+        time.sleep(3)
+        cluster.resume_replica("r0")
+        assert not is_true_within(5, lambda: fetch_status(cluster)["violations"])
 
 
 def test_batch_is_ordered_although_the_last_upgraded_replica_cannot_connect_to_the_leader(tmp_path):

@@ -1,0 +1,14 @@
+# A rollback to 1.0.0 still charged a correct replica
+
+Found by an independent tester (a model) of the operator's tools. Its script still failed after a first fix, at the sixth rollback.
+
+**Symptom.** The replica that was rolled back logged `unknown type tag 41`, and the validator charged the sender.
+
+**Cause.** An outgoing link dropped its queue only if it had itself seen the higher version. If only an incoming connection had announced the upgrade,
+messages of that version were queued and then delivered to 1.0.0.
+
+**Fix.** The transport counts each peer's rollbacks over the connections of both directions. A link drops its queue when that count has changed.
+
+**Cost.** One uncontended lock for each new connection.
+
+**Test.** `test_rollback_charges_nobody_if_only_an_incoming_connection_announced_the_upgrade`.
