@@ -78,7 +78,11 @@ std::optional<std::vector<Bytes>> StateFile::load_attachments(FileSystem& file_s
                                                               const std::filesystem::path& directory,
                                                               const PublicKey& public_key) {
   StoredRecords records = load_records(file_system, get_path(directory), public_key);
-  if (!records.loss_reason.empty() || records.get_newest().version == initial_version) return std::nullopt;
+  if (!records.loss_reason.empty()) return std::nullopt;
+  // A process that has saved no state has no event to back up.
+  const StateRecord& newest = records.get_newest();
+  const bool has_saved_state = newest.state ? *newest.state != SignerState{} : newest.sequence > 1;
+  if (newest.version == initial_version && has_saved_state) return std::nullopt;
   std::vector<Bytes> attachments;
   for (auto& [sequence, record] : records.by_sequence) {
     if (!record.attachment.empty()) attachments.push_back(std::move(record.attachment));

@@ -42,7 +42,7 @@ class StateFile {
     return directory / "state";
   }
   // Returns the attachments that the previous process's file still holds, oldest first, or nothing if the
-  // file has format version 1 or is not the signer's own.
+  // file is not the signer's own, or that process has saved a state with format version 1.
   static std::optional<std::vector<Bytes>> load_attachments(FileSystem& file_system,
                                                             const std::filesystem::path& directory,
                                                             const PublicKey& public_key);

@@ -14,6 +14,7 @@ std::filesystem::path get_volatile_path(const std::filesystem::path& directory, 
 struct TraceFileScan {
   TraceDecoder decoder;
   TracePosition sealed_position;  // The end of the last seal.
+  bool has_event = false;
   bool is_damaged = false;
 };
 
@@ -34,6 +35,7 @@ TraceFileScan scan_file(const std::filesystem::path& directory, TracePosition en
     scan.is_damaged = records[offset + records[offset] - 1] != 0;
   }
   for (size_t offset = 0; offset < scan.decoder.get_position().offset; offset += records[offset]) {
+    scan.has_event |= records[offset + 1] < step_type_count;
     if (records[offset + 1] == seal_record_type) {
       scan.sealed_position = {end.file_number, offset + records[offset]};
     }
@@ -69,6 +71,19 @@ bool matches_anchor(const std::filesystem::path& directory, const TraceAnchor& a
   }
 }
 
+// Whether the process ended between the header of the scanned file and the anchor's record of that header.
+bool is_header_interrupted(const TraceFileScan& scan, const std::optional<TraceAnchor>& anchor,
+                           TracePosition volatile_position) {
+  const TraceFileHeader& header = scan.decoder.get_header();
+  if (scan.has_event) return false;
+  if (!anchor) return header.previous_end == TraceFileEnd::none;
+  if (anchor->is_copy || anchor->written_position.file_number >= header.file_number) return false;
+  // A process publishes its anchor durably before its first event. A rotation syncs nothing.
+  return header.previous_end != TraceFileEnd::rotated ||
+         (anchor->written_position == header.previous_position &&
+          volatile_position == header.previous_position);
+}
+
 TraceFileEnd classify_end(const std::filesystem::path& directory, const TraceFileScan& scan,
                           const std::optional<TraceAnchor>& anchor, TracePosition volatile_position) {
   const TracePosition end = scan.decoder.get_position();
@@ -80,6 +95,7 @@ TraceFileEnd classify_end(const std::filesystem::path& directory, const TraceFil
   if (scan.decoder.get_end() == TraceFileEnd::stopped) {
     return is_anchor_current ? TraceFileEnd::stopped : TraceFileEnd::unconfirmed;
   }
+  if (is_header_interrupted(scan, anchor, volatile_position)) return TraceFileEnd::killed;
   if (volatile_position.file_number == 0 || volatile_position > end) return TraceFileEnd::lost;
   // The host keeps the volatile position, so only the anchor can confirm that nothing is missing.
   if (is_anchor_current && anchor->written_position > end) return TraceFileEnd::lost;
@@ -113,9 +129,24 @@ void cut_trace(const std::filesystem::path& directory, TracePosition position) {
   for (const uint64_t number : list_trace_files(directory)) {
     if (number < position.file_number) continue;
     const auto file = file_system.open_file(get_trace_file_path(directory, number), OpenMode::read_write);
-    file->write_at(number == position.file_number ? position.offset : 0, Bytes{0});
+    const uint64_t offset = number == position.file_number ? position.offset : 0;
+    file->write_at(offset, Bytes{0});
+    file->sync_data();
+    if (number != position.file_number) continue;
+    // A live validator can resume beyond `position`, and must find no record there.
+    Bytes tail = read_file_range(*file, offset, file->get_size() - offset);
+    while (!tail.empty() && tail.back() == 0) tail.pop_back();
+    if (tail.empty()) continue;
+    file->write_at(offset, Bytes(tail.size()));
     file->sync_data();
   }
+}
+
+// After a failed writeback, Linux keeps the pages in the cache as clean ones, which a sync alone skips.
+void rewrite_records(File& file) {
+  Bytes records = read_file_range(file, 0, file.get_size());
+  records.resize(measure_whole_records(records));
+  file.write_at(0, records);
 }
 
 uint64_t choose_file_number(const std::vector<uint64_t>& numbers, const std::optional<TraceAnchor>& anchor) {
@@ -183,9 +214,10 @@ TraceFileHeader recover_trace(const std::filesystem::path& directory,
   header.previous_digest = scan.decoder.get_context().compute_digest();
   // A later power loss must not shorten what the new header describes.
   for (const uint64_t number : std::span(numbers).last(std::min<size_t>(numbers.size(), 2))) {
-    get_posix_file_system()
-        .open_file(get_trace_file_path(directory, number), OpenMode::read_write)
-        ->sync_data();
+    const auto file =
+        get_posix_file_system().open_file(get_trace_file_path(directory, number), OpenMode::read_write);
+    if (header.previous_end != TraceFileEnd::stopped) rewrite_records(*file);
+    file->sync_data();
   }
   return header;
 }

@@ -39,6 +39,19 @@ def list_charges(report):
     return [(violation["charged_replica"], violation["condition"]) for violation in report["violations"]]
 
 
+def fetch_final_status(cluster):
+    """Waits until the validator has read the traces of all running replicas."""
+    names = [name for name in cluster.get_replica_names() if cluster.get_pid(name)]
+
+    def fetch_if_final():
+        status = fetch_status(cluster)
+        replicas = index_replicas(status)
+        is_final = not status["behind"] and not any(replicas[name]["silent"] for name in names)
+        return status if is_final or status["violations"] else None
+
+    return wait_until(fetch_if_final, "the validator has read all traces")
+
+
 def record_read_events(cluster, name, event_count):
     """Reads balances from the replica `name`, which takes no save of its signer state."""
     query = ledger_pb2.ReadRequest.Query(balance={"account": "bank01", "currency": "EUR"})

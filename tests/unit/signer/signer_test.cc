@@ -134,7 +134,19 @@ std::optional<std::vector<Bytes>> load_attachments(FileSystem& file_system) {
   return StateFile::load_attachments(file_system, "/signer", make_replica_key(0).get_public_key());
 }
 
+TEST_F(SignerTest, VersionOneBoundsATraceOnlyIfItsProcessSavedNoState) {
+  EXPECT_EQ(load_attachments(file_system_), std::vector<Bytes>());
+  Signer(file_system_, "/signer").discard_state({});
+  EXPECT_EQ(load_attachments(file_system_), std::vector<Bytes>());
+  Signer signer(file_system_, "/signer");
+  signer.save_state(make_state(1), {});
+  EXPECT_EQ(load_attachments(file_system_), std::nullopt);
+  signer.discard_state({});
+  EXPECT_EQ(load_attachments(file_system_), std::nullopt);
+}
+
 TEST_F(SignerTest, KeepsTheLatestAttachmentsDespiteOneCorruptByte) {
+  Signer(file_system_, "/signer").save_state(make_state(1), {});
   EXPECT_EQ(load_attachments(file_system_), std::nullopt);
   for (uint64_t offset = 0; offset < make_attachment(0).ring_bytes; offset += 1021) {
     {
@@ -174,7 +186,8 @@ struct AttachmentScenario {
   }
   void check() {
     const auto attachments = load_attachments(file_system);
-    if (!attachments) {
+    ASSERT_TRUE(attachments);
+    if (attachments->empty()) {
       EXPECT_EQ(saved_count, 0);
       EXPECT_EQ(load_state(file_system), SignerState{});
       return;

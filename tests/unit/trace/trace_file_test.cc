@@ -222,6 +222,16 @@ TEST_F(TraceFileTest, RejectsAReplayedChunk) {
                "checksum");
 }
 
+TEST_F(KilledTraceTest, LeavesNoRecordBeyondACutIfTheStartIsInterrupted) {
+  record_and_kill(200);
+  overwrite_bytes(0, 4096, Bytes(4096));
+  const TraceFileHeader header = recover_trace(directory_, load_anchor(), {}, std::nullopt);
+  ASSERT_EQ(header.previous_end, TraceFileEnd::lost);
+  Bytes content = read_file(get_posix_file_system(), get_path(0));
+  while (content.back() == 0) content.pop_back();
+  EXPECT_LE(content.size(), header.previous_position.offset);
+}
+
 TEST_F(KilledTraceTest, LetsALiveReaderResumeAfterEventsThatItSawAreLost) {
   record_and_kill(200);
   TraceDecoder decoder;

@@ -1,18 +1,13 @@
-"""An ordinary fault leaves the verdict of a correct run `partial` or `invalid` for good."""
+"""Crashes during a start, and failed syncs, keep the verdict of a correct run."""
 
 import os
 import signal
 
-import pytest
-
 from support.governance import apply_change
-from support.known_issues import is_true_within, require_setup
 from support.power_loss import drop_unsynced_trace, read_synced_position, reset_anchor_slots
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
 from support.recovery import create_replica
-from support.traces import fetch_status, list_charges, record_read_events
-
-pytestmark = pytest.mark.own_assertion
+from support.traces import fetch_final_status, fetch_status, list_charges, record_read_events
 
 PAGE_BYTES = 4096
 
@@ -48,10 +43,9 @@ def kill_start_before_anchor(cluster, name):
         "LEMARK_FATAL_RENAME_SUFFIX": "/trace-anchor",
     }
     result = run_program("lemarkd", "--config", cluster.get_config_path(name), check=False, env=environment)
-    require_setup(result.returncode == -signal.SIGKILL, result)
+    assert result.returncode == -signal.SIGKILL, result
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an empty segment counts as unconfirmed")
 def test_kill_during_a_first_start_keeps_the_verdict(cluster):
     cluster.allow_lost_events = True
     add_learner(cluster, "r3")
@@ -61,9 +55,15 @@ def test_kill_during_a_first_start_keeps_the_verdict(cluster):
     assert cluster.validate_traces()["verdict"] == "valid"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a new replica saves no trace backup until it knows the format"
-)
+def test_kill_during_a_later_start_loses_no_tail(cluster):
+    cluster.stop_replica("r1")
+    kill_start_before_anchor(cluster, "r1")
+    cluster.start_all()
+    cluster.stop_all()
+    report = cluster.validate_traces()
+    assert (report["verdict"], report["lost_windows"]) == ("valid", [])
+
+
 def test_power_loss_before_the_first_catch_up_keeps_the_verdict(cluster):
     cluster.allow_lost_events = True
     add_learner(cluster, "r3")
@@ -76,11 +76,6 @@ def test_power_loss_before_the_first_catch_up_keeps_the_verdict(cluster):
     assert cluster.validate_traces()["verdict"] == "valid"
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="the records beyond a cut stay in the segment; where the cut falls depends on timing",
-)
 def test_kill_during_the_start_after_a_power_loss_charges_nobody(cluster):
     cluster.expect_violation = True
     hang_path = restart_with_hung_trace_sync(cluster, "r1")
@@ -94,10 +89,9 @@ def test_kill_during_the_start_after_a_power_loss_charges_nobody(cluster):
     reset_anchor_slots(cluster, "r1")
     kill_start_before_anchor(cluster, "r1")
     cluster.start_all()
-    assert not is_true_within(5, lambda: fetch_status(cluster)["violations"])
+    assert list_charges(fetch_final_status(cluster)) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start trusts a failed writeback")
 def test_failed_trace_sync_charges_nobody_once_the_page_cache_is_dropped(cluster):
     """Linux marks those pages clean, so only a page that the next process writes again reaches the disk."""
     cluster.expect_violation = True

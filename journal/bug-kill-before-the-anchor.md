@@ -1,0 +1,13 @@
+# A kill during a start was reported as a lost trace
+
+Found by an independent tester (a model) of storage.
+
+**Symptom.** A kill between the header of a new segment and the new anchor left a first start `partial` for good, and a later one with a lost window.
+
+**Cause.** No anchor described the last segment, so its end was unconfirmed.
+
+**Fix.** A segment without events that the current anchor does not reach ends as `killed`, because a process publishes its anchor before its first event. After a rotation, the anchor and the volatile position must both be at the end of the previous segment.
+
+**Cost.** None.
+
+**Test.** `test_kill_during_a_first_start_keeps_the_verdict` and `test_kill_during_a_later_start_loses_no_tail`.
