@@ -35,6 +35,7 @@ class TraceDecoder {
   // Declares that the next chunk comes from a new reader. Only then may a header declare lost what this
   // decoder has already seen, which it saw before that power loss.
   void mark_resumed() { is_resumed_ = true; }
+  bool is_resumed() const { return is_resumed_; }
 
   // Performs a check that was deferred.
   bool is_last_seal_valid() const;

@@ -71,7 +71,7 @@ class ChunkValidator::Consumer : public TraceConsumer {
                   "the replica found at its restart that synced records had been removed from its trace");
     }
     if (is_first_file_ && header.previous_end != TraceFileEnd::none) {
-      if (owner_.accepts_pruned_traces_) return owner_.validator_.report_lost_tail(replica_);
+      if (owner_.accepts_pruned_traces_) return owner_.validator_.report_pruned_events(replica_);
       throw_error(
           ErrorCode::corrupt_data,
           "segment {} before it is missing, and no validator checkpoint covers it; see --accept-pruned",
@@ -102,17 +102,24 @@ TrustedKeys collect_trusted_keys(const ConfigurationHistory& history) {
     for (const PartyRecord& party : configuration.validators)
       append_new_key(keys.validator_keys, party.public_key);
   }
+  for (const auto& [replica, holder_keys] : keys.replica_keys) {
+    if (!history.get_latest().find_replica(replica)) keys.removed_replicas |= to_replica_set(replica);
+  }
   return keys;
 }
 
 ChunkValidator::ChunkValidator(TrustedKeys keys, ValidatorOptions options)
-    : keys_(std::move(keys)), validator_(std::move(options)) {}
+    : keys_(std::move(keys)), validator_(std::move(options)) {
+  validator_.set_removed_replicas(keys_.removed_replicas);
+}
 
 void ChunkValidator::trust_replica_key(ReplicaId replica, const PublicKey& key) {
   append_new_key(keys_.replica_keys[replica], key);
   const TraceDecoder& decoder = get_decoder(replica);
-  if (decoder.get_position().file_number != 0 && decoder.get_header().public_key != key)
-    start_successor(replica, decoder.get_end() != TraceFileEnd::stopped);
+  const bool has_earlier_holder = decoder.get_position().file_number != 0
+                                      ? decoder.get_header().public_key != key
+                                      : accepts_pruned_traces_ && keys_.replica_keys[replica].size() > 1;
+  if (has_earlier_holder) start_successor(replica, decoder.get_end() != TraceFileEnd::stopped);
 }
 
 void ChunkValidator::start_successor(ReplicaId replica, bool is_tail_lost) {
@@ -120,9 +127,21 @@ void ChunkValidator::start_successor(ReplicaId replica, bool is_tail_lost) {
   validator_.start_successor(replica, is_tail_lost);
 }
 
+bool ChunkValidator::follows_pruned_records(ReplicaId replica, const TraceChunk& chunk) {
+  const TraceDecoder& decoder = get_decoder(replica);
+  if (!decoder.is_resumed() || chunk.position.offset != 0 || chunk.records.empty()) return false;
+  TraceDecoder next_decoder;
+  TraceConsumer consumer;
+  next_decoder.decode_chunk(chunk, consumer, SealCheck::deferred);
+  const TraceFileHeader& header = next_decoder.get_header();
+  return header.public_key == decoder.get_header().public_key && header.previous_end != TraceFileEnd::none &&
+         header.previous_position > decoder.get_position();
+}
+
 void ChunkValidator::add_chunk(ReplicaId replica, const TraceChunk& chunk, SealCheck check) {
   if (validator_.is_rejected(replica)) return;
   try {
+    if (accepts_pruned_traces_ && follows_pruned_records(replica, chunk)) get_decoder(replica) = {};
     Consumer consumer(*this, replica);
     get_decoder(replica).decode_chunk(chunk, consumer, check);
   } catch (const Error& error) {

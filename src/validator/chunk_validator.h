@@ -12,6 +12,7 @@ namespace lemark {
 struct TrustedKeys {
   std::map<ReplicaId, std::vector<PublicKey>> replica_keys;  // Of each holder of the ID, in order.
   std::vector<PublicKey> validator_keys;
+  ReplicaSet removed_replicas = 0;  // Those of replica_keys that the latest configuration lacks.
 };
 
 // The keys of every configuration in `history`.
@@ -29,7 +30,8 @@ class ChunkValidator {
   // Declares that the next chunk starts the trace of a new holder of the ID. See Validator::start_successor.
   void start_successor(ReplicaId replica, bool is_tail_lost);
 
-  // A trace whose first files are missing is then checked from its next process start on, after a gap.
+  // A trace whose first files, or those after a checkpoint, are missing is then checked from its next process
+  // start on, after a gap.
   void accept_pruned_traces() { accepts_pruned_traces_ = true; }
 
   Validator& get_validator() { return validator_; }
@@ -45,6 +47,9 @@ class ChunkValidator {
 
  private:
   class Consumer;
+
+  // Whether `chunk` starts a resumed stream, and the records before it are missing.
+  bool follows_pruned_records(ReplicaId replica, const TraceChunk& chunk);
 
   TrustedKeys keys_;
   bool accepts_pruned_traces_ = false;

@@ -200,9 +200,17 @@ class DirectoryValidator {
       return true;
     }
     if (!source.has_reached_end && is_lost) validator_.report_lost_tail(source.replica);
+    if (!source.has_reached_end && is_copy_of_open_trace(source.replica))
+      validator_.report_copied_tail(source.replica);
     source.has_reached_end = true;
     validator_.mark_complete(source.replica, poll);
     return false;
+  }
+
+  bool is_copy_of_open_trace(ReplicaId replica) {
+    const std::optional<TraceAnchor> anchor = load_anchor(replica);
+    return anchor && anchor->is_copy && !validator_.is_rejected(replica) &&
+           chunks_.get_decoder(replica).get_end() != TraceFileEnd::stopped;
   }
 
   void mark_absent_traces_complete(uint64_t poll) {

@@ -95,11 +95,13 @@ CitationStatus ReplicaTrace::match_citation(const Stamp& stamp) {
   return CitationStatus::lost;
 }
 
-bool ReplicaTrace::try_add_lost_incarnation(uint64_t incarnation_id) {
+bool ReplicaTrace::can_add_lost_incarnation(uint64_t incarnation_id) {
   const size_t unknown_count = std::ranges::count(incarnations, 0, &Incarnation::event_count);
-  if (!has_lost_tail || find_incarnation(incarnation_id) || unknown_count == max_unknown_incarnation_count) {
-    return false;
-  }
+  return has_lost_tail && !find_incarnation(incarnation_id) && unknown_count < max_unknown_incarnation_count;
+}
+
+bool ReplicaTrace::try_add_lost_incarnation(uint64_t incarnation_id) {
+  if (!can_add_lost_incarnation(incarnation_id)) return false;
   incarnations.insert(incarnations.begin(), {.id = incarnation_id, .is_tail_lost = true});
   return true;
 }

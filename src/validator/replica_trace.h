@@ -67,6 +67,11 @@ struct ReplicaTrace {
   void mark_tail_lost(bool is_bounded);
   // Declares that the latest gap does not end before the next event to arrive.
   void extend_gap() { gap_end_number = queue.get_received_count() + 1; }
+  // Declares that the latest gap does not end before the next process start.
+  void skip_to_process_start() { gap_end_number = UINT64_MAX; }
+  bool is_skipping_to_process_start() const {
+    return gap_end_number == UINT64_MAX || (event_count == 0 && has_lost_tail);
+  }
   // Whether the replay has yet to pass the end of the latest lost or unconfirmed tail.
   bool is_in_gap() const { return queue.get_replayed_count() < gap_end_number; }
   // Whether the replay has reached a lost tail that no intact signer state follows yet.
@@ -79,6 +84,7 @@ struct ReplicaTrace {
   Incarnation* find_incarnation(uint64_t incarnation_id);
   // Also counts the events that a citation shows to be lost.
   CitationStatus match_citation(const Stamp& stamp);
+  bool can_add_lost_incarnation(uint64_t incarnation_id);
   // After a lost tail, takes a citation of an unknown process to mean that all of its events were lost.
   bool try_add_lost_incarnation(uint64_t incarnation_id);
   // Keeps the highest citation of each incarnation.

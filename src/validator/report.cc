@@ -100,7 +100,7 @@ Violation Violation::decode_violation(const Bytes& bytes) {
 
 std::string_view ValidationReport::get_verdict() const {
   if (!violations.empty()) return "invalid";
-  if (awaited_event_count > 0) return "incomplete";
+  if (awaited_event_count > 0 || is_behind) return "incomplete";
   return std::ranges::all_of(replicas, &ReplicaVerdict::is_complete) ? "valid" : "partial";
 }
 
@@ -141,6 +141,7 @@ std::string format_report(const ValidationReport& report) {
                         verdict.is_complete ? "" : ", with a lost or unconfirmed tail");
   }
   text += format_lost_windows(report.lost_windows) + format_past_periods(report.past_periods);
+  if (report.is_behind) text += "The validator has not caught up with the traces. Ask again later.\n";
   if (report.get_verdict() == "partial") {
     text +=
         "No step is illegal, but some cannot be checked. A power loss, a stopped replica or a missing anchor "
@@ -162,6 +163,7 @@ Json describe_report(const ValidationReport& report) {
             {"event_count", report.event_count},
             {"lost_event_count", report.lost_event_count},
             {"awaited_event_count", report.awaited_event_count},
+            {"behind", report.is_behind},
             {"rebuilt_step_count", report.rebuilt_step_count},
             {"late_event_count", report.late_event_count},
             {"certified_term", report.certified_term.get_number()},

@@ -58,18 +58,18 @@ struct ReplicaVerdict {
   uint64_t event_count = 0;
   uint64_t pending_event_count = 0;  // Checked locally, but not yet against the history.
   bool is_suspected = false;         // A violation is unattributed, so any replica may have caused it.
-  bool is_replaced = false;          // It no longer votes, and its trace may never continue.
+  bool is_replaced = false;          // Governors have removed it, and its trace may never continue.
   bool is_in_gap = false;            // Its latest steps may be missing from its trace.
 };
 
 struct ValidationReport {
-  // "invalid"; or "incomplete" while events that other replicas cite have not arrived; or "partial"
+  // "invalid"; or "incomplete" while events are unread, or cited and have not arrived; or "partial"
   // if all events are legal but some trace is not known to be complete; or "valid".
   std::string_view get_verdict() const;
   bool is_valid() const { return get_verdict() == "valid"; }
   // True for "valid" and "partial". A host can feign a power loss, so only a caller that knows of a real one
   // may settle for this.
-  bool is_valid_or_partial() const { return violations.empty() && awaited_event_count == 0; }
+  bool is_valid_or_partial() const { return violations.empty() && awaited_event_count == 0 && !is_behind; }
   // As get_verdict, except that a gap which has ended before `period` does not count.
   std::string_view get_period_verdict() const;
 
@@ -85,6 +85,7 @@ struct ValidationReport {
   std::vector<ReplicaVerdict> replicas;
   std::vector<LostWindow> lost_windows;
   std::vector<Violation> violations;  // In the order found. At most one is charged to each replica.
+  bool is_behind = false;  // The live validator has not checked the events that the verdict must cover.
 };
 
 // Names the replica, the event, the rule, the failed condition with its values, and the steps before it.

@@ -78,6 +78,15 @@ bool Validator::resolve_stall() {
 }
 
 void Validator::judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_traces) {
+  if (try_open_copied_tails()) return;
+  for (const ReplicaTrace* trace : stalled_traces) {
+    // A silent sender completes no poll, which would show that its trace lacks the process.
+    const Cause& cause = get_next_record(*trace).event.cause;
+    if (may_cite_lost_process(*trace) && get_trace(cause.sender).is_silent &&
+        get_trace(cause.sender).try_add_lost_incarnation(cause.stamp.incarnation)) {
+      return;
+    }
+  }
   for (ReplicaTrace* trace : stalled_traces) {
     if (can_judge_next_event(*trace)) return reject_next_event(*trace);
   }
@@ -100,6 +109,21 @@ bool Validator::is_cause_unread(const ReplicaTrace& trace) {
   if (match_cause(next.record.event) != CitationStatus::missing) return false;
   const ReplicaTrace& sender = get_trace(next.record.event.cause.sender);
   return !sender.is_silent && sender.complete_poll <= next.arrival_poll;
+}
+
+bool Validator::may_cite_lost_process(const ReplicaTrace& trace) {
+  const TraceEvent& event = get_next_record(trace).event;
+  return match_cause(event) == CitationStatus::missing &&
+         get_trace(event.cause.sender).can_add_lost_incarnation(event.cause.stamp.incarnation);
+}
+
+bool Validator::try_open_copied_tails() {
+  const ReplicaSet replicas = copied_tails_ & ~opened_copied_tails_;
+  opened_copied_tails_ = copied_tails_;
+  for (const ReplicaTrace* trace : traces_) {
+    if (contains_replica(replicas, trace->id)) report_lost_tail(trace->id);
+  }
+  return replicas != 0;
 }
 
 bool Validator::is_waiting_for_cause(const ReplicaTrace& trace) {
@@ -131,7 +155,8 @@ ReplicaSet Validator::find_possible_predecessors(const ReplicaTrace& trace) {
     for (const ReplicaTrace* other : traces_) {
       if (other->queue.get_pending_count() == 0) continue;
       stalled_replicas |= to_replica_set(other->id);
-      if (is_waiting_for_cause(*other) &&
+      // A lost process precedes the pending events of its replica.
+      if (is_waiting_for_cause(*other) && !may_cite_lost_process(*other) &&
           contains_replica(successors, get_next_record(*other).event.cause.sender)) {
         successors |= to_replica_set(other->id);
       }
@@ -160,6 +185,11 @@ bool Validator::assume_messages(model::GlobalState& state, std::optional<Replica
   const ReplicaId sender = event.cause.sender;
   const bool is_cause_lost = sender != no_replica && traces_by_id_[sender] &&
                              traces_by_id_[sender]->match_citation(event.cause.stamp) == CitationStatus::lost;
+  // The events after a copy do not explain a message that was sent before it.
+  if (open_gaps && sender != no_replica && !is_cause_lost && contains_replica(copied_tails_, sender) &&
+      !traces_by_id_[sender]->is_charged) {
+    *open_gaps &= ~to_replica_set(sender);
+  }
   model::set_gaps(state, open_gaps.value_or(0), is_cause_lost ? to_replica_set(sender) : 0, !open_gaps);
   return model::assume_global_guard(state, event.step, trace.id, event.arguments.data());
 }
@@ -311,9 +341,14 @@ void Validator::collect_preceding_steps(Violation& violation) {
     uint64_t end = queue.get_replayed_count();
     while (end < queue.get_received_count() && is_preceding(queue.get_event(end).record.event.stamp)) ++end;
     while (end > first_number && !is_preceding(queue.get_event(end - 1).record.event.stamp)) --end;
-    for (uint64_t number = end - std::min(end - first_number, preceding_step_count_per_replica); number < end;
-         ++number) {
-      violation.preceding_steps.push_back({trace->id, queue.get_event(number).record});
+    const uint64_t start = end - std::min(end - first_number, preceding_step_count_per_replica);
+    const Cause& cause = violation.record->event.cause;
+    for (uint64_t number = first_number; number < end; ++number) {
+      const TraceRecord& record = queue.get_event(number).record;
+      const bool is_cited = trace->id == cause.sender &&
+                            record.event.stamp.incarnation == cause.stamp.incarnation &&
+                            record.event.stamp.sequence == cause.stamp.sequence;
+      if (number >= start || is_cited) violation.preceding_steps.push_back({trace->id, record});
     }
   }
 }

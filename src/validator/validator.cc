@@ -15,6 +15,11 @@ void Validator::report_lost_tail(ReplicaId replica) {
   trace.checker.forget_state();
 }
 
+void Validator::report_pruned_events(ReplicaId replica) {
+  report_lost_tail(replica);
+  get_trace(replica).skip_to_process_start();
+}
+
 void Validator::start_successor(ReplicaId replica, bool is_tail_lost) {
   ReplicaTrace& trace = get_trace(replica);
   trace.checker = ReplicaChecker(replica);
@@ -38,7 +43,7 @@ void Validator::finish_validation() {
 
 [[gnu::flatten]] void Validator::add_record(ReplicaId replica, const TraceRecord& record) {
   ReplicaTrace& trace = get_trace(replica);
-  if (trace.event_count == 0 && trace.has_lost_tail && record.event.stamp.sequence != 1) return;
+  if (trace.is_skipping_to_process_start() && record.event.stamp.sequence != 1) return;
   ++trace.event_count;
   if (trace.is_rejected) return;
   try {
@@ -208,19 +213,6 @@ std::optional<Timestamp> Validator::get_oldest_pending_time() const {
     oldest_time = std::min(oldest_time.value_or(time), time);
   }
   return oldest_time;
-}
-
-bool Validator::is_replaced(ReplicaId replica) const {
-  const model::History& history = global_state_.history;
-  const model::Quorum& quorum = history.proposals.read_element(history.certified_term, global_state_)
-                                    .read_element(history.certified_index, global_state_)
-                                    .quorum;
-  const ReplicaSet voters = quorum.voters | quorum.next_voters;
-  // A replica above every voter is a learner, unless it voted before the IDs began to be reused.
-  const auto& trace = traces_by_id_[replica];
-  const bool was_voter = trace && contains_replica(trace->checker.get_state().quorum.voters, replica);
-  return !contains_replica(voters, replica) &&
-         (voters > to_replica_set(replica) || (voters != 0 && was_voter));
 }
 
 ValidationReport Validator::get_report() const {

@@ -38,6 +38,13 @@ class Validator {
   // Declares that events may be missing after the replica's last one. Its next is a process start. If it has
   // no event yet, those before its next process start are skipped.
   void report_lost_tail(ReplicaId replica);
+  // As report_lost_tail, but the events before the replica's next process start are always skipped.
+  void report_pruned_events(ReplicaId replica);
+  // Declares that the replica's events end where its trace was copied, and that it may have recorded more. If
+  // the replay then stalls, that end is a lost tail.
+  void report_copied_tail(ReplicaId replica) { copied_tails_ |= to_replica_set(replica); }
+  // Sets the replicas that an earlier configuration has, and the latest one lacks.
+  void set_removed_replicas(ReplicaSet replicas) { removed_replicas_ = replicas; }
   // As report_lost_tail, but every event before the last save of the signer state has been added.
   void report_bounded_tail(ReplicaId replica) { get_trace(replica).add_bounded_tail(); }
   // Declares that no anchor confirms the end of one of the replica's processes, so that the host may have
@@ -92,8 +99,7 @@ class Validator {
                                                                  : create_trace(replica);
   }
   [[gnu::noinline]] ReplicaTrace& create_trace(ReplicaId replica);
-  // By the voters of the highest certified checkpoint.
-  bool is_replaced(ReplicaId replica) const;
+  bool is_replaced(ReplicaId replica) const { return contains_replica(removed_replicas_, replica); }
   void check_locally(ReplicaTrace& trace, const TraceEvent& event);
 
   bool replay_ready_events(ReplicaTrace& trace);
@@ -109,6 +115,9 @@ class Validator {
   void judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_traces);
   // Whether the next event cites one that may be in the part of its sender's trace that is not read yet.
   bool is_cause_unread(const ReplicaTrace& trace);
+  // Whether the next event cites an unknown process, which may be in a lost tail of its sender.
+  bool may_cite_lost_process(const ReplicaTrace& trace);
+  bool try_open_copied_tails();
   bool is_waiting_for_cause(const ReplicaTrace& trace);
   bool is_citation_false(const ReplicaTrace& trace);
   // False if the next event may be legal, and only waits for the events of another stalled trace.
@@ -147,6 +156,9 @@ class Validator {
   std::vector<Violation> violations_;
   // The replicas whose unread events were cited at an unattributed violation. A charge of one explains it.
   ReplicaSet unread_senders_ = 0;
+  ReplicaSet removed_replicas_ = 0;
+  ReplicaSet copied_tails_ = 0;
+  ReplicaSet opened_copied_tails_ = 0;  // Those of copied_tails_ that have been reported as lost.
   uint64_t latest_poll_ = 0;
   uint64_t rebuilt_step_count_ = 0;
   uint64_t late_event_count_ = 0;

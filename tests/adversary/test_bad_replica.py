@@ -1,6 +1,7 @@
 """r3 is `lemark-adversary`, with its valid key, among six `lemarkd`. adversary_test covers every attack."""
 
 import json
+import re
 import shutil
 import time
 import tomllib
@@ -239,6 +240,29 @@ def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three
     assert not all(run_audit(cluster, data / name, "--receipts", receipts)["valid"] for name in ("r0", "r4"))
     assert cluster.validate_traces()["verdict"] == "invalid"
     verify_traces(cluster)
+
+
+def test_the_diagram_and_a_bundle_of_running_replicas_show_the_step_of_a_leader_that_forks(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(replicas=7, settings={"election_timeout_ms": 2000})
+    with replace_by_adversary(cluster, ["split_in_half"]), Load(cluster):
+
+        def has_forked():
+            transfer_leadership(cluster, "r3")
+            return count_events(cluster, ["r3"], "forged_checkpoint_certified") > 10
+
+        wait_until(has_forked, "both halves have committed")
+        cluster.run_command("incident", "collect", "--output", tmp_path / "bundle")
+    diagram_path = tmp_path / "violation.html"
+    options = (tmp_path / "bundle/traces", "--diagram", diagram_path)
+    report = run_lemark_json("trace", "validate", *options, check=False)
+    assert [violation["charged_replica"] for violation in report["violations"]] == ["r3"]
+    page = diagram_path.read_text()
+    assert page.count('<g class="illegal">') == 1
+    # The validator may have discarded the cited step, which is then not drawn.
+    for stamp in re.findall(r" from r3 (\S+)", report["violations"][0]["event"]):
+        assert page.count(f"<title>{stamp} ") == page.count(f'<g class="illegal"><title>{stamp} ')
 
 
 def test_recovery_stops_at_a_fork_on_a_disk_that_ends_before_the_snapshot(start_cluster):

@@ -11,7 +11,7 @@ from adversary.attack_support import count_events, get_status, run_audit, start_
 from lemark import Transfer
 from lemark.submit_stream import SubmitStream
 from support.governance import run_transfer
-from support.known_issues import is_true_within, require_setup
+from support.known_issues import is_true_within
 from support.payments import get_current_time
 from support.power_loss import drop_unsynced_trace
 from support.programs import run_lemark, wait_until
@@ -136,20 +136,3 @@ def test_majority_resumes_after_a_split_while_another_replica_is_down(start_clus
 
         wait_until(has_split, "r3 has sent several logs")
     assert run_transfer(cluster, "bank01", "bank02", "--timeout=15").returncode == 0
-
-
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="the mark ignores the cited step; whether the diagram has that step depends on timing",
-)
-def test_diagram_marks_the_step_that_sent_the_unexplained_message(start_cluster, tmp_path):
-    cluster = start_cluster(settings={"election_timeout_ms": 2000})
-    with replace_by_adversary(cluster, "r1", "split_in_half"):
-        split_followers(cluster, "r1")
-    cluster.stop_all()
-    path = tmp_path / "violation.html"
-    run_lemark("trace", "validate", cluster.directory / "traces", "--diagram", path, check=False)
-    require_setup(path.exists(), "no violation is drawn")
-    marks = [text.split("</g>")[0] for text in path.read_text().split('<g class="illegal">')[1:]]
-    assert any("append_frame" in mark for mark in marks), marks

@@ -2,23 +2,16 @@
 
 import shutil
 import subprocess
-import tempfile
 
 import pytest
 
 from support.change_submitter import ChangeSubmitter
-from support.governance import apply_change, generate_replica_key, run_transfer
-from support.known_issues import is_true_within, require_setup
-from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, find_free_ports
+from support.governance import apply_change, generate_replica_key
+from support.known_issues import is_true_within
+from support.programs import BIN_DIRECTORY, find_free_ports
 from support.traces import fetch_status, run_validator
 
 pytestmark = pytest.mark.own_assertion
-
-
-def replace_replica(cluster, name):
-    cluster.stopped_names.add(name)
-    cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
-    cluster.stopped_names -= cluster.get_replicas().keys()
 
 
 def create_successor(cluster, name, directory):
@@ -51,26 +44,3 @@ def test_new_holder_of_an_id_is_not_charged_while_the_removed_one_runs(start_clu
                 assert not is_true_within(60, lambda: fetch_status(cluster)["violations"])
             finally:
                 successor.terminate()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no gap is opened for an unread earlier holder")
-def test_validator_reset_charges_nobody_for_a_cosignature_of_an_earlier_holder(cluster, tmp_path):
-    cluster.expect_violation = True
-    # This certificate needs the co-signature of the first r0.
-    cluster.stop_replica("r2")
-    run_transfer(cluster, "bank01", "bank02", check=True)
-    cluster.start_all()
-    ChangeSubmitter(cluster).use_replica_ids(range(3, 63))
-    replace_replica(cluster, "r0")
-    # The ID that has been free for longest is chosen.
-    ChangeSubmitter(cluster).use_replica_ids(range(3, 63))
-    replace_replica(cluster, "r63")
-    require_setup("r0" in cluster.get_replicas(), "the ID r0 is not reused")
-    cluster.stop_replica("validator")
-
-    def is_charged_after_reset():
-        """False also if r0 connects so late that it counts as silent."""
-        with run_validator(cluster, tempfile.mkdtemp(dir=tmp_path), "--accept-pruned"):
-            return is_true_within(5, lambda: fetch_status(cluster)["violations"])
-
-    assert not is_true_within(60, is_charged_after_reset)

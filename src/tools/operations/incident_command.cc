@@ -1,3 +1,5 @@
+#include <set>
+
 #include "common/file.h"
 #include "receipt/configuration_history.h"
 #include "server/server_config.h"
@@ -19,6 +21,18 @@ struct IncidentOptions {
   fs::path output_directory;
   bool use_json = false;
 };
+
+// A trace segment that grows during the read ends at a record boundary, and keeps its size.
+std::string read_evidence(const fs::path& path) {
+  std::string content = read_text_file(path, SIZE_MAX / 2);
+  if (path.extension() != ".trace") return content;
+  std::string later_content = read_text_file(path, SIZE_MAX / 2);
+  if (later_content == content) return content;
+  // The writer stores a record's size last, but the first read may have copied the payload before the size.
+  later_content.resize(measure_whole_records(to_byte_view(content)));
+  later_content.resize(content.size());
+  return later_content;
+}
 
 // Copies evidence into a directory with the layout of a cluster directory. It takes no private key, no
 // signer state and no ledger data, so the result can go to the other sites.
@@ -45,14 +59,15 @@ class IncidentBundle {
 
   void add_directory(const fs::path& source, const fs::path& target) {
     if (!fs::exists(source)) return;
-    for (const auto& entry : fs::directory_iterator(source))
-      add_file(entry, target / entry.path().filename());
+    // In descending order, so that the predecessor of a started trace segment is complete when it is copied.
+    const std::set<fs::path, std::greater<>> paths(fs::directory_iterator(source), fs::directory_iterator{});
+    for (const fs::path& path : paths) add_file(path, target / path.filename());
   }
 
   // Skips a missing file, because a running process may prune its trace during the copy.
   void add_file(const fs::path& source, const fs::path& target) {
     if (!fs::is_regular_file(source) || digests_.contains(target)) return;
-    const auto result = capture_error([&] { return read_text_file(source, SIZE_MAX / 2); });
+    const auto result = capture_error([&] { return read_evidence(source); });
     if (const auto* error = std::get_if<Error>(&result)) {
       if (error->get_code() == ErrorCode::not_found) return;
       throw Error(*error);

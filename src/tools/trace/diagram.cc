@@ -117,7 +117,16 @@ std::string format_svg(const Violation& violation) {
   const ReplicaId charged_replica = violation.charged_replica;
   const TraceEvent& last_event = violation.record->event;
   std::string nodes;
-  if (charged_replica != violation.replica && charged_replica != no_replica) {
+  auto illegal_step = steps.end() - 1;
+  if (charged_replica != violation.replica) {
+    illegal_step = std::ranges::find_if(steps, [&](const ReplicaStep& step) {
+      const Stamp& stamp = step.record.event.stamp;
+      const Cause& cause = last_event.cause;
+      return step.replica == charged_replica && step.replica == cause.sender &&
+             stamp.incarnation == cause.stamp.incarnation && stamp.sequence == cause.stamp.sequence;
+    });
+  }
+  if (illegal_step == steps.end() && charged_replica != no_replica) {
     const Point point{layout.get_columns().at(charged_replica), margin + 4};
     svg += format_line("message missing", point, *layout.find_point(violation.replica, last_event.stamp));
     nodes =
@@ -129,7 +138,7 @@ std::string format_svg(const Violation& violation) {
     if (const auto source = layout.find_point(event.cause.sender, event.cause.stamp)) {
       svg += format_line("message", *source, point);
     }
-    nodes += format_node(event, point, &step == &steps.back() && step.replica == charged_replica);
+    nodes += format_node(event, point, &step == std::to_address(illegal_step));
   }
   return svg + nodes + "</svg>\n";
 }

@@ -52,6 +52,8 @@ DirectoryValidation validate_with_progress(const ValidateOptions& options) {
 }
 
 void run_validate_command(const ValidateOptions& options) {
+  // A diagram of an earlier run would pass for the result of this one.
+  if (is_regular_file(options.diagram_path)) std::filesystem::remove(options.diagram_path);
   const auto start_time = std::chrono::steady_clock::now();
   const DirectoryValidation result = validate_with_progress(options);
   const double seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();

@@ -42,7 +42,10 @@ void run_validator(RunOptions options) {
   lock_directory(validation.state_directory);
   ValidatorServer server(options.server, load_signing_key(options.key_path));
   spdlog::info("the validator listens on {}", options.server.listen_address);
-  while (!wait_for_stop_signal(validation.poll_interval)) server.get_validator().advance_clock();
+  while (!wait_for_stop_signal(validation.poll_interval)) {
+    server.update_membership();
+    server.get_validator().advance_clock();
+  }
   server.get_validator().stop_streams();
   server.get_validator().save_checkpoint();
   spdlog::info("stopped; {}", format_report(server.get_validator().get_status().report));

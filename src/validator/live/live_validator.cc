@@ -8,6 +8,7 @@ namespace lemark {
 namespace {
 
 constexpr size_t lag_bucket_count = 10'000;
+constexpr Duration max_lag_without_wait = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -28,11 +29,16 @@ LiveValidator::LiveValidator(LiveValidatorOptions options, const ConfigurationHi
   if (options_.accepts_pruned_traces) chunks_.accept_pruned_traces();
   if (exists(path)) chunks_.load_checkpoint(path);
   for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
-    if (contains_replica(validator_.get_known_replicas(), replica) ||
-        history.get_latest().find_replica(replica)) {
-      get_stream(replica);
-    }
+    if (contains_replica(validator_.get_known_replicas(), replica)) get_stream(replica);
   }
+  update_membership(history);
+}
+
+void LiveValidator::update_membership(const ConfigurationHistory& history) {
+  const ReplicaSet removed_replicas = collect_trusted_keys(history).removed_replicas;
+  const std::lock_guard lock(mutex_);
+  validator_.set_removed_replicas(removed_replicas);
+  for (const ReplicaRecord& replica : history.get_latest().replicas) get_stream(replica.id);
 }
 
 LiveValidator::Stream& LiveValidator::get_stream(ReplicaId replica) {
@@ -85,6 +91,7 @@ void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, co
   if (!answer.damage.empty()) validator_.reject_trace(replica, answer.damage);
   if (answer.is_complete || validator_.is_rejected(replica)) {
     stream.complete_time = request.start_time;
+    stream.has_complete_poll = true;
     validator_.mark_complete(replica, request.poll);
   }
   replay_global_parts();
@@ -164,9 +171,22 @@ Timestamp LiveValidator::get_checked_time() const {
 LiveStatus LiveValidator::get_status(Duration catch_up_timeout) {
   const Timestamp call_time = get_current_timestamp();
   std::unique_lock lock(mutex_);
-  replayed_.wait_for(lock, catch_up_timeout, [&] { return is_stopping_ || get_checked_time() >= call_time; });
+  const Timestamp required_time =
+      catch_up_timeout > Duration::zero() ? call_time : call_time - max_lag_without_wait.count();
+  const auto is_caught_up = [&] {
+    return get_checked_time() >= required_time && std::ranges::all_of(streams_, [this](const auto& entry) {
+             return entry.second.has_complete_poll || is_silent(entry.second);
+           });
+  };
+  replayed_.wait_for(lock, catch_up_timeout, [&] { return is_stopping_ || is_caught_up(); });
   const Timestamp checked_time = get_checked_time();
   ValidationReport report = validator_.get_report();
+  report.is_behind = !is_caught_up();
+  // A replica that governors added and removed again has no trace, unless it has streamed or is cited.
+  std::erase_if(report.replicas, [this](const ReplicaVerdict& verdict) {
+    return verdict.is_replaced && verdict.is_valid() && verdict.event_count == 0 &&
+           !contains_replica(validator_.get_expected_replicas(), verdict.replica);
+  });
   for (ReplicaVerdict& verdict : report.replicas) {
     if (!verdict.is_silent || chunks_.get_decoder(verdict.replica).get_end() == TraceFileEnd::stopped)
       continue;

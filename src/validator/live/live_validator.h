@@ -42,6 +42,8 @@ class LiveValidator {
   // Resumes from the checkpoint in options.state_directory, if there is one.
   LiveValidator(LiveValidatorOptions options, const ConfigurationHistory& history, const SigningKey& key);
 
+  // Awaits the traces of the latest configuration's replicas.
+  void update_membership(const ConfigurationHistory& history);
   // Returns the number of a new stream, which replaces the replica's earlier ones.
   uint64_t open_stream(ReplicaId replica, const PublicKey& replica_key);
   // Waits until the replica's next poll is due. Returns nothing if the stream is replaced or stop_streams
@@ -56,7 +58,9 @@ class LiveValidator {
   void advance_clock();
   void save_checkpoint();
 
-  // First waits up to `catch_up_timeout` for the check of all events recorded before the call.
+  // First waits up to `catch_up_timeout` for the check of all events recorded before the call. The
+  // verdict is incomplete if that times out. Without a timeout, it is incomplete if the lag is unknown or
+  // above 5 s.
   LiveStatus get_status(Duration catch_up_timeout = {});
 
  private:
@@ -65,6 +69,7 @@ class LiveValidator {
     // Counted in calls of advance_clock, so that a pause of this process makes no replica silent.
     Duration unanswered_time{};
     Timestamp complete_time = 0;
+    bool has_complete_poll = false;  // Until then, the age of the unread events is unknown.
     bool is_behind = true;
     uint64_t checkpoint_file_number = 0;
   };

@@ -84,6 +84,15 @@ class ValidatorServer::State {
 
   LiveValidator& get_validator() { return validator_; }
 
+  // An unreadable history file leaves the membership as it is.
+  void update_membership() {
+    const std::scoped_lock lock(membership_mutex_);
+    const auto result = capture_error([this] { return get_configurations(); });
+    const auto* history = std::get_if<0>(&result);
+    if (history != nullptr && std::exchange(membership_history_, *history) != *history)
+      validator_.update_membership(**history);
+  }
+
  private:
   using SharedStream = std::shared_ptr<http2::Stream>;
 
@@ -174,6 +183,7 @@ class ValidatorServer::State {
     const std::optional<Bytes> message = stream.read_message();
     if (!message) return {http2::StatusCode::invalid_argument, "the call has no request"};
     const auto request = http2::parse_proto<v1::GetValidatorStatusRequest>(*message);
+    update_membership();
     const LiveStatus status = validator_.get_status(
         std::min(std::chrono::milliseconds(request.catch_up_timeout_ms()), max_catch_up_timeout));
     const double lag_ms = std::chrono::duration<double, std::milli>(status.lag).count();
@@ -193,6 +203,8 @@ class ValidatorServer::State {
   std::optional<std::pair<std::filesystem::file_time_type, uintmax_t>> history_version_;
   Result<std::shared_ptr<const ConfigurationHistory>> history_;
   std::map<PublicKey, std::shared_ptr<http2::Quota>> quotas_;
+  std::mutex membership_mutex_;
+  std::shared_ptr<const ConfigurationHistory> membership_history_;
   LiveValidator validator_;
   std::optional<PageServer> page_server_;
   std::map<PublicKey, std::list<std::future<void>>> calls_by_key_;  // Only the server's thread uses it.
@@ -203,6 +215,8 @@ ValidatorServer::ValidatorServer(const ValidatorServerOptions& options, const Si
     : state_(std::make_unique<State>(options, key)) {}
 
 ValidatorServer::~ValidatorServer() = default;
+
+void ValidatorServer::update_membership() { state_->update_membership(); }
 
 LiveValidator& ValidatorServer::get_validator() { return state_->get_validator(); }
 

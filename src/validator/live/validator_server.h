@@ -23,6 +23,8 @@ class ValidatorServer {
   ~ValidatorServer();
 
   LiveValidator& get_validator();
+  // Passes the history file to the validator if it has changed.
+  void update_membership();
 
  private:
   class State;

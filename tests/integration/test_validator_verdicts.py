@@ -1,15 +1,15 @@
-"""The validator accepts what it has not checked, or charges a correct replica."""
+"""The validator accepts nothing that it has not checked, and charges no correct replica."""
 
 import shutil
 import time
 
-import pytest
-
+from support.change_submitter import ChangeSubmitter
 from support.governance import apply_change, run_transfer
-from support.known_issues import is_true_within, require_setup
-from support.programs import run_lemark, run_lemark_json, wait_until
+from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
+from support.recovery import create_replica
 from support.traces import (
     declare_trace_loss,
+    fetch_final_status,
     fetch_status,
     index_replicas,
     list_charges,
@@ -19,45 +19,56 @@ from support.traces import (
     run_validator,
 )
 
-pytestmark = pytest.mark.own_assertion
-
 # Validator::max_pending_event_count
 MAX_PENDING_EVENT_COUNT = 250_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verdict ignores events that are not read")
+def replace_replica(cluster, name):
+    cluster.stopped_names.add(name)
+    cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
+    cluster.stopped_names -= cluster.get_replicas().keys()
+
+
 def test_status_is_not_valid_before_the_validator_has_read_the_traces(cluster):
     run_load(cluster)
     cluster.stop_all()
 
-    def is_early_status_valid():
-        """A replica becomes silent 1 s after the start, so a slow attempt gets `partial`."""
+    for _ in range(5):
         shutil.rmtree(cluster.directory / "traces/validator", ignore_errors=True)
         cluster.start_replica("validator")
         result = cluster.run_command("validator", "status", "--timeout", 0.2, check=False)
         cluster.stop_replica("validator")
-        return result.returncode == 0
+        # The verdict is `incomplete` until the replicas become silent, and `partial` from then on.
+        assert result.returncode != 0, result.stdout
 
-    assert not is_true_within(60, is_early_status_valid)
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced replica is inferred from its ID")
 def test_current_period_is_not_valid_while_a_configured_learner_is_silent(start_cluster):
     cluster = start_cluster(replicas=4)
     apply_change(cluster, "--demote-replica", "r1", "--allow-site-majority")
     cluster.kill_replicas("r1")
     wait_until(lambda: index_replicas(fetch_status(cluster))["r1"]["silent"], "r1 is silent")
 
-    def is_period_valid():
+    for _ in range(5):
         cluster.run_command("bench", "--rate=300", "--duration=0.5", "--accounts=4", check=False)
+        assert fetch_status(cluster)["current_period"]["verdict"] in ("partial", "incomplete")
+
+
+def test_current_period_becomes_valid_after_the_removal_of_a_dead_learner(cluster):
+    cluster.allow_lost_events = True
+    apply_change(cluster, "--add-learner", create_replica(cluster, "r3", "site4"))
+    assert fetch_status(cluster)["verdict"] != "valid"
+    cluster.start_all()
+    fetch_final_status(cluster)
+    cluster.kill_replicas("r3")
+    apply_change(cluster, "--remove-replica", "r3")
+
+    def is_period_valid():
+        run_transfer(cluster, "bank01", "bank02")
         return fetch_status(cluster)["current_period"]["verdict"] == "valid"
 
-    assert not is_true_within(60, is_period_valid)
+    wait_until(is_period_valid, "the current period is valid")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a lost process is recognised only at the end of its trace"
-)
 def test_destroyed_trace_disk_charges_nobody_in_a_long_run(start_cluster):
     cluster = start_cluster(settings={"election_timeout_ms": 2000, "peer_timeout_ms": 5000})
     cluster.expect_violation = True
@@ -73,7 +84,6 @@ def test_destroyed_trace_disk_charges_nobody_in_a_long_run(start_cluster):
     assert list_charges(cluster.validate_traces()) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--accept-pruned applies only to a first file")
 def test_outdated_validator_checkpoint_charges_nobody(start_cluster, tmp_path):
     cluster = start_cluster(settings={"trace_retention_bytes": 0})
     cluster.expect_violation = True
@@ -89,14 +99,16 @@ def test_outdated_validator_checkpoint_charges_nobody(start_cluster, tmp_path):
     wait_until(lambda: not first_segment.exists(), "the first segment is pruned")
     cluster.stop_replica("validator")
     with run_validator(cluster, backup_directory, "--accept-pruned"):
-        assert not is_true_within(60, lambda: fetch_status(cluster)["violations"])
+        assert list_charges(fetch_final_status(cluster)) == []
+        for name in cluster.get_replica_names():
+            cluster.stop_replica(name)
+            cluster.start_replica(name)
+            cluster.wait_until_healthy()
+        run_load(cluster)
+        status = fetch_final_status(cluster)
+        assert (status["verdict"], status["violations"]) == ("partial", [])
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="a pruned process of a silent replica is not declared lost; the order of the streams is by timing",
-)
 def test_restart_during_the_catch_up_of_a_new_validator_charges_nobody(start_cluster, tmp_path):
     cluster = start_cluster(settings={"election_timeout_ms": 2000, "peer_timeout_ms": 5000})
     cluster.expect_violation = True
@@ -118,11 +130,28 @@ def test_restart_during_the_catch_up_of_a_new_validator_charges_nobody(start_clu
         cluster.kill_replicas(restarted_name)
         time.sleep(0.2)
         cluster.resume_replica(leader)
-        time.sleep(3)
-        assert not is_true_within(5, lambda: fetch_status(cluster)["violations"])
+        wait_until(lambda: cluster.run_command("validator", "status", check=False).stdout, "it answers")
+        assert list_charges(fetch_final_status(cluster)) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy of a running trace counts as complete")
+def test_validator_reset_charges_nobody_for_a_cosignature_of_an_earlier_holder(cluster, tmp_path):
+    cluster.expect_violation = True
+    # This certificate needs the co-signature of the first r0.
+    cluster.stop_replica("r2")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    cluster.start_all()
+    ChangeSubmitter(cluster).use_replica_ids(range(3, 63))
+    replace_replica(cluster, "r0")
+    # The ID that has been free for longest is chosen.
+    ChangeSubmitter(cluster).use_replica_ids(range(3, 63))
+    replace_replica(cluster, "r63")
+    assert "r0" in cluster.get_replicas()
+    cluster.stop_replica("validator")
+    for index in range(3):
+        with run_validator(cluster, tmp_path / f"state{index}", "--accept-pruned"):
+            assert list_charges(fetch_final_status(cluster)) == []
+
+
 def test_incident_bundles_of_running_replicas_charge_nobody(cluster, tmp_path):
     def collect_bundle(name):
         options = ("--replica-config", cluster.get_config_path(name), "--output", tmp_path / name)
@@ -138,7 +167,6 @@ def test_incident_bundles_of_running_replicas_charge_nobody(cluster, tmp_path):
     assert list_charges(run_lemark_json("trace", "validate", tmp_path / "merged/traces", check=False)) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the diagram is written only for a violation")
 def test_valid_run_leaves_no_earlier_diagram(cluster, tmp_path):
     run_load(cluster)
     cluster.stop_all()
@@ -146,6 +174,6 @@ def test_valid_run_leaves_no_earlier_diagram(cluster, tmp_path):
     (traces / "r0").rename(tmp_path / "r0")
     run_lemark("trace", "validate", traces, "--diagram", diagram_path, check=False)
     (tmp_path / "r0").rename(traces / "r0")
-    require_setup(diagram_path.exists(), "the first run drew no violation")
+    assert diagram_path.exists()
     run_lemark("trace", "validate", traces, "--diagram", diagram_path)
-    assert not (diagram_path.exists() and "Violation charged to" in diagram_path.read_text())
+    assert not diagram_path.exists()
