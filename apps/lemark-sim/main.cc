@@ -5,6 +5,7 @@
 #include "common/standard_output.h"
 #include "simulation/coverage.h"
 #include "simulation/recovery/random_disasters.h"
+#include "simulation/stream_simulation.h"
 
 namespace lemark::simulation {
 namespace {
@@ -14,6 +15,7 @@ struct Arguments {
   uint64_t seed_count = 1;
   size_t job_count = std::max(1U, std::thread::hardware_concurrency());
   bool has_disasters = false;
+  bool has_streams = false;
   bool is_verbose = false;
   bool prints_coverage = false;
   bool requires_coverage = false;
@@ -35,7 +37,8 @@ Summary run_requested_seeds(const Arguments& arguments) {
     summary.failures[result.seed] = result.failure;
     fmt::print(stderr, "seed {} failed: {}\n", result.seed, result.failure);
   };
-  const SeedFunction run_function = arguments.has_disasters ? run_disaster_seed : run_seed;
+  SeedFunction run_function = arguments.has_disasters ? run_disaster_seed : run_seed;
+  if (arguments.has_streams) run_function = run_stream_seed;
   if (arguments.seed_count == 1) {
     add_result(run_function(arguments.first_seed, arguments.is_verbose));
   } else {
@@ -80,6 +83,9 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   app.add_flag("--disasters", arguments.has_disasters, "Begin each seed with one or two disaster recoveries");
+  app.add_flag("--streams", arguments.has_streams,
+               "Check the order of streams, is_replay and abandoned batches")
+      ->excludes("--disasters");
   app.add_flag("--verbose", arguments.is_verbose, "Print every fault, message and step of one seed")
       ->excludes(count);
   app.add_flag("--coverage", arguments.prints_coverage, "Print how often each fault, step and rare path ran");

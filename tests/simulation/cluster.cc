@@ -85,6 +85,14 @@ void SimulatedCluster::submit_proposal(ReplicaId replica, const Proposal& propos
                             Replica& target) { target.submit_proposal(signed_proposal, callback); });
 }
 
+ReplicaSet SimulatedCluster::get_leaders(Term first_term, Term last_term) const {
+  ReplicaSet leaders = 0;
+  for (const auto& [term, leader] : led_terms_) {
+    if (term >= first_term && term <= last_term) leaders |= to_replica_set(leader);
+  }
+  return leaders;
+}
+
 ReplicaId SimulatedCluster::find_leader(ReplicaSet candidates) {
   for (auto leader = leaders_.rbegin(); leader != leaders_.rend(); ++leader) {
     const auto [term, id] = *leader;
@@ -172,7 +180,7 @@ void SimulatedCluster::handle_sent_message(ReplicaId sender, ReplicaId receiver,
 void SimulatedCluster::handle_trace_event(ReplicaId replica, const TraceEvent& event) {
   trace_monitor_.record_event(replica, event);
   // A leader can send its first frame and crash before its task has finished.
-  if (event.step == Step::become_leader) led_terms_.emplace(event.arguments[0]);
+  if (event.step == Step::become_leader) led_terms_.emplace(event.arguments[0], replica);
   if (event_observer_) event_observer_(replica, event);
 }
 

@@ -64,6 +64,9 @@ class SimulatedCluster final : private HostObserver {
   // The running leader with the highest term among `candidates`, or no_replica.
   ReplicaId find_leader(ReplicaSet candidates = ~ReplicaSet{0});
 
+  // The replicas that have led a term from `first_term` through `last_term`.
+  ReplicaSet get_leaders(Term first_term, Term last_term) const;
+
   // The first term after `term` that has had a leader, or term + 1.
   Term find_next_led_term(Term term) const {
     for (const Recovery& recovery : list_recoveries(history_)) {
@@ -71,7 +74,7 @@ class SimulatedCluster final : private HostObserver {
         return (term < recovery.resume_id.term ? term : recovery.get_base_term()) + 1;
     }
     const auto next = led_terms_.upper_bound(term);
-    return next == led_terms_.end() ? term + 1 : *next;
+    return next == led_terms_.end() ? term + 1 : next->first;
   }
 
   // Client requests. A request arrives after a network delay, and its callback may never run.
@@ -114,7 +117,7 @@ class SimulatedCluster final : private HostObserver {
   TraceMonitor trace_monitor_;
   EventObserver event_observer_;
   std::map<Term, ReplicaId> leaders_;
-  std::set<Term> led_terms_;
+  std::map<Term, ReplicaId> led_terms_;
   std::array<SimulatedFileSystem, 2> archive_disks_{SimulatedFileSystem(1), SimulatedFileSystem(2)};
   std::map<ReplicaId, std::unique_ptr<SimulatedHost>> hosts_;
 };

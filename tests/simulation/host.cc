@@ -54,6 +54,7 @@ SimulatedHost::~SimulatedHost() = default;
 void SimulatedHost::start_process() {
   if (is_running()) return;
   context_.log_line("r{} starts", options_.id);
+  ++start_count_;
   observer_.handle_process_start(options_.id);
   const auto schedule_task = [this](Duration delay, Completion task) {
     schedule_callback(delay, std::move(task));

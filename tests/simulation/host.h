@@ -54,6 +54,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   void clear_faults();
 
   bool is_running() const { return process_ != nullptr; }
+  uint64_t get_start_count() const { return start_count_; }
   // As in the peer transport, only a replica of the announced configuration can connect.
   bool accepts_peer(ReplicaId peer) const { return contains_replica(peers_, peer); }
   // These require is_running().
@@ -155,6 +156,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   ReplicaSet peers_ = 0;
   ReplicaSet outdated_peers_ = 0;
   FormatVersion outdated_version_ = initial_format_version;
+  uint64_t start_count_ = 0;
   bool is_damaged_ = false;
   bool is_signer_stale_ = false;
   bool was_disk_limited_ = false;

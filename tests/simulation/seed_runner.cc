@@ -45,10 +45,14 @@ SeedResult read_result(const ChildProcess& child, int wait_status) {
 SeedResult run_seed(uint64_t seed, bool is_verbose) {
   ClusterOptions options = draw_cluster_options(seed);
   options.is_verbose = is_verbose;
+  return run_simulation(options, run_random_simulation);
+}
+
+SeedResult run_simulation(const ClusterOptions& options, void (*run_workload)(SimulatedCluster&)) {
   SimulatedCluster cluster(options);
-  SeedResult result{.seed = seed};
+  SeedResult result{.seed = options.seed};
   try {
-    run_random_simulation(cluster);
+    run_workload(cluster);
   } catch (const SimulationFailure& failure) {
     result.failure = failure.what();
   }

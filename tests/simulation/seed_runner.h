@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/context.h"
+#include "simulation/cluster.h"
 
 namespace lemark::simulation {
 
@@ -13,6 +13,8 @@ struct SeedResult {
 
 // Runs the random simulation of `seed` in this process.
 SeedResult run_seed(uint64_t seed, bool is_verbose = false);
+
+SeedResult run_simulation(const ClusterOptions& options, void (*run_workload)(SimulatedCluster&));
 
 using SeedFunction = SeedResult (*)(uint64_t seed, bool is_verbose);
 
