@@ -6,6 +6,6 @@
 
 With semicolons, an unquoted one in a note before the amount, or an omitted note, moved another number into the amount in the same way.
 
-**Fix.** The column after `reference` decides, and a text before the amount counts like a comma in it. **Cost.** A file with such an order of columns needs the same number of fields in each row as in its header.
+**Fix.** The column after `reference` decides, and a text before the amount counts like a comma in it. A second tester moved a text into the reference, which has the same rule. **Cost.** A file with such an order of columns needs the same number of fields in each row as in its header.
 
 **Tests.** `RefusesAnUnquotedCommaThatSpillsIntoTheReference` and `RefusesARowWhoseTextMovesAnotherValueIntoTheAmount`.

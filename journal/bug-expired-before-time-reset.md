@@ -13,7 +13,7 @@ The tester's script now ends in its setup: its first attempt is answered only af
 **Cost.** A replica whose clock is behind by more than the duplicate window gives no `expired`.
 
 **While the clocks are still wrong.** The first fix trusted the replica's clock, which may have made the very step that governors undo. A replica also keeps its clock without forward steps, from the monotonic one,
-and uses the earlier of the two. Committed time raises it while the clock has not stepped, so that a start in 1970 does not withhold `expired` for good.
+and uses the earlier of the two. Committed time raises it until the clock's first step, since a tester stepped it twice, so that a start in 1970 does not withhold `expired` for good.
 It costs a restart after a right step of more than the window. `test_transfer_that_only_a_stepped_clock_has_passed_is_not_expired` shows it.
 
 **What remains.** Replicas that *start* with wrong clocks cannot tell that from an outage, after which `expired` is right. They can give the answer to a member whose clock is ahead by more than the time until the reset. A horizon per member, raised by each

@@ -4,8 +4,11 @@
 
 **Cause.** `prepare` started from the salvaged configuration, and compared `--history` with it only for recoveries.
 
-**Fix.** The proposal starts from the latest configuration of `--history`, so governors see and sign the lost changes again, and `losses` names them. It also names the entries that only a snapshot's certificate shows.
+**An attempt that failed.** The proposal took the latest configuration of `--history` whole. A second independent tester (a model) recovered again from a newer disk, so that the two histories had forked: the disk's own
+rotations were undone. And a lost freeze became a plain suspension, which `--resume-member` ended.
+
+**Fix.** The proposal repeats what `--history` has changed since the last common configuration, record by record, and replaces a frozen key by a random one. So governors see and sign the lost changes again, and `losses` names them. It also names the entries that only a snapshot's certificate shows.
 
 **Cost.** The same sources give another proposal with another `--history`. A change that no history file has is still lost, and so is a freeze by a suspended member that no source holds.
 
-**Test.** `test_key_that_a_lost_configuration_has_revoked_stays_revoked`.
+**Tests.** `test_key_that_a_lost_configuration_has_revoked_stays_revoked` and tests/integration/test_lost_configurations.py.

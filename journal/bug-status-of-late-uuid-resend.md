@@ -6,9 +6,11 @@
 
 **Cause.** A status by time looked only for a use that conflicts by the duplicate window, although a UUID names one payment at any age.
 
-**Fix.** If such a query with `any_spelling`, which every library sets, finds no entry for a UUID, the replica looks up its latest use. It answers with that one if its `created_at` is not later.
+**Fix.** For a UUID, any use whose `created_at` is not later matches.
 A later use does not count: it can follow the answer `expired`, and a final status must not change.
 
-**Cost.** One more barrier and lookup for each `unknown` or `expired` of a UUID with `created_at`. If that history is unreadable, the answer is `UNAVAILABLE`.
+**An attempt that failed.** A second lookup, of the latest use. Another tester reused the UUID through raw gRPC, and the status fell from `committed` to `expired`.
 
-**Test.** `test_status_of_a_late_resend_is_that_of_its_original`.
+**Cost.** Unless the transfer has committed, a query for a UUID with `created_at` searches all history, like one without. If that history is unreadable, the answer is `UNAVAILABLE`.
+
+**Tests.** `test_status_of_a_late_resend_is_that_of_its_original` and `test_status_of_a_resend_stays_committed_after_an_unchecked_reuse`.

@@ -73,7 +73,8 @@ void HistoryIndexer::handle_commit(LogIndex first_index) {
       indexed_index_ = commit_index;
       // On an idle ledger, no later commit would make the history aware of the skipped ones.
       if (const LogIndex last_index = consensus_.get_commit_id().index;
-          queued_job_count_ == 0 && next_index_ <= last_index) {
+          queued_job_count_ == 0 && next_index_ <= last_index && log_.get_certificate() != nullptr &&
+          log_.get_certificate()->checkpoint.id.index == last_index) {
         handle_commit(frame_log_.find_frame(next_index_) != nullptr ? next_index_ : last_index + 1);
       }
     };

@@ -45,8 +45,11 @@ void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, D
   const Timestamp unstepped_time = unstepped_clock_.extrapolate_to(now);
   if (committed_time_ == 0 || committed_time < committed_time_) {
     unstepped_clock_ = {wall_time, now};
+    has_stepped_ = false;
   } else if (wall_time <= unstepped_time + max_clock_skew.count()) {
-    unstepped_clock_ = {std::max({unstepped_time, wall_time, committed_time}), now};
+    unstepped_clock_ = {std::max({unstepped_time, wall_time, has_stepped_ ? 0 : committed_time}), now};
+  } else {
+    has_stepped_ = true;
   }
   if (committed_time < committed_time_) {
     // Governors have reset ledger time, to a time that the corrected clocks have yet to reach.
@@ -110,10 +113,12 @@ Timestamp LedgerClock::select_frame_time(const VoterTimes& voters, std::span<con
   if (majority_time > expected_time + max_clock_skew.count()) {
     // An outage advances every clock, so one that lags shows a step, however long the other members are idle.
     const bool is_step = earliest_time <= expected_time + window / 2;
-    // If a bare majority has stepped, one failure would leave a frame with its time uncommitted for good.
-    const bool is_bare_majority = std::chrono::abs(Duration(spare_time - expected_time)) <= max_clock_skew;
-    const Timestamp confirmed_time =
-        get_confirmed_time(is_bare_majority ? 0 : window / 2, expected_time, is_step);
+    Timestamp confirmed_time = get_confirmed_time(window / 2, expected_time, is_step);
+    // If a bare majority has stepped, one failure would leave a frame with its time uncommitted for good. The
+    // step may be a correction, so idle members must not hold it back.
+    if (std::chrono::abs(Duration(spare_time - expected_time)) <= max_clock_skew)
+      confirmed_time =
+          std::min(confirmed_time, get_confirmed_time(0, expected_time, /*includes_inactive=*/false));
     return std::min(majority_time, std::max(expected_time, confirmed_time));
   }
 

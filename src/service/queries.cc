@@ -1,5 +1,6 @@
 #include "service/queries.h"
 
+#include "api/reference.h"
 #include "receipt/recovery.h"
 #include "service/expiry.h"
 
@@ -235,12 +236,15 @@ void Queries::find_conflicting_use(const SharedRead& read, TimeRange range,
       describe_failure([&] { windows_.update_from(ledger_.get_committed_configuration_state()->history); });
   if (!failure.empty()) return read->callback(Error(ErrorCode::unavailable, failure));
   const Timestamp length = windows_.get_max_window_length();
-  range.min_time = std::max(range.min_time + length, created_at) - length;
+  // A UUID names one payment at any age. A later use must not change `expired`, so it counts only in a
+  // window.
+  const bool is_unique = is_uuid(normalize_reference(key.reference));
+  if (!is_unique) range.min_time = std::max(range.min_time + length, created_at) - length;
   range.max_time = std::min<Timestamp>(range.max_time, created_at + length + max_clock_skew.count());
   if (range.min_time > range.max_time) return handle_result(std::nullopt);
   receipt_lookup_.find_reference(
       {key.member, key.reference, range},
-      [this, read, created_at, range,
+      [this, read, created_at, range, is_unique,
        handle_result = std::move(handle_result)](Result<std::optional<ReceiptRange>> result) {
         if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
         auto& receipt = std::get<std::optional<ReceiptRange>>(result);
@@ -248,7 +252,9 @@ void Queries::find_conflicting_use(const SharedRead& read, TimeRange range,
         const Leaf leaf = parse_leaf(receipt->leaves.get_leaf(0));
         const auto& transfer = std::get<TransferBody>(leaf.body);
         if (transfer.result.outcome == Outcome::duplicate) return handle_result(std::nullopt);
-        if (windows_.is_conflicting_use(leaf, created_at)) return handle_result(std::move(receipt));
+        if ((is_unique && transfer.fields.created_at <= created_at) ||
+            windows_.is_conflicting_use(leaf, created_at))
+          return handle_result(std::move(receipt));
         find_conflicting_use(read, {transfer.fields.created_at + 1, range.max_time}, handle_result);
       });
 }

@@ -32,35 +32,12 @@ void StatusReads::read_status(StatusQuery query, Callback<StatusAnswer> callback
   const auto* key = std::get_if<ReferenceKey>(&query.key);
   std::string reference = key != nullptr && query.any_spelling ? normalize_reference(key->reference) : "";
   if (reference.empty()) return read_one_spelling(std::move(query), std::move(callback));
-  if (key->created_at && is_uuid(reference)) callback = include_earlier_use(query, std::move(callback));
   const auto read = std::make_shared<Read>(Read{query, std::move(callback), std::move(reference)});
   read_one_spelling(std::move(query), [this, read](Result<StatusAnswer> result) {
     if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
     read->own_answer = std::get<StatusAnswer>(std::move(result));
     knows_spellings(*read) ? read_spellings(read) : wait_for_spellings(read);
   });
-}
-
-// A use with a later created_at does not count, since it can follow the final answer `expired`.
-Callback<StatusAnswer> StatusReads::include_earlier_use(const StatusQuery& query,
-                                                        Callback<StatusAnswer> callback) {
-  return [this, query, callback = std::move(callback)](Result<StatusAnswer> result) {
-    const auto* answer = std::get_if<StatusAnswer>(&result);
-    if (answer == nullptr || answer->id) return callback(std::move(result));
-    const auto& key = std::get<ReferenceKey>(query.key);
-    read_status({.key = ReferenceKey{key.member, key.reference},
-                 .include_receipt = true,
-                 .min_commit_index = answer->commit_index,
-                 .any_spelling = true},
-                [result, callback, created_at = key.created_at,
-                 include_receipt = query.include_receipt](Result<StatusAnswer> latest) {
-                  if (auto* use = std::get_if<StatusAnswer>(&latest)) {
-                    if (!use->receipt || get_created_at(*use) > created_at) return callback(result);
-                    if (!include_receipt) use->receipt.reset();
-                  }
-                  callback(std::move(latest));
-                });
-  };
 }
 
 bool StatusReads::knows_spellings(const Read& read) const {

@@ -25,9 +25,6 @@ class StatusReads {
   using SharedRead = std::shared_ptr<Read>;
 
   void read_one_spelling(StatusQuery query, Callback<StatusAnswer> callback);
-  // A UUID names one payment at any age. So for a `query` by created_at that finds no entry, the result
-  // passes an earlier use to `callback`.
-  Callback<StatusAnswer> include_earlier_use(const StatusQuery& query, Callback<StatusAnswer> callback);
   // True if the spelling index has every spelling of the reference through the commit index of `read`.
   bool knows_spellings(const Read& read) const;
   void wait_for_spellings(const SharedRead& read);

@@ -2,14 +2,23 @@
 
 from datetime import timedelta
 
+import pytest
+
 from support.clock_steps import get_statuses_around_reset, restart_with_fake_clock, send_future_transfer
+from support.fake_clock import FakeClock
 from support.governance import run_transfer
 
 
-def test_transfer_that_only_a_stepped_clock_has_passed_is_not_expired(start_cluster):
+@pytest.mark.parametrize("steps_again", [False, True])
+def test_transfer_that_only_a_stepped_clock_has_passed_is_not_expired(start_cluster, steps_again):
     cluster = start_cluster(replicas=1)
     clock = restart_with_fake_clock(cluster, ["r0"])
+    cluster.wait_for_leader()
     clock.set_offset("+10d")
+    if steps_again:
+        assert not list(send_future_transfer(cluster, timedelta(days=10)))[-1].HasField("error")
+        clock.set_offset("+0")
+        clock.set_offset("+10d")
     assert get_statuses_around_reset(cluster, clock) == ("UNAVAILABLE", "UNKNOWN")
 
 
@@ -24,3 +33,17 @@ def test_payments_continue_after_a_confirmed_clock_step_and_a_failure(start_clus
     cluster.kill_replicas("r1")
     next(send_future_transfer(cluster, timedelta(hours=1)))
     assert run_transfer(cluster, "bank01", "bank02", "--timeout", 30).returncode == 0
+
+
+def test_payments_continue_after_a_majority_of_slow_clocks_is_corrected(cluster):
+    clock = restart_with_fake_clock(cluster, ["r0", "r1"])
+    cluster.run_command("replica", "transfer-leadership", "--to", "r0")
+    for member in ("bank01", "bank02", "bank03"):
+        run_transfer(cluster, member, "bank04", check=True)
+    clock.set_offset("+10m")
+    member_clock = FakeClock(cluster.directory / "member_offset", "+10m")
+    cluster.run_command(
+        *("transfer", "--from", "bank04", "--to", "bank01", "--amount", "1.00", "--currency", "EUR"),
+        *("--timeout", 90),
+        env=member_clock.environment,
+    )

@@ -8,6 +8,8 @@ import pytest
 
 from lemark import InvalidArgumentError, Status, Transfer, references
 from support.governance import apply_change, run_transfer
+from support.payments import wait_for_window_to_pass
+from support.raw_client import RawClient
 
 WINDOW_SECONDS = 60
 LIFETIME_SECONDS = 5
@@ -98,3 +100,15 @@ def test_status_of_a_late_resend_is_that_of_its_original(cluster):
     # This one can have been answered before the original existed.
     earlier_time = original.transfer.created_at - timedelta(days=1)
     assert client.get_status(reference, created_at=earlier_time).status == Status.EXPIRED
+
+
+def test_status_of_a_resend_stays_committed_after_an_unchecked_reuse(start_cluster):
+    cluster = start_cluster("--duplicate-window", WINDOW_SECONDS)
+    reference = pay_and_expire_uuid(cluster)
+    resend_time = datetime.now(timezone.utc)
+    apply_change(cluster, "--duplicate-window", 2)
+    wait_for_window_to_pass(cluster)
+    time.sleep(3)
+    raw_client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
+    assert raw_client.submit_batches(raw_client.sign_transfer(reference))[0].receipts
+    assert cluster.connect_client("bank01").get_status(reference, resend_time).status == Status.COMMITTED

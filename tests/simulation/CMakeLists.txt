@@ -10,7 +10,8 @@ target_link_options(lemark_simulation INTERFACE LINKER:--wrap=PEM_read_bio_Priva
 
 if(NOT LEMARK_SANITIZERS)
   add_test(NAME simulation_seeds COMMAND lemark-sim --count 1000 --jobs 4 --require-coverage)
-  set_tests_properties(simulation_seeds PROPERTIES PROCESSORS 4)
+  add_test(NAME stream_seeds COMMAND lemark-sim --streams --seed 1001 --count 300 --jobs 4)
+  set_tests_properties(simulation_seeds stream_seeds PROPERTIES PROCESSORS 4)
 elseif(NOT LEMARK_SANITIZERS STREQUAL "thread")
   add_test(NAME simulation_seeds COMMAND lemark-sim --count 60 --jobs 2)
 endif()

@@ -163,8 +163,16 @@ bool requires_exact_field_count(const CsvHeader& header) {
   return (header.delimiter == ',' || follows_text) && !is_checked_column(header, next_index);
 }
 
+// The same for the reference, whose change would let the repaired row pay again.
+bool can_change_reference(const CsvHeader& header, size_t field_count) {
+  const size_t index = *header.field_indexes[reference];
+  const bool follows_text = index > 0 && !is_checked_column(header, index - 1);
+  return (field_count > header.names.size() || follows_text) && !is_checked_column(header, index + 1);
+}
+
 void check_field_count(const CsvHeader& header, const std::vector<std::string>& fields) {
-  bool is_valid = fields.size() == header.names.size() || !requires_exact_field_count(header);
+  bool is_valid = fields.size() == header.names.size() ||
+                  !(requires_exact_field_count(header) || can_change_reference(header, fields.size()));
   for (size_t index = *header.field_indexes[amount]; index < fields.size(); ++index) {
     const bool is_unnamed = index >= header.names.size() || header.names[index].empty();
     if (is_unnamed && !fields[index].empty()) is_valid = false;

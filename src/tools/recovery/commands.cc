@@ -10,7 +10,7 @@
 #include "tools/governance/configuration_editor.h"
 #include "tools/governance/proposal_file.h"
 #include "tools/recovery/first_term.h"
-#include "tools/recovery/losses.h"
+#include "tools/recovery/lost_configurations.h"
 #include "tools/recovery/salvage.h"
 
 namespace lemark {
@@ -63,21 +63,6 @@ void reject_discarded_keys(const ConfigurationHistory& known_configurations,
   }
 }
 
-// Repeats the changes of the lost configurations, or a revoked key would pay again. A longer window than the
-// shortest of theirs would revive the transfers that had expired under it.
-Proposal start_recovery_proposal(const ConfigurationHistory& known_configurations,
-                                 const ConfigurationHistory& salvaged) {
-  Proposal proposal = start_proposal(salvaged.get_latest());
-  Configuration& next = proposal.configuration;
-  uint64_t window_seconds = next.duplicate_window_seconds;
-  for (const Configuration* lost : list_lost_configurations(known_configurations, salvaged)) {
-    next = *lost;
-    next.number = salvaged.get_latest().number + 1;
-    next.duplicate_window_seconds = window_seconds = std::min(window_seconds, lost->duplicate_window_seconds);
-  }
-  return proposal;
-}
-
 void run_prepare_command(const RecoveryOptions& options) {
   for (const std::filesystem::path& path : {options.data_directory, options.output_path}) {
     if (std::filesystem::exists(path))
@@ -91,7 +76,7 @@ void run_prepare_command(const RecoveryOptions& options) {
   const SalvagedLedger ledger = select_ledger(known_configurations, sources, options.salvage);
 
   // The new replicas are checked before the copy, which can be long.
-  Proposal proposal = start_recovery_proposal(known_configurations, ledger.history);
+  Proposal proposal = repeat_lost_changes(known_configurations, ledger.history);
   proposal.configuration.replicas = replicas;
   proposal.recovery = Checkpoint{.configuration_number = ledger.history.get_latest().number};
   ledger.history.validate_proposal(proposal);

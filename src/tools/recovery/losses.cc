@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "tools/audit/discarded_entries.h"
 #include "tools/audit/known_entries.h"
+#include "tools/recovery/lost_configurations.h"
 
 namespace lemark {
 namespace {
@@ -36,18 +37,6 @@ LogIndex find_common_index(const AuditedLedger& ledger, const StoredSnapshot& sn
 }
 
 }  // namespace
-
-std::vector<const Configuration*> list_lost_configurations(const ConfigurationHistory& known_configurations,
-                                                           const ConfigurationHistory& salvaged) {
-  // The governors of a later recovery have decided what to keep of such a history.
-  if (has_further_recoveries(salvaged, known_configurations)) return {};
-  std::vector<const Configuration*> lost = known_configurations.list_configurations();
-  std::erase_if(lost, [&](const Configuration* known) {
-    const Configuration* kept = salvaged.find_configuration(known->number);
-    return kept != nullptr && *kept == *known;
-  });
-  return lost;
-}
 
 Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selected,
                    const ConfigurationHistory& history) {

@@ -15,8 +15,4 @@ struct Losses {
 Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selected,
                    const ConfigurationHistory& history);
 
-// The configurations of `known_configurations` that `salvaged` lacks, in order.
-std::vector<const Configuration*> list_lost_configurations(const ConfigurationHistory& known_configurations,
-                                                           const ConfigurationHistory& salvaged);
-
 }  // namespace lemark

@@ -98,6 +98,16 @@ TEST_F(CsvReader, RefusesARowWhoseTextMovesAnotherValueIntoTheAmount) {
   EXPECT_EQ(read_instructions(start + ";100.00;999.00").size(), 1U);
 }
 
+TEST_F(CsvReader, RefusesARowWhoseTextMovesAnotherValueIntoTheReference) {
+  const std::string start =
+      "created_at,debtor_account,creditor_account,amount,currency,payload,reference,note\n"
+      "2027-01-05,bank01,bank02,1,EUR,";
+  options.ignored_columns = {"note"};
+  EXPECT_ERROR(read_instructions(start + "Rent, March,INV-7,\n"), invalid_argument, "line 2: the row's");
+  EXPECT_ERROR(read_instructions(start + "INV-7,urgent\n"), invalid_argument, "line 2: the row's");
+  EXPECT_EQ(read_instructions(start + "Rent,INV-7,\n").size(), 1U);
+}
+
 TEST_F(CsvReader, RefusesASpreadsheetErrorAsReference) {
   const std::string start =
       "created_at,debtor_account,creditor_account,amount,currency,reference\n"

@@ -1,0 +1,41 @@
+"""A recovery proposal revives no key that either its sources or its history file have revoked."""
+
+import pytest
+
+from lemark import Transfer
+from support.governance import apply_change, generate_party_key, run_transfer
+from support.recovery import back_up_replica, recover_ledger
+
+
+def back_up_ledger(cluster, directory):
+    transfer = Transfer(directory.name, "bank03", "bank04", 1, "EUR")
+    index = cluster.connect_client("bank03").submit_transfer(transfer).receipt.index
+    return back_up_replica(cluster, "r0", directory, index)
+
+
+def test_key_of_a_lost_freeze_does_not_pay_after_a_resumption(cluster, tmp_path):
+    backup = back_up_ledger(cluster, tmp_path / "backup")
+    cluster.run_command("governance", "freeze", "--as", "bank01")
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    apply_change(cluster, "--resume-member", "bank01")
+    run_transfer(cluster, "bank03", "bank04", check=True)
+    assert run_transfer(cluster, "bank01", "bank02").returncode != 0
+
+
+@pytest.mark.parametrize("change", ["rotation", "freeze"])
+def test_recovery_from_a_disk_that_is_found_later_keeps_the_changes_of_both(cluster, tmp_path, change):
+    old_backup = back_up_ledger(cluster, tmp_path / "old")
+    if change == "rotation":
+        apply_change(cluster, "--rotate-key", generate_party_key(tmp_path, "member", "bank01")[1])
+    else:
+        cluster.run_command("governance", "freeze", "--as", "bank01")
+    found_disk = back_up_ledger(cluster, tmp_path / "found")
+    cluster.stop_all()
+    (cluster.directory / "history.txt").write_text("lemark/history/v1\n")
+    recover_ledger(cluster, [old_backup], ["r3", "r4", "r5"])
+    apply_change(cluster, "--suspend-member", "bank02")
+    cluster.stop_all()
+    recover_ledger(cluster, [found_disk], ["r6", "r7", "r8"])
+    members = ("bank01", "bank02", "bank03")
+    assert [run_transfer(cluster, name, "bank04").returncode == 0 for name in members] == [False, False, True]
