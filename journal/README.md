@@ -19,6 +19,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [server-threads](server-threads.md) | Threads, flow control and peer connections in 1.0.0 |
 | [replica-structure](replica-structure.md) | One replica thread, level-triggered components and subscriptions |
 | [replica-layers](replica-layers.md) | Splitting the replica into layers without call cycles |
+| [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 | [concurrent-barriers](concurrent-barriers.md) | Several read barriers in flight |
 
 ## Elections, time and membership

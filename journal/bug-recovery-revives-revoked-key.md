@@ -10,5 +10,6 @@ rotations were undone. And a lost freeze became a plain suspension, which `--res
 **Fix.** The proposal repeats what `--history` has changed since the last common configuration, record by record, and replaces a frozen key by a random one. So governors see and sign the lost changes again, and `losses` names them. It also names the entries that only a snapshot's certificate shows.
 
 **Cost.** The same sources give another proposal with another `--history`. A change that no history file has is still lost, and so is a freeze by a suspended member that no source holds.
+A proposal cannot be both a recovery and a reset of ledger time, so `losses` tells the governors to repeat a lost reset.
 
 **Tests.** `test_key_that_a_lost_configuration_has_revoked_stays_revoked` and tests/integration/test_lost_configurations.py.

@@ -3,8 +3,8 @@
 import pytest
 
 from lemark import Transfer
-from support.governance import apply_change, generate_party_key, run_transfer
-from support.recovery import back_up_replica, recover_ledger
+from support.governance import apply_change, generate_party_key, reset_ledger_time, run_transfer
+from support.recovery import back_up_replica, prepare_recovery, recover_ledger
 
 
 def back_up_ledger(cluster, directory):
@@ -39,3 +39,12 @@ def test_recovery_from_a_disk_that_is_found_later_keeps_the_changes_of_both(clus
     recover_ledger(cluster, [found_disk], ["r6", "r7", "r8"])
     members = ("bank01", "bank02", "bank03")
     assert [run_transfer(cluster, name, "bank04").returncode == 0 for name in members] == [False, False, True]
+
+
+def test_proposal_lists_a_lost_reset_of_ledger_time(cluster, tmp_path):
+    backup = back_up_ledger(cluster, tmp_path / "backup")
+    reset_ledger_time(cluster)
+    cluster.stop_all()
+    prepare_recovery(cluster, [backup], ["r3", "r4", "r5"]).check_returncode()
+    proposal_text = (cluster.directory / "recovery-r3.toml").read_text()
+    assert "the reset of ledger time in configuration 1" in proposal_text

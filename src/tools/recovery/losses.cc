@@ -1,6 +1,7 @@
 #include "tools/recovery/losses.h"
 
 #include "common/error.h"
+#include "receipt/shortcut.h"
 #include "tools/audit/discarded_entries.h"
 #include "tools/audit/known_entries.h"
 #include "tools/recovery/lost_configurations.h"
@@ -83,6 +84,14 @@ Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selecte
         fmt::format("entries {} and later committed, through configuration {}, but no source holds them; the "
                     "proposal repeats the changes of --history",
                     selected.last_index + 1, lost.back()->number));
+  }
+  for (const Configuration* lost : list_lost_configurations(history, *selected.history)) {
+    if (!std::holds_alternative<TimeReset>(get_link_proposal(history, lost->number).proposal.recovery))
+      continue;
+    losses.by_disaster.push_back(
+        fmt::format("the reset of ledger time in configuration {} cannot be repeated here; if new transfers "
+                    "expire, reset it again",
+                    lost->number));
   }
   return losses;
 }
