@@ -19,7 +19,6 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [server-threads](server-threads.md) | Threads, flow control and peer connections in 1.0.0 |
 | [replica-structure](replica-structure.md) | One replica thread, level-triggered components and subscriptions |
 | [replica-layers](replica-layers.md) | Splitting the replica into layers without call cycles |
-| [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 | [concurrent-barriers](concurrent-barriers.md) | Several read barriers in flight |
 
 ## Elections, time and membership
@@ -109,6 +108,8 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [lost-trace-verdict](lost-trace-verdict.md) | The verdict after a lost tail |
 | [bounded-tails](bounded-tails.md) | A power loss that keeps the verdict |
 | [violation-attribution](violation-attribution.md) | Which replica a violation is charged to |
+| [changed-tests](changed-tests.md) | Independent checks of the tests that fixes have changed |
+| [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 
 ## Bugs of release 1.1.0
 

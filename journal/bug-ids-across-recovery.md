@@ -19,7 +19,7 @@ or a replica of an earlier release would be charged during an upgrade. The asser
 IDs of the first were then `unknown`. **Cause.** The first term derives from the new configuration's digest alone.
 
 **Fix.** `prepare` knows the discarded recovery from `--history`. If the new term would not be 65,536 above that one's, it tries 4,096 orders of the new configuration's replicas and members, which differ only in their digest, and takes
-the lowest term that is. No format changes. About one discarded recovery in 1,000 begins too near the end of the range; `prepare` then warns, since a status must not block a recovery.
+the lowest term that is. No format changes. About one discarded recovery in 1,000 begins too near the end of the range, and two in a row often exceed it; `prepare` then warns, since a status must not block a recovery.
 
 **An attempt that failed.** A file with a minimum term in the salvaged directory. Only its holder skipped, and a replica accepts at most 1,024 terms from a peer at a time, so the holder never joined the others.
 

@@ -32,7 +32,7 @@ def test_payments_continue_after_a_confirmed_clock_step_and_a_failure(start_clus
     run_transfer(cluster, "bank01", "bank02", check=True)
     cluster.kill_replicas("r1")
     next(send_future_transfer(cluster, timedelta(hours=1)))
-    assert run_transfer(cluster, "bank01", "bank02", "--timeout", 30).returncode == 0
+    assert run_transfer(cluster, "bank01", "bank02", "--timeout", 10).returncode == 0
 
 
 def test_payments_continue_after_a_majority_of_slow_clocks_is_corrected(cluster):

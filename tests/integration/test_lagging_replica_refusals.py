@@ -133,3 +133,4 @@ def test_lagging_minority_does_not_deny_a_resumed_member(start_cluster, monkeypa
             ),
         )
         assert client.submit_transfer_async(create_transfers("resumed", 1)[0]).result().is_settled
+        assert send_batch.call_count >= 3

@@ -34,7 +34,8 @@ def test_retry_of_a_signed_batch_at_a_lagging_origin_is_a_replay(cluster):
         first_client, retry_client = (RawClient(cluster, name, "bank01") for name in ("r0", "r2"))
         for client in (first_client, retry_client):
             stack.enter_context(client.channel)
-        for _ in range(3):
+        answered_count = 0
+        while answered_count < 3:
             cluster.wait_until_healthy()
             wait_for_submission_ids(cluster)
             proxy.bytes_per_second = 100
@@ -45,7 +46,9 @@ def test_retry_of_a_signed_batch_at_a_lagging_origin_is_a_replay(cluster):
             # r2 can also refuse the retry at once.
             is_true_within(2, lambda: cluster.get_metric("r2", "lemark_active_requests"))
             proxy.bytes_per_second = math.inf
-            assert (list_replay_flags(responses) or submit_until_receipted(retry_client, requests)) == [True]
+            flags = list_replay_flags(responses)
+            answered_count += bool(flags)
+            assert (flags or submit_until_receipted(retry_client, requests)) == [True]
 
 
 def test_exactly_one_of_concurrent_calls_with_a_signed_batch_is_no_replay(cluster):

@@ -43,6 +43,11 @@ def get_statuses_around_reset(cluster, clock):
         return ledger_pb2.GetStatusResponse.Status.Name(call.result().status)
 
     first_status = get_status()
+    client = RawClient(cluster, "r0", "bank01")
+    encoded = encode_transfer("bank01", Transfer("invoice", "bank01", "bank02", 1, "EUR"), created_at)
+    batch = sign_batch(client.configuration.origin, "bank01", client.key, [encoded], 1)
+    (response,) = client.submit_batches(batch)
+    assert bool(response.expired_offsets) == (first_status == "EXPIRED"), response
     clock.set_offset("+0")
     apply_change(cluster, "--reset-ledger-time", created_at.isoformat())
     return first_status, get_status()

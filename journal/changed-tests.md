@@ -1,0 +1,16 @@
+# Checks of changed tests
+
+A test that a fix changes is checked by an independent tester (a model) who did not write the change. These are the verdicts on the fixes to clients, clocks and recovery. The files on resends, links, archives and rollbacks have theirs.
+
+| Test | Verdict | Then |
+|---|---|---|
+| `test_payments_continue_after_a_confirmed_clock_step_and_a_failure` | Its timeout had grown from 10 s to 30 s, and it gained a payment after the step | The timeout is restored. The payment stays: without it, a slow machine makes the stepped member the only active one, which is a known issue |
+| The two tests of `expired` under wrong clocks | They queried a status, where their predecessor had submitted | They submit too |
+| `test_retry_of_a_signed_batch_at_a_lagging_origin_is_a_replay` | It could pass on refusals alone | It needs three answers from the lagging replica |
+| `test_lagging_minority_does_not_deny_a_resumed_member` | Its new mock could skip the two denials | It counts three attempts |
+| `test_lagging_replica_does_not_deny_the_current_key` | It starts the replica once instead of for 30 s | Unchanged. It failed in 3 of 3 runs without the fix |
+| `test_freeze_of_a_suspended_member_reports_that_it_has_no_effect` | Deleted, although that refusal remains before format version 3 | It is back, in tests/upgrade |
+| `test_ids_of_a_discarded_recovery_are_invalid` | It excludes the highest terms, where the fix can fail | That remainder has an expected failure |
+| `test_refill_during_outage.py` | It waits for 120 s instead of 10 s | Unchanged. Without the fix the refill never ends, and 10 s only kept the expected failure short |
+| The backlog scenarios, `test_command_contracts.py`, `test_stale_lookups.py`, `test_mistyped_empty_bucket.py` | As strict, or stricter | |
+| The scenario `new_leader_does_not_follow_one_member_during_clock_step` | Narrowed to two unstepped voters | The dropped case is an expected failure |
