@@ -6,6 +6,7 @@ namespace {
 // In multiples of max_uncommitted_entry_count.
 constexpr uint64_t max_healthy_lag_factor = 2;
 constexpr Duration max_healthy_read_duration = std::chrono::seconds(2);
+constexpr Duration max_healthy_sync_duration = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -26,6 +27,8 @@ std::string describe_health_problem(const ReplicaComponents& components) {
       components.runtime.environment.get_read_stall_duration() > max_healthy_read_duration) {
     return "a read of the local disk has not returned";
   }
+  if (components.signer.get_save_duration() > max_healthy_sync_duration)
+    return "a sync of the signer directory has not returned, so the replica cannot vote or co-sign";
   if (const LogIndex index = components.snapshot_fetcher.get_target_index(); index != 0) {
     return fmt::format("fetching the snapshot at index {}", index);
   }

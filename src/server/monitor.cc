@@ -116,6 +116,9 @@ void Monitor::update_status_metrics() {
             std::popcount(context_.host.get_configuration()->get_voters()));
   set_gauge("connected_peers", "Peers to which every channel is open.",
             std::popcount(context_.host.get_transport().get_connected_peers()));
+  set_gauge("connected_voters", "Other voters to which every channel is open.",
+            std::popcount(context_.host.get_transport().get_connected_peers() &
+                          context_.host.get_configuration()->get_voters()));
   set_gauge("active_requests", "Client requests that are accepted and unanswered.",
             context_.active_request_count);
   set_gauge("disk_available_bytes", "Free space on the data directory's file system.",

@@ -29,12 +29,18 @@ function renderCard(id, value, detail, stateClass = "") {
   card.querySelector("p").textContent = detail;
 }
 
-// True if batches keep arriving, but none has had a receipt for MAX_UNSETTLED_SECONDS.
+// True if batches have recently arrived without a pause for MAX_UNSETTLED_SECONDS, and none has had a receipt since.
+// A client repeats an unanswered batch sooner than that, so an isolated one has had its answer, such as `expired`.
 function areBatchesUnsettled(samples) {
   const unsettledSamples = samples.slice(samples.findLastIndex((sample) => sample.p99_ms !== null) + 1);
-  const times = unsettledSamples.filter((sample) => sample.submitted_batch_count > 0).map(({ time }) => time);
-  const recentTimes = times.filter((time) => samples.at(-1).time - time < 10 * MAX_UNSETTLED_SECONDS);
-  return recentTimes.length > 0 && recentTimes.at(-1) - times[0] >= MAX_UNSETTLED_SECONDS;
+  let [firstTime, lastTime] = [null, null];
+  return unsettledSamples.some(({ time, submitted_batch_count }, index) => {
+    if (submitted_batch_count === 0) return false;
+    const followsPause = lastTime === null || unsettledSamples[index - 1].time - lastTime > MAX_UNSETTLED_SECONDS;
+    if (followsPause) firstTime = time;
+    lastTime = time;
+    return time - firstTime >= MAX_UNSETTLED_SECONDS && samples.at(-1).time - time < 10 * MAX_UNSETTLED_SECONDS;
+  });
 }
 
 // Returns why no payment settles although a replica leads, or null.
@@ -61,9 +67,12 @@ function assessAvailability(status, voters, healthyCount) {
   const writeProblem = findWriteProblem(status, voters, majority);
   if (writeProblem) return ["not settling", writeProblem, "bad"];
   if (reachableCount < majority) return ["no majority", shortfall, "bad"];
-  if (healthyCount === voters.length) return ["healthy", "", "good"];
-  if (healthyCount <= majority) return ["degraded", "one more failure can stop payments", "bad"];
-  return ["degraded", `further failures that it withstands: ${healthyCount - majority}`, "warning"];
+  if (healthyCount < majority) return ["no healthy majority", "payments may have stopped", "bad"];
+  // As in check-stop, a draining voter is about to stop.
+  const servingCount = voters.filter((replica) => replica.is_healthy && !replica.is_draining).length;
+  if (servingCount === voters.length) return ["healthy", "", "good"];
+  if (servingCount <= majority) return ["degraded", "one more failure can stop payments", "bad"];
+  return ["degraded", `further failures that it withstands: ${servingCount - majority}`, "warning"];
 }
 
 function renderAvailability(status) {
@@ -153,7 +162,7 @@ function renderStatus(status) {
   renderAvailability(status);
   renderValidator(status.validator);
   renderCard("throughput", formatNumber(latest.transfers_per_second), "receipted transfers per second");
-  if (latest.p99_ms === null) renderCard("latency", "–", "no traffic");
+  if (latest.p99_ms === null) renderCard("latency", "–", latest.submitted_batch_count > 0 ? "no receipts" : "no traffic");
   else renderCard("latency", `${formatNumber(latest.p99_ms, 1)} ms`, `median ${formatNumber(latest.p50_ms, 1)} ms`);
   const sites = Map.groupBy(status.replicas, (replica) => replica.site);
   document.getElementById("sites").replaceChildren(...[...sites].map(createSiteCard));

@@ -64,6 +64,7 @@ v1::GetStatisticsResponse OperatorClient::fetch_statistics(ReplicaId replica) co
 }
 
 std::vector<ReplicaReport> OperatorClient::fetch_reports() const {
+  client_->get_context().reload_configurations();
   const uint64_t known_number = get_configuration()->number;
   std::vector<ReplicaReport> reports = fetch_known_replicas();
   for (const ReplicaReport& report : reports) {

@@ -1,10 +1,9 @@
-"""`check-stop`, an alert or the status page misstates how close the ledger is to an outage."""
+"""`check-stop`, the alerts and the status page state truly how close the ledger is to an outage."""
 
 import json
 import os
 import subprocess
 
-import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from support.cluster import fetch_page
@@ -13,8 +12,6 @@ from support.known_issues import is_true_within, require_setup
 from support.programs import BIN_DIRECTORY, PROMTOOL_PATH, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from support.recovery import recover_ledger
 from support.status_page import get_text, open_status_page, wait_for_card
-
-pytestmark = pytest.mark.own_assertion
 
 
 def is_stop_approved(cluster, name):
@@ -31,7 +28,6 @@ def fetch_page_status(address):
     return json.loads(fetch_page(address, "/status.json")[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="health ignores a signer save that hangs")
 def test_check_stop_does_not_count_a_voter_that_cannot_sign(start_cluster):
     cluster = start_cluster(settings={"election_timeout_ms": 3000, "peer_timeout_ms": 10000})
     signer_directory = (cluster.directory / "signers/r1").resolve()
@@ -53,7 +49,6 @@ def test_check_stop_does_not_count_a_voter_that_cannot_sign(start_cluster):
         marker_path.unlink()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lemark_connected_peers counts learners")
 def test_quorum_alert_fires_at_a_bare_majority_with_a_learner(start_cluster, tmp_path):
     cluster = start_cluster(replicas=4)
     apply_change(cluster, "--demote-replica", "r3", "--allow-site-majority")
@@ -81,17 +76,16 @@ def test_quorum_alert_fires_at_a_bare_majority_with_a_learner(start_cluster, tmp
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="draining voters count as healthy")
 def test_status_page_is_not_green_while_a_majority_drains(cluster, browser):
     for name in ("r0", "r1"):
         cluster.run_command("replica", "drain", "--replica", name, "--force", "--timeout", TIMEOUT_SECONDS)
     open_status_page(cluster, browser)
     for name in ("r0", "r1"):
         wait_for_card(browser, f"#{name}", "draining")
+    wait_for_card(browser, "#availability.bad", "one more failure")
     assert not is_true_within(60, lambda: get_text(browser, "#availability.good"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a healthy minority is taken for a majority")
 def test_status_page_without_a_healthy_majority_does_not_say_degraded(cluster, browser):
     """That state lasts only until the leader steps down, so the page is given a status that has it."""
     _, address = open_status_page(cluster, browser)
@@ -111,7 +105,6 @@ def test_status_page_without_a_healthy_majority_does_not_say_degraded(cluster, b
     assert "one more failure" not in get_text(browser, "#availability")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="expired batches count as unsettled")
 def test_rare_expired_transfers_do_not_turn_the_status_page_red(cluster, browser):
     open_status_page(cluster, browser)
     wait_for_card(browser, "#availability.good", "healthy")
@@ -125,7 +118,6 @@ def test_rare_expired_transfers_do_not_turn_the_status_page_red(cluster, browser
     assert not is_true_within(40, is_outage_shown)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status-page does not reload the history file")
 def test_running_status_page_follows_a_disaster_recovery(cluster, browser):
     open_status_page(cluster, browser)
     run_transfer(cluster, "bank01", "bank02", check=True)
