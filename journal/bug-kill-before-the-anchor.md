@@ -10,4 +10,4 @@ Found by an independent tester (a model) of storage.
 
 **Cost.** None.
 
-**Test.** `test_kill_during_a_first_start_keeps_the_verdict` and `test_kill_during_a_later_start_loses_no_tail`.
+**Test.** `test_kill_during_a_first_start_keeps_the_verdict`, `test_kill_during_a_later_start_loses_no_tail` and `test_kill_at_each_file_operation_of_a_start_keeps_both_verdicts`.

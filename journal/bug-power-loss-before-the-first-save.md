@@ -8,6 +8,6 @@ Found by an independent tester (a model) of storage.
 
 **Fix.** A state file of version 1 bounds the tail if its process has saved no state: the state is unused, or its loss is the process's first record. No promise can then be missing from the trace.
 
-**Cost.** None. The file keeps version 1.
+**Cost.** None. The file keeps version 1. Still open: a vote in a ledger's first election can be saved with version 1, which bounds no tail until the replica's next save.
 
 **Test.** `test_power_loss_before_the_first_catch_up_keeps_the_verdict`.

@@ -2,14 +2,18 @@
 
 import os
 import signal
+import subprocess
+
+import pytest
 
 from support.governance import apply_change
 from support.power_loss import drop_unsynced_trace, read_synced_position, reset_anchor_slots
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
 from support.recovery import create_replica
-from support.traces import fetch_final_status, fetch_status, list_charges, record_read_events
+from support.traces import fetch_final_status, fetch_status, list_charges, record_read_events, run_load
 
 PAGE_BYTES = 4096
+VERSION_1_STATE_BYTES = 16384
 
 
 def add_learner(cluster, name):
@@ -62,6 +66,38 @@ def test_kill_during_a_later_start_loses_no_tail(cluster):
     cluster.stop_all()
     report = cluster.validate_traces()
     assert (report["verdict"], report["lost_windows"]) == ("valid", [])
+
+
+@pytest.mark.parametrize("has_lost_power", [False, True])
+@pytest.mark.parametrize(
+    "system_call, call_count",
+    [("fallocate", 3), ("pwrite64", 4), ("fdatasync", 4), ("msync", 3), ("fsync", 2), ("rename", 1)],
+)
+def test_kill_at_each_file_operation_of_a_start_keeps_both_verdicts(
+    cluster, system_call, call_count, has_lost_power
+):
+    cluster.allow_lost_events = has_lost_power
+    # A vote in the ledger's first election can be saved with version 1, which bounds no tail.
+    state_path = cluster.directory / "signers/r1/state"
+    wait_until(
+        lambda: run_load(cluster) or state_path.stat().st_size > VERSION_1_STATE_BYTES, "r1 saves a backup"
+    )
+    for call_number in range(1, call_count + 1):
+        record_read_events(cluster, "r1", 30)
+        cluster.kill_replicas("r1")
+        if has_lost_power:
+            reset_anchor_slots(cluster, "r1")
+        injection = f"--inject={system_call}:signal=KILL:when={call_number}"
+        command = ["strace", f"--trace={system_call}", injection, BIN_DIRECTORY / "lemarkd"]
+        command += ["--config", cluster.get_config_path("r1")]
+        result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_SECONDS)
+        assert result.returncode == -signal.SIGKILL, result
+        cluster.start_replica("r1")
+        cluster.wait_until_healthy("r1")
+        assert fetch_final_status(cluster)["verdict"] == "valid"
+    cluster.stop_all()
+    report = cluster.validate_traces()
+    assert report["verdict"] == "valid" and (has_lost_power or not report["lost_windows"]), report
 
 
 def test_power_loss_before_the_first_catch_up_keeps_the_verdict(cluster):
