@@ -117,6 +117,15 @@ begin
   forget_barrier_start(replica);
 end;
 
+-- The grants for a late candidacy may have been replayed before the start of the candidate's process, which erased
+-- them. The votes themselves are still required.
+procedure mark_late_candidacy(candidate: Replica; term: Term);
+begin
+  for voter: Replica do
+    record_grant(voter, term, candidate);
+  end;
+end;
+
 procedure mark_barrier_suspension(replica: Replica; nonce: Nonce);
 begin
   if gaps.late_barrier_nonces[replica] = nonce then

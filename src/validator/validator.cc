@@ -172,6 +172,8 @@ void Validator::replay_next_event(ReplicaTrace& trace, bool is_checked) {
     trace.owed_cosignatures.mark_found({Term(event.arguments[0]), event.arguments[1]});
   if (is_late) {
     model::mark_late_step(global_state_, trace.id);
+    if (event.state.role == Role::candidate)
+      model::mark_late_candidacy(global_state_, trace.id, event.state.term.get_number());
     ++late_event_count_;
   }
   // The period of a violation never ends.

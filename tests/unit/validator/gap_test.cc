@@ -127,6 +127,36 @@ TEST_F(GapTest, KeepsNothingOfBarriersThatWereSuspendedAtARestart) {
   EXPECT_EQ(measure_state_after_restarts() - initial_size, 300 * encode_fields(Incarnation{}).size());
 }
 
+TEST_F(GapTest, KeepsTheGrantsForAnUnconfirmedCandidateWhoseStartIsLate) {
+  Validator validator({.is_live = true});
+  for (const RecordedEvent& recorded : run_.get_recording()) add_recorded_event(validator, recorded);
+  const size_t delivered_count = run_.get_recording().size();
+  run_.restart_replica(0, run_[0].get_saved_signer_state());
+  run_[0].suspect_signer(7);
+  run_[0].accept_frame({}, {1, 1}, &run_[1].get_last_checkpoint(), {});
+  run_[0].sync_log({1, 1}, 1);
+  run_.elect_leader(0, 2, {1, 2});
+  const auto events = std::span(run_.get_recording()).subspan(delivered_count);
+  const auto deliver_candidate_events = [&](std::span<const RecordedEvent> recorded_events) {
+    for (const RecordedEvent& recorded : recorded_events) {
+      if (recorded.replica == 0) add_recorded_event(validator, recorded);
+    }
+    validator.finish_validation();
+  };
+  validator.set_silent(0, true);
+  for (const RecordedEvent& recorded : events) {
+    if (recorded.replica != 0) add_recorded_event(validator, recorded);
+  }
+  for (const ReplicaId voter : ScriptedRun::Replicas{1, 2})
+    validator.mark_complete(voter, validator.start_poll());
+  validator.replay_global_parts();
+  validator.set_silent(0, false);
+  deliver_candidate_events(events.first(events.size() - 1));
+  deliver_candidate_events(events.last(1));
+  EXPECT_THAT(validator.get_violations(), ::testing::IsEmpty()) << format_report(validator.get_report());
+  EXPECT_GT(validator.get_report().late_event_count, 0);
+}
+
 // r0 counts a co-signature of r1 for entry 2, while the live validator gets no event of r1.
 class SilentSignerTest : public GapTest {
  protected:
