@@ -60,7 +60,8 @@ SigningKey load_own_key(const ReplicaComponents& components) {
 }
 
 ReplicaSignature Interception::sign_statement(ByteView statement) const {
-  return {components.runtime.get_self(), load_own_key(components).sign_message(statement)};
+  if (!state.own_key) state.own_key = load_own_key(components);
+  return {components.runtime.get_self(), state.own_key->sign_message(statement)};
 }
 
 ReplicaSignature Interception::cosign_checkpoint(const Checkpoint& checkpoint) const {

@@ -22,6 +22,7 @@ struct AttackState {
     std::map<LogIndex, SharedFrame> frames;  // From the first that differs from the replica's own log.
   };
 
+  std::optional<SigningKey> own_key;  // Parsing it for each signature would make the replica fall behind.
   // Checkpoints that the replica has proposed besides those of its log, with their co-signatures so far.
   std::map<EntryId, CommitCertificate> forged_certificates;
   // The further logs of an equivocating leader in `branch_term`, by their number from 1.

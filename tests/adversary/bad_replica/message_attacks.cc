@@ -75,8 +75,12 @@ PeerMessage forge_configuration_link(Interception& interception, const Heartbeat
 // These two sign the genuine statement, but for another cluster.
 bool forge_cosignature(Interception& interception) {
   const auto* delivery = interception.find_incoming<FrameDelivery>();
-  const SharedFrame frame = delivery != nullptr ? parse_frame(delivery->tail) : nullptr;
-  if (!frame || !frame->proposal) return false;
+  // The frames of an ended subscription are old, and peers drop a co-signature of those unverified.
+  if (delivery == nullptr || !interception.components.frame_receiver.is_current({.sender = interception.peer},
+                                                                                delivery->subscription_id))
+    return false;
+  const SharedFrame frame = parse_frame(delivery->tail);
+  if (!frame->proposal) return false;
   const Checkpoint& checkpoint = frame->proposal->checkpoint;
   const std::string text = format_checkpoint_text(other_origin, checkpoint);
   interception.broadcast_message(
