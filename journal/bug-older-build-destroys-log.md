@@ -33,6 +33,7 @@ The first guard for version 2 was a link named `halted`. The second tester showe
 At the top of the data directory, that also stopped the tools of version 2. They skip it beside an entry that makes its directory look like an archive (`tests/upgrade/test_first_release_audit.py`).
 
 **`cluster start --program`** could not start 1.0.0 on a local cluster with archives, because the cluster's configs have `history.allow_local_archives`. That release gets a copy without the key.
+The first version asked every program for its version, and so hung on a wrapper script that ignores its arguments, as the fault suite's does. Scripts are not asked.
 
 **What cannot be fixed.** 1.0.0 still starts on a replica of version 2 that today's build has not opened last, and on a data directory alone, beside a signer directory of its own.
 In the first case only the two released programs have written to the directories, or the build of version 2 has removed the guard, and neither can change. Any guard that outlasts that build's start must pass its checks, which include all of those of 1.0.0.

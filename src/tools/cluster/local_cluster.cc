@@ -23,8 +23,10 @@ std::string read_last_line(const std::filesystem::path& path) {
   return record.is_object() ? record.value("message", last_line) : last_line;
 }
 
+// Returns "" for a script, which may ignore its arguments and start a replica.
 std::string read_program_version(const std::filesystem::path& program,
                                  const std::filesystem::path& lock_path) {
+  if (std::ifstream(program).peek() == '#') return "";
   const std::filesystem::path output_path = lock_path.string() + ".version";
   std::filesystem::remove(output_path);
   start_background_process({program, "--version"}, lock_path, output_path);
