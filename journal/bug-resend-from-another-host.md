@@ -13,9 +13,9 @@ after a power loss, if release 1.0.0 had sent the original, or if it was flagged
 2. The queue is published under the next marker's reference, on condition that it is unused. Nothing is sent or answered before that.
 3. If another state directory has used it, its records are imported, the queued ones and all that depend on them are discarded, and the file is matched again.
 4. `RecentEntries` follows the member's feed for payments without a marker, and for the markers of other `MsgId`s, which flagged resends read.
-5. A run that has recorded a flagged payment as new reads the feed again. If another host has recorded it under another `MsgId` meanwhile, it cancels its own reference and answers AM05.
-   At least the later of two such runs sees the other. Both may refuse, and the payment then needs a new message.
-6. After a disaster recovery, a message's records are read from the ledger again.
+5. A run that has recorded a flagged payment as new reads the feed again. If another host has recorded it under another `MsgId` in an earlier marker, it cancels its own reference and answers AM05.
+   The later of two such runs always sees the other.
+6. After a disaster recovery, a message's records are [compared with the ledger and published again](bug-resends-across-recovery.md).
 
 A marker is an `open_account` entry for an existing account, so it needs no format version and no change of the replicas.
 

@@ -92,6 +92,7 @@ def test_resend_with_only_placeholders_neither_pays_nor_gets_a_receipt(sender):
     for header in ("", POSSIBLE_DUPLICATE):
         assert send_transaction(format_unidentified(sender, "Top-up."), header) == ["AM05"]
     assert sender.get_paid_minor() == 200
+    assert send_for_codes(sender, "M", format_unidentified(sender, "Top-up")) == ["ACSC"]
 
 
 @pytest.mark.parametrize("amount", ["1", "9"])

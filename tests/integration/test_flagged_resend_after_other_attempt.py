@@ -86,3 +86,11 @@ def test_resend_of_a_rejected_payment_stays_rejected(sender):
     send_transaction(sender, "N", settled)
     send_transaction(sender, "M", flagged, POSSIBLE_DUPLICATE)
     assert send_transaction(sender, "M", resend) == ["AM04 replay"]
+
+
+def test_interrupted_recurring_payment_with_its_own_instruction_id_settles(sender):
+    january, february = (sender.format_transaction(generate_uetr(), "", item) for item in ("JAN", "FEB"))
+    send_transaction(sender, "M", january)
+    record_unsent_attempt(sender, "N", february)
+    assert send_transaction(sender, "N", february, POSSIBLE_DUPLICATE) == ["ACSC"]
+    assert sender.get_paid_minor() == 200

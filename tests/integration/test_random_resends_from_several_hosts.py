@@ -4,6 +4,7 @@ The workload has only resends that something identifies: an unflagged one keeps 
 has one variant beside its original, since two different changes can leave nothing in common.
 """
 
+import os
 import random
 import re
 import shutil
@@ -12,9 +13,11 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from datetime import timedelta
+from functools import partial
 
 import pytest
 
+from lemark import Transfer
 from support.gateway import Gateway
 from support.governance import apply_change
 from support.messages import (
@@ -27,8 +30,11 @@ from support.messages import (
     read_entries,
 )
 from support.payments import get_current_time
+from support.recovery import back_up_replica, recover_ledger
 
 MESSAGE_COUNT = 10
+FAULT_SEEDS = range(int(os.environ.get("LEMARK_RESEND_SEED_COUNT", "3")))
+SNAPSHOT_SETTINGS = {"snapshot_interval_entry_count": 50, "snapshot_catch_up_entry_count": 50}
 
 
 @dataclass(frozen=True)
@@ -47,6 +53,7 @@ class Transaction:
 class Host:
     def __init__(self, cluster, directory):
         self.sender = MessageSender(cluster, directory)
+        self.message_ids = set()  # Those whose original its state directory has recorded.
         self.start_gateway()
 
     def start_gateway(self):
@@ -57,6 +64,7 @@ class Host:
         self.gateway.process.wait()
         if loses_state:
             shutil.rmtree(self.sender.cluster.directory / "client-state")
+            self.message_ids.clear()
         self.start_gateway()
 
     def send_text(self, text, uses_gateway, kill_delay=None):
@@ -112,9 +120,9 @@ class Scenario:
             resends.append(payment)
         return resends
 
-    def create_send(self, message_id, transactions, header="", is_expired=False, may_kill=False):
+    def create_send(self, message_id, transactions, header="", is_expired=False, may_kill=False, host=None):
         """Returns a function that sends the message through a random host and interface."""
-        host, uses_gateway = self.random.choice(self.hosts), self.random.random() < 0.6
+        host, uses_gateway = host or self.random.choice(self.hosts), self.random.random() < 0.6
         kill_delay = self.random.uniform(0, 0.1) if may_kill and self.random.random() < 0.5 else None
         elements = [
             host.sender.format_transaction(
@@ -213,6 +221,77 @@ class Scenario:
                 assert status.is_replay if final_status.code == "AM05" else status[:2] == final_status[:2]
             elif status.code == "AM05":
                 assert final_statuses.setdefault(transaction, status).code == "AM05"
+
+
+class FaultScenario(Scenario):
+    """Adds faults of the ledger, and a disaster recovery that revokes a random tail of the sends."""
+
+    def change_window(self):
+        apply_change(self.cluster, "--duplicate-window", self.random.randrange(3600, 20 * 86400))
+
+    def wipe_replica(self):
+        name = self.random.choice(["r1", "r2"])
+        self.cluster.stop_replica(name)
+        shutil.rmtree(self.cluster.directory / "data" / name)
+        # These entries put the earlier markers behind a snapshot.
+        with self.cluster.connect_client("bank03") as client:
+            transfers = [Transfer(f"filler-{index}", "bank03", "bank04", 1, "EUR") for index in range(150)]
+            client.submit_transfers(transfers)
+        self.cluster.start_replica(name)
+        self.cluster.wait_until_healthy()
+
+    def send_original(self, message_id, payments):
+        host = self.random.choice(self.hosts)
+        self.create_send(message_id, payments, host=host)()
+        host.message_ids.add(message_id)
+
+    def run_revoked_tail(self, messages, backup_directory):
+        steps = [
+            partial(step, *message)
+            for message in messages.items()
+            for step in (self.send_original, self.resend_at_random)
+        ]
+        backup_step_index = self.random.randrange(len(steps) // 2)
+        for step in steps[:backup_step_index]:
+            step()
+        with self.cluster.connect_client("bank01") as client:
+            back_up_replica(self.cluster, "r0", backup_directory, read_entries(client)[-1].index)
+        kept_answer_count = len(self.answers)
+        for step in steps[backup_step_index:]:
+            step()
+        del self.answers[kept_answer_count:]
+        self.cluster.stop_all()
+        recover_ledger(self.cluster, [backup_directory], ["r3", "r4", "r5"])
+
+    def resend_after_recovery(self, message_id, payments):
+        """Only a host that has recorded a revoked message can link another MsgId to it."""
+        host = self.random.choice(self.hosts)
+        resends = self.renew_uetrs(self.random.sample(payments, self.random.randint(1, len(payments))))
+        if message_id in host.message_ids and self.random.random() < 0.7:
+            self.create_send(self.generate_uetr()[:18], resends, POSSIBLE_DUPLICATE, host=host)()
+        else:
+            self.create_send(message_id, resends, self.random.choice(["", POSSIBLE_DUPLICATE]), host=host)()
+        self.send_original(message_id, payments)
+        self.resend_at_random(message_id, payments)
+
+
+@pytest.mark.parametrize("seed", FAULT_SEEDS)
+def test_each_payment_settles_once_across_faults_and_a_recovery(start_cluster, tmp_path, seed):
+    cluster = start_cluster(settings=SNAPSHOT_SETTINGS)
+    scenario = FaultScenario(cluster, [Host(create_other_host(cluster), tmp_path) for _ in range(2)], seed)
+    faults = [scenario.change_window, scenario.wipe_replica, scenario.change_window]
+    for index, fault in enumerate(scenario.random.sample(faults, len(faults))):
+        scenario.run_message(f"M{index}")
+        fault()
+    messages = {
+        f"R{index}": [scenario.generate_payment() for _ in range(scenario.random.choice([1, 3, 12]))]
+        for index in range(5)
+    }
+    scenario.run_revoked_tail(messages, tmp_path / "backup")
+    for message in scenario.random.sample(list(messages.items()), len(messages)):
+        scenario.resend_after_recovery(*message)
+    scenario.run_message("last")
+    scenario.check_answers()
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, 4])

@@ -10,6 +10,7 @@ from lemark import Transfer
 from support.gateway import Gateway
 from support.governance import apply_change
 from support.messages import (
+    DUPLICATE,
     POSSIBLE_DUPLICATE,
     MessageSender,
     create_other_host,
@@ -86,17 +87,15 @@ def test_concurrent_copies_from_several_hosts_pay_once(sender, cluster, tmp_path
     assert sender.get_paid_minor() == 100 * round_count * transaction_count
 
 
-def test_concurrent_flagged_copies_under_other_message_ids_pay_at_most_once(sender, cluster, tmp_path):
+def test_concurrent_flagged_copies_under_other_message_ids_pay_once(sender, cluster, tmp_path):
     gateways = [Gateway(create_other_host(cluster), "bank01", tmp_path / "token") for _ in range(3)]
-    settled_count = 0
     with ThreadPoolExecutor(len(gateways)) as executor:
         for index in range(15):
             transactions = [sender.format_transaction(generate_uetr(), f"T{index}") for _ in gateways]
             texts = [format_message(generate_uetr()[:8], [item], POSSIBLE_DUPLICATE) for item in transactions]
             codes = [list_codes(report)[0] for report in executor.map(sender.send_text, texts, gateways)]
-            assert codes.count("ACSC") <= 1 and set(codes) <= {"ACSC", "ACSC replay", "AM05"}
-            settled_count += codes.count("ACSC")
-    assert sender.get_paid_minor() == 100 * settled_count
+            assert codes.count("ACSC") == 1 and set(codes) <= {"ACSC", "ACSC replay", "AM05"}
+    assert sender.get_paid_minor() == 1500
 
 
 def test_marker_moves_no_money_and_is_in_no_statement_or_incoming_feed(sender, cluster, tmp_path):
@@ -157,3 +156,36 @@ def test_records_of_a_revoked_marker_yield_to_those_of_another_host(sender, clus
     (resend,) = create_other_sender(sender).send_text(format_payment(sender))
     assert sender.send_text(text) == [resend._replace(is_replay=True)]
     assert sender.get_paid_minor() == 200
+
+
+def test_suspended_member_gets_the_status_of_a_resend_under_a_new_message_id(sender, cluster):
+    uetr = generate_uetr()
+    sender.send_text(format_payment(sender, uetr=uetr))
+    apply_change(cluster, "--suspend-member", "bank01")
+    for index, header in enumerate(["", POSSIBLE_DUPLICATE, DUPLICATE]):
+        text = format_payment(sender, f"N{index}", uetr, header=header)
+        assert list_codes(sender.send_text(text)) == ["ACSC replay"]
+
+
+def test_replacement_of_a_reference_is_in_the_markers_of_each_of_its_messages(sender):
+    attempt_uetr, resend_uetr, expired_time = generate_uetr(), generate_uetr(), get_expired_time()
+    sender.send_text(format_payment(sender, "M", attempt_uetr, created_at=expired_time))
+    sender.send_text(
+        format_payment(sender, "N", resend_uetr, header=POSSIBLE_DUPLICATE, created_at=expired_time)
+    )
+    sender.send_text(format_payment(sender, "O"))
+    assert sender.send_text(format_payment(sender, "M", attempt_uetr, header=POSSIBLE_DUPLICATE))[0].is_replay
+    statuses = create_other_sender(sender).send_text(format_payment(sender, "N", resend_uetr))
+    assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC replay"], 100)
+
+
+@pytest.mark.parametrize("message_ids", ["MN", "NM"])
+def test_transaction_that_was_new_in_two_messages_does_not_get_a_sibling_receipt(sender, message_ids):
+    message_id, other_id = message_ids
+    settled, unsent = (sender.format_transaction(generate_uetr()) for _ in range(2))
+    sender.send_text(format_message(message_id, [settled, unsent], created_at=get_expired_time()))
+    sender.send_text(format_message(message_id, [settled]))
+    other_sender = create_other_sender(sender)
+    other_sender.send_text(format_message(other_id, [unsent], created_at=get_expired_time()))
+    statuses = other_sender.send_text(format_message(message_id, [unsent], POSSIBLE_DUPLICATE))
+    assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC"], 200)

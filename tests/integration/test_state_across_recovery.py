@@ -254,6 +254,24 @@ def test_rerun_under_a_new_key_names_the_revoked_transfers(cluster, tmp_path):
     run_lemark("receipt", "verify", f"{path}.results", "--genesis", cluster.genesis_path)
 
 
+def test_file_claims_no_resend_for_other_journals_of_its_directory(start_cluster, cluster, tmp_path):
+    def submit_file(target_cluster, name):
+        path = tmp_path / f"{name}.csv"
+        if not path.exists():
+            path.write_text(f"{CSV_HEADER}{name},{get_current_time().isoformat()},bank01,bank02,1.00,EUR\n")
+        options = ["--member=bank01", "--output-directory", tmp_path / "results"]
+        return target_cluster.run_json("submit", path, *options)
+
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", pay_bank02(cluster, "kept", 1)[0].index)
+    foreign_path = tmp_path / submit_file(start_cluster(replicas=1), "tuesday")["receipt_journal"]
+    foreign_content = foreign_path.read_bytes()
+    submit_file(cluster, "monday")
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    assert [submit_file(cluster, name)["revoked_count"] for name in ("tuesday", "monday")] == [0, 1]
+    assert foreign_path.read_bytes() == foreign_content
+
+
 @pytest.mark.parametrize("lost_payload", [b"", b"lost"])
 def test_export_across_a_recovery_publishes_nothing(cluster, tmp_path, lost_payload):
     payer = cluster.connect_client("bank01")

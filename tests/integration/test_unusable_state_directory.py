@@ -41,3 +41,27 @@ def test_commands_continue_and_recognise_resends(cluster, state_directory, tmp_p
     for gateway in (None, Gateway(cluster, "bank01", tmp_path / "token")):
         assert send_payment(generate_uetr(), gateway) == ["ACSC replay"]
     assert sender.get_paid_minor() == 200
+
+
+@pytest.mark.parametrize("fault", ["full", "damaged"])
+def test_commands_continue_if_the_database_fails_after_opening(cluster, state_directory, tmp_path, fault):
+    sender, resend_uetr = MessageSender(cluster, tmp_path), generate_uetr()
+
+    def send_payment(message_id, uetr, gateway=None):
+        text = format_message(message_id, [sender.format_transaction(uetr, message_id)])
+        return list_codes(sender.send_text(text, gateway))
+
+    assert send_payment("M", generate_uetr()) == ["ACSC"]
+    if fault == "damaged":
+        path = next(state_directory.glob("*.messages-v1"))
+        content = path.read_bytes()
+        path.write_bytes(content[:8192].ljust(len(content), b"\0"))
+    gateway = Gateway(cluster, "bank01", tmp_path / "token")
+    if fault == "full":
+        with pytest.raises(OSError):
+            (state_directory / "filler").write_bytes(bytes(2 << 20))
+    run_transfer(cluster, "bank01", "bank03", "--reference", "INV-1", check=True)
+    assert send_payment("N", generate_uetr()) + send_payment("O", generate_uetr(), gateway) == ["ACSC"] * 2
+    assert send_payment("M", generate_uetr()) + send_payment("N", resend_uetr, gateway) == ["ACSC replay"] * 2
+    assert gateway.send_request("GET", f"/v1/transfers/{resend_uetr}")[1]["status"] == "committed"
+    assert sender.get_paid_minor() == 300

@@ -3,8 +3,10 @@
 from contextlib import ExitStack
 from datetime import timedelta
 
+import pytest
+
 from support.cluster import Cluster
-from support.messages import MessageSender, format_message, generate_uetr
+from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
 from support.payments import get_current_time
 from support.previous_release import PreviousReleaseCluster, build_previous_release
 from support.programs import reserve_ports
@@ -22,3 +24,15 @@ def test_original_without_an_entry_and_its_resend_with_a_new_identifier_pay_once
         for transaction in (new.format_transaction(generate_uetr(), "gained"), original):
             new.send_text(format_message("M", [transaction]))
         assert new.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("instruction_ids", [("", ""), ("I1", "I2")], ids=["equal", "other_instruction_id"])
+def test_flagged_resend_does_not_get_the_receipt_of_a_sibling(cluster, tmp_path, instruction_ids):
+    build_previous_release(2)
+    old = MessageSender(PreviousReleaseCluster(cluster.directory, 2), tmp_path)
+    new = MessageSender(cluster, tmp_path)
+    settled, unsent = (new.format_transaction(generate_uetr(), "", item) for item in instruction_ids)
+    old.send_text(format_message("M", [settled, unsent], created_at=get_current_time() - timedelta(days=30)))
+    old.send_text(format_message("M", [settled]))
+    statuses = new.send_text(format_message("M", [unsent], POSSIBLE_DUPLICATE))
+    assert (list_codes(statuses), new.get_paid_minor()) == (["ACSC"], 200)

@@ -366,13 +366,14 @@ void GatewayApi::submit_payment_file(const Call& call) const {
         instructions->push_back(instruction);
       });
   for (const std::string& warning : summary.warnings) spdlog::warn("{}", warning);
-  InstructionBinder binder(client_, sent_messages_);
-  if (summary.format == PaymentFormat::iso20022) {
-    binder.add_instructions(*instructions);
-    binder.bind_instructions();
-  }
-  for (size_t index = 0; index < instructions->size(); ++index)
-    binder.assign_binding(index, (*instructions)[index]);
+  create_binder(client_, sent_messages_, [&](InstructionBinder& binder) {
+    if (summary.format == PaymentFormat::iso20022) {
+      binder.add_instructions(*instructions);
+      binder.bind_instructions();
+    }
+    for (size_t index = 0; index < instructions->size(); ++index)
+      binder.assign_binding(index, (*instructions)[index]);
+  });
   const auto format_response = [configuration, format = summary.format,
                                 instructions](const InstructionAnswers& answers) {
     return format_status_report(*configuration, format, *instructions, answers);

@@ -9,15 +9,18 @@ constexpr int max_match_count = 100;
 
 }  // namespace
 
-InstructionBinder::InstructionBinder(Client& client, SentMessages& sent_messages)
+InstructionBinder::InstructionBinder(Client& client, SentMessages& sent_messages, SentMessages& records)
     : client_(client),
       sent_messages_(sent_messages),
-      connection_(sent_messages.acquire_connection()),
-      log_(client, sent_messages, *connection_),
-      search_(client, sent_messages, *connection_, log_),
-      matcher_(sent_messages, *connection_, log_) {}
+      records_(records),
+      connection_(records.acquire_connection()),
+      recovery_guard_(client, records, *connection_),
+      log_(client, records, *connection_, recovery_guard_),
+      search_(client, records, *connection_, log_, recovery_guard_),
+      matcher_(records, *connection_, log_) {}
 
 void InstructionBinder::add_instructions(std::span<const PaymentInstruction> instructions) {
+  recovery_guard_.adopt_recovery();
   search_.import_originals(instructions);
   connection_->run_transaction("BEGIN", [&] {
     for (const PaymentInstruction& instruction : instructions) {
@@ -37,18 +40,38 @@ void InstructionBinder::bind_instructions() {
   for (int match_count = 0; match_count < max_match_count; ++match_count) {
     const int64_t discard_count = log_.read_discard_count();
     matcher_.bind_transactions();
-    // A marker must not name a reference whose own record can still be discarded.
-    for (const Selection selection : {Selection::of_originals, Selection::of_file})
-      matcher_.visit_messages(selection, std::bind_front(&MessageLog::publish_records, &log_));
-    if (log_.read_discard_count() != discard_count) continue;
+    if (!publish_records()) return;
+    if (log_.read_discard_count() != discard_count) {
+      has_read_new_markers = false;
+      continue;
+    }
     // Of two hosts that record one flagged payment under two MsgIds, the later one sees both markers here.
     if (matcher_.has_flagged_origin() && !std::exchange(has_read_new_markers, true)) {
       search_.import_new_markers();
     } else if (!replace_unused_references()) {
-      return;
+      return recovery_guard_.check_recovery();
     }
   }
   throw_error(ErrorCode::unavailable, "other senders keep changing the records of the file's messages");
+}
+
+bool InstructionBinder::publish_records() {
+  using Selection = MessageMatcher::MessageSelection;
+  try {
+    // A marker must not name a reference whose own record can still be discarded.
+    for (const Selection selection : {Selection::of_originals, Selection::of_file})
+      matcher_.visit_messages(selection, std::bind_front(&MessageLog::publish_records, &log_));
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::permission_denied) throw;
+    // A transaction with an entry of its own is answered from that entry, whatever its binding.
+    matcher_.visit_references([&](const std::vector<std::string>& references) {
+      for (const TransferAnswer& answer : look_up_references(client_, references)) {
+        if (!answer.receipt) throw Error(error);
+      }
+    });
+    return false;
+  }
 }
 
 bool InstructionBinder::replace_unused_references() {
@@ -57,23 +80,39 @@ bool InstructionBinder::replace_unused_references() {
     std::vector<std::string> references;
     std::ranges::transform(replacements, std::back_inserter(references), &PaymentRecord::reference);
     const std::vector<TransferAnswer> answers = look_up_references(client_, references);
-    sent_messages_.write_records(*connection_, [&] {
+    std::set<int64_t> message_keys;
+    records_.write_records(*connection_, [&] {
+      recovery_guard_.check_recovery();
       for (size_t index = 0; index < replacements.size(); ++index) {
         if (answers[index].receipt) continue;
-        log_.add_record(replacements[index]);
+        for (const int64_t key : log_.add_replacement(replacements[index])) message_keys.insert(key);
         has_replacement = true;
       }
     });
+    log_.publish_records({message_keys.begin(), message_keys.end()});
   });
   return has_replacement;
 }
 
 void InstructionBinder::assign_binding(size_t index, PaymentInstruction& instruction) {
   const std::string& reference = instruction.transfer.reference;
-  instruction.binding =
-      instruction.identifiers.message_name.empty()
-          ? sent_messages_.find_binding(*connection_, reference).value_or(Binding{reference})
-          : matcher_.read_binding(index);
+  instruction.binding = instruction.identifiers.message_name.empty()
+                            ? sent_messages_.find_binding(reference).value_or(Binding{reference})
+                            : matcher_.read_binding(index);
+}
+
+std::unique_ptr<InstructionBinder> create_binder(Client& client, SentMessages& sent_messages,
+                                                 const std::function<void(InstructionBinder&)>& bind_file) {
+  for (SentMessages* records = &sent_messages;;) {
+    const int64_t recovery_salt = get_recovery_salt(client);
+    try {
+      auto binder = std::make_unique<InstructionBinder>(client, sent_messages, *records);
+      bind_file(*binder);
+      if (get_recovery_salt(client) == recovery_salt) return binder;
+    } catch (const Error& error) {
+      if (get_recovery_salt(client) == recovery_salt) records = &records->open_fallback(error);
+    }
+  }
 }
 
 }  // namespace lemark

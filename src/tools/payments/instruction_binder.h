@@ -10,8 +10,8 @@ namespace lemark {
 // Methods block, and throw the errors of the client and of SentMessages.
 class InstructionBinder {
  public:
-  // The arguments must outlive the binder.
-  InstructionBinder(Client& client, SentMessages& sent_messages);
+  // The arguments must outlive the binder. `records` is `sent_messages` or its fallback.
+  InstructionBinder(Client& client, SentMessages& sent_messages, SentMessages& records);
 
   // Call it for all instructions of an ISO 20022 file, in order, and then call bind_instructions.
   void add_instructions(std::span<const PaymentInstruction> instructions);
@@ -22,13 +22,22 @@ class InstructionBinder {
  private:
   // Returns false unless it has changed a ledger reference.
   bool replace_unused_references();
+  // Returns false if the member is suspended, and each transaction has an entry under its own reference.
+  bool publish_records();
 
   Client& client_;
   SentMessages& sent_messages_;
+  SentMessages& records_;
   SentMessages::Connection connection_;
+  RecoveryGuard recovery_guard_;
   MessageLog log_;
   OriginalSearch search_;
   MessageMatcher matcher_;
 };
+
+// Returns a binder for which `bind_file` has returned. It calls `bind_file` with another binder after the
+// client has adopted a disaster recovery, which can revoke markers, and after the database file has failed.
+std::unique_ptr<InstructionBinder> create_binder(Client& client, SentMessages& sent_messages,
+                                                 const std::function<void(InstructionBinder&)>& bind_file);
 
 }  // namespace lemark

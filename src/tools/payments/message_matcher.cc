@@ -19,8 +19,11 @@ constexpr const char* temporary_schema = R"(
       instructed_agent_key INTEGER, has_placeholder_id INTEGER,
       ledger_reference BLOB, is_certain INTEGER DEFAULT 0, is_shared INTEGER DEFAULT 0,
       may_execute INTEGER DEFAULT 1, is_provisional INTEGER DEFAULT 0, is_unflagged INTEGER DEFAULT 0,
-      is_origin INTEGER DEFAULT 0, origin_message_key INTEGER DEFAULT 0, origin_record_id INTEGER DEFAULT 0,
-      possible_original BLOB, is_replacement INTEGER DEFAULT 0);
+      is_origin INTEGER DEFAULT 0, origin_message_keys TEXT, origin_record_id INTEGER DEFAULT 0,
+      possible_original BLOB, is_replacement INTEGER DEFAULT 0,
+      version_1_message_key INTEGER DEFAULT 0, version_1_run_id INTEGER DEFAULT 0,
+      origin_marker_index INTEGER DEFAULT 0, has_foreign_origin INTEGER DEFAULT 0,
+      is_declared_new INTEGER DEFAULT 0);
   CREATE TEMP TABLE IF NOT EXISTS staged_messages(message_key INTEGER, is_of_file INTEGER, is_flagged INTEGER,
       UNIQUE(message_key, is_of_file));
   CREATE TEMP TABLE IF NOT EXISTS original_references(reference_key INTEGER PRIMARY KEY);
@@ -33,6 +36,21 @@ constexpr std::string_view has_version_1_record =
     "is_imported AND "
     "transaction_id_key = staged.transaction_id_key AND instruction_key = staged.instruction_key AND "
     "message_key = staged.message_key)";
+
+// ?1 and ?2 are the key and the text of the ledger reference of the transaction at ?3.
+constexpr std::string_view mark_provisional_sql = R"(
+  UPDATE staged SET is_provisional = 1,
+      (is_unflagged, origin_message_keys, origin_record_id, origin_marker_index, has_foreign_origin,
+       is_declared_new) = (
+        SELECT max(is_unflagged),
+            ',' || group_concat(iif(is_origin AND message_key != 0, message_key, NULL)) || ',',
+            max(iif(is_origin, rowid, 0)), max(marker_index), max(is_origin AND is_foreign),
+            max(is_origin AND is_unflagged AND value_key = staged.value_key AND date_key = staged.date_key AND
+                transaction_id_key = staged.transaction_id_key AND instruction_key = staged.instruction_key)
+        FROM payments WHERE reference_key = ?1),
+      (version_1_message_key, version_1_run_id) = (
+        SELECT message_key, run_id FROM transactions WHERE reference = ?2 ORDER BY rowid DESC LIMIT 1)
+  WHERE file_index = ?3)";
 
 // Columns of `staged`.
 constexpr std::string_view identity_columns =
@@ -89,7 +107,7 @@ void MessageMatcher::stage_transaction(const PaymentInstruction& instruction, co
   const ResendFlag flag = instruction.identifiers.resend_flag;
   connection_.execute_sql(
       "INSERT INTO staged VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL, 0, 0, 1, 0, 0, "
-      "0, 0, 0, NULL, 0)",
+      "0, 0, 0, NULL, 0, 0, 0, 0, 0, 0)",
       staged_count_++, static_cast<int64_t>(instruction.message_index), transfer.reference,
       flag == ResendFlag::duplicate ? 0 : static_cast<int64_t>(transfer.created_at),
       compute_payload_key(compute_sha256({to_byte_view(transfer.payload)})), flag != ResendFlag::none,
@@ -123,6 +141,18 @@ void MessageMatcher::visit_messages(MessageSelection selection,
   }
 }
 
+void MessageMatcher::visit_references(const std::function<void(const std::vector<std::string>&)>& visitor) {
+  for (int64_t index = 0; index < staged_count_; index += visit_batch_size) {
+    std::vector<std::string> references;
+    for (SqliteRows rows = connection_.execute_sql(
+             "SELECT reference FROM staged WHERE file_index >= ? ORDER BY file_index LIMIT ?", index,
+             visit_batch_size);
+         rows.has_row(); rows.read_next_row())
+      references.push_back(rows.get_string(0));
+    visitor(references);
+  }
+}
+
 void MessageMatcher::visit_replacements(
     const std::function<void(const std::vector<PaymentRecord>&)>& visitor) {
   const std::string sql = fmt::format(
@@ -149,7 +179,8 @@ void MessageMatcher::bind_transactions() {
   if (std::exchange(has_bindings_, true)) {
     connection_.execute_sql(
         "UPDATE staged SET ledger_reference = NULL, is_certain = 0, is_shared = 0, may_execute = 1, "
-        "is_provisional = 0, is_unflagged = 0, is_origin = 0, origin_message_key = 0, origin_record_id = 0, "
+        "is_provisional = 0, is_unflagged = 0, is_origin = 0, origin_message_keys = NULL, origin_record_id = "
+        "0, "
         "possible_original = NULL, is_replacement = 0");
   }
   for (int64_t index = 0; index < staged_count_;) {
@@ -165,7 +196,7 @@ void MessageMatcher::bind_transactions() {
       connection_.execute_script(
           "INSERT OR IGNORE INTO staged_messages SELECT message_key, 0, 0 FROM original_references CROSS "
           "JOIN "
-          "payments USING(reference_key) WHERE is_origin AND message_key != 0; DELETE FROM "
+          "payments USING(reference_key) WHERE (is_origin OR is_imported) AND message_key != 0; DELETE FROM "
           "original_references");
     });
   }
@@ -278,11 +309,8 @@ void MessageMatcher::mark_provisional_transactions(Message& message) {
       continue;
     }
     ++message.unmatched_count;
-    connection_.execute_sql(
-        "UPDATE staged SET is_provisional = 1, (is_unflagged, origin_message_key, origin_record_id) = "
-        "(SELECT max(is_unflagged), coalesce(max(iif(is_origin, message_key, NULL)), 0), "
-        "max(iif(is_origin, rowid, 0)) FROM payments WHERE reference_key = ?) WHERE file_index = ?",
-        compute_stable_key(sent_messages_.get_member(), reference), rows.get_integer(0));
+    connection_.execute_sql(mark_provisional_sql, compute_stable_key(sent_messages_.get_member(), reference),
+                            reference, rows.get_integer(0));
   }
 }
 
@@ -345,17 +373,32 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
   }
   const bool is_settled_scope = scope == Scope::settled || scope == Scope::other_release;
   if (is_settled_scope) {
-    // ?9 is the message in which the provisional reference was new, or 0, and ?10 is that record. ?12 is 1 if
-    // that message was flagged.
+    // ?9 lists the messages in which the provisional reference was new, and ?10 is the last such record. ?12
+    // is 1 if they were flagged, ?15 is the index of the marker, or 0, and ?16 is 1 if another host wrote it.
     scope_condition =
         scope == Scope::settled
-            ? "(is_settled OR (?12 AND is_foreign AND is_origin AND NOT is_unflagged)) AND NOT EXISTS(SELECT "
-              "1 "
-              "FROM payments AS origin INDEXED BY payments_by_reference WHERE origin.reference_key = "
-              "payments.reference_key AND origin.message_key = ?9 AND ?9 != 0 AND origin.is_origin)"
-            : "message_key = ?5 AND iif(?9 = 0, is_origin, is_imported AND +rowid > ?10)";
+            ? "(is_settled OR (?12 AND (is_foreign OR ?16) AND is_origin AND NOT is_unflagged AND (?15 = 0 "
+              "OR marker_index < ?15))) AND NOT EXISTS(SELECT 1 FROM payments AS origin INDEXED BY "
+              "payments_by_reference WHERE origin.reference_key = payments.reference_key AND "
+              "origin.is_origin AND instr(CAST(?9 AS TEXT), ',' || origin.message_key || ',') > 0)"
+            : "message_key = ?5 AND iif(length(?9) = 0, is_origin, is_imported AND +rowid > ?10)";
+    // ?17 is 1 if an unflagged message has declared this very transaction new. Equal values alone do not link
+    // it to another payment that was declared new, such as last month's.
+    if (scope == Scope::settled && rule.condition.find("instruction_key") == std::string_view::npos) {
+      scope_condition +=
+          " AND NOT (?17 AND is_origin AND is_unflagged AND message_key != ?5 AND NOT (?2 > 0 AND "
+          "transaction_id_key = ?2))";
+      group_columns += ", is_declared_new";
+    }
     transaction_filter.replace(0, std::string_view("ledger_reference IS NULL").size(), "is_provisional");
-    group_columns += ", origin_message_key, is_unflagged";
+    // ?13 and ?14 are the message and the run in which schema version 1 has recorded the provisional
+    // reference.
+    scope_condition +=
+        " AND NOT EXISTS(SELECT 1 FROM transactions AS sibling INDEXED BY transactions_by_reference WHERE "
+        "sibling.reference = payments.reference AND sibling.message_key = ?13 AND sibling.run_id = ?14)";
+    group_columns +=
+        ", origin_message_keys, is_unflagged, version_1_message_key, version_1_run_id, origin_marker_index, "
+        "has_foreign_origin";
     // An InstrId alone does not refuse a transaction that an earlier run can still send.
     if (!rule.has_equal_values) {
       scope_condition +=
@@ -381,20 +424,22 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
   std::string last_match;  // Of the current group.
   for (SqliteRows rows = connection_.execute_sql(
            fmt::format("SELECT file_index, row_number() OVER (PARTITION BY {0} ORDER BY file_index), "
-                       "count(*) OVER (PARTITION BY {0}), origin_message_key, min(origin_record_id) OVER "
+                       "count(*) OVER (PARTITION BY {0}), origin_message_keys, min(origin_record_id) OVER "
                        "(PARTITION BY {0}), "
-                       "is_certain, is_unflagged, {1}, {2} FROM staged "
+                       "is_certain, is_unflagged, {1}, version_1_message_key, version_1_run_id, "
+                       "origin_marker_index, has_foreign_origin, is_declared_new, {2} FROM staged "
                        "WHERE file_index BETWEEN ?1 AND ?2 AND {3} AND {4} ORDER BY {0}, file_index",
                        group_columns, has_no_identifier, identity_columns, transaction_filter, rule.filter),
            message.first_index, message.last_index, is_same_message);
        rows.has_row(); rows.read_next_row()) {
-    const PaymentIdentity identity = read_identity(rows, 8);
+    const PaymentIdentity identity = read_identity(rows, 13);
     const auto select_candidates = [&](const std::string& sql) {
       return connection_.execute_sql(
           sql, identity.value_key, identity.transaction_id_key, identity.date_key, identity.instruction_key,
-          identity.message_key, max_sorted_count, identity.creditor_key, last_match, rows.get_integer(3),
+          identity.message_key, max_sorted_count, identity.creditor_key, last_match, rows.get_string(3),
           rows.get_integer(4), rows.get_integer(7) != 0 ? last_earlier_record_id_ : INT64_MAX,
-          rows.get_integer(3) != 0 && rows.get_integer(6) == 0);
+          !rows.get_string(3).empty() && rows.get_integer(6) == 0, rows.get_integer(8), rows.get_integer(9),
+          rows.get_integer(10), rows.get_integer(11), rows.get_integer(12));
     };
     if (rows.get_integer(1) == 1) {
       candidates.reset();

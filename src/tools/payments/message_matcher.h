@@ -9,9 +9,10 @@ namespace lemark {
 // message get the same references. The file's transactions wait in a temporary table, in constant memory.
 //
 // A reference without an entry proves nothing about payment. So a flagged transaction that is bound to one is
-// also compared, by the same rules, with every settled payment that is not known to be another. Only two
-// payments that were both new in one message are known to differ. If both were first sent with a flag,
-// another host's unsettled payment counts too.
+// also compared, by the same rules, with every settled payment that is not known to be another. Two payments
+// are known to differ if both were new in one message, or in two unflagged messages with other identifiers or
+// dates. If both were first sent with a flag, another host's unsettled payment counts too if its marker is
+// the earlier one.
 class MessageMatcher {
  public:
   // The arguments must outlive the matcher.
@@ -28,9 +29,10 @@ class MessageMatcher {
   // `possible_resends` are the file's flagged or recorded messages. `of_originals` are the messages in
   // which the ledger references of its transactions were new.
   enum class MessageSelection : uint8_t { possible_resends, of_originals, of_file };
-  // These two call `visitor` with batches of a bounded size.
+  // These three call `visitor` with batches of a bounded size.
   void visit_messages(MessageSelection selection,
                       const std::function<void(const std::vector<int64_t>&)>& visitor);
+  void visit_references(const std::function<void(const std::vector<std::string>&)>& visitor);
   // A replacement is valid if its `reference` has no entry.
   void visit_replacements(const std::function<void(const std::vector<PaymentRecord>&)>& visitor);
   // Returns the binding of the staged transaction at `index`.

@@ -58,7 +58,7 @@ void OriginalSearch::import_recent_originals(std::span<const PaymentInstruction>
     if (entries.size() > max_direct_read_count) import_recent_markers();
     std::vector<LogIndex> indexes;
     for (const RecentEntries::Entry& entry : entries) {
-      if (!sent_messages_.has_payment(connection_, entry.reference)) indexes.push_back(entry.index);
+      if (!sent_messages_.has_confirmed_payment(connection_, entry.reference)) indexes.push_back(entry.index);
     }
     std::ranges::sort(indexes);
     unstored_payments_ = read_payments(indexes);
@@ -272,6 +272,7 @@ std::vector<OriginalSearch::Payment> OriginalSearch::read_payments(const std::ve
 void OriginalSearch::store_payments() {
   if (unstored_payments_.empty()) return;
   sent_messages_.write_records(connection_, [this] {
+    recovery_guard_.check_recovery();
     for (const auto& [reference, identity, is_settled] : std::exchange(unstored_payments_, {})) {
       if (identity) sent_messages_.import_payment(connection_, reference, *identity, is_settled);
     }

@@ -15,8 +15,13 @@ namespace lemark {
 class OriginalSearch {
  public:
   // The arguments must outlive the search.
-  OriginalSearch(Client& client, SentMessages& sent_messages, SqliteConnection& connection, MessageLog& log)
-      : client_(client), sent_messages_(sent_messages), connection_(connection), log_(log) {}
+  OriginalSearch(Client& client, SentMessages& sent_messages, SqliteConnection& connection, MessageLog& log,
+                 const RecoveryGuard& recovery_guard)
+      : client_(client),
+        sent_messages_(sent_messages),
+        connection_(connection),
+        log_(log),
+        recovery_guard_(recovery_guard) {}
 
   void import_originals(std::span<const PaymentInstruction> instructions);
   // Imports the markers that have committed since import_originals.
@@ -57,7 +62,8 @@ class OriginalSearch {
   SentMessages& sent_messages_;
   SqliteConnection& connection_;
   MessageLog& log_;
-  RecentEntries recent_entries_{client_, sent_messages_, connection_};
+  const RecoveryGuard& recovery_guard_;
+  RecentEntries recent_entries_{client_, sent_messages_, connection_, recovery_guard_};
   bool has_read_feed_ = false;
   bool has_read_markers_ = false;
   const std::shared_ptr<const Configuration> configuration_ = client_.get_context().get_configuration();

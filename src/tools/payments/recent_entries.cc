@@ -1,6 +1,5 @@
 #include "tools/payments/recent_entries.h"
 
-#include "receipt/recovery.h"
 #include "tools/payments/instruction_checker.h"
 #include "tools/payments/message_log.h"
 
@@ -27,7 +26,7 @@ int64_t compute_candidate_key(const Configuration& configuration, const Transfer
 }
 
 std::optional<RecentEntries::Entry> RecentEntries::create_entry(const Configuration& configuration,
-                                                                int64_t recovery_count,
+
                                                                 const Receipt& receipt) {
   static const Digest empty_payload_digest = compute_sha256({ByteView()});
   const TransferBody body = receipt.get_transfer();
@@ -37,9 +36,8 @@ std::optional<RecentEntries::Entry> RecentEntries::create_entry(const Configurat
     return std::nullopt;
   Entry entry{get_marker_key(), receipt.get_index(), std::string(fields.reference)};
   if (fields.operation != Operation::transfer)
-    return MessageLog::is_unread_marker(connection_, fields.reference, recovery_count) ? std::optional(entry)
-                                                                                       : std::nullopt;
-  if (sent_messages_.has_payment(connection_, fields.reference)) return std::nullopt;
+    return MessageLog::is_unread_marker(connection_, fields.reference) ? std::optional(entry) : std::nullopt;
+  if (sent_messages_.has_confirmed_payment(connection_, fields.reference)) return std::nullopt;
   entry.candidate_key = compute_candidate_key(configuration, fields);
   return entry;
 }
@@ -47,12 +45,9 @@ std::optional<RecentEntries::Entry> RecentEntries::create_entry(const Configurat
 void RecentEntries::read_feed() {
   const std::string& member = sent_messages_.get_member();
   const auto configuration = client_.get_context().get_configuration();
-  const int64_t recovery_count = std::ssize(list_recoveries(*client_.get_context().get_configurations()));
   const auto read_last_index = [&] {
     return static_cast<LogIndex>(
-        connection_
-            .execute_sql("SELECT max(last_index) FROM feeds WHERE account = ? AND recovery_count = ?", member,
-                         recovery_count)
+        connection_.execute_sql("SELECT max(last_index) FROM feeds WHERE account = ?", member)
             .get_integer(0));
   };
   const TransferPage end_page = client_.read_transfers({.member = member, .cursor = std::nullopt});
@@ -65,21 +60,18 @@ void RecentEntries::read_feed() {
     std::vector<Entry> entries;
     connection_.run_transaction("BEGIN", [&] {
       for (const Receipt& receipt : page.receipts) {
-        if (auto entry = create_entry(*configuration, recovery_count, receipt))
-          entries.push_back(std::move(*entry));
+        if (auto entry = create_entry(*configuration, receipt)) entries.push_back(std::move(*entry));
       }
     });
     sent_messages_.write_cached_records(connection_, [&] {
-      // A disaster recovery reuses indexes.
-      if (read_last_index() == 0)
-        connection_.execute_sql("DELETE FROM unread_entries WHERE account = ?", member);
+      recovery_guard_.check_recovery();
       for (const Entry& entry : entries) {
         connection_.execute_sql("INSERT OR IGNORE INTO unread_entries VALUES(?, ?, ?, ?)", member,
                                 entry.candidate_key, static_cast<int64_t>(entry.index), entry.reference);
       }
       const LogIndex last_index =
           std::max(read_last_index(), page.cursor_codec.decode_cursor(page.next_cursor));
-      connection_.execute_sql("INSERT OR REPLACE INTO feeds VALUES(?, ?, ?)", member, recovery_count,
+      connection_.execute_sql("INSERT OR REPLACE INTO feeds VALUES(?, ?)", member,
                               static_cast<int64_t>(last_index));
     });
   }
@@ -101,6 +93,7 @@ std::vector<RecentEntries::Entry> RecentEntries::list_markers(size_t max_count) 
 }
 
 void RecentEntries::remove_entries(std::span<const Entry> entries) {
+  recovery_guard_.check_recovery();
   for (const Entry& entry : entries) {
     connection_.execute_sql(
         "DELETE FROM unread_entries WHERE account = ? AND candidate_key = ? AND ledger_index = ?",

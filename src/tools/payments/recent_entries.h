@@ -3,7 +3,7 @@
 #include <span>
 
 #include "client/client.h"
-#include "tools/payments/sent_messages.h"
+#include "tools/payments/recovery_guard.h"
 
 namespace lemark {
 
@@ -27,8 +27,12 @@ class RecentEntries {
   };
 
   // The arguments must outlive the index.
-  RecentEntries(Client& client, SentMessages& sent_messages, SqliteConnection& connection)
-      : client_(client), sent_messages_(sent_messages), connection_(connection) {}
+  RecentEntries(Client& client, SentMessages& sent_messages, SqliteConnection& connection,
+                const RecoveryGuard& recovery_guard)
+      : client_(client),
+        sent_messages_(sent_messages),
+        connection_(connection),
+        recovery_guard_(recovery_guard) {}
 
   // Continues the member's feed from the stored cursor, over at most max_recent_entry_count ledger entries.
   void read_feed();
@@ -39,13 +43,13 @@ class RecentEntries {
   void remove_entries(std::span<const Entry> entries);
 
  private:
-  std::optional<Entry> create_entry(const Configuration& configuration, int64_t recovery_count,
-                                    const Receipt& receipt);
+  std::optional<Entry> create_entry(const Configuration& configuration, const Receipt& receipt);
   int64_t get_marker_key() const { return compute_stable_key(sent_messages_.get_member()); }
 
   Client& client_;
   SentMessages& sent_messages_;
   SqliteConnection& connection_;
+  const RecoveryGuard& recovery_guard_;
 };
 
 }  // namespace lemark

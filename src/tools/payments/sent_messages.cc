@@ -20,17 +20,20 @@ constexpr const char* schema = R"(
   CREATE INDEX IF NOT EXISTS chunks_by_message ON chunks(message_key, run_id);
   CREATE TABLE IF NOT EXISTS transactions(message_key INTEGER, transaction_key INTEGER, reference BLOB,
                                           run_id INTEGER, UNIQUE(message_key, transaction_key, reference));
+  CREATE INDEX IF NOT EXISTS transactions_by_reference ON transactions(reference);
   CREATE TABLE IF NOT EXISTS aliases(account BLOB, reference BLOB, original_reference BLOB,
                                      PRIMARY KEY(account, reference)) WITHOUT ROWID;
 
   CREATE TABLE IF NOT EXISTS messages(message_key INTEGER PRIMARY KEY, marker_count INTEGER,
-      recovery_count INTEGER, has_import INTEGER);
+      is_outdated INTEGER, has_import INTEGER);
+  CREATE TABLE IF NOT EXISTS markers(message_key INTEGER, sequence INTEGER, records BLOB,
+      UNIQUE(message_key, sequence));
   CREATE TABLE IF NOT EXISTS payments(reference_key INTEGER, reference BLOB, created_at INTEGER,
       value_key INTEGER, transaction_id_key INTEGER, date_key INTEGER, instruction_key INTEGER,
       message_key INTEGER, is_settled INTEGER, is_unflagged INTEGER, creditor_key INTEGER,
-      is_imported INTEGER, is_origin INTEGER, is_foreign INTEGER);
+      is_imported INTEGER, is_origin INTEGER, is_foreign INTEGER, marker_index INTEGER);
   CREATE INDEX IF NOT EXISTS settled_payments ON payments(reference_key) WHERE is_settled;
-  CREATE INDEX IF NOT EXISTS payments_by_message ON payments(message_key) WHERE NOT is_imported;
+  CREATE INDEX IF NOT EXISTS imported_payments ON payments(message_key) WHERE is_imported;
   CREATE UNIQUE INDEX IF NOT EXISTS payments_by_reference ON payments(reference_key, message_key, value_key);
   CREATE INDEX IF NOT EXISTS payments_by_value
       ON payments(value_key, transaction_id_key, date_key, instruction_key, message_key);
@@ -41,13 +44,13 @@ constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS bindings(account BLOB, reference BLOB, ledger_reference BLOB, is_certain INTEGER,
       payload_key INTEGER, may_execute INTEGER, value_key INTEGER, date_key INTEGER, creditor_key INTEGER,
       instructed_agent_key INTEGER, message_key INTEGER, PRIMARY KEY(account, reference)) WITHOUT ROWID;
-  CREATE INDEX IF NOT EXISTS bindings_by_message ON bindings(message_key);
   CREATE INDEX IF NOT EXISTS bindings_by_ledger_reference ON bindings(account, ledger_reference);
   CREATE TABLE IF NOT EXISTS unpublished(record_id INTEGER PRIMARY KEY AUTOINCREMENT, message_key INTEGER,
-      record BLOB, has_new_binding INTEGER, has_new_payment INTEGER);
+      record BLOB, has_new_binding INTEGER, has_new_payment INTEGER, is_revoked INTEGER);
   CREATE INDEX IF NOT EXISTS unpublished_by_message ON unpublished(message_key);
-  CREATE TABLE IF NOT EXISTS counters AS SELECT 0 AS discard_count;
-  CREATE TABLE IF NOT EXISTS feeds(account BLOB PRIMARY KEY, recovery_count INTEGER, last_index INTEGER);
+  CREATE INDEX IF NOT EXISTS revoked_records ON unpublished(message_key) WHERE is_revoked;
+  CREATE TABLE IF NOT EXISTS counters AS SELECT 0 AS discard_count, 0 AS recovery_salt;
+  CREATE TABLE IF NOT EXISTS feeds(account BLOB PRIMARY KEY, last_index INTEGER);
   CREATE TABLE IF NOT EXISTS unread_entries(account BLOB, candidate_key INTEGER, ledger_index INTEGER,
       reference BLOB, PRIMARY KEY(account, candidate_key, ledger_index)) WITHOUT ROWID;
   PRAGMA user_version = 2)";
@@ -76,20 +79,47 @@ SentMessages::SentMessages(const std::function<std::filesystem::path()>& get_sta
     create_schema();
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::unavailable) throw;
-    fmt::print(stderr, "warning: the record of sent messages is not kept for later commands: {}\n",
-               error.what());
-    idle_connections_.clear();
-    const std::string source_path =
-        std::exchange(path_, fmt::format("file:/{}?vfs=memdb", generate_random_hex(16)));
-    create_schema();
-    if (!source_path.empty()) copy_bindings(source_path);
+    open_memory_database(path_, error);
   }
 }
 
-void SentMessages::copy_bindings(const std::string& source_path) {
+SentMessages::SentMessages(const SentMessages& source, const Error& error)
+    : member_(source.member_), lock_timeout_(source.lock_timeout_) {
+  open_memory_database(source.path_, error);
+}
+
+void SentMessages::open_memory_database(std::string source_path, const Error& error) {
+  fmt::print(stderr, "warning: the record of sent messages is not kept for later commands: {}\n",
+             error.what());
+  idle_connections_.clear();
+  path_ = fmt::format("file:/{}?vfs=memdb", generate_random_hex(16));
+  is_in_memory_ = true;
+  create_schema();
+  if (!source_path.empty()) copy_bindings(std::move(source_path));
+}
+
+SentMessages& SentMessages::open_fallback(const Error& error) {
+  if (is_in_memory_ ||
+      (error.get_code() != ErrorCode::io_failure && error.get_code() != ErrorCode::corrupt_data))
+    throw error;
+  const std::lock_guard lock(fallback_mutex_);
+  if (fallback_) {
+    fallback_->copy_bindings(path_);
+  } else {
+    fallback_ = std::make_unique<SentMessages>(*this, error);
+  }
+  return *fallback_;
+}
+
+SentMessages* SentMessages::get_fallback() {
+  const std::lock_guard lock(fallback_mutex_);
+  return fallback_.get();
+}
+
+void SentMessages::copy_bindings(std::string source_path) {
   const Connection connection = acquire_connection();
-  const std::string uri =
-      "file:" + absl::StrReplaceAll(source_path, {{"%", "%25"}, {"?", "%3f"}, {"#", "%23"}}) + "?vfs=unix&";
+  absl::StrReplaceAll({{"%", "%25"}, {"?", "%3f"}, {"#", "%23"}}, &source_path);
+  const std::string uri = "file:" + source_path + "?vfs=unix&";
   // Without space for its shared memory file, SQLite reads only a database that it takes for immutable.
   for (const char* option : {"mode=ro", "mode=ro&immutable=1"}) {
     describe_failure([&] {
@@ -156,7 +186,16 @@ void SentMessages::write_cached_records(SqliteConnection& connection, const std:
 }
 
 std::optional<Binding> SentMessages::find_binding(std::string_view reference) {
-  return find_binding(*acquire_connection(), reference);
+  try {
+    if (std::optional<Binding> binding = find_binding(*acquire_connection(), reference)) return binding;
+  } catch (const Error& error) {
+    // After any other error, such as a lack of file descriptors, a retry can still find the binding.
+    if (error.get_code() != ErrorCode::corrupt_data) throw;
+    if (get_fallback() == nullptr) open_fallback(error);
+  }
+  SentMessages* const fallback = get_fallback();
+  return fallback == nullptr ? std::nullopt
+                             : fallback->find_binding(*fallback->acquire_connection(), reference);
 }
 
 std::optional<Binding> SentMessages::find_binding(SqliteConnection& connection,
@@ -184,6 +223,16 @@ bool SentMessages::has_payment(SqliteConnection& connection, std::string_view re
       .has_row();
 }
 
+bool SentMessages::has_confirmed_payment(SqliteConnection& connection, std::string_view reference) const {
+  return connection
+      .execute_sql(
+          "SELECT 1 FROM payments LEFT JOIN messages USING(message_key) WHERE reference_key = ? AND "
+          "reference = ? AND (is_settled OR (is_outdated IS NOT 1 AND NOT EXISTS(SELECT 1 FROM unpublished "
+          "INDEXED BY revoked_records WHERE message_key = payments.message_key AND is_revoked)))",
+          compute_stable_key(member_, reference), reference)
+      .has_row();
+}
+
 bool SentMessages::is_provisional(SqliteConnection& connection, std::string_view reference) const {
   return !connection
               .execute_sql(
@@ -195,7 +244,7 @@ bool SentMessages::is_provisional(SqliteConnection& connection, std::string_view
 bool SentMessages::insert_payment(SqliteConnection& connection, std::string_view reference,
                                   const PaymentIdentity& identity, bool is_imported,
                                   const PaymentRecord& record, bool is_foreign) const {
-  connection.execute_sql("INSERT OR IGNORE INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?, ?)",
+  connection.execute_sql("INSERT OR IGNORE INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?, ?, 0)",
                          compute_stable_key(member_, reference), reference,
                          static_cast<int64_t>(record.created_at), identity.value_key,
                          identity.transaction_id_key, identity.date_key, identity.instruction_key,
@@ -204,7 +253,7 @@ bool SentMessages::insert_payment(SqliteConnection& connection, std::string_view
   if (connection.get_change_count() == 0) return false;
   if (identity.message_key != 0) {
     connection.execute_sql(
-        "INSERT INTO messages VALUES(?1, 0, NULL, ?2) ON CONFLICT DO UPDATE SET has_import = 1 WHERE ?2",
+        "INSERT INTO messages VALUES(?1, 0, 0, ?2) ON CONFLICT DO UPDATE SET has_import = 1 WHERE ?2",
         identity.message_key, is_imported);
   }
   return true;

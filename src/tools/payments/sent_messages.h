@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "common/error.h"
 #include "tools/payments/payment_payload.h"
 #include "tools/payments/sqlite_connection.h"
 
@@ -47,6 +48,12 @@ class SentMessages {
   SentMessages(const std::function<std::filesystem::path()>& get_state_directory,
                const Configuration& genesis, std::string member, Duration lock_timeout);
 
+  // A database in memory with the readable bindings of `source`, which has failed with `error`.
+  SentMessages(const SentMessages& source, const Error& error);
+  // Returns the database in memory that serves the operations that this one fails. To each other, the two
+  // are as the state directories of two hosts. Throws `error` unless it is a failure of a database file.
+  SentMessages& open_fallback(const Error& error);
+
   // As find_binding, but creates no database.
   static std::optional<Binding> find_stored_binding(
       const std::function<std::filesystem::path()>& get_state_directory, const Configuration& genesis,
@@ -59,11 +66,14 @@ class SentMessages {
   // The same without a sync, for changes that can be read from the ledger again.
   void write_cached_records(SqliteConnection& connection, const std::function<void()>& action);
 
-  // Waits for no writer. Returns nothing unless `reference` is that of a resend.
+  // Waits for no writer. Returns nothing unless `reference` is that of a resend. The first also reads the
+  // fallback.
   std::optional<Binding> find_binding(std::string_view reference);
   std::optional<Binding> find_binding(SqliteConnection& connection, std::string_view reference) const;
   // True if a payment is recorded under the ledger reference `reference`.
   bool has_payment(SqliteConnection& connection, std::string_view reference) const;
+  // The same, but false while a disaster recovery can have revoked the payment's record.
+  bool has_confirmed_payment(SqliteConnection& connection, std::string_view reference) const;
   struct Insertions {
     bool has_new_binding = false;
     bool has_new_payment = false;
@@ -78,8 +88,10 @@ class SentMessages {
   bool is_provisional(SqliteConnection& connection, std::string_view reference) const;
 
  private:
+  SentMessages* get_fallback();
   void create_schema();
-  void copy_bindings(const std::string& source_path);
+  void open_memory_database(std::string source_path, const Error& error);
+  void copy_bindings(std::string source_path);
   // Returns false if the payment has a row already.
   bool insert_payment(SqliteConnection& connection, std::string_view reference,
                       const PaymentIdentity& identity, bool is_imported, const PaymentRecord& record,
@@ -90,6 +102,9 @@ class SentMessages {
   const std::string member_;
   const Duration lock_timeout_;
   std::string path_;
+  bool is_in_memory_ = false;
+  std::mutex fallback_mutex_;
+  std::unique_ptr<SentMessages> fallback_;
   std::timed_mutex write_mutex_;  // SQLite polls for its own lock.
   std::mutex pool_mutex_;
   std::vector<std::unique_ptr<SqliteConnection>> idle_connections_;

@@ -9,7 +9,9 @@ namespace {
 
 void check_status(sqlite3* database, int status) {
   if (status == SQLITE_OK || status == SQLITE_ROW || status == SQLITE_DONE) return;
-  throw_error(status == SQLITE_BUSY ? ErrorCode::unavailable : ErrorCode::io_failure,
+  const ErrorCode failure_code =
+      status == SQLITE_CORRUPT || status == SQLITE_NOTADB ? ErrorCode::corrupt_data : ErrorCode::io_failure;
+  throw_error(status == SQLITE_BUSY ? ErrorCode::unavailable : failure_code,
               "the record of sent messages in the state directory: {}", sqlite3_errmsg(database));
 }
 

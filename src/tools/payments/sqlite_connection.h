@@ -31,7 +31,8 @@ class SqliteRows {
 };
 
 // One connection to the SQLite database of the state directory, for one thread at a time.
-// Methods throw Error(unavailable) if a lock is not released within the timeout, and else Error(io_failure).
+// Methods throw Error(unavailable) if a lock is not released within the timeout, Error(corrupt_data) if the
+// file is damaged, and else Error(io_failure).
 class SqliteConnection {
  public:
   // `path` can be a `file:` URI.

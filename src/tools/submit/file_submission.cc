@@ -113,8 +113,7 @@ std::shared_ptr<const Configuration> fetch_configuration(Client& client) {
 
 // Names the revoked transfers and removes their receipt files. A copy of the journal keeps their receipts.
 // Returns their number.
-size_t withdraw_revoked_receipts(ReceiptJournal& journal, const std::filesystem::path& path,
-                                 std::string_view consequence) {
+size_t withdraw_revoked_receipts(ReceiptJournal& journal, const std::filesystem::path& path) {
   size_t revoked_count = 0;
   journal.visit_revoked_entries([&](const Leaf& leaf) {
     if (revoked_count++ == 0) {
@@ -123,17 +122,34 @@ size_t withdraw_revoked_receipts(ReceiptJournal& journal, const std::filesystem:
                                  std::filesystem::copy_options::overwrite_existing);
     }
     const auto& transfer = std::get<TransferBody>(leaf.body);
-    fmt::print(stderr, "warning: a disaster recovery revoked transaction {}, reference {}; {}\n",
-               format_transaction_id(leaf.id), quote_text(transfer.fields.reference), consequence);
+    fmt::print(stderr,
+               "warning: a disaster recovery revoked transaction {}, reference {}; sending it again\n",
+               format_transaction_id(leaf.id), quote_text(transfer.fields.reference));
     for (const char* directory : {"receipts", "previous/receipts"})
       std::filesystem::remove(path.parent_path() / directory / format_receipt_file_name(transfer));
   });
   return revoked_count;
 }
 
+// Returns the normalized references of `revoked_references` that the file of `spool` lacks.
+std::set<std::string> list_unsent_references(const std::set<std::string>& revoked_references,
+                                             InstructionSpool& spool, SentMessages& sent_messages) {
+  std::set<std::string> references = revoked_references;
+  spool.rewind_spool();
+  for (size_t index = 0; index < spool.get_instruction_count() && !references.empty(); ++index) {
+    const std::string reference = spool.read_instruction().transfer.reference;
+    if (references.erase(normalize_reference(reference)) > 0) continue;
+    if (const auto binding = sent_messages.find_binding(reference))
+      references.erase(normalize_reference(binding->ledger_reference));
+  }
+  return references;
+}
+
 // A journal's name depends on the member's key and the file's content, so an earlier run can have another
-// one.
-size_t withdraw_from_other_journals(const std::filesystem::path& own_path, ClientContext& context) {
+// one. A journal with a revoked transfer that this file lacks stays unchanged, for the rerun of its own file.
+// Returns the number of revoked transfers that this file has.
+size_t withdraw_from_other_journals(const std::filesystem::path& own_path, ClientContext& context,
+                                    InstructionSpool& spool, SentMessages& sent_messages) {
   if (list_recoveries(*context.get_configurations()).empty()) return 0;
   std::vector<std::filesystem::path> paths;
   for (const auto& entry : std::filesystem::directory_iterator(own_path.parent_path())) {
@@ -145,11 +161,26 @@ size_t withdraw_from_other_journals(const std::filesystem::path& own_path, Clien
   size_t total_count = 0;
   for (const std::filesystem::path& path : paths) {
     ReceiptJournal journal(path, ReceiptJournal::Access::read_write, context);
-    const size_t revoked_count =
-        withdraw_revoked_receipts(journal, path, "it is sent again only if this file has it");
+    if (journal.has_foreign_certificate()) continue;
+    std::set<std::string> references;
+    journal.visit_revoked_entries([&](const Leaf& leaf) {
+      const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
+      if (fields.member == sent_messages.get_member())
+        references.insert(normalize_reference(fields.reference));
+    });
+    if (references.empty()) continue;
+    const std::set<std::string> unsent_references = list_unsent_references(references, spool, sent_messages);
+    total_count += references.size() - unsent_references.size();
+    if (!unsent_references.empty()) {
+      fmt::print(stderr,
+                 "warning: a disaster recovery revoked {} transfers of {} that this run does NOT send, such "
+                 "as {}; submit their file again\n",
+                 unsent_references.size(), path.string(), quote_text(*unsent_references.begin()));
+      continue;
+    }
+    withdraw_revoked_receipts(journal, path);
     // Reading truncates the journal at its first revoked record.
-    while (revoked_count > 0 && journal.peek_receipt() != nullptr) journal.pop_receipt();
-    total_count += revoked_count;
+    while (journal.peek_receipt() != nullptr) journal.pop_receipt();
   }
   return total_count;
 }
@@ -226,6 +257,7 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
                      SentMessages& sent_messages, OwnEntries& own_entries, SubmissionSummary& summary) {
   const auto configuration = fetch_configuration(client);
   const auto history = client.get_context().get_configurations();
+  const int64_t recovery_salt = get_recovery_salt(client);
   options.file.min_duplicate_window_seconds = find_min_duplicate_window(*history);
   InstructionSpool spool(directory.get_path());
   const PaymentFormat format = check_payment_file(
@@ -243,18 +275,20 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
     std::filesystem::create_directories(summary.receipt_directory);
   }
   ReceiptJournal journal(summary.journal_path, ReceiptJournal::Access::read_write, client.get_context());
-  summary.revoked_count = withdraw_from_other_journals(summary.journal_path, client.get_context());
-  summary.revoked_count += withdraw_revoked_receipts(journal, summary.journal_path, "sending it again");
+  summary.revoked_count =
+      withdraw_from_other_journals(summary.journal_path, client.get_context(), spool, sent_messages);
+  summary.revoked_count += withdraw_revoked_receipts(journal, summary.journal_path);
   directory.keep_receipts();
   ResultWriter results(format, *configuration, summary);
   const std::filesystem::path partial_path = summary.journal_path.string() + ".partial";
   std::filesystem::remove(partial_path);
   ReceiptJournal new_journal(partial_path, ReceiptJournal::Access::read_write, client.get_context());
   try {
-    InstructionBinder binder(client, sent_messages);
-    if (format == PaymentFormat::iso20022) bind_instructions(spool, binder);
+    const auto binder = create_binder(client, sent_messages, [&](InstructionBinder& new_binder) {
+      if (format == PaymentFormat::iso20022) bind_instructions(spool, new_binder);
+    });
     summary.resumed_count =
-        send_instructions(spool, binder, journal, new_journal, client, results, own_entries);
+        send_instructions(spool, *binder, journal, new_journal, client, results, own_entries);
   } catch (const Error& error) {
     new_journal.sync_journal();
     std::filesystem::remove(partial_path);
@@ -262,8 +296,7 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
                 error.what());
   }
   new_journal.sync_journal();
-  if (list_recoveries(*client.get_context().get_configurations()).size() != list_recoveries(*history).size())
-    return false;
+  if (get_recovery_salt(client) != recovery_salt) return false;
   results.finish_report();
   return true;
 }

@@ -62,6 +62,23 @@ void ReceiptJournal::visit_revoked_entries(const std::function<void(const Leaf&)
   file_.seek_to(0);
 }
 
+bool ReceiptJournal::has_foreign_certificate() {
+  const auto record = file_.read_record();
+  file_.seek_to(0);
+  if (!record) return false;
+  const auto result = capture_error([&] { return decode_journal_record(*record); });
+  const auto* run = std::get_if<JournalRecord>(&result);
+  if (run == nullptr) return false;
+  const CommitCertificate& certificate = *run->range.certificate;
+  const uint64_t number = certificate.checkpoint.configuration_number;
+  const auto history = context_.get_configurations();
+  const std::vector<Recovery> recoveries = list_recoveries(*history);
+  if (!recoveries.empty() && number >= recoveries.front().configuration_number) return false;
+  const Configuration* configuration = history->find_configuration(number);
+  return configuration == nullptr ||
+         !describe_failure([&] { verify_commit_certificate(*configuration, certificate); }).empty();
+}
+
 const Receipt* ReceiptJournal::peek_receipt() {
   if (unread_receipts_.empty() && !is_exhausted_) read_run();
   return unread_receipts_.empty() ? nullptr : &unread_receipts_.back();

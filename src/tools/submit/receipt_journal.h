@@ -21,6 +21,10 @@ class ReceiptJournal {
   // peek_receipt, which removes those.
   void visit_revoked_entries(const std::function<void(const Leaf&)>& visit_leaf);
 
+  // True if the first saved certificate fails under a configuration that precedes every recovery. The journal
+  // is then another ledger's. Call it before peek_receipt.
+  bool has_foreign_certificate();
+
   // Returns the next saved receipt, or nullptr after the last one. With read_write, a damaged record
   // and all later ones are discarded, since a resubmission returns the same receipts.
   const Receipt* peek_receipt();

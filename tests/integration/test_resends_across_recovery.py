@@ -1,0 +1,121 @@
+"""A disaster recovery revokes markers and payments, and a state directory still knows their resends."""
+
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.gateway import Gateway
+from support.governance import run_transfer
+from support.messages import (
+    POSSIBLE_DUPLICATE,
+    MessageSender,
+    create_other_host,
+    format_message,
+    generate_uetr,
+    list_codes,
+    post_message,
+    read_entries,
+)
+from support.recovery import back_up_replica, recover_ledger
+
+
+@pytest.fixture
+def sender(cluster, tmp_path):
+    return MessageSender(cluster, tmp_path)
+
+
+@pytest.fixture
+def other_sender(cluster, tmp_path):
+    return MessageSender(create_other_host(cluster), tmp_path)
+
+
+def send_payment(sender, message_id, uetr=None, header="", transaction_id="T"):
+    transaction = sender.format_transaction(uetr or generate_uetr(), transaction_id)
+    return list_codes(sender.send_text(format_message(message_id, [transaction], header)))[0]
+
+
+def create_backup(sender):
+    run_transfer(sender.cluster, "bank01", "bank03", check=True)
+    index = read_entries(sender.cluster.connect_client("bank01"))[-1].index
+    return back_up_replica(sender.cluster, "r0", sender.directory / "backup", index)
+
+
+def recover_from_backup(cluster, backup):
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+
+
+def test_flagged_resend_of_a_revoked_payment_republishes_its_marker(sender, other_sender, cluster):
+    backup, uetr = create_backup(sender), generate_uetr()
+    send_payment(sender, "M", uetr)
+    recover_from_backup(cluster, backup)
+    assert send_payment(sender, "N", header=POSSIBLE_DUPLICATE) == "ACSC"
+    assert [send_payment(other_sender, "M"), send_payment(sender, "M", uetr)] == ["ACSC replay"] * 2
+    assert sender.get_paid_minor() == 100
+
+
+def test_uetr_of_a_revoked_marker_names_its_kept_original(sender, cluster):
+    send_payment(sender, "M")
+    backup, uetr = create_backup(sender), generate_uetr()
+    send_payment(sender, "N", uetr, POSSIBLE_DUPLICATE)
+    recover_from_backup(cluster, backup)
+    assert send_payment(sender, "N", uetr) == "ACSC replay"
+
+
+def test_revoked_record_outlasts_a_marker_of_another_payment(sender, other_sender, cluster):
+    backup, uetr = create_backup(sender), generate_uetr()
+    send_payment(sender, "M", uetr)
+    recover_from_backup(cluster, backup)
+    unrelated = sender.format_transaction(generate_uetr(), "X", amount="2")
+    other_sender.send_text(format_message("M", [unrelated]))
+    assert send_payment(sender, "N", header=POSSIBLE_DUPLICATE) == "ACSC"
+    assert send_payment(sender, "M", uetr) == "ACSC replay"
+
+
+def test_resend_does_not_pay_after_its_revoked_original_has_another_reference(sender, other_sender, cluster):
+    backup, uetr = create_backup(sender), generate_uetr()
+    send_payment(sender, "M")
+    send_payment(sender, "N", uetr, POSSIBLE_DUPLICATE)
+    recover_from_backup(cluster, backup)
+    assert send_payment(other_sender, "M") == "ACSC"
+    assert send_payment(sender, "N", uetr) == "AM05"
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("keeps_uetr", [True, False])
+def test_payment_imported_from_a_revoked_entry_yields_to_a_marker(sender, other_sender, cluster, keeps_uetr):
+    backup, uetr = create_backup(sender), generate_uetr()
+    send_payment(sender, "M", uetr)
+    # It has the amount and the creditor of M, so its run imports the entry of M.
+    send_payment(other_sender, "X", transaction_id="X")
+    recover_from_backup(cluster, backup)
+    shutil.rmtree(cluster.directory / "client-state")
+    assert send_payment(sender, "M") == "ACSC"
+    assert send_payment(other_sender, "M", uetr if keeps_uetr else None) == "ACSC replay"
+
+
+def test_gateway_request_across_a_recovery_is_recognised_in_its_resend(sender, cluster, tmp_path):
+    def format_payments():
+        transactions = [
+            sender.format_transaction(generate_uetr(), f"T{index}", amount="0.01") for index in range(1000)
+        ]
+        return format_message("M", transactions)
+
+    gateway = Gateway(cluster, "bank01", tmp_path / "token", "--timeout", 100)
+    backup, client = create_backup(sender), cluster.connect_client("bank01")
+    cursor = read_entries(client)[-1].cursor
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(post_message, gateway, format_payments())
+        # The pause follows the first of three markers, and almost always precedes the last.
+        while not client.read_transfers(cursor).receipts and not future.done():
+            pass
+        gateway.process.send_signal(signal.SIGSTOP)
+        try:
+            recover_from_backup(cluster, backup)
+        finally:
+            gateway.process.send_signal(signal.SIGCONT)
+        future.result()
+    assert {status.code for status in sender.send_text(format_payments(), gateway)} == {"ACSC"}
+    assert sender.get_paid_minor() == 1000
