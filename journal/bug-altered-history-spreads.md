@@ -11,7 +11,7 @@ A rebuild runs from the newest segment to the oldest and lacks the term's electi
 
 **Skipped transfers.** No root and no signature covers their stated results. The verifier derives `unauthorized` from the configuration that the nearest checkpoint names, and `in_future` from the frame's time.
 Whether a transfer was too old, and which index a retry names, depends on a state that a backfilling replica lacks. So `ResultConfirmation` compares each frame that has a skipped transfer with the peers' copies.
-One equal copy accepts it. Two copies that agree on other results reject the source. Requiring a majority would stop a backfill while only one replica has the range.
+Two replicas with equal copies accept it. Two copies that agree on other results reject the source. Requiring a majority would stop a backfill while only one replica has the range.
 
 **What remains.** If at most one other peer answers, as among three replicas, an edited retry or `too_old` passes with a warning: each of the two copies is a possible execution, and refusing both would let one host stop every backfill.
 A signature over the results would decide it for new frames only, and changes the checkpoint or the leaves that every verifier reads. That was not built.

@@ -1,11 +1,16 @@
 #include "archive/volume_identity.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
+#include <linux/btrfs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <unistd.h>
 
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "common/error.h"
@@ -44,6 +49,29 @@ std::string read_attribute(const path& attribute_path) {
   return value;
 }
 
+// Returns the sysfs directory of the Btrfs file system that holds `root`.
+path find_btrfs_directory(const path& root) {
+  const int descriptor = ::open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) throw_status_error(root);
+  btrfs_ioctl_fs_info_args info{};
+  const int result = ::ioctl(descriptor, BTRFS_IOC_FS_INFO, &info);
+  ::close(descriptor);
+  if (result != 0) throw_status_error(root);
+  const std::string uuid = to_hex(ByteView(info.fsid));
+  return fmt::format("/sys/fs/btrfs/{}-{}-{}-{}-{}", uuid.substr(0, 8), uuid.substr(8, 4), uuid.substr(12, 4),
+                     uuid.substr(16, 4), uuid.substr(20));
+}
+
+// Btrfs reports an anonymous device number, and a clone of its devices keeps the ID of each subvolume.
+std::string read_btrfs_device_identities(const path& root) {
+  std::set<std::string> identities;
+  std::error_code code;
+  for (std::filesystem::directory_iterator device(find_btrfs_directory(root) / "devices", code), end;
+       !code && device != end; device.increment(code))
+    identities.insert(read_device_identity(device->path()));
+  return fmt::format("{}", fmt::join(identities, ","));
+}
+
 std::string read_volume_identity(const path& root, const struct statx& status) {
   if (status.stx_dev_major != 0)
     return read_device_identity(
@@ -51,8 +79,10 @@ std::string read_volume_identity(const path& root, const struct statx& status) {
   struct statfs volume {};
   if (::statfs(root.c_str(), &volume) != 0) throw_status_error(root);
   // Their snapshots get another ID. That of other file systems can change at a reboot.
-  if (volume.f_type == BTRFS_SUPER_MAGIC || volume.f_type == zfs_super_magic)
-    return fmt::format("{:x}", std::bit_cast<uint64_t>(volume.f_fsid));
+  const auto subvolume_id = std::bit_cast<uint64_t>(volume.f_fsid);
+  if (volume.f_type == BTRFS_SUPER_MAGIC)
+    return fmt::format("{:x}/{}", subvolume_id, read_btrfs_device_identities(root));
+  if (volume.f_type == zfs_super_magic) return fmt::format("{:x}", subvolume_id);
   if ((status.stx_mask & STATX_MNT_ID) == 0) return "";
   std::ifstream mount_table("/proc/self/mountinfo");
   return find_mount_server(mount_table, status.stx_mnt_id);

@@ -211,10 +211,10 @@ void ArchiveRegistry::renew_marker(Archive& archive, uint64_t generation) {
   record_marker(archive, std::move(marker), false);
 }
 
-void ArchiveRegistry::adopt_archive(Archive& archive) {
+void ArchiveRegistry::adopt_archive(Archive& archive, bool has_archived_segments) {
   archive.reset_volume_binding();
   holds_own_ledger(archive, 0);
-  if (read_marker_names().empty()) record_all_as_used();
+  if (has_archived_segments && read_marker_names().empty()) record_all_as_used();
   register_archive(archive, true);
 }
 

@@ -35,7 +35,9 @@ class ArchiveRegistry {
   void verify_archive(Archive& archive, const Catalog& catalog);
   // Registers `archive` instead of the one that was at its location. It may be empty, but must not belong to
   // another ledger. A replica that runs in another process notices this at its next verify_archive.
-  void adopt_archive(Archive& archive);
+  // With `has_archived_segments`, a replica without markers has used its other archives before markers
+  // existed.
+  void adopt_archive(Archive& archive, bool has_archived_segments = true);
   // Requests a refill if the locations differ from those that the previous process has recorded. An archive
   // that returns to the configuration still has its marker, but lacks the segments since its removal.
   void record_configured_locations();

@@ -254,7 +254,8 @@ void SharedCatalog::require_copies(const std::function<void(Archive&)>& check_co
     }
   }
   if (is_excused && copy_count + 1 == min_verified_archive_count &&
-      std::ranges::any_of(failed_archives, [&](Archive* archive) { return is_excused(*archive); }))
+      (failed_archives.empty() ||
+       std::ranges::any_of(failed_archives, [&](Archive* archive) { return is_excused(*archive); })))
     return;
   if (copy_count < min_verified_archive_count)
     throw_error(ErrorCode::unavailable, "{} archives have a copy{}", copy_count, causes);

@@ -51,8 +51,8 @@ class SharedCatalog {
   // entry.
   void verify_checkpoint(const Checkpoint& checkpoint) const;
   // Fills the missing ranges and the reference tree from `root`, whose checkpoint is verified. Returns the
-  // number of adopted segments. Throws an Error unless one archive holds the end of `root`, and another
-  // holds it, is unreachable, or satisfies `is_being_filled`.
+  // number of adopted segments. Throws an Error unless one archive holds the end of `root`, and another, if
+  // there is any, holds it, is unreachable, or satisfies `is_being_filled`.
   uint64_t adopt_root(const CatalogRoot& root, const ArchivePredicate& is_being_filled = {}) const;
   // Checks and repairs the archived pages above one segment or table. Successive calls with one `cursor`
   // cover all.

@@ -23,7 +23,7 @@ CatalogAdopter::CatalogAdopter(Runtime& runtime, const ConfigurationChain& confi
       messenger_(messenger),
       history_(history),
       shared_catalog_(shared_catalog) {
-  if (!is_enabled()) return;
+  if (!has_archive()) return;
   page_cursor_ = manifest_cursor_ = ScrubCursor(runtime_.environment.draw_random_number());
   FileSystem& file_system = runtime_.environment.get_file_system();
   try {
@@ -60,7 +60,7 @@ void CatalogAdopter::broadcast_message(const PeerMessage& message, FormatVersion
 // A replica that is catching up keeps its candidate, since it might never reach the latest.
 void CatalogAdopter::handle_message(const Cause& cause, const CatalogAnnouncement& message) {
   Peer& peer = peers_[cause.sender];
-  if (!is_enabled() || message.version <= current_->version || (candidate_ && !has_candidate_failed_) ||
+  if (!has_archive() || message.version <= current_->version || (candidate_ && !has_candidate_failed_) ||
       runtime_.get_time() < peer.next_request_time) {
     return;
   }
@@ -107,16 +107,20 @@ bool CatalogAdopter::has_untried_range() const {
 
 // A replica that is only a few tables behind builds them itself, and so has local copies.
 bool CatalogAdopter::needs_adoption() const {
-  if (has_untried_range()) return true;
+  if (is_enabled() && has_untried_range()) return true;
   if (runtime_.get_time() < next_adoption_time_) return false;
   const std::vector<IndexRange> missing_ranges = history_.get_missing_ranges();
+  const bool has_adoptable_range =
+      !missing_ranges.empty() && missing_ranges.front().first_index <= current_->version.last_index;
+  if (!is_enabled()) return has_adoptable_range && has_backfill_failed_();
   const uint64_t table_count =
       history_.get_reference_tree().get_store().get_catalog().get_totals().segment_count;
-  return (!missing_ranges.empty() && missing_ranges.front().first_index <= current_->version.last_index) ||
+  return has_adoptable_range ||
          table_count + runtime_.options.history.catalog_page_entry_count <= current_->version.table_count;
 }
 
 LogIndex CatalogAdopter::get_pending_index() const {
+  if (!is_enabled()) return 0;
   if (candidate_ && !has_candidate_failed_) return candidate_->version.last_index;
   return has_untried_range() ? current_->version.last_index : 0;
 }
@@ -202,7 +206,7 @@ void CatalogAdopter::handle_tick() {
   if (is_job_running_) return;
   if (can_verify_candidate()) return verify_candidate();
   if (has_catalog && needs_adoption()) return adopt_entries();
-  if (has_catalog && now >= next_scrub_time_) scrub_pages();
+  if (has_catalog && is_enabled() && now >= next_scrub_time_) scrub_pages();
 }
 
 }  // namespace lemark

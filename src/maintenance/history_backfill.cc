@@ -208,9 +208,8 @@ void HistoryBackfill::fetch_frames(Task& task) {
       task.fetch_index += frame->header.entry_count;
     }
     std::vector<ReplicaId> peers = attempt_->is_log ? std::vector<ReplicaId>() : list_peers();
-    std::erase(peers, attempt_->peer);
-    result_confirmation_.confirm_frames(std::move(frames), std::move(peers), get_request_timeout(),
-                                        accept_frames);
+    result_confirmation_.confirm_frames(std::move(frames), attempt_->peer, std::move(peers),
+                                        get_request_timeout(), accept_frames);
   });
   if (const auto source = attempt_->local_source) {
     return run_job<Frames>([=] { return source->read_frames(index); }, callback);

@@ -11,6 +11,8 @@ namespace {
 
 // A peer that is down delays a backfill by one timeout per this many.
 constexpr int timeouts_per_query_interval = 10;
+// An archive counts as no match, because one of the peers has uploaded its object.
+constexpr size_t required_match_count = 2;
 
 // HistoryFrameVerifier refuses malformed results.
 bool needs_confirmation(const SharedFrame& frame) {
@@ -23,58 +25,66 @@ bool needs_confirmation(const SharedFrame& frame) {
 }  // namespace
 
 struct ResultConfirmation::Confirmation {
+  struct UnconfirmedFrame {
+    SharedFrame frame;
+    std::set<ReplicaId> matching_peers;
+    std::map<ReplicaId, Digest> other_results;
+
+    bool has_copy_from(ReplicaId peer) const {
+      return matching_peers.contains(peer) || other_results.contains(peer);
+    }
+    bool is_outvoted() const {
+      std::set<Digest> digests;
+      for (const auto& [peer, digest] : other_results) digests.insert(digest);
+      return digests.size() < other_results.size();
+    }
+  };
+
   Frames frames;
   std::vector<ReplicaId> peers;
   Duration timeout;
   Callback<Frames> callback;
-  std::deque<SharedFrame> unconfirmed_frames;
-  // These concern the first unconfirmed frame.
-  size_t queried_count = 0;
-  std::set<Digest> other_results;
-  bool is_outvoted = false;
+  std::deque<UnconfirmedFrame> unconfirmed_frames;
+  size_t queried_count = 0;  // Concerns the first unconfirmed frame.
 
-  void accept_frame() {
-    unconfirmed_frames.pop_front();
-    queried_count = 0;
-    other_results.clear();
-    is_outvoted = false;
-  }
-
-  void compare_copies(const Frames& copies) {
+  void compare_copies(ReplicaId peer, const Frames& copies) {
+    auto entry = unconfirmed_frames.begin();
     for (const SharedFrame& copy : copies) {
-      if (unconfirmed_frames.empty()) return;
-      const Frame& frame = *unconfirmed_frames.front();
-      if (copy->header.get_last_id() != frame.header.get_last_id()) continue;
-      if (std::ranges::equal(copy->results.get_view(), frame.results.get_view())) {
-        accept_frame();
-        continue;
+      if (entry == unconfirmed_frames.end()) return;
+      if (copy->header.get_last_id() != entry->frame->header.get_last_id()) continue;
+      if (std::ranges::equal(copy->results.get_view(), entry->frame->results.get_view())) {
+        entry->matching_peers.insert(peer);
+      } else {
+        entry->other_results[peer] = compute_sha256({copy->results.get_view()});
       }
-      // After accept_frame, this peer gets another query for the frame.
-      if (queried_count > 0 && !other_results.insert(compute_sha256({copy->results.get_view()})).second)
-        is_outvoted = true;
-      return;
+      ++entry;
     }
   }
 };
 
-void ResultConfirmation::confirm_frames(Frames frames, std::vector<ReplicaId> peers, Duration timeout,
-                                        Callback<Frames> callback) {
+void ResultConfirmation::confirm_frames(Frames frames, ReplicaId source_peer, std::vector<ReplicaId> peers,
+                                        Duration timeout, Callback<Frames> callback) {
   const auto confirmation = std::make_shared<Confirmation>(
       Confirmation{std::move(frames), std::move(peers), timeout, std::move(callback)});
-  std::ranges::copy_if(confirmation->frames, std::back_inserter(confirmation->unconfirmed_frames),
-                       needs_confirmation);
+  for (const SharedFrame& frame : confirmation->frames) {
+    if (!needs_confirmation(frame)) continue;
+    confirmation->unconfirmed_frames.push_back({frame});
+    if (source_peer != no_replica) confirmation->unconfirmed_frames.back().matching_peers.insert(source_peer);
+  }
   query_next_peer(confirmation);
 }
 
 void ResultConfirmation::query_next_peer(const std::shared_ptr<Confirmation>& confirmation) {
   while (!confirmation->unconfirmed_frames.empty()) {
-    const LogIndex index = confirmation->unconfirmed_frames.front()->header.first_index;
-    if (confirmation->queried_count < confirmation->peers.size()) {
+    const auto& entry = confirmation->unconfirmed_frames.front();
+    const LogIndex index = entry.frame->header.first_index;
+    const bool is_confirmed = entry.matching_peers.size() >= required_match_count;
+    if (!is_confirmed && confirmation->queried_count < confirmation->peers.size()) {
       const ReplicaId peer = confirmation->peers[confirmation->queried_count++];
-      if (runtime_.get_time() < next_query_times_[peer]) continue;
+      if (entry.has_copy_from(peer) || runtime_.get_time() < next_query_times_[peer]) continue;
       const auto handle_reply = [this, confirmation, peer](const Result<Frames>& result) {
         if (const auto* copies = std::get_if<Frames>(&result)) {
-          confirmation->compare_copies(*copies);
+          confirmation->compare_copies(peer, *copies);
         } else {
           next_query_times_[peer] = runtime_.get_time() + confirmation->timeout * timeouts_per_query_interval;
         }
@@ -82,14 +92,15 @@ void ResultConfirmation::query_next_peer(const std::shared_ptr<Confirmation>& co
       };
       return history_exchange_.request_frames(peer, index, confirmation->timeout, handle_reply);
     }
-    if (confirmation->is_outvoted) {
+    if (!is_confirmed && entry.is_outvoted()) {
       return confirmation->callback(
           Error(ErrorCode::bad_signature,
                 fmt::format("two peers have other results for the frame at index {}", index)));
     }
-    if (!confirmation->other_results.empty())
+    if (!is_confirmed && !entry.other_results.empty())
       spdlog::warn("two copies of the frame at index {} differ; `lemark audit` finds the altered one", index);
-    confirmation->accept_frame();
+    confirmation->unconfirmed_frames.pop_front();
+    confirmation->queried_count = 0;
   }
   confirmation->callback(std::move(confirmation->frames));
 }

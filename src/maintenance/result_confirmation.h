@@ -15,9 +15,9 @@ class ResultConfirmation {
   ResultConfirmation(Runtime& runtime, HistoryExchange& history_exchange)
       : runtime_(runtime), history_exchange_(history_exchange) {}
 
-  // Passes `frames` to `callback`, or Error(bad_signature) if none of `peers` has the results of such a frame
-  // and two of them agree on others. `peers` do not include the source of `frames`.
-  void confirm_frames(Frames frames, std::vector<ReplicaId> peers, Duration timeout,
+  // Passes `frames` to `callback`, or Error(bad_signature) if fewer than two of `peers` have the results of
+  // such a frame and two agree on others. `source_peer` has sent `frames`, or is no_replica.
+  void confirm_frames(Frames frames, ReplicaId source_peer, std::vector<ReplicaId> peers, Duration timeout,
                       Callback<Frames> callback);
 
  private:

@@ -1,6 +1,7 @@
 #include "server/format_guard.h"
 
 #include "server/directory_identity.h"
+#include "storage/tool_guard.h"
 #include "trace/trace_anchor.h"
 
 namespace lemark {
@@ -23,7 +24,7 @@ void replace_with_symlink(const fs::path& path, const fs::path& target) {
 }
 
 fs::path get_tool_guard_directory(const ServerConfig& config) {
-  return config.replica.data_directory / "not-for-lemark-1.0.0";
+  return config.replica.data_directory / tool_guard_directory_name;
 }
 
 // The audit and the recovery of version 1 fail on any `.frames` file whose name is no index. Later ones skip

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "history/archive_registry.h"
+#include "history/uploaded_ranges.h"
 #include "server/archive_path.h"
 #include "server/config_values.h"
 #include "server/mount_guard.h"
@@ -172,7 +173,8 @@ void adopt_configured_archive(const ReplicaOptions& options, const std::string& 
         std::make_shared<const ConfigurationHistory>(
             options.configuration_history.value_or(ConfigurationHistory(options.genesis))),
         options.id, archives, 1, std::uniform_int_distribution<uint64_t>()(random_device));
-    const std::string failure = describe_failure([&] { registry.adopt_archive(*archive); });
+    const std::string failure = describe_failure(
+        [&] { registry.adopt_archive(*archive, !read_uploaded_ranges(options.data_directory).empty()); });
     if (!failure.empty()) throw_error(ErrorCode::unavailable, "archive {}: {}", location, failure);
     return;
   }

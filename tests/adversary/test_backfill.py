@@ -2,7 +2,9 @@
 
 import pytest
 
-from support.altered_history import audit_backfill_after_edit
+from support.altered_history import audit_backfill_after_edit, audit_backfill_from_r0, submit_and_edit_history
+from support.history import SMALL_HISTORY, format_directories_option, get_history_metric
+from support.programs import run_program, wait_until
 
 
 @pytest.mark.parametrize("attack", ["edit_proposal", "edit_skipped_amount", "edit_skipped_result"])
@@ -12,3 +14,21 @@ def test_edited_frame_does_not_spread_to_a_backfilling_replica(start_cluster, at
 
 def test_edited_index_of_a_retry_is_outvoted(start_cluster):
     assert audit_backfill_after_edit(start_cluster, "edit_retry_index", replica_count=5) == []
+
+
+def test_host_does_not_confirm_the_edited_segment_that_it_has_uploaded(start_cluster, archives):
+    # The only snapshot lies inside the sealed segments, so the archive has all that a wiped replica lacks.
+    cluster = start_cluster(replicas=5, settings=SMALL_HISTORY | {"snapshot_interval_entry_count": 1000})
+    submit_and_edit_history(cluster, "edit_retry_index")
+
+    def start_with_archive(name):
+        cluster.run_command("cluster", "start", "--replica", name, format_directories_option(archives[:1]))
+        cluster.stopped_names.discard(name)
+
+    start_with_archive("r0")
+    run_program("lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive", archives[0])
+    wait_until(lambda: list(archives[0].glob(f"0*/{1:020}-*.frames")), "r0 has uploaded the first segment")
+    wait_until(lambda: get_history_metric(cluster, "r0", "unarchived_segments") == 0, "r0 has uploaded all")
+    cluster.stop_replica("r1")
+    start_with_archive("r1")
+    assert audit_backfill_from_r0(cluster, str(archives[0])) == []

@@ -59,10 +59,16 @@ def mount_image(image_path, mount_point):
         subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
-@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("mkfs.ext4"), reason="needs root and mkfs.ext4")
-def test_block_level_clone_is_refused_and_its_original_is_accepted(start_cluster, archives, tmp_path):
+@pytest.mark.parametrize("file_system, options", [("ext4", ["-I", "256"]), ("btrfs", ["--mixed"])])
+def test_block_level_clone_is_refused_and_its_original_is_accepted(
+    start_cluster, archives, tmp_path, file_system, options
+):
+    program = f"mkfs.{file_system}"
+    if os.geteuid() != 0 or not shutil.which(program):
+        pytest.skip(f"needs root and {program}")
     original_path, clone_path = tmp_path / "original.img", tmp_path / "clone.img"
-    subprocess.run(["mkfs.ext4", "-q", "-I", "256", original_path, "16M"], check=True, capture_output=True)
+    original_path.write_bytes(bytes(32 << 20))
+    subprocess.run([program, "-q", *options, original_path], check=True, capture_output=True)
     with mount_image(original_path, archives[1]):
         cluster = start_evicting_cluster(start_cluster, archives)
         cluster.stop_all()
@@ -72,8 +78,10 @@ def test_block_level_clone_is_refused_and_its_original_is_accepted(start_cluster
         cluster.stop_all()
     with ExitStack() as stack:
         # The clone takes the number of the device that the original had.
-        (tmp_path / "clone").mkdir()
-        stack.enter_context(mount_image(clone_path, tmp_path / "clone"))
+        # Btrfs does not mount two devices with one UUID.
+        if file_system == "ext4":
+            (tmp_path / "clone").mkdir()
+            stack.enter_context(mount_image(clone_path, tmp_path / "clone"))
         stack.enter_context(mount_image(original_path, archives[1]))
         cluster.start_all()
         wait_until_evicted(cluster)

@@ -97,6 +97,22 @@ def test_backup_after_a_restore_over_existing_files_is_valid(start_cluster):
     assert run_audit(cluster, data_directory)["problems"] == []
 
 
+def test_backup_with_overlapping_log_files_after_its_snapshot_is_invalid(start_cluster, tmp_path):
+    """A replica that starts from it would discard the files after the overlap."""
+    cluster = start_cluster(settings={"segment_bytes": 16384})
+    cluster.stop_replica("r2")
+    cluster.start_replica("r2", settings={"segment_bytes": 40960})
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=60)
+    for name in ("r1", "r2"):
+        cluster.run_command("balance", "--account=bank02", "--currency=EUR", f"--replica={name}")
+    cluster.stop_all()
+    backup = tmp_path / "backup"
+    shutil.copytree(cluster.directory / "data/r1", backup)
+    assert run_audit(cluster, backup)["problems"] == []
+    shutil.copytree(cluster.directory / "data/r2", backup, dirs_exist_ok=True)
+    assert "overlaps another log file" in str(run_audit(cluster, backup)["problems"])
+
+
 def test_start_removes_the_segments_of_an_interrupted_restore(start_cluster, archives):
     cluster = start_cluster(format_directories_option(archives), replicas=1, settings=UNSCRUBBED_HISTORY)
     submit_history(cluster.connect_client("bank01"), "old")

@@ -25,9 +25,8 @@ def submit_skipped_transfer(cluster, is_retry):
     client.submit_batches(sign_batch(client.configuration.origin, "bank01", client.key, encoded, 1))
 
 
-def audit_backfill_after_edit(start_cluster, attack, replica_count=3):
-    """Returns the problems of r1, which backfills from r0 after r0 has rebuilt its edited history."""
-    cluster = start_cluster(replicas=replica_count, settings=SMALL_HISTORY)
+def submit_and_edit_history(cluster, attack):
+    """Leaves r0 stopped, with an edited log and without segments."""
     client = cluster.connect_client("bank01")
     submit_history(client, "first", batch_count=1)
     submit_skipped_transfer(cluster, is_retry=attack == "edit_retry_index")
@@ -48,13 +47,19 @@ def audit_backfill_after_edit(start_cluster, attack, replica_count=3):
     for path in later_paths:
         (cluster.directory / path.name).rename(path)
     shutil.rmtree(data_directory / "history")
+
+
+def audit_backfill_after_edit(start_cluster, attack, replica_count=3):
+    """Returns the problems of r1, which backfills from r0 after r0 has rebuilt its edited history."""
+    cluster = start_cluster(replicas=replica_count, settings=SMALL_HISTORY)
+    submit_and_edit_history(cluster, attack)
     cluster.start_replica("r0")
     wait_until(lambda: "rebuilt entries 1 to" in cluster.read_log("r0"), "r0 has rebuilt its history")
     cluster.wait_until_healthy()
     return audit_backfill_from_r0(cluster)
 
 
-def audit_backfill_from_r0(cluster):
+def audit_backfill_from_r0(cluster, source_name="r0"):
     """Wipes r1 until it has requested the first segment from r0. Returns the problems of all its audits.
 
     A wiped replica can receive the first segment by replication before it installs a snapshot, and it asks
@@ -71,12 +76,12 @@ def audit_backfill_from_r0(cluster):
         cluster.stop_replica("r1")
         problems += run_audit(cluster, data_directory)["problems"]
         log = cluster.read_log("r1")[log_offset:]
-        if re.search(r"rebuilt entries 1 to \d+ of history from r0", log):
+        if re.search(rf"rebuilt entries 1 to \d+ of history from {re.escape(source_name)}", log):
             # The audit would read a replicated copy of the edited frame instead of the backfilled one.
             for path in list(data_directory.glob("log/*.log")):
                 if int(path.stem) <= MAX_EDITED_FILE_INDEX:
                     path.unlink()
             return problems + run_audit(cluster, data_directory)["problems"]
-        if "cannot rebuild history from r0" in log:
+        if f"cannot rebuild history from {source_name}" in log:
             return problems
     pytest.fail(f"r1 did not backfill the first segment from r0 after any of {MAX_WIPE_COUNT} wipes")

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "snapshot/snapshot_store.h"
 #include "tools/audit/frame_copies.h"
 #include "tools/audit/known_entries.h"
 #include "tools/audit/segment_objects.h"
@@ -41,6 +42,16 @@ std::vector<StoredLogFile> list_required_log_files(const LedgerSource& source) {
       std::ranges::upper_bound(files, source.start_id.index, {}, &StoredLogFile::first_index);
   if (successor != files.begin()) files.erase(files.begin(), std::prev(successor));
   return files;
+}
+
+// Returns the index at which a replica starts to replay the log of `directory`.
+LogIndex read_replay_start_index(const std::filesystem::path& directory) {
+  LogIndex snapshot_index = 0;
+  describe_failure([&] {
+    const SnapshotProof proof = read_snapshot_proof(get_posix_file_system(), directory / "snapshots");
+    snapshot_index = proof.parse_attestation().snapshot.last_id.index;
+  });
+  return snapshot_index + 1;
 }
 
 // Merges a log with the other copies of its frames. Replicas may have cut their segments at different
@@ -88,6 +99,8 @@ class RecordMerger {
                        damage.is_torn && &file == &files.back() ? Kind::benign : Kind::unrecovered,
                        damage.max_frame_bytes);
       });
+      if (next_index)
+        check_overlap(file, *next_index, &file == &files.back() ? UINT64_MAX : std::next(&file)->first_index);
     }
     replace_damaged_tail();
   }
@@ -205,6 +218,19 @@ class RecordMerger {
     if (damage == report_.damage.end())
       return report_.damage.push_back({kind, description, last_id_.index + 1});
     damage->kind = std::max(damage->kind, kind);
+  }
+
+  // A replica discards the files after one that ends elsewhere than its successor starts. So overlapping
+  // files are harmless only before the replayed part of the log. `end_index` follows the last frame of
+  // `file`.
+  void check_overlap(const StoredLogFile& file, LogIndex end_index, LogIndex successor_index) {
+    const bool has_overlap =
+        end_index > successor_index || (end_index < successor_index && end_index <= log_index_);
+    if (!has_overlap || successor_index <= read_replay_start_index(source_.directory)) return;
+    add_object_damage(
+        Kind::bypassed,
+        fmt::format("{} overlaps another log file, so a replica would discard the entries from {} on",
+                    file.path.string(), end_index));
   }
 
   // A restore into a directory that was not empty leaves log files that overlap.

@@ -1,7 +1,7 @@
 #include "tools/audit/segment_coverage.h"
 
 #include "common/error.h"
-#include "history/catalog_entry.h"
+#include "history/uploaded_ranges.h"
 #include "tools/audit/log_scan.h"
 #include "tools/audit/segment_files.h"
 
@@ -23,7 +23,6 @@ struct UploadProgress {
 // Only the replica can check the MAC of a catalog entry. An entry never excuses frames that were not
 // verified.
 UploadProgress read_upload_progress(const std::vector<std::filesystem::path>& directories) {
-  constexpr size_t stored_entry_bytes = catalog_entry_bytes + sizeof(Digest);
   UploadProgress progress;
   for (const std::filesystem::path& directory : directories) {
     const std::vector<StoredLogFile> files = list_stored_log_files(directory);
@@ -36,15 +35,7 @@ UploadProgress read_upload_progress(const std::vector<std::filesystem::path>& di
             progress.stored_range.first_index =
                 std::min(progress.stored_range.first_index, file.range.first_index);
         });
-    if (!exists(directory / "history/catalog")) continue;
-    const Bytes catalog = read_file(get_posix_file_system(), directory / "history/catalog");
-    for (size_t offset = 0; offset + stored_entry_bytes <= catalog.size(); offset += stored_entry_bytes) {
-      const auto result = capture_error(
-          [&] { return decode_catalog_entry(ByteView(catalog).subspan(offset, catalog_entry_bytes)); });
-      const auto* entry = std::get_if<CatalogEntry>(&result);
-      if (entry != nullptr && entry->record.state != SegmentState::local)
-        progress.uploaded_ranges.push_back(entry->record.range);
-    }
+    std::ranges::copy(read_uploaded_ranges(directory), std::back_inserter(progress.uploaded_ranges));
   }
   return progress;
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "storage/tool_guard.h"
 #include "tools/audit/log_scan.h"
 #include "tools/audit/segment_files.h"
 #include "tools/common/foreign_entries.h"
@@ -14,7 +15,8 @@ namespace {
 using Paths = std::vector<std::filesystem::path>;
 
 bool is_replica_subdirectory(const std::filesystem::path& path) {
-  return path.filename() == "log" || path.filename() == "history" || path.filename() == "snapshots";
+  return path.filename() == "log" || path.filename() == "history" || path.filename() == "snapshots" ||
+         path.filename() == tool_guard_directory_name;
 }
 
 // Symbolic links can form a cycle, so `visited_paths` has the canonical path of each searched directory.

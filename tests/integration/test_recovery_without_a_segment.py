@@ -1,9 +1,7 @@
-"""With one archive, a replica adopts no catalog, and its backfill cannot pass a lost segment."""
+"""With one archive, a replica adopts the certified catalog once its backfill stops at a lost segment."""
 
 import shutil
 import uuid
-
-import pytest
 
 from support.governance import run_transfer, sign_proposal
 from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
@@ -13,11 +11,15 @@ from support.recovery import finish_recovery, prepare_recovery
 NAMES = ["r3", "r4", "r5"]
 
 
-@pytest.mark.own_assertion
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gap in the history may hold any UUID")
 def test_new_uuid_settles_after_a_recovery_without_an_old_segment(start_cluster, archives):
     cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
-    submit_history(cluster.connect_client("bank01"), "old", batch_count=20)
+    # The second catalog covers at least two segments.
+    for catalog_count in (1, 2):
+        submit_history(cluster.connect_client("bank01"), f"old{catalog_count}", batch_count=10)
+        wait_until(
+            lambda: cluster.get_metric("r0", "lemark_events_total", event="catalog_saved") >= catalog_count,
+            "r0 has saved a certified catalog",
+        )
     wait_until_evicted(cluster)
     disk = cluster.directory / "data/r0"
     wait_until(lambda: min(int(path.stem) for path in disk.glob("log/*.log")) > 400, "it is trimmed")
@@ -33,5 +35,5 @@ def test_new_uuid_settles_after_a_recovery_without_an_old_segment(start_cluster,
     cluster.start_replica("validator")
     for name in NAMES:
         cluster.run_command("cluster", "start", "--replica", name, format_directories_option(archives[:1]))
-    result = run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), "--timeout", 10)
+    result = run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), "--timeout", 40)
     assert result.returncode == 0, result.stderr

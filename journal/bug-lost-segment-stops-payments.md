@@ -1,0 +1,15 @@
+# After a recovery without one old segment, no payment with a UUID settled
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** With `--allow-damage` and one archive, everything up to the lost segment stayed a gap, which may hold any UUID.
+
+**Cause.** With one archive a replica ignored the certified catalog, and a backfill cannot pass a lost segment.
+
+**Fix.** Such a replica keeps the catalog, and adopts it once every source of its backfill has failed twice. It does not adopt at once, since its disk should become the second copy.
+
+**Cost.** The adopted segments have one copy until a second archive is added and filled. Payments still wait for the backfill down to the lost segment.
+
+**What remains.** A lost segment that no certified catalog covers stays a gap.
+
+**Test.** `test_recovery_without_a_segment.py`, which was an expected failure. It also waits until the catalog covers the segment.
