@@ -26,7 +26,8 @@ The same tester saw `chown -R` have that effect on a file system without creatio
   So the test sets that key to its default, and runs three replicas; its assertion is unchanged.
 - The identity includes the creation time of the archive's root, which a tree of hard links lacks, and the volume's persistent ID from sysfs or the mount table. The device number would change at a reboot, and a file system's UUID is cloned.
   Only loop devices were tested on a real kernel. The attributes of LVM, LUKS, RAID, SCSI and NVMe were not, and the server of a network mount only on a sample of the table.
-- The marker was renewed after every fourth segment, so a clone could lack three evicted ones. It is renewed between each upload and its eviction.
+- The marker was renewed after every fourth segment, so a clone could lack three evicted ones. It is renewed between each upload and its eviction,
+  also if the count of archived segments has fallen, as after a wipe. An independent tester (a model) found that case by reading; `ArchiveChangeTest.MarkerIsRenewedAfterTheSegmentCountHasFallen` shows it.
 - A lifecycle rule with a filter spared the small marker, as an independent tester (a model) of the operator's tools also showed. Every read-back checks for an expiration.
 
 **What cannot be fixed.** A complete clone that answers under the original's URL, server name or device ID gives the same answer to every call as the original would, and the failover need not interrupt a connection or a mount.

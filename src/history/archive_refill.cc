@@ -141,10 +141,10 @@ ArchiverStep ArchiveRefill::fill_target(Target& target) {
   return total;
 }
 
-ArchiverStep ArchiveRefill::run_step(bool are_sources_complete) {
+ArchiverStep ArchiveRefill::run_step(bool should_copy) {
   load_request();
   update_remaining_count();
-  if (!are_sources_complete) return {};
+  if (!should_copy) return {};
   ArchiverStep total;
   for (Target& target : targets_) total.add_step(fill_target(target));
   save_progress();

@@ -50,9 +50,9 @@ class ArchiveRefill {
         verify_archive_(std::move(verify_archive)),
         sources_(std::move(sources)) {}
 
-  // Handles a few positions of each target. The pass waits unless `are_sources_complete`, because a gap in a
-  // source shifts its positions.
-  ArchiverStep run_step(bool are_sources_complete);
+  // Handles a few positions of each target. Unless `should_copy`, it only updates the remaining count. Pass
+  // false while a source has a gap, which shifts its positions.
+  ArchiverStep run_step(bool should_copy);
   // The number of positions that remain for the target that is furthest behind. Thread-safe.
   uint64_t get_remaining_count() const { return remaining_count_; }
 

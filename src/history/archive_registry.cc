@@ -202,8 +202,7 @@ void ArchiveRegistry::renew_marker(Archive& archive, uint64_t generation) {
   const Marker current = read_marker_names()[archive.get_location()];
   const std::string prefix = fmt::format("{}/{:08}/{:011}-", archive_generation_directory,
                                          generation / generations_per_directory, generation);
-  if (generation == 0 || (current.name.starts_with(archive_generation_directory) && current.name >= prefix))
-    return;
+  if (generation == 0 || current.name.starts_with(prefix)) return;
   Marker marker = write_marker(archive, prefix);
   // The location may have come to name other storage before the write.
   verify_marker(archive, current);

@@ -8,6 +8,8 @@ namespace {
 
 // Reference tables get this fraction of the local retention and of the scrubs.
 constexpr uint64_t table_share_divisor = 8;
+// A backlog of uploads fills the disk, so it defers a refill. This limit keeps the refill from starving.
+constexpr uint64_t max_deferred_refill_step_count = 64;
 
 void merge_step(const std::function<ArchiverStep()>& run_step, ArchiverStep& total) {
   ArchiverStep step;
@@ -59,8 +61,13 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   }
   merge_step([&] { return ArchiverStep{.has_progressed = history_.index_references(!is_disk_low)}; }, total);
   total.add_step({.error = describe_failure([&] { registry_.record_configured_locations(); })});
-  merge_step([&] { return table_archiver_.run_step(is_disk_low); }, total);
-  merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, total);
+  ArchiverStep upload_step;
+  merge_step([&] { return table_archiver_.run_step(is_disk_low); }, upload_step);
+  merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, upload_step);
+  total.add_step(upload_step);
+  const bool is_refill_deferred =
+      upload_step.has_progressed && deferred_refill_step_count_ < max_deferred_refill_step_count;
+  deferred_refill_step_count_ = is_refill_deferred ? deferred_refill_step_count_ + 1 : 0;
   merge_step([&] { return segment_archiver_.verify_logged_segment(history_.get_log()); }, total);
   // A restore can also leave gaps, whose files become orphans only when the backfill ends.
   if (!history_.get_missing_ranges().empty() || segment_archiver_.get_segment_count() == 0) {
@@ -73,7 +80,7 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   }
   // The history of a wiped replica is empty until it has a snapshot.
   const auto run_refill_step = [&] {
-    return refill_.run_step(history_.get_missing_ranges().empty() &&
+    return refill_.run_step(!is_refill_deferred && history_.get_missing_ranges().empty() &&
                             segment_archiver_.get_segment_count() > 0);
   };
   if (history_.get_options().archives.size() >= min_verified_archive_count)

@@ -40,6 +40,7 @@ class HistoryMaintenance {
   std::shared_ptr<const CatalogRoot> certified_root_ = std::make_shared<const CatalogRoot>();
   ArchiveRefill refill_;
   uint64_t scrub_count_ = 0;
+  uint64_t deferred_refill_step_count_ = 0;
   bool has_removed_orphans_ = false;
 };
 

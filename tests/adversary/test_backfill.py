@@ -3,7 +3,7 @@
 import pytest
 
 from support.altered_history import audit_backfill_after_edit, audit_backfill_from_r0, submit_and_edit_history
-from support.history import SMALL_HISTORY, format_directories_option, get_history_metric
+from support.history import SMALL_HISTORY, format_directories_option, get_history_metric, submit_history
 from support.programs import run_program, wait_until
 
 
@@ -17,7 +17,6 @@ def test_edited_index_of_a_retry_is_outvoted(start_cluster):
 
 
 def test_host_does_not_confirm_the_edited_segment_that_it_has_uploaded(start_cluster, archives):
-    # The only snapshot lies inside the sealed segments, so the archive has all that a wiped replica lacks.
     cluster = start_cluster(replicas=5, settings=SMALL_HISTORY | {"snapshot_interval_entry_count": 1000})
     submit_and_edit_history(cluster, "edit_retry_index")
 
@@ -28,6 +27,12 @@ def test_host_does_not_confirm_the_edited_segment_that_it_has_uploaded(start_clu
     start_with_archive("r0")
     run_program("lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive", archives[0])
     wait_until(lambda: list(archives[0].glob(f"0*/{1:020}-*.frames")), "r0 has uploaded the first segment")
+    # These segments cover the latest snapshot, so the archive has all that a wiped replica lacks.
+    index = submit_history(cluster.connect_client("bank01"), "later", batch_count=6)[80][1].index
+    wait_until(
+        lambda: any(int(path.name[:20]) > index for path in archives[0].glob("0*/*.frames")),
+        "r0 has uploaded the later segments",
+    )
     wait_until(lambda: get_history_metric(cluster, "r0", "unarchived_segments") == 0, "r0 has uploaded all")
     cluster.stop_replica("r1")
     start_with_archive("r1")

@@ -230,10 +230,15 @@ def test_an_interrupted_upload_of_a_backlog_is_a_warning(retained, tmp_path, suf
     assert report["valid"] and f".{suffixes[-1]} is missing" in list_messages(report["warnings"]), report
 
 
-def test_a_disk_without_the_segment_does_not_excuse_its_missing_frames(retained, tmp_path):
+@pytest.mark.parametrize("keeps_first_frame", [False, True])
+def test_a_disk_without_the_segment_does_not_excuse_its_missing_frames(retained, tmp_path, keeps_first_frame):
     disk, archive, other_archive = retained.copy_sources(tmp_path, "r0", "a0", "a1")
     shutil.rmtree(disk / "history")
-    for path in sorted(disk.glob("log/*.log"))[:-1]:
+    paths = sorted(disk.glob("log/*.log"))[:-1]
+    if keeps_first_frame:
+        first_path = paths.pop(0)
+        os.truncate(first_path, list_frames(first_path)[0].end_offset)
+    for path in paths:
         path.unlink()
     [path] = list_segment_objects(archive, 2, "frames")
     path.unlink()

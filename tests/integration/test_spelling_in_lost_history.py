@@ -5,6 +5,7 @@ from datetime import datetime, timezone
 
 import pytest
 
+from adversary.attack_support import count_events
 from lemark import Transfer, UnavailableError
 from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
 from support.programs import wait_until
@@ -42,7 +43,14 @@ def test_normalized_retry_does_not_settle(cluster_without_history):
     assert submit_payment(cluster, "new").is_settled
     balance_options = ("balance", "--account=bank02", "--currency=EUR")
     expected_balance = cluster.run_json(*balance_options)["balance_minor"]
+    names = cluster.get_replica_names()
+    initial_count = count_events(cluster, names, "batch_refused_for_used_reference")
     # No replica has the original's receipt, so the retry gets no answer.
     with pytest.raises(UnavailableError):
         submit_payment(cluster, "rent", timeout=5)
-    assert cluster.run_json(*balance_options)["balance_minor"] == expected_balance
+    wait_until(
+        lambda: count_events(cluster, names, "batch_refused_for_used_reference") > initial_count,
+        "the retry is refused",
+    )
+    assert submit_payment(cluster, "after the retry").is_settled
+    assert cluster.run_json(*balance_options)["balance_minor"] == expected_balance + 1

@@ -29,9 +29,14 @@ def test_guard_directory_is_not_audited_as_an_archive(tmp_path):
         directory = cluster.directory / "data" / REPLICA_NAMES[0]
         submit_history(cluster.connect_client("bank01"), "old", batch_count=20)
         wait_until((directory / "snapshots/certified").exists, "the replica has a snapshot")
-        restart_processes(cluster, REPLICA_NAMES[0])
+        cluster.stop_replica(REPLICA_NAMES[0])
+        key_options = ("--key", next(cluster.directory.glob("keys/auditor*.pem")))
+        assert run_audit(cluster, directory, *key_options, "--save-result", tmp_path / "result")["valid"]
+        cluster.start_replica(REPLICA_NAMES[0])
         cluster.stop_all()
         assert (directory / "not-for-lemark-1.0.0").is_dir()
         snapshots = copy_directory(directory / "snapshots", tmp_path / "snapshots")
         assert run_audit(cluster, directory, "--from-snapshot", snapshots)["problems"] == []
-        assert len(run_audit(cluster, directory)["directories"]) == 1
+        assert run_audit(cluster, directory, *key_options, "--resume", tmp_path / "result")["problems"] == []
+        report = run_audit(cluster, directory)
+        assert len(report["directories"]) == 1 and report["warnings"] == []

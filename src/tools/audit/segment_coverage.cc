@@ -4,6 +4,7 @@
 #include "history/uploaded_ranges.h"
 #include "tools/audit/log_scan.h"
 #include "tools/audit/segment_files.h"
+#include "tools/audit/segment_objects.h"
 
 namespace lemark {
 namespace {
@@ -14,36 +15,39 @@ struct IncompleteSegment {
   bool has_frames = false;  // They are uploaded last, so no interrupted upload has left this segment.
 };
 
-// What the audited data directories show about the uploads of segments.
-struct UploadProgress {
-  IndexRange stored_range{UINT64_MAX, 0};  // The disks have no frames outside it.
-  std::vector<IndexRange> uploaded_ranges;
-};
-
-// Only the replica can check the MAC of a catalog entry. An entry never excuses frames that were not
-// verified.
-UploadProgress read_upload_progress(const std::vector<std::filesystem::path>& directories) {
-  UploadProgress progress;
-  for (const std::filesystem::path& directory : directories) {
-    const std::vector<StoredLogFile> files = list_stored_log_files(directory);
-    auto& [first_index, last_index] = progress.stored_range;
-    if (!files.empty()) first_index = std::min(first_index, files.front().first_index);
-    last_index = std::max(last_index, read_last_frame_id(files).index);
-    SegmentFiles(directory, ObjectKind::frames)
-        .visit_files({1, UINT64_MAX}, [&progress](const SegmentFile& file) {
-          if (!is_archived_object(file.path))
-            progress.stored_range.first_index =
-                std::min(progress.stored_range.first_index, file.range.first_index);
-        });
-    std::ranges::copy(read_uploaded_ranges(directory), std::back_inserter(progress.uploaded_ranges));
-  }
-  return progress;
-}
-
 // Requires `range` to start at or after every range of `ranges`, which stay disjoint and not adjacent.
 void merge_range(IndexRange range, std::vector<IndexRange>& ranges) {
   if (ranges.empty() || range.first_index > ranges.back().last_index + 1) return ranges.push_back(range);
   ranges.back().last_index = std::max(ranges.back().last_index, range.last_index);
+}
+
+// True if the logs and the local segments of `directories` have intact frames for all of `range`.
+bool has_stored_frames(const std::vector<std::filesystem::path>& directories, IndexRange range) {
+  std::vector<IndexRange> frame_ranges;
+  const auto add_frame = [&](const SharedFrame& frame) {
+    frame_ranges.push_back({frame->header.first_index, frame->header.get_last_id().index});
+  };
+  for (const std::filesystem::path& directory : directories) {
+    const std::vector<StoredLogFile> files = list_stored_log_files(directory);
+    for (auto file = files.begin(); file != files.end() && file->first_index <= range.last_index; ++file) {
+      if (file + 1 != files.end() && file[1].first_index <= range.first_index) continue;
+      scan_stored_log_file(*file, [&](const LogRecord& record) {
+        if (const auto* frame = std::get_if<SharedFrame>(&record)) add_frame(*frame);
+        return true;
+      });
+    }
+    SegmentFiles(directory, ObjectKind::frames).visit_files(range, [&](const SegmentFile& file) {
+      if (is_archived_object(file.path)) return;
+      if (const FramesObject object = read_frames_object(file); object.error.empty())
+        std::ranges::for_each(object.frames, add_frame);
+    });
+  }
+  std::ranges::sort(frame_ranges, {}, &IndexRange::first_index);
+  LogIndex next_index = range.first_index;
+  for (const IndexRange frame_range : frame_ranges) {
+    if (frame_range.contains_index(next_index)) next_index = frame_range.last_index + 1;
+  }
+  return next_index > range.last_index;
 }
 
 // Returns the path of an object that the segment lacks, or an empty path.
@@ -102,14 +106,19 @@ void check_segment_coverage(const std::filesystem::path& directory, IndexRange r
   LogIndex last_index = complete_ranges.empty() ? 0 : complete_ranges.back().last_index;
   for (const IncompleteSegment& segment : incomplete_segments)
     last_index = std::max(last_index, segment.range.first_index);
-  std::optional<UploadProgress> progress;
+  // Only the replica can check the MAC of a catalog entry. An entry never excuses frames that were not
+  // verified.
   const auto is_awaiting_upload = [&](IndexRange segment_range) {
-    if (!progress) progress = read_upload_progress(other_directories);
-    return intersect_ranges(progress->stored_range, segment_range) == segment_range &&
-           std::ranges::all_of(progress->uploaded_ranges, [&](IndexRange uploaded) {
-             const IndexRange overlap = intersect_ranges(uploaded, segment_range);
-             return overlap.first_index > overlap.last_index || is_covered(overlap);
-           });
+    const auto is_unaffected = [&](IndexRange uploaded) {
+      const IndexRange overlap = intersect_ranges(uploaded, segment_range);
+      return overlap.first_index > overlap.last_index || is_covered(overlap);
+    };
+    return std::ranges::all_of(other_directories,
+                               [&](const std::filesystem::path& other_directory) {
+                                 return std::ranges::all_of(read_uploaded_ranges(other_directory),
+                                                            is_unaffected);
+                               }) &&
+           has_stored_frames(other_directories, segment_range);
   };
   for (const auto& [segment_range, description, has_frames] : incomplete_segments) {
     const IndexRange audited_range = intersect_ranges(segment_range, range);

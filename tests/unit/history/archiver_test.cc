@@ -332,6 +332,35 @@ TEST_F(ArchiveChangeTest, RefillWaitsForAThirdArchiveThatIsDown) {
   expect_all_segments("/archive2");
 }
 
+TEST_F(ArchiveChangeTest, UploadsPrecedeTheRefill) {
+  configure_archives({0, 1});
+  replica_.history->seal_segment();
+  run_maintenance();
+  replica_.registry->adopt_archive(*archives_[1]);
+  replica_.seal_segments();
+  HistoryMaintenance maintenance(*replica_.history, *replica_.registry, 0, 0);
+  ASSERT_GT(replica_.get_totals().unarchived_count, 1);
+  while (replica_.get_totals().unarchived_count > 0) {
+    ASSERT_TRUE(maintenance.run_step(false).has_progressed);
+    ASSERT_GE(maintenance.get_refill_count(), replica_.get_totals().segment_count);
+  }
+  while (maintenance.run_step(false).has_progressed) continue;
+  EXPECT_EQ(maintenance.get_refill_count(), 0);
+}
+
+TEST_F(ArchiveChangeTest, MarkerIsRenewedAfterTheSegmentCountHasFallen) {
+  configure_archives({0, 1});
+  replica_.seal_segments();
+  run_maintenance();
+  const DirectoryImage clone = file_system_.copy_directory("/archive1");
+  // As after a wipe, this catalog has fewer archived segments than the marker's generation.
+  Catalog catalog(file_system_, "/data/other-catalog", Digest{}, 4);
+  catalog.put_record(*replica_.history->get_store().get_catalog().find_record_at(0));
+  replica_.registry->verify_archive(*archives_[1], catalog);
+  file_system_.restore_directory("/archive1", clone);
+  EXPECT_ERROR(replica_.registry->verify_archive(*archives_[1], catalog), unavailable, "adopt-archive");
+}
+
 TEST_F(ArchiveChangeTest, OutageOfOneTargetDoesNotStopTheRefillOfAnother) {
   configure_archives({0, 1, 2});
   replica_.seal_segments();
