@@ -10,6 +10,6 @@
 
 **Cost.** The adopted segments have one copy until a second archive is added and filled. Payments still wait for the backfill down to the lost segment.
 
-**What remains.** A lost segment that no certified catalog covers stays a gap.
+**What remains.** A lost segment that no certified catalog covers stays a gap: `test_lost_uncertified_segment.py`.
 
-**Test.** `test_recovery_without_a_segment.py`, which was an expected failure. It also waits until the catalog covers the segment.
+**Test.** `test_recovery_without_a_segment.py`, which was an expected failure. It also waits until the catalog covers the segment, and allows 40 s instead of 10 s, since every source must first fail twice. It fails without the fix.

@@ -1,39 +1,12 @@
 """With one archive, a replica adopts the certified catalog once its backfill stops at a lost segment."""
 
-import shutil
 import uuid
 
-from support.governance import run_transfer, sign_proposal
-from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
-from support.programs import wait_until
-from support.recovery import finish_recovery, prepare_recovery
-
-NAMES = ["r3", "r4", "r5"]
+from support.governance import run_transfer
+from support.lost_segment import recover_without_segment
 
 
 def test_new_uuid_settles_after_a_recovery_without_an_old_segment(start_cluster, archives):
-    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
-    # The second catalog covers at least two segments.
-    for catalog_count in (1, 2):
-        submit_history(cluster.connect_client("bank01"), f"old{catalog_count}", batch_count=10)
-        wait_until(
-            lambda: cluster.get_metric("r0", "lemark_events_total", event="catalog_saved") >= catalog_count,
-            "r0 has saved a certified catalog",
-        )
-    wait_until_evicted(cluster)
-    disk = cluster.directory / "data/r0"
-    wait_until(lambda: min(int(path.stem) for path in disk.glob("log/*.log")) > 400, "it is trimmed")
-    cluster.stop_all()
-    for path in archives[0].glob("0*/*.frames"):
-        if int(path.name[:20]) <= 100 <= int(path.name[21:41]):
-            path.unlink()
-    shutil.rmtree(cluster.directory / "traces")
-    (cluster.directory / "traces").mkdir()
-    prepare_recovery(cluster, [disk, archives[0]], NAMES, "--allow-damage").check_returncode()
-    sign_proposal(cluster, cluster.directory / "recovery-r3.toml")
-    finish_recovery(cluster, "r3").check_returncode()
-    cluster.start_replica("validator")
-    for name in NAMES:
-        cluster.run_command("cluster", "start", "--replica", name, format_directories_option(archives[:1]))
+    cluster = recover_without_segment(start_cluster, archives, keeps_catalog=True)
     result = run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), "--timeout", 40)
     assert result.returncode == 0, result.stderr

@@ -1,0 +1,39 @@
+"""A disaster recovery with one archive, which lacks the frames of an old segment."""
+
+import shutil
+
+from support.governance import sign_proposal
+from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
+from support.programs import wait_until
+from support.recovery import finish_recovery, prepare_recovery
+
+NAMES = ["r3", "r4", "r5"]
+
+
+def recover_without_segment(start_cluster, archives, keeps_catalog):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    # The second catalog covers at least two segments.
+    for catalog_count in (1, 2):
+        submit_history(cluster.connect_client("bank01"), f"old{catalog_count}", batch_count=10)
+        wait_until(
+            lambda: cluster.get_metric("r0", "lemark_events_total", event="catalog_saved") >= catalog_count,
+            "r0 has saved a certified catalog",
+        )
+    wait_until_evicted(cluster)
+    disk = cluster.directory / "data/r0"
+    wait_until(lambda: min(int(path.stem) for path in disk.glob("log/*.log")) > 400, "it is trimmed")
+    cluster.stop_all()
+    if not keeps_catalog:
+        (disk / "history/certified-catalog").unlink()
+    for path in archives[0].glob("0*/*.frames"):
+        if int(path.name[:20]) <= 100 <= int(path.name[21:41]):
+            path.unlink()
+    shutil.rmtree(cluster.directory / "traces")
+    (cluster.directory / "traces").mkdir()
+    prepare_recovery(cluster, [disk, archives[0]], NAMES, "--allow-damage").check_returncode()
+    sign_proposal(cluster, cluster.directory / "recovery-r3.toml")
+    finish_recovery(cluster, "r3").check_returncode()
+    cluster.start_replica("validator")
+    for name in NAMES:
+        cluster.run_command("cluster", "start", "--replica", name, format_directories_option(archives[:1]))
+    return cluster
