@@ -14,3 +14,15 @@ A test that a fix changes is checked by an independent tester (a model) who did 
 | `test_refill_during_outage.py` | It waits for 120 s instead of 10 s | Unchanged. Without the fix the refill never ends, and 10 s only kept the expected failure short |
 | The backlog scenarios, `test_command_contracts.py`, `test_stale_lookups.py`, `test_mistyped_empty_bucket.py` | As strict, or stricter | |
 | The scenario `new_leader_does_not_follow_one_member_during_clock_step` | Narrowed to two unstepped voters | The dropped case is an expected failure |
+
+## Archives, the audit and slow links
+
+| Test | Verdict | Then |
+|---|---|---|
+| `test_damaged_log_tail.py`, `test_disk.py`, `test_refill_during_outage.py`, `test_mixed_versions.py`, `clock_steps.py` | As strict | |
+| `test_clone_of_an_archive.py`, `test_backfill.py` | As strict, but Btrfs and the path through an archive were missing | Both are added, and failed without their fixes |
+| `test_mistyped_empty_bucket.py` | Stricter, but no test had a remote URL with `allow_local_archives` | `BucketGuardTest` has |
+| `test_first_release_audit.py` | It checked only the exit status of a full audit | A second test requires one directory, no warning, and valid partial audits |
+| `test_spelling_in_lost_history.py` | A slow cluster could pass it | It requires the refusal's counter, and reads the balance after another payment |
+| `test_backup_after_a_restore_over_existing_files_is_valid` | It audits only after a start | A second test audits overlapping files before one |
+| `test_slow_links.py` | Weaker: 120 s instead of 12 s for a catch-up, and one large batch instead of several | Both stricter forms were run once on a loaded host. The site's catch-up exceeded 12 s, and three large batches in a row made the followers distrust the leader |

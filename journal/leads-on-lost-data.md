@@ -42,5 +42,8 @@ Independent testers (models) of the history, storage, known issues, operator's t
 
 ## Not run
 
+From a review of the code: a lost last frame whose size equals that of another disk's certificates may pass a recovery without consent; an S3 server that sends no `Last-Modified` gets no refill after the upgrade;
+and nothing removes or counts `*.frames.orphaned`.
+
 Archives of over 10 million entries that are downloaded in part, an archive that is moved into a data directory before an audit, and a rollback of one volume that holds all three directories.
 The leads on traces, on a leader that cannot read its log and on pool threads that wait for a catalog page concern verdicts and outages, not stored data.
