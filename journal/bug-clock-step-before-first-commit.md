@@ -9,4 +9,4 @@ uncommitted, and once the clocks were correct, a follower held them back for goo
 
 **Fix.** Until something has committed, the leader uses the time of the log with which its term began. Nothing limits the time of a ledger's first entry.
 
-**Test.** That seed of `lemark-sim`, as long as no other change alters its run.
+**Test.** The scenario `clock_step_before_the_first_commit_expires_nothing`.

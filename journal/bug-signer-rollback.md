@@ -34,8 +34,7 @@ So receipts, logs and verifiers are unchanged. A key holder that breaks the rule
 |---|---|
 | A new ledger or replica, also after a disaster recovery | `keygen` writes the first record. An unused state without one is unconfirmed, since a machine can be reverted to before its first start |
 | The first start after an upgrade | Unconfirmed. Earlier builds certify its nonce as they do that of a lost state. It sends them no vote or co-signature |
-| One replica | It confirms itself: no other disk has what it lost. One that is reverted to a time when it was the only replica does so too |
-| Two voters, or one with learners | No majority of others exists, so an operator confirms |
+| One or two voters | No majority of others exists, so an operator confirms |
 | A change of the voters | The rule holds for each voter set. Learners are confirmed like voters |
 | A forgotten vote | No quorum rests on the second one. After the nonce, the first cannot complete a majority, because its ballot is behind the marks of one |
 | A forgotten leadership | Voters repeat their vote of a term on request, which would elect the replica again, with another log. So they repeat it to an unconfirmed candidate only if they granted it to that process |
@@ -57,6 +56,25 @@ seven for k = 3. No k above 3 is possible, since four reverted replicas can be a
 **What the proof covers.** One replica, rolled back to any state any number of times, with every other fault. It assumes that no operator confirms that replica.
 
 **Tests.** `tests/scenario/scripts/rollback_scenarios.cc`, `tests/integration/test_rollback_across_reboot.py`, the simulator's `fault.reverted_disk`, and seven mutants of the specification.
+
+A review of this fix found that [an earlier build](bug-reverted-to-earlier-build.md), [a lone replica](bug-lone-replica-confirmed-itself.md) and
+[an outdated record](bug-outdated-volatile-record.md) evaded it, and that the validator [charged a correct voter](bug-late-candidate-charges-voter.md).
+
+**Review of the changed tests.** The same tester read every test that the fix had changed. The specification and the validator were not loosened. But a simulated
+crash is a power loss, so some negative assertions had become true for a second reason.
+
+| Verdict | Action |
+|---|---|
+| Weaker: `any_four_resume_after_power_loss_and_three_do_not`, `signer_behind_its_own_cosignature_is_lost`, `partition_damaged_signer`, `vote_survives_power_loss`, `election_needs_majority_of_each_voter_set` | Each confirms its restarted replicas before the negative assertion |
+| Weaker: the disaster seeds confirmed every replica | They confirm only a bare majority that has not resumed |
+| Partly weaker: a confirmation could hide a kill that counts as a reboot | The simulator fails any unconfirmed start whose record it has not erased |
+| `VerdictTest.IsIncompleteWhile...` did not check where it cuts its recording | It does |
+| Four new mutants accept a failure of any promise | Unchanged: which promise a random walk breaks first depends on its seed |
+| The fault suite's power loss keeps the volatile record | Unchanged. The simulator and the integration tests erase it |
+| All others are as strict | None |
+
+The review also found that `confirm-state` stopped at the first replica that failed, and hid those that it had confirmed. It continues and reports each:
+`test_confirmation_continues_after_a_replica_that_is_down`.
 
 ## Open: a snapshot with memory
 

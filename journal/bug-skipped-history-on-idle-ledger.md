@@ -10,5 +10,5 @@
 
 **Test.** The scenario `idle_replica_indexes_the_commits_that_it_has_skipped`.
 
-**Other leads about outages.** Reproduced in the simulator: no election succeeds while every sync takes 2.5 s, because the election's timeout stops growing at 8 times `election_timeout`. The limit is 32, which `election_succeeds_although_every_sync_takes_seconds` tests.
+**Other leads about outages.** Reproduced in the simulator: no election succeeds while every sync takes 2.5 s, because the election's timeout stops growing at 8 times `election_timeout`. The limit is 32, which `election_succeeds_although_every_sync_takes_seconds` tests. After a long stall, an election can therefore wait 14.4 s instead of 3.6 s.
 Not investigated: starved history threads, and correct origins that are throttled for stale batches.

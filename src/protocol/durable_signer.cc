@@ -148,8 +148,7 @@ void DurableSigner::confirm_state() {
   if (consensus_.can_confirm_signer()) {
     consensus_.confirm_signer();
     spdlog::info("the cluster has confirmed the signer state");
-  } else if (!vouch_callbacks_.empty() || configurations_.get_latest()->replicas.size() == 1) {
-    // No other disk holds anything that a ledger's only replica has lost.
+  } else if (!vouch_callbacks_.empty()) {
     consensus_.vouch_for_signer();
     spdlog::warn("accepting the signer state without a confirmation by the cluster");
     runtime_.environment.increment_counter("signer_vouched_for");

@@ -94,6 +94,7 @@ struct ReplicaComponents final : LocalConditions {
   AnswerSteps answer_steps{consensus};
   LedgerClock ledger_clock{runtime.environment.get_wall_time(), runtime.environment.get_monotonic_time()};
 
+  ReplicaSet reverted_peers = 0;  // Those whose earlier build has been logged.
   PeerThrottle peer_throttle{runtime};
   Messenger messenger{runtime, consensus, configurations, peer_throttle};
   SignatureChecks signatures{runtime, consensus, configurations};

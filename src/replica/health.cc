@@ -54,9 +54,13 @@ std::string describe_health_problem(const ReplicaComponents& components) {
         format_transaction_id(consensus.get_signer_state().mark));
   }
   if (consensus.is_signer_unconfirmed()) {
-    return "the signer state is unconfirmed after a reboot; waiting for a majority of the voters other than "
-           "this "
-           "replica. If too few can run and no disk was restored, run: lemark replica confirm-state";
+    return fmt::format(
+        "the signer state is unconfirmed after a reboot; waiting for a majority of the voters other than "
+        "this "
+        "replica. If too few can run and no disk was restored, run: lemark replica confirm-state --replica "
+        "{} "
+        "--no-disk-was-restored",
+        format_replica_name(consensus.get_self()));
   }
   if (components.leader_monitor.get_leader() == no_replica) return "no leader is known";
   if (!consensus.can_answer() || consensus.get_commit_id().term < consensus.get_term()) {

@@ -57,7 +57,9 @@ Signer::Signer(FileSystem& file_system, const std::filesystem::path& directory,
   state_ = std::make_unique<State>(State{std::move(key_file), key, record,
                                          StateFile(file_system, directory, key.get_public_key(), latest)});
   const auto& state = get_initial_state();
-  state_->is_confirmed = !state || latest.state || !is_recorded;
+  state_->is_confirmed = !state || !is_recorded || record.contains_state(*state);
+  // A record that has missed saves would confirm a rollback to its own state.
+  if (!is_confirmed() && latest.state) state_->volatile_record.erase_states();
   if (state && is_confirmed()) state_->volatile_record.store_state(*state);
 }
 
@@ -74,6 +76,7 @@ void Signer::confirm_state(const SignerState& saved_state) {
 }
 bool Signer::has_attachments() const { return state_->state_file.has_attachments(); }
 void Signer::save_state(const SignerState& state, const StateAttachment& attachment) {
+  if (is_confirmed()) state_->volatile_record.store_pending_state(state);
   state_->state_file.write_state(state, attachment);
   if (is_confirmed()) state_->volatile_record.store_state(state);
 }

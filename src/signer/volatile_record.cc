@@ -7,6 +7,12 @@
 #include "common/text.h"
 
 namespace lemark {
+namespace {
+
+// The file has two slots: the saved state, and the pending one.
+size_t get_slot_size() { return encode_fields(SignerState{}, Digest{}).size(); }
+
+}  // namespace
 
 VolatileRecord::VolatileRecord(std::shared_ptr<File> file, const SigningKey& key)
     : file_(std::move(file)),
@@ -16,18 +22,34 @@ Digest VolatileRecord::compute_tag(const SignerState& state) const {
   return compute_sha256({tag_key_, encode_fields(state)});
 }
 
-std::optional<SignerState> VolatileRecord::load_state() const {
+std::optional<SignerState> VolatileRecord::load_slot(size_t slot_index) const {
   if (!file_) return std::nullopt;
-  Bytes content(encode_fields(SignerState{}, Digest{}).size());
-  file_->read_at(0, content);
+  Bytes content(get_slot_size());
+  file_->read_at(slot_index * content.size(), content);
   ByteReader reader(content);
   const auto state = reader.read_value<SignerState>();
   return reader.read_value<Digest>() == compute_tag(state) ? std::optional(state) : std::nullopt;
 }
 
+std::optional<SignerState> VolatileRecord::load_state() const { return load_slot(0); }
+
+bool VolatileRecord::contains_state(const SignerState& state) const {
+  return load_slot(0) == state || load_slot(1) == state;
+}
+
 // A kill does not tear a write within one page.
 void VolatileRecord::store_state(const SignerState& state) {
-  if (file_) file_->write_at(0, encode_fields(state, compute_tag(state)));
+  const Digest tag = compute_tag(state);
+  if (file_) file_->write_at(0, encode_fields(state, tag, state, tag));
+}
+
+void VolatileRecord::store_pending_state(const SignerState& state) {
+  const Bytes slot = encode_fields(state, compute_tag(state));
+  if (file_) file_->write_at(slot.size(), slot);
+}
+
+void VolatileRecord::erase_states() {
+  if (file_) file_->write_at(0, Bytes(2 * get_slot_size()));
 }
 
 std::shared_ptr<File> open_volatile_record_file(const std::filesystem::path& directory,

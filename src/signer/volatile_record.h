@@ -16,8 +16,14 @@ class VolatileRecord {
   std::optional<SignerState> load_state() const;
   // Call it once `state` is durable, and before anything relies on it.
   void store_state(const SignerState& state);
+  // Call it before `state` is written, since a kill can precede store_state.
+  void store_pending_state(const SignerState& state);
+  // False if `state` was saved without this record, as by an earlier build.
+  bool contains_state(const SignerState& state) const;
+  void erase_states();
 
  private:
+  std::optional<SignerState> load_slot(size_t slot_index) const;
   Digest compute_tag(const SignerState& state) const;
 
   std::shared_ptr<File> file_;

@@ -4,7 +4,7 @@ import json
 
 from support.history import check_receipts, submit_history
 from support.programs import wait_until
-from support.rollback import reboot_replicas, roll_back_after_transfers
+from support.rollback import read_balance, reboot_replicas, roll_back_after_transfers
 
 
 def test_replica_rolled_back_across_a_reboot_hides_no_receipted_transfer(cluster):
@@ -52,3 +52,29 @@ def test_bare_majority_resumes_after_a_reboot_once_an_operator_confirms(cluster)
     cluster.wait_until_healthy("r0", "r1")
     assert cluster.run_json(*command, "--no-disk-was-restored") == {"confirmed": []}
     check_receipts(cluster, "r0", history)
+
+
+def test_only_replica_resumes_after_a_reboot_once_an_operator_confirms(start_cluster):
+    """Its disks may be from before the ledger gained other replicas."""
+    cluster = start_cluster(replicas=1)
+    history = submit_history(cluster.connect_client("bank01"), "before", batch_count=1)
+    reboot_replicas(cluster, "r0")
+    cluster.start_replica("r0")
+    assert read_balance(cluster, "r0") is None
+    command = ("replica", "confirm-state", "--replica", "r0", "--no-disk-was-restored")
+    result = cluster.run_command("cluster", "up", "--timeout", 1, check=False)
+    assert result.returncode != 0 and " ".join(command) in result.stderr
+    assert cluster.run_json(*command) == {"confirmed": ["r0"]}
+    cluster.wait_until_healthy()
+    check_receipts(cluster, "r0", history)
+
+
+def test_confirmation_continues_after_a_replica_that_is_down(cluster):
+    reboot_replicas(cluster, "r0", "r1", "r2")
+    for name in ("r1", "r2"):
+        cluster.start_replica(name)
+    command = ("replica", "confirm-state", "--replica", "r0", "r1", "r2", "--no-disk-was-restored")
+    result = cluster.run_command(*command, check=False)
+    assert result.returncode != 0 and "r0 is not confirmed" in result.stderr
+    assert result.stdout.splitlines() == ["r1 is confirmed", "r2 is confirmed"]
+    cluster.wait_until_healthy("r1", "r2")

@@ -181,6 +181,11 @@ void SimulatedHost::revert_disk(const DiskSnapshot& snapshot) {
   disk_.revert_directory(options_.signer_directory, snapshot.signer);
 }
 
+void SimulatedHost::erase_volatile_record() {
+  memory_.restore_directory("/", {});
+  may_lack_volatile_record_ = true;
+}
+
 void SimulatedHost::vouch_for_signer() {
   if (!is_signer_stale_)
     post_call([](Replica& replica) { replica.vouch_for_signer([](const Result<bool>&) {}); });
@@ -311,6 +316,12 @@ void SimulatedHost::record_event(const TraceEvent& event) {
       --scheduled_crash_->remaining_event_count == 0) {
     throw ProcessCrash{};
   }
+  // An operator's confirmation would otherwise hide a kill that counts as a reboot.
+  if (event.step == Step::suspect_signer && !may_lack_volatile_record_)
+    throw SimulationFailure(
+        fmt::format("r{} starts unconfirmed although its volatile record was not erased", options_.id));
+  if (event.step == Step::confirm_signer || event.step == Step::vouch_for_signer)
+    may_lack_volatile_record_ = false;
 }
 
 }  // namespace lemark::simulation

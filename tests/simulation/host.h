@@ -99,7 +99,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   bool is_signer_stale() const { return is_signer_stale_; }
   // The operator's statement that no disk was restored. Does nothing if that would be false.
   void vouch_for_signer();
-  void erase_volatile_record() { memory_.restore_directory("/", {}); }
+  void erase_volatile_record();
 
   uint64_t get_step_count(Step step) const { return step_counts_.at(static_cast<size_t>(step)); }
 
@@ -159,6 +159,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   uint64_t start_count_ = 0;
   bool is_damaged_ = false;
   bool is_signer_stale_ = false;
+  bool may_lack_volatile_record_ = false;  // From its erasure until a confirmation.
   bool was_disk_limited_ = false;
   bool was_data_corrupted_ = false;
   std::array<uint64_t, 256> step_counts_{};

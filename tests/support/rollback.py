@@ -1,5 +1,8 @@
 """Rolls the directories of one replica back in place, as reverting its virtual machine does."""
 
+import json
+import os
+import shutil
 from pathlib import Path
 
 from support.history import submit_history
@@ -24,10 +27,41 @@ def reboot_replicas(cluster, *names):
         path.unlink()
 
 
-def roll_back_after_transfers(cluster, should_reboot, should_move=False, includes_memory=False):
+def take_snapshot(cluster, name):
+    """Hard links keep each file's inode and creation time, as a snapshot of the volume does."""
+    link_directory = cluster.directory / "snapshot"
+    link_directory.mkdir()
+    snapshot = {}
+    for index, path in enumerate(list_replica_files(cluster, name)):
+        os.link(path, link_directory / str(index))
+        snapshot[path] = (link_directory / str(index), path.read_bytes())
+    return snapshot
+
+
+def revert_to_snapshot(cluster, name, snapshot):
+    for parent in ("data", "signers", "traces"):
+        for path in (cluster.directory / parent / name).iterdir():
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+    for path, (link_path, content) in snapshot.items():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        link_path.rename(path)
+        path.write_bytes(content)
+
+
+def read_balance(cluster, name, timeout_seconds=6):
+    """Returns the balance of bank02 on replica `name`, or None if it gives no answer in time."""
+    options = ("--account", "bank02", "--currency", "EUR", "--replica", name, "--json")
+    result = cluster.run_command("balance", *options, "--timeout", timeout_seconds, check=False)
+    return json.loads(result.stdout)["balance_minor"] if result.returncode == 0 else None
+
+
+def roll_back_after_transfers(cluster, should_reboot, should_move=False, includes_memory=False, program=None):
     """r0 and r1 commit transfers without r2. Then r0 is rolled back, and runs with r2 alone.
 
-    Returns the history of those transfers."""
+    r0 starts with `program`, or this build. Returns the history of those transfers."""
     cluster.expect_violation = True
     client = cluster.connect_client("bank01")
     submit_history(client, "before", batch_count=1)
@@ -52,6 +86,6 @@ def roll_back_after_transfers(cluster, should_reboot, should_move=False, include
     if should_move:
         signer_directory = cluster.directory / "signers/r0"
         signer_directory.symlink_to(signer_directory.rename(cluster.directory.absolute() / "signers/moved"))
-    for name in ("r0", "r2"):
-        cluster.start_replica(name)
+    cluster.start_replica("r0", program=program)
+    cluster.start_replica("r2")
     return history

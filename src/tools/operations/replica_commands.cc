@@ -91,14 +91,21 @@ void run_confirm_state(const ReplicaCommandOptions& options) {
   for (const std::string& name : options.replica_names) replicas.insert(client.find_replica(name));
   std::vector<std::string> confirmed_names;
   std::vector<std::string> lines;
+  std::vector<std::string> failures;
   for (const ReplicaId id : replicas) {
-    const bool was_unconfirmed = client.confirm_signer_state(id);
+    const Result<bool> result = capture_error([&] { return client.confirm_signer_state(id); });
+    if (const auto* error = std::get_if<Error>(&result)) {
+      failures.push_back(fmt::format("r{} is not confirmed: {}", id, error->what()));
+      continue;
+    }
+    const bool was_unconfirmed = std::get<bool>(result);
     if (was_unconfirmed) confirmed_names.push_back(format_replica_name(id));
     lines.push_back(fmt::format(
         "r{} {}", id,
         was_unconfirmed ? "is confirmed" : "is unchanged: its state is confirmed already, or lost"));
   }
   print_result(options, {{"confirmed", confirmed_names}}, fmt::format("{}", fmt::join(lines, "\n")));
+  if (!failures.empty()) throw_error(ErrorCode::unavailable, "{}", fmt::join(failures, "; "));
 }
 
 void run_resume(const ReplicaCommandOptions& options) {

@@ -60,6 +60,21 @@ LEMARK_SCENARIO(start_with_wrong_clocks_expires_nothing, 3) {
   require_settlement_at(script, {});
 }
 
+LEMARK_SCENARIO(clock_step_before_the_first_commit_expires_nothing, 3) {
+  script.start_replicas(3);
+  script.drop_messages<CoSignature>(all_replicas);
+  script.elect_leader(0);
+  script.wait_for_step(1, Step::cosign_checkpoint);
+  script.crash_replicas(all_replicas, CrashKind::kill);
+  set_clock_offsets(script, all_replicas, year);
+  script.start_processes(all_replicas);
+  script.run_for(3s);
+  LEMARK_REQUIRE(script.get_status(0).commit_index == 0 && script.get_status(0).last_index > 1);
+  set_clock_offsets(script, all_replicas, {});
+  script.clear_message_rules();
+  require_settlement_at(script, {});
+}
+
 LEMARK_SCENARIO(one_member_does_not_confirm_clock_step, 3) {
   script.start_cluster(3);
   script.commit_batch(make_member_batch(script, "bank02", {}));

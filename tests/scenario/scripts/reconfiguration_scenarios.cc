@@ -66,6 +66,7 @@ LEMARK_SCENARIO(election_needs_majority_of_each_voter_set, 5) {
   wait_for_last_index(script, new_voters, script.get_status(0).last_index);
   script.crash_replicas(make_set({0}));
   script.start_processes(make_set({0}));
+  script.vouch_for_signers(make_set({0}));
   script.run_for(5s);
   LEMARK_REQUIRE(count_steps(script, new_voters | make_set({0}), Step::become_leader) == 1);
   script.commit_transfer(make_set({1, 2}));

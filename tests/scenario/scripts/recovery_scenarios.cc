@@ -36,6 +36,7 @@ static void partition_damaged_signer(Script& script, DataDamage damage, bool res
   script.heal_network();
   script.get_network().isolate_group(group);
   script.start_processes(group);
+  script.vouch_for_signers(group);
   require_group_is_silent(script, group);
   LEMARK_REQUIRE(script.get_status(3).role == "recovering" && !script.read_status(3, id));
 
@@ -77,6 +78,7 @@ LEMARK_SCENARIO(any_four_resume_after_power_loss_and_three_do_not, 35) {
 
   const ReplicaSet minority = majority & (majority - 1);
   script.start_processes(minority);
+  script.vouch_for_signers(minority);
   require_group_is_silent(script, minority);
   script.start_processes(majority);
   script.vouch_for_signers(majority);
@@ -250,7 +252,8 @@ LEMARK_SCENARIO(signer_behind_its_own_cosignature_is_lost, 3) {
   script.get_cluster().get_trace_monitor().discard_trace(1);
   script.start_processes(make_set({1}));
   script.wait_until([&] { return script.get_counter("signer_behind_own_signature") == 1; });
-  LEMARK_REQUIRE(!script.read_settled_count(1));
+  script.vouch_for_signers(make_set({1}));
+  LEMARK_REQUIRE(!script.read_settled_count(1) && script.get_status(1).role == "recovering");
   script.start_processes(make_set({2}));
   script.vouch_for_signers(make_set({2}));
 }

@@ -144,10 +144,14 @@ LEMARK_SCENARIO(rebooted_follower_completes_no_certificate, 3) {
   script.wait_until([&] { return script.read_settled_count(1) == 2; });
 }
 
-LEMARK_SCENARIO(only_replica_resumes_after_power_loss, 1) {
+// Its disk may be from before the ledger gained other replicas.
+LEMARK_SCENARIO(only_replica_resumes_after_power_loss_once_confirmed, 1) {
   script.start_cluster(1);
   script.crash_replicas(all_replicas);
   script.start_processes(all_replicas);
+  require_group_is_silent(script, make_set({0}));
+  LEMARK_REQUIRE(is_unconfirmed(script, 0));
+  script.vouch_for_signers(all_replicas);
   script.commit_transfer();
 }
 
@@ -163,8 +167,12 @@ LEMARK_SCENARIO(new_ledger_without_volatile_records_needs_five_of_seven, 3) {
 
 // To r2, as after its upgrade, the peers read no message of an unconfirmed replica.
 LEMARK_SCENARIO(outdated_peers_confirm_rebooted_replica_and_never_count_it, 3) {
-  script.start_cluster(3);
-  script.get_host(2).set_outdated_peers(make_set({0, 1}), salted_format_version);
+  script.start_replicas(3);
+  for (const ReplicaId replica : {0, 1, 2})
+    script.get_host(replica).set_outdated_peers(make_set({0, 1}), salted_format_version);
+  script.elect_leader(0);
+  script.commit_transfer();
+  script.wait_until_converged();
   script.crash_replicas(make_set({1}), CrashKind::kill);
   script.crash_replicas(make_set({2}));
   script.hold_messages<UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote, UnconfirmedCoSignature,

@@ -47,8 +47,18 @@ std::unique_ptr<SimulatedCluster> start_with_power_losses(const Disaster& disast
     host.start_process();
   }
   // A replica that misses the first certificate has a lost signer state, which can leave a bare majority.
-  for (const ReplicaId id : list_replica_ids(cluster->get_replicas()))
-    cluster->get_host(id).vouch_for_signer();
+  const std::vector<ReplicaId> ids = list_replica_ids(cluster->get_replicas());
+  const auto is_healthy = [&](ReplicaId id) {
+    return cluster->get_host(id).is_running() && cluster->get_host(id).get_status().is_healthy;
+  };
+  if (cluster->get_context().run_until([&] { return std::ranges::all_of(ids, is_healthy); }, 10s))
+    return cluster;
+  ReplicaSet usable_replicas = 0;
+  for (const ReplicaId id : ids) {
+    SimulatedHost& host = cluster->get_host(id);
+    if (host.is_running() && host.get_status().role != "recovering") usable_replicas |= to_replica_set(id);
+  }
+  vouch_for_bare_majority(*cluster, usable_replicas);
   return cluster;
 }
 

@@ -1,6 +1,7 @@
 #include "signer/signer.h"
 
 #include "common/temporary_directory.h"
+#include "signer/volatile_record.h"
 #include "testing/error_matchers.h"
 #include "testing/fault_sweep.h"
 #include "testing/test_genesis.h"
@@ -68,6 +69,24 @@ TEST_F(SignerTest, StateThatLacksARecordedPromiseIsLost) {
   // A kill can leave the state ahead of the record, also with a lowered mark.
   for (const SignerState& state : {latest, SignerState{3, 2, {2, 10}, {2, 20}}, make_state(4)})
     EXPECT_EQ(load_after_rollback(state), state);
+}
+
+TEST_F(SignerTest, RecordThatHasMissedASaveConfirmsNothing) {
+  const auto volatile_file = file_system_.open_file("/record", OpenMode::create_or_truncate);
+  Signer(file_system_, "/signer", volatile_file).confirm_state({});
+  for (const SignerState& state : {make_state(2), SignerState{}}) {
+    Signer(file_system_, "/signer").save_state(state);
+    EXPECT_FALSE(Signer(file_system_, "/signer", volatile_file).is_confirmed());
+  }
+}
+
+TEST_F(SignerTest, KillBetweenASaveAndItsRecordLeavesTheStateConfirmed) {
+  const auto volatile_file = file_system_.open_file("/record", OpenMode::create_or_truncate);
+  VolatileRecord record(volatile_file, Signer::load_key(file_system_, "/signer"));
+  record.store_state({});
+  record.store_pending_state(make_state(1));
+  Signer(file_system_, "/signer").save_state(make_state(1));
+  EXPECT_TRUE(Signer(file_system_, "/signer", volatile_file).is_confirmed());
 }
 
 TEST_F(SignerTest, RestoredCopyIsLost) {

@@ -104,6 +104,7 @@ TEST_F(VerdictTest, IsIncompleteWhileASilentReplicaIsCitedAndInvalidIfItReturnsW
   recording_.erase(std::ranges::find(recording_, Step::stage_quorum,
                                      [](const RecordedEvent& recorded) { return recorded.event->step; }),
                    recording_.end());
+  ASSERT_GT(recording_.size(), first_frame_index_);
   remove_tail(leader_, first_frame_index_);
   Validator validator({.is_live = true});
   validator.set_silent(leader_, true);
