@@ -78,6 +78,7 @@ LEMARK_SCENARIO(any_four_resume_after_power_loss_and_three_do_not, 35) {
 
   const ReplicaSet minority = majority & (majority - 1);
   script.start_processes(minority);
+  script.run_for(10ms);
   script.vouch_for_signers(minority);
   require_group_is_silent(script, minority);
   script.start_processes(majority);
