@@ -214,7 +214,12 @@ void HistoryBackfill::fetch_frames(Task& task) {
   if (const auto source = attempt_->local_source) {
     return run_job<Frames>([=] { return source->read_frames(index); }, callback);
   }
-  history_exchange_.request_frames(attempt_->peer, index, get_request_timeout(), callback);
+  // After a failed round, a slow peer may be the only one that has the range.
+  ReplicaSet alternatives = 0;
+  if (failed_round_count_ == 0) {
+    for (const ReplicaId peer : list_peers()) alternatives |= to_replica_set(peer);
+  }
+  history_exchange_.request_frames(attempt_->peer, index, get_request_timeout(), callback, alternatives);
 }
 
 void HistoryBackfill::build_frames(Task& task) {

@@ -35,12 +35,14 @@ Callback<HistoryReply> convert_reply(Callback<Value> callback, Extractor extract
 }  // namespace
 
 HistoryExchange::HistoryExchange(Runtime& runtime, const Consensus& consensus, Messenger& messenger,
-                                 const InputMonitor& input_monitor, HistoryQueries& history_queries)
+                                 const InputMonitor& input_monitor, HistoryQueries& history_queries,
+                                 BandwidthMonitor& bandwidth_monitor)
     : Component(runtime),
       consensus_(consensus),
       messenger_(messenger),
       input_monitor_(input_monitor),
       history_queries_(history_queries),
+      bandwidth_monitor_(bandwidth_monitor),
       next_request_id_(runtime_.environment.draw_random_number()) {}
 
 void HistoryExchange::request_segment_start(ReplicaId peer, IndexRange candidates, Duration timeout,
@@ -53,16 +55,18 @@ void HistoryExchange::request_segment_start(ReplicaId peer, IndexRange candidate
 }
 
 void HistoryExchange::request_frames(ReplicaId peer, LogIndex index, Duration timeout,
-                                     Callback<std::vector<SharedFrame>> callback) {
+                                     Callback<std::vector<SharedFrame>> callback, ReplicaSet alternatives) {
   send_request(
       peer, {.index = index}, timeout,
-      convert_reply(std::move(callback), [](const HistoryReply& reply) { return parse_frames(reply.tail); }));
+      convert_reply(std::move(callback), [](const HistoryReply& reply) { return parse_frames(reply.tail); }),
+      alternatives);
 }
 
 void HistoryExchange::send_request(ReplicaId peer, HistoryRequest request, Duration timeout,
-                                   Callback<HistoryReply> callback) {
+                                   Callback<HistoryReply> callback, ReplicaSet alternatives) {
   request.request_id = next_request_id_++;
-  pending_requests_[request.request_id] = {peer, runtime_.get_time(), timeout, std::move(callback)};
+  pending_requests_[request.request_id] = {peer, runtime_.get_time(), timeout, std::move(callback),
+                                           alternatives};
   messenger_.send_message(peer, request);
 }
 
@@ -102,10 +106,15 @@ bool HistoryExchange::has_timed_out(const PendingRequest& request) const {
   return runtime_.get_time() >= progress_time + request.timeout;
 }
 
+bool HistoryExchange::poll_faster_peer(const PendingRequest& request) {
+  return runtime_.get_time() >= request.wait_start_time + request.timeout &&
+         bandwidth_monitor_.poll_faster_sender(request.peer, request.alternatives);
+}
+
 void HistoryExchange::handle_tick() {
   for (auto request = pending_requests_.begin(); request != pending_requests_.end();) {
     const auto current = request++;
-    if (!has_timed_out(current->second)) continue;
+    if (!has_timed_out(current->second) && !poll_faster_peer(current->second)) continue;
     pending_requests_.extract(current).mapped().callback(Error(ErrorCode::unavailable, "request timed out"));
   }
 }

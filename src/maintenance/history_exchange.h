@@ -6,6 +6,7 @@
 #include "consensus/consensus.h"
 #include "history/rebuild.h"
 #include "maintenance/history_queries.h"
+#include "protocol/bandwidth_monitor.h"
 #include "protocol/input_monitor.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
@@ -17,13 +18,15 @@ namespace lemark {
 class HistoryExchange : public Component {
  public:
   HistoryExchange(Runtime& runtime, const Consensus& consensus, Messenger& messenger,
-                  const InputMonitor& input_monitor, HistoryQueries& history_queries);
+                  const InputMonitor& input_monitor, HistoryQueries& history_queries,
+                  BandwidthMonitor& bandwidth_monitor);
 
   // A request fails once `timeout` has passed without input from `peer`.
   void request_segment_start(ReplicaId peer, IndexRange candidates, Duration timeout,
                              Callback<MerkleFrontier> callback);
+  // It also fails if it takes longer than `timeout`, and one of `alternatives` sends much faster than `peer`.
   void request_frames(ReplicaId peer, LogIndex index, Duration timeout,
-                      Callback<std::vector<SharedFrame>> callback);
+                      Callback<std::vector<SharedFrame>> callback, ReplicaSet alternatives = 0);
 
   void handle_message(const Cause& cause, const HistoryRequest& request);
   void handle_message(const Cause& cause, const HistoryReply& reply);
@@ -35,17 +38,20 @@ class HistoryExchange : public Component {
     Duration wait_start_time{};  // The sending, or the peer's last reply to another pending request.
     Duration timeout{};
     Callback<HistoryReply> callback;
+    ReplicaSet alternatives = 0;
   };
 
-  void send_request(ReplicaId peer, HistoryRequest request, Duration timeout,
-                    Callback<HistoryReply> callback);
+  void send_request(ReplicaId peer, HistoryRequest request, Duration timeout, Callback<HistoryReply> callback,
+                    ReplicaSet alternatives = 0);
 
   bool has_timed_out(const PendingRequest& request) const;
+  bool poll_faster_peer(const PendingRequest& request);
 
   const Consensus& consensus_;
   Messenger& messenger_;
   const InputMonitor& input_monitor_;
   HistoryQueries& history_queries_;
+  BandwidthMonitor& bandwidth_monitor_;
 
   uint64_t next_request_id_;
   std::map<uint64_t, PendingRequest> pending_requests_;

@@ -279,6 +279,7 @@ void SnapshotFetcher::finish_download() {
   if (download_->is_repair) next_download_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
   download_.reset();
   chunk_bytes_ = runtime_.options.snapshots.chunk_bytes;
+  slow_source_count_ = 0;
   partial_snapshot_ = nullptr;
   startup_deadline_ = {};
   last_commit_time_ = runtime_.get_time();
@@ -294,6 +295,41 @@ void SnapshotFetcher::observe_partial_chunks() {
       sender.has_partial_chunk = true;
     }
   }
+}
+
+ReplicaId SnapshotFetcher::find_slow_sender() {
+  const Duration overdue_time = runtime_.get_time() - runtime_.options.election_timeout * request_timeout;
+  for (const auto& [replica, sender] : download_->senders) {
+    if (!sender.has_partial_chunk || sender.wait_start_time > overdue_time ||
+        download_->assembler.get_outstanding_requests(replica).empty()) {
+      continue;
+    }
+    ReplicaSet candidates = 0;
+    for (const ReplicaId peer : rank_sources()) {
+      if (download_->assembler.get_outstanding_requests(peer).empty() &&
+          (snapshotter_.is_repairing() || should_fetch(sources_.at(peer).index))) {
+        candidates |= to_replica_set(peer);
+      }
+    }
+    if (bandwidth_monitor_.poll_faster_sender(replica, candidates)) return replica;
+  }
+  return no_replica;
+}
+
+void SnapshotFetcher::remove_sender(ReplicaId replica) {
+  download_->assembler.reassign_pieces(replica);
+  download_->senders.erase(replica);
+  continue_download();
+}
+
+// The limit lets a slow source finish if the faster peers do not deliver the snapshot.
+void SnapshotFetcher::replace_slow_sender() {
+  if (slow_source_count_ >= configurations_.get_latest()->replicas.size()) return;
+  const ReplicaId replica = find_slow_sender();
+  if (replica == no_replica) return;
+  if (replica != download_->cause.sender) return remove_sender(replica);
+  ++slow_source_count_;
+  fail_download(replica, "another peer sends much faster");
 }
 
 // Chunk requests renew it too, but on a slow link they are too rare. The repeated offer is ignored.
@@ -331,10 +367,7 @@ void SnapshotFetcher::retry_requests() {
   }
   const auto silent =
       std::ranges::find_if(download.senders, [&](const auto& entry) { return has_timed_out(entry.first); });
-  if (silent == download.senders.end()) return;
-  download.assembler.reassign_pieces(silent->first);
-  download.senders.erase(silent);
-  continue_download();
+  if (silent != download.senders.end()) remove_sender(silent->first);
 }
 
 void SnapshotFetcher::handle_tick() {
@@ -356,6 +389,7 @@ void SnapshotFetcher::handle_tick() {
     observe_partial_chunks();
     renew_lease();
     retry_requests();
+    if (download_) replace_slow_sender();
   } else if ((!is_up_to_date || snapshotter_.is_repairing()) && now >= next_download_time_) {
     if (const ReplicaId source = select_source(); source != no_replica) {
       start_download(source);

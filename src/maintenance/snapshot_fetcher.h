@@ -6,6 +6,7 @@
 #include "maintenance/snapshotter.h"
 #include "pipeline/frame_receiver.h"
 #include "pipeline/log_writer.h"
+#include "protocol/bandwidth_monitor.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/messenger.h"
@@ -28,7 +29,7 @@ class SnapshotFetcher : public Component {
   SnapshotFetcher(Runtime& runtime, const Consensus& consensus, const ConfigurationChain& configurations,
                   Messenger& messenger, LeaderMonitor& leader_monitor, const InputMonitor& input_monitor,
                   ProtocolLog& log, LogWriter& log_writer, const FrameReceiver& frame_receiver,
-                  Snapshotter& snapshotter)
+                  Snapshotter& snapshotter, BandwidthMonitor& bandwidth_monitor)
       : Component(runtime),
         consensus_(consensus),
         configurations_(configurations),
@@ -38,7 +39,8 @@ class SnapshotFetcher : public Component {
         log_(log),
         log_writer_(log_writer),
         frame_receiver_(frame_receiver),
-        snapshotter_(snapshotter) {}
+        snapshotter_(snapshotter),
+        bandwidth_monitor_(bandwidth_monitor) {}
 
   // The index of the verified snapshot that is being fetched to replace the log, or 0.
   LogIndex get_target_index() const;
@@ -91,6 +93,10 @@ class SnapshotFetcher : public Component {
   void start_repair_without_offer();
   void request_damaged_pieces();
   void observe_partial_chunks();
+  // Returns a sender whose chunk is overdue and which is much slower than an idle peer, or no_replica.
+  ReplicaId find_slow_sender();
+  void remove_sender(ReplicaId replica);
+  void replace_slow_sender();
   void renew_lease();
   void retry_requests();
   void fail_download(ReplicaId source, std::string_view reason);
@@ -112,6 +118,7 @@ class SnapshotFetcher : public Component {
   LogWriter& log_writer_;
   const FrameReceiver& frame_receiver_;
   Snapshotter& snapshotter_;
+  BandwidthMonitor& bandwidth_monitor_;
 
   std::map<ReplicaId, Source> sources_;
   std::optional<Download> download_;
@@ -119,6 +126,7 @@ class SnapshotFetcher : public Component {
   Duration startup_deadline_ = Duration::max();  // By then the peers have announced their snapshots.
   Duration next_download_time_{};
   size_t chunk_bytes_ = runtime_.options.snapshots.chunk_bytes;
+  size_t slow_source_count_ = 0;  // Replaced since the last finished download.
   bool lacked_space_ = false;
   LogIndex observed_commit_index_ = 0;
   Duration last_commit_time_{};

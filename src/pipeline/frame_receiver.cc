@@ -20,13 +20,23 @@ bool FrameReceiver::is_current(const Cause& cause, uint64_t subscription_id) con
   return cause.sender == subscription_.source && subscription_id == subscription_.id;
 }
 
+// Without a leader the relay is out of date, and may be selected again at once in another role.
+bool FrameReceiver::is_subscribed_to_relay() const {
+  const ReplicaId leader = leader_monitor_.get_leader();
+  return subscription_.source == leader_monitor_.get_relay() && leader != no_replica &&
+         subscription_.source != leader;
+}
+
 ReplicaId FrameReceiver::select_source() const {
   if (consensus_.get_role() != Role::follower) return no_replica;
   if (conditions_.should_pause_replication()) return no_replica;
   if (leader_monitor_.get_leader() != no_replica) {
+    // A return to the relay would discard the part of the next frame that has arrived.
+    const bool is_receiving_frame =
+        !is_subscribed_to_relay() && subscription_.input_time > subscription_.wait_start_time;
     // Only the leader resolves a divergence, and a log that reaches the current term has none.
     const bool can_use_relay = leader_monitor_.get_relay() != no_replica &&
-                               runtime_.get_time() >= relay_retry_time_ &&
+                               runtime_.get_time() >= relay_retry_time_ && !is_receiving_frame &&
                                consensus_.get_last_id().term == consensus_.get_term();
     if (can_use_relay) return leader_monitor_.get_relay();
     const ReplicaId catch_up_source = catch_up_router_.get_source();
@@ -76,10 +86,7 @@ void FrameReceiver::cancel_subscription() {
 
 void FrameReceiver::abandon_source() {
   const Duration now = runtime_.get_time();
-  // Without a leader the relay is out of date, and may be selected again at once in another role.
-  const ReplicaId leader = leader_monitor_.get_leader();
-  if (subscription_.source == leader_monitor_.get_relay() && leader != no_replica &&
-      subscription_.source != leader) {
+  if (is_subscribed_to_relay()) {
     relay_retry_time_ = now + runtime_.options.election_timeout * relay_retry_delay;
   } else {
     next_subscription_time_ = now + runtime_.options.heartbeat_interval / 4;
@@ -145,6 +152,11 @@ void FrameReceiver::record_input_time(Duration time) {
   const Duration max_duration =
       runtime_.options.election_timeout * max_slow_link_duration * (1 << stall_count_);
   if (has_lost_frame() || time - subscription_.wait_start_time > max_duration) return;
+  if (is_subscribed_to_relay()) {
+    if (time >= slow_relay_deadline_) return;
+  } else if (time - subscription_.wait_start_time > get_stall_timeout()) {
+    slow_relay_deadline_ = time + runtime_.options.election_timeout * max_slow_link_duration;
+  }
   subscription_.input_time = std::max(subscription_.input_time, time);
   subscription_.last_progress_time = std::max(subscription_.last_progress_time, time);
 }

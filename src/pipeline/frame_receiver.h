@@ -114,6 +114,7 @@ class FrameReceiver : public Component {
     size_t uncounted_input_bytes = 0;  // Since input_time.
   };
 
+  bool is_subscribed_to_relay() const;
   ReplicaId select_source() const;
   void update_subscription();
   // The next subscription starts from the end of the log as it then is.
@@ -161,6 +162,8 @@ class FrameReceiver : public Component {
   size_t recovery_source_offset_ = 0;
   Duration next_subscription_time_{};
   Duration relay_retry_time_{};
+  // Until then, partial input from a relay counts, because another source has been slow too.
+  Duration slow_relay_deadline_{};
   // How long this source and commit index have lasted with uncommitted entries, while subscribed.
   std::pair<ReplicaId, LogIndex> commit_wait_position_;
   Duration commit_wait_time_{};

@@ -1,5 +1,7 @@
 #include "pipeline/group_inbox.h"
 
+#include "protocol/link_monitor.h"
+
 namespace lemark {
 namespace {
 
@@ -53,8 +55,10 @@ void GroupInbox::handle_message(const Cause& cause, const BatchGroup& message) {
   if (message.sequence < expected_sequence) return;
 
   const bool is_disk_full = !leadership_.has_disk_space();
-  if (message.sequence > expected_sequence || is_disk_full || stream.compressed_bytes >= max_origin_bytes ||
-      stream.groups.size() >= max_group_count) {
+  // Its batches may have been abandoned in transit. The origin sends the others again.
+  const bool is_late = get_monotonic_milliseconds(runtime_.environment) > message.deadline_milliseconds;
+  if (message.sequence > expected_sequence || is_late || is_disk_full ||
+      stream.compressed_bytes >= max_origin_bytes || stream.groups.size() >= max_group_count) {
     runtime_.environment.increment_counter(is_disk_full ? "write_refused_for_full_disk"
                                                         : "batch_group_dropped");
     if (runtime_.get_time() < stream.next_request_time) return;

@@ -33,10 +33,11 @@ void GroupSender::start_stream(ReplicaId leader, Term term) {
   lookup_indexes_.clear();
   submission_ids_.clear();
   byte_count_ = 0;
+  deadline_milliseconds_ = UINT64_MAX;
   closed_groups_.clear();
 }
 
-uint64_t GroupSender::send_batch(const QueuedBatch& queued) {
+uint64_t GroupSender::send_batch(const QueuedBatch& queued, uint64_t deadline_milliseconds) {
   const uint64_t sequence = next_sequence_;
   if (!uses_groups_) {
     send_single_batch(leader_, queued);
@@ -44,6 +45,7 @@ uint64_t GroupSender::send_batch(const QueuedBatch& queued) {
     batches_.push_back(queued.batch);
     lookup_indexes_.push_back(queued.lookup_index);
     submission_ids_.push_back(queued.submission_id);
+    deadline_milliseconds_ = std::min(deadline_milliseconds_, deadline_milliseconds);
     byte_count_ += queued.batch->encoded.size();
     if (byte_count_ >= std::min(group_target_bytes, runtime_.options.frame_target_bytes) ||
         batches_.size() == max_group_batch_count)
@@ -83,6 +85,7 @@ void GroupSender::close_group() {
                     is_sharing() && !batches_.empty()};
   if (conditions_.get_format_version() >= guarded_format_version)
     group->message.submission_ids = submission_ids_;
+  group->message.deadline_milliseconds = std::exchange(deadline_milliseconds_, UINT64_MAX);
   submission_ids_.clear();
   byte_count_ = 0;
   last_close_time_ = runtime_.get_time();

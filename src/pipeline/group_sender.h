@@ -37,8 +37,8 @@ class GroupSender : public Component {
   uint64_t get_stream_id() const { return stream_id_; }
   // False while some replica reads only format version 1. Each batch then travels alone, and may be lost.
   bool uses_groups() const { return uses_groups_; }
-  // Returns the sequence number of the batch's group.
-  uint64_t send_batch(const QueuedBatch& queued);
+  // Returns the sequence number of the batch's group. See BatchGroup::deadline_milliseconds.
+  uint64_t send_batch(const QueuedBatch& queued, uint64_t deadline_milliseconds = UINT64_MAX);
   // Sends one batch outside the stream, in a message of format version 1 or 2 that `peer` reads.
   void send_single_batch(ReplicaId peer, const QueuedBatch& queued);
   // Sends an empty group if the stream has been idle, so that the leader notices a loss at its end.
@@ -72,6 +72,7 @@ class GroupSender : public Component {
   std::vector<std::optional<LogIndex>> lookup_indexes_;
   std::vector<SubmissionId> submission_ids_;
   size_t byte_count_ = 0;
+  uint64_t deadline_milliseconds_ = UINT64_MAX;
 
   uint64_t total_bytes_ = 0;
   RateEstimator rate_{std::chrono::milliseconds(100)};

@@ -14,6 +14,8 @@ constexpr Duration max_usual_timer_delay = std::chrono::milliseconds(2);
 constexpr size_t max_probe_count = 16;
 constexpr size_t delay_sample_count = 4;
 constexpr int smoothing_factor = 8;
+// The other bits of a nonce are its sender's monotonic time in milliseconds.
+constexpr int random_nonce_bit_count = 20;
 
 uint32_t to_microseconds(Duration duration) {
   return static_cast<uint32_t>(std::clamp<int64_t>(duration.count(), 0, UINT32_MAX));
@@ -30,6 +32,8 @@ void LinkMonitor::handle_message(const Cause& cause, const LinkProbe& message) {
   Link& link = links_[cause.sender];
   link.report = message.report;
   link.report_time = runtime_.get_time();
+  link.clock_offset_milliseconds = static_cast<int64_t>((message.nonce >> random_nonce_bit_count) -
+                                                        get_monotonic_milliseconds(runtime_.environment));
   messenger_.send_message(cause.sender, LinkProbeReply{message.nonce});
 }
 
@@ -67,6 +71,12 @@ const LinkReport* LinkMonitor::find_report(ReplicaId replica) const {
   const Link& link = entry->second;
   const Duration age = runtime_.get_time() - link.report_time;
   return link.report && age < runtime_.options.heartbeat_interval * report_lifetime ? &*link.report : nullptr;
+}
+
+std::optional<uint64_t> LinkMonitor::estimate_peer_time(ReplicaId peer) const {
+  const auto link = links_.find(peer);
+  if (link == links_.end() || !link->second.clock_offset_milliseconds) return std::nullopt;
+  return get_monotonic_milliseconds(runtime_.environment) + *link->second.clock_offset_milliseconds;
 }
 
 // A probe counts with its age until it or a later one is answered.
@@ -125,7 +135,9 @@ void LinkMonitor::update_own_report() {
 void LinkMonitor::send_probe(ReplicaId peer) {
   Link& link = links_[peer];
   if (link.probes.size() == max_probe_count) link.probes.pop_front();
-  link.probes.push_back({runtime_.environment.draw_random_number(), runtime_.get_time()});
+  const uint64_t nonce = get_monotonic_milliseconds(runtime_.environment) << random_nonce_bit_count |
+                         runtime_.environment.draw_random_number() >> (64 - random_nonce_bit_count);
+  link.probes.push_back({nonce, runtime_.get_time()});
   if (!link.silence_start_time) link.silence_start_time = runtime_.get_time();
   messenger_.send_message(peer, LinkProbe{link.probes.back().nonce, own_report_});
 }

@@ -14,6 +14,10 @@
 
 namespace lemark {
 
+inline uint64_t get_monotonic_milliseconds(Environment& environment) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(environment.get_monotonic_time()).count();
+}
+
 // Measures the round trip to every peer, and exchanges the results and this replica's health with them.
 // It sends nothing at the initial format version.
 class LinkMonitor : public Component {
@@ -44,6 +48,9 @@ class LinkMonitor : public Component {
   Duration get_silence_duration(ReplicaId peer) const;
   // Returns nullptr unless `replica` is this one, or responds and has sent a report recently.
   const LinkReport* find_report(ReplicaId replica) const;
+  // The monotonic clock of `peer` in milliseconds, less the transit time of its last probe. It is empty
+  // before that probe, and meaningful only from guarded_format_version on.
+  std::optional<uint64_t> estimate_peer_time(ReplicaId peer) const;
 
  private:
   struct Probe {
@@ -57,6 +64,7 @@ class LinkMonitor : public Component {
     std::optional<Duration> silence_start_time;
     std::optional<LinkReport> report;
     Duration report_time{};
+    std::optional<int64_t> clock_offset_milliseconds;  // The peer's monotonic clock minus this replica's.
   };
 
   bool is_responsive(ReplicaId peer) const;

@@ -106,6 +106,7 @@ struct ReplicaComponents final : LocalConditions {
   CommitLag commit_lag{runtime, consensus, log};
   LinkMonitor link_monitor{runtime, *this, consensus, configurations, messenger, leader_monitor, signer};
   InputMonitor input_monitor{runtime};
+  BandwidthMonitor bandwidth_monitor{runtime, messenger};
   BacklogMonitor backlog_monitor{runtime, *this,      consensus,    messenger,    leader_monitor,
                                  log,     commit_lag, link_monitor, input_monitor};
   CandidateRanking ranking{runtime, consensus, leader_monitor, link_monitor};
@@ -155,13 +156,15 @@ struct ReplicaComponents final : LocalConditions {
                           leadership, certifier, log_writer, frame_log, proposer,       replay_check};
   PieceScrub piece_scrub{runtime, ledger, snapshotter};
   SnapshotSender snapshot_sender{runtime, messenger, snapshotter};
-  SnapshotFetcher snapshot_fetcher{runtime,       consensus, configurations, messenger,      leader_monitor,
-                                   input_monitor, log,       log_writer,     frame_receiver, snapshotter};
+  SnapshotFetcher snapshot_fetcher{
+      runtime, consensus,  configurations, messenger,   leader_monitor,   input_monitor,
+      log,     log_writer, frame_receiver, snapshotter, bandwidth_monitor};
   HistoryIndexer history_indexer{runtime,    ledger,  consensus, configurations, log,
                                  log_writer, history, frame_log, snapshotter};
   HistoryVerifier history_verifier{runtime, consensus, history};
   HistoryQueries history_queries{runtime, history, history_indexer};
-  HistoryExchange history_exchange{runtime, consensus, messenger, input_monitor, history_queries};
+  HistoryExchange history_exchange{runtime,       consensus,       messenger,
+                                   input_monitor, history_queries, bandwidth_monitor};
   SharedCatalog shared_catalog{history, history_indexer.get_archive_verifier()};
   CatalogAdopter catalog_adopter{runtime, configurations, messenger, history, shared_catalog};
   CatalogCertifier catalog_certifier{runtime, configurations, messenger,
@@ -182,8 +185,9 @@ struct ReplicaComponents final : LocalConditions {
   BatchAnswers batch_answers{runtime, ledger, ledger_clock, consensus, answer_gate, receipt_lookup};
   ProposalIntake proposal_intake{runtime, *this, ledger, consensus, governance, history_queries};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
-  Intake intake{runtime,    *this,      ledger,   consensus,    messenger,     leader_monitor, log,
-                commit_lag, leadership, proposer, group_sender, batch_answers, open_batches};
+  Intake intake{runtime,        *this,         ledger,       consensus,    messenger,
+                leader_monitor, log,           commit_lag,   leadership,   proposer,
+                group_sender,   batch_answers, open_batches, link_monitor, bandwidth_monitor};
   ReferenceChecker reference_checker{runtime,    *this,   ledger,          consensus,
                                      leadership, history, history_indexer, intake};
   ForwardingInbox forwarding_inbox{runtime, messenger, intake};

@@ -23,7 +23,11 @@ void ForwardingInbox::handle_message(const Cause& cause, const ConditionalBatch&
 }
 
 void ForwardingInbox::handle_message(const Cause& cause, const AddressedBatch& message) {
-  const Duration age(std::min<uint64_t>(message.age_microseconds, max_stated_age.count()));
+  const uint64_t now = get_monotonic_milliseconds(runtime_.environment);
+  const std::chrono::milliseconds transit_time(now -
+                                               std::min(now, message.send_time_milliseconds.value_or(now)));
+  const Duration age = Duration(std::min<uint64_t>(message.age_microseconds, max_stated_age.count())) +
+                       Duration(transit_time) / busy_timeout_factor;
   enqueue_batch({cause, message.tail, message.lookup_index, message.leader, age, message.submission_id});
 }
 

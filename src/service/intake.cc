@@ -17,8 +17,6 @@ constexpr int complaint_timeout = 16;
 constexpr int abandon_timeout = 48;
 static_assert(broadcast_timeout + resend_interval + complaint_timeout < abandon_timeout,
               "the peers' complaints must overlap the origin's");
-// A leader that commits other entries may only be overloaded, so it gets this many times as long.
-constexpr int busy_timeout_factor = 4;
 // While slow links explain the wait, wait_time_ runs this many times more slowly, and nothing is sent again
 // before slow_link_resend_timeout, because each copy would lengthen the queues of those links.
 constexpr int slow_link_timeout_factor = 8;
@@ -226,7 +224,7 @@ void Intake::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
     return open_batches_.refuse_batch(open, create_stale_lookup_refusal());
   open.send_time = runtime_.get_time();
   open.delivery = create_delivery(stream_.first, is_leader_new ? Duration::zero() : get_age(open));
-  open_batches_.set_group_number(open, group_sender_.send_batch(open.queued) + 1);
+  open_batches_.set_group_number(open, group_sender_.send_batch(open.queued, compute_deadline(open)) + 1);
 }
 
 void Intake::send_waiting_batches() {
@@ -277,6 +275,14 @@ bool Intake::has_expired(const OpenBatch& open) const {
   return get_age(open) > runtime_.options.election_timeout * abandon_timeout && is_abandoned(open);
 }
 
+uint64_t Intake::compute_deadline(const OpenBatch& open) const {
+  const std::optional<uint64_t> leader_time = link_monitor_.estimate_peer_time(stream_.first);
+  if (!leader_time) return UINT64_MAX;
+  const Duration age = is_abandoned(open) ? get_age(open) : Duration::zero();
+  const Duration lifetime = (runtime_.options.election_timeout * abandon_timeout - age) * busy_timeout_factor;
+  return *leader_time + std::chrono::duration_cast<std::chrono::milliseconds>(lifetime).count();
+}
+
 void Intake::drop_abandoned_batch(OpenBatch& open) {
   if (!open.submissions.empty()) runtime_.environment.increment_counter("cancelled_batch_dropped");
   open_batches_.refuse_batch(
@@ -320,7 +326,8 @@ void Intake::send_single_batch(ReplicaId peer, const OpenBatch& open) {
   const Duration age = is_abandoned(open) ? get_age(open) : std::min(get_age(open), wait_time_);
   messenger_.send_message(
       peer, AddressedBatch{stream_.first, static_cast<uint64_t>(age.count()), open.queued.lookup_index,
-                           open.queued.batch->encoded, open.queued.submission_id});
+                           open.queued.batch->encoded, open.queued.submission_id,
+                           link_monitor_.estimate_peer_time(peer)});
 }
 
 void Intake::resend_batches() {
@@ -352,6 +359,26 @@ bool Intake::is_waiting_for_links() const {
           open_batches_.get_totals().sent_bytes >= min_slow_link_bytes && conditions_.has_slow_origin_link());
 }
 
+void Intake::bypass_slow_link() {
+  const OpenBatch& oldest = *window_.front();
+  const Duration now = runtime_.get_time();
+  const Duration election_timeout = runtime_.options.election_timeout;
+  if (!oldest.is_waiting() || !oldest.group_number || oldest.queued.sender != runtime_.get_self() ||
+      now < std::max(next_bypass_time_, oldest.send_time + election_timeout * resend_interval) ||
+      !conditions_.has_slow_origin_link()) {
+    return;
+  }
+  ReplicaSet followers = 0;
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (peer != stream_.first && link_monitor_.find_report(peer) != nullptr)
+      followers |= to_replica_set(peer);
+  }
+  const ReplicaId follower = bandwidth_monitor_.poll_fast_receiver(followers);
+  if (follower == no_replica) return;
+  next_bypass_time_ = now + election_timeout * slow_link_resend_timeout * slow_link_timeout_factor;
+  send_single_batch(follower, oldest);
+}
+
 void Intake::handle_tick() {
   const ReplicaOptions& options = runtime_.options;
   const Duration now = runtime_.get_time();
@@ -379,6 +406,7 @@ void Intake::handle_tick() {
   if (now >= next_resend_time_) resend_batches();
   if (leader == runtime_.get_self()) return;
 
+  if (has_slow_link && !conditions_.is_commit_waiting_for_links()) bypass_slow_link();
   if (open_batches_.get_totals().sent_bytes > 0) group_sender_.probe_stream();
   // A correct leader refuses writes while a majority lacks space, so one of any majority is silent then. It
   // also orders nothing until the first entry of a configuration change has committed.
@@ -409,6 +437,7 @@ void Intake::remove_finished_batches() {
     wait_time_ = std::min(wait_time_, service_time_ - window_.front()->initial_service_time);
   }
   next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
+  next_bypass_time_ = std::min(next_bypass_time_, next_resend_time_);
 }
 
 void Intake::make_progress() {

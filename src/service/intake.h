@@ -6,9 +6,11 @@
 #include "ledger/ledger.h"
 #include "pipeline/group_sender.h"
 #include "pipeline/proposer.h"
+#include "protocol/bandwidth_monitor.h"
 #include "protocol/commit_lag.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/leadership.h"
+#include "protocol/link_monitor.h"
 #include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"
@@ -23,6 +25,8 @@ namespace lemark {
 // A replica of format version 1 forwards at most this much at a time, plus one batch.
 constexpr size_t forwarding_window_bytes = size_t{2} << 20;
 constexpr size_t forwarding_window_batch_count = 64;
+// A leader that commits other entries may only be overloaded, so it gets this many times as long.
+constexpr int busy_timeout_factor = 4;
 
 // Admits the batches of this replica's clients, and gets them ordered by whichever replica leads. Members get
 // equal shares, and one stream's batches reach each leader in order.
@@ -37,7 +41,8 @@ class Intake : public Component {
   Intake(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
          const Consensus& consensus, Messenger& messenger, LeaderMonitor& leader_monitor, ProtocolLog& log,
          const CommitLag& commit_lag, Leadership& leadership, Proposer& proposer, GroupSender& group_sender,
-         BatchAnswers& batch_answers, OpenBatches& open_batches)
+         BatchAnswers& batch_answers, OpenBatches& open_batches, const LinkMonitor& link_monitor,
+         BandwidthMonitor& bandwidth_monitor)
       : Component(runtime),
         conditions_(conditions),
         ledger_(ledger),
@@ -50,7 +55,9 @@ class Intake : public Component {
         proposer_(proposer),
         group_sender_(group_sender),
         batch_answers_(batch_answers),
-        open_batches_(open_batches) {}
+        open_batches_(open_batches),
+        link_monitor_(link_monitor),
+        bandwidth_monitor_(bandwidth_monitor) {}
 
   // Whether a request with `may_forward` would be served now, and not redirected.
   bool accepts_submissions(bool may_forward) const;
@@ -86,11 +93,15 @@ class Intake : public Component {
   OpenBatch::Delivery create_delivery(ReplicaId leader, Duration age) const;
   Duration get_age(const OpenBatch& open) const;
   bool has_expired(const OpenBatch& open) const;
+  // Returns BatchGroup::deadline_milliseconds: the latest time at which `open` expires if it is abandoned.
+  uint64_t compute_deadline(const OpenBatch& open) const;
   void drop_abandoned_batch(OpenBatch& open);
   // Refuses the batches that must not be sent again.
   void refuse_unrepeatable_batches();
   void send_single_batch(ReplicaId peer, const OpenBatch& open);
   bool is_waiting_for_links() const;
+  // Passes the oldest batch to one follower, if this replica's link to that follower is fast.
+  void bypass_slow_link();
   void resend_batches();
   void remove_finished_batches();
 
@@ -106,6 +117,8 @@ class Intake : public Component {
   GroupSender& group_sender_;
   BatchAnswers& batch_answers_;
   OpenBatches& open_batches_;
+  const LinkMonitor& link_monitor_;
+  BandwidthMonitor& bandwidth_monitor_;
 
   OriginQueue queue_;
   // The batches that have left the queue, in order. A finished one leaves only after all older ones.
@@ -123,6 +136,7 @@ class Intake : public Component {
   bool was_log_full_ = false;  // Since the previous batch has finished.
   Duration last_tick_time_{};
   Duration next_resend_time_{};
+  Duration next_bypass_time_{};
   LogIndex observed_commit_index_ = 0;
   Duration busy_deadline_{};
 };

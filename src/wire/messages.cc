@@ -6,7 +6,7 @@ namespace lemark {
 namespace {
 
 constexpr uint8_t message_format_version = 1;
-// Only for a BatchGroup with submission_ids, which precede the envelope.
+// Only for a BatchGroup with submission_ids. They and its deadline precede the envelope.
 constexpr uint8_t identified_group_format_version = 2;
 
 template <typename Message>
@@ -17,6 +17,7 @@ SharedBytes take_tail(Message& message) {
 
 Envelope read_identified_group(ByteReader& reader) {
   auto submission_ids = reader.read_value<std::vector<SubmissionId>>();
+  const auto deadline_milliseconds = reader.read_value<uint64_t>();
   auto envelope = reader.read_value<Envelope>();
   reader.expect_end();
   auto* group = std::get_if<BatchGroup>(&envelope.message);
@@ -26,6 +27,7 @@ Envelope read_identified_group(ByteReader& reader) {
                 submission_ids.size());
   }
   group->submission_ids = std::move(submission_ids);
+  group->deadline_milliseconds = deadline_milliseconds;
   return envelope;
 }
 
@@ -36,7 +38,8 @@ EncodedEnvelope encode_envelope(Envelope envelope) {
   encoded.tail = std::visit([](auto& message) { return take_tail(message); }, envelope.message);
   const auto* group = std::get_if<BatchGroup>(&envelope.message);
   encoded.head = group != nullptr && !group->submission_ids.empty()
-                     ? encode_fields(identified_group_format_version, group->submission_ids, envelope)
+                     ? encode_fields(identified_group_format_version, group->submission_ids,
+                                     group->deadline_milliseconds, envelope)
                      : encode_fields(message_format_version, envelope);
   if (!encoded.tail.empty()) {
     // The head ends with the length prefix of the emptied tail.

@@ -271,9 +271,12 @@ struct AddressedBatch {
   std::optional<LogIndex> lookup_index;
   SharedBytes tail;
   SubmissionId submission_id = no_submission_id;
+  std::optional<uint64_t>
+      send_time_milliseconds;  // On the receiver's monotonic clock, so that transit counts.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.leader, self.age_microseconds, self.lookup_index, self.submission_id, self.tail);
+    return std::tie(self.leader, self.age_microseconds, self.lookup_index, self.submission_id,
+                    self.send_time_milliseconds, self.tail);
   }
 };
 
@@ -297,6 +300,8 @@ struct BatchGroup {
   SharedBytes tail;                                     // compress_batches.
   // One per batch from format version 3 on, and otherwise empty. encode_envelope writes them.
   std::vector<SubmissionId> submission_ids;
+  // On the leader's monotonic clock. It drops a group that arrives later. Encoded only with submission_ids.
+  uint64_t deadline_milliseconds = UINT64_MAX;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.stream_id, self.sequence, self.lookup_indexes, self.is_shared, self.tail);
@@ -400,6 +405,23 @@ struct BacklogNotice {
   static auto tie_fields(auto& self) { return std::tie(self.slow_senders, self.is_lagging); }
 };
 
+// Measures the bulk channel, from format version 3 on. Either the probe or its reply has padding in `tail`.
+struct BandwidthProbe {
+  static constexpr std::string_view name = "bandwidth_probe";
+  uint64_t nonce = 0;
+  SharedBytes tail;
+
+  static auto tie_fields(auto& self) { return std::tie(self.nonce, self.tail); }
+};
+
+struct BandwidthProbeReply {
+  static constexpr std::string_view name = "bandwidth_probe_reply";
+  uint64_t nonce = 0;
+  SharedBytes tail;
+
+  static auto tie_fields(auto& self) { return std::tie(self.nonce, self.tail); }
+};
+
 // The next four exist from format version 3 on, for a replica whose signer state is unconfirmed. It counts
 // only in a quorum that does not need it, so it sends no vote or co-signature to a peer that cannot read
 // them.
@@ -440,15 +462,17 @@ struct UnconfirmedCoSignature {
 };
 
 // The position of an alternative is its type tag on the wire, so new ones go last.
-using PeerMessage = std::variant<
-    Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply, Subscribe,
-    Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature, CertificateNotice,
-    BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature, SnapshotAnnouncement, SnapshotRequest,
-    SnapshotOffer, ChunkRequest, SnapshotChunk, HistoryRequest, HistoryReply, ConfigurationRequest,
-    ConfigurationReply, ForwardedBatch, Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup,
-    GroupRequest, BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
-    CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature, AddressedBatch,
-    BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote, UnconfirmedCoSignature>;
+using PeerMessage =
+    std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
+                 Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
+                 CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
+                 SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
+                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
+                 Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup, GroupRequest,
+                 BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
+                 CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
+                 AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
+                 UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply>;
 
 struct Envelope {
   Stamp stamp;

@@ -48,7 +48,7 @@ def test_snapshot_transfer_does_not_fail_on_a_slow_link(start_cluster):
         assert not count_events(cluster, ["r2"], "snapshot_transfer_failed")
 
 
-def wait_for_catch_up_after_outage(cluster, *names):
+def wait_for_catch_up_after_outage(cluster, *names, timeout):
     """The replicas `names` are down for 2 s, under a steady load."""
 
     def get_lag():
@@ -62,7 +62,7 @@ def wait_for_catch_up_after_outage(cluster, *names):
     time.sleep(2)
     for name in names:
         cluster.start_replica(name)
-    wait_until(lambda: get_lag() < LOAD_RATE / 2, f"{names} have caught up")
+    wait_until(lambda: get_lag() < LOAD_RATE / 2, f"{names} have caught up", timeout)
 
 
 def test_follower_with_spare_bandwidth_catches_up_after_an_outage(start_cluster):
@@ -70,12 +70,14 @@ def test_follower_with_spare_bandwidth_catches_up_after_an_outage(start_cluster)
     with LimitedLink(1.8 * LOAD_BYTES_PER_SECOND) as link:
         link.limit_input(cluster, "r4")
         cluster.wait_until_healthy()
-        wait_for_catch_up_after_outage(cluster, "r4")
+        # It needs about 7 s.
+        wait_for_catch_up_after_outage(cluster, "r4", timeout=30)
 
 
 def test_site_catches_up_after_an_outage_although_the_leader_has_a_slow_uplink(start_cluster):
-    cluster = start_cluster(replicas=7, members=8, settings=SHARING_SETTINGS | {"election_timeout_ms": 1000})
+    cluster = start_cluster(replicas=7, members=8, settings=SHARING_SETTINGS | {"election_timeout_ms": 2000})
     with LimitedLink(3 * LOAD_BYTES_PER_SECOND) as link:
         link.limit_output(cluster, "r0")
         select_leader(cluster, "r0")
-        wait_for_catch_up_after_outage(cluster, "r4", "r5", "r6")
+        # They need about 17 s.
+        wait_for_catch_up_after_outage(cluster, "r4", "r5", "r6", timeout=60)

@@ -22,7 +22,7 @@ def test_large_file_settles_over_a_slow_link(cluster, tmp_path):
         for proxy in proxies.values():
             proxy.bytes_per_second, proxy.link_lock = 150_000, proxies["r0"].link_lock
             proxy.is_duplex = True
-        result = cluster.run_command("submit", path, "--member", "bank01", "--timeout", 30, check=False)
+        result = cluster.run_command("submit", path, "--member", "bank01", "--timeout", 15, check=False)
         assert result.returncode == 0, result.stderr
 
 
@@ -30,7 +30,7 @@ def test_large_list_settles_at_1_mbit_per_second(cluster):
     with ExitStack() as stack:
         proxies = start_client_proxies(stack, cluster)
         cluster.wait_until_healthy()
-        client = cluster.connect_client("bank01", timeout=30)
+        client = cluster.connect_client("bank01", timeout=14)
         client.submit_transfers(create_transfers("small", 1))
         # The link carries the list in 9 s.
         for proxy in proxies.values():

@@ -29,7 +29,7 @@ def test_rollback_before_the_activation_charges_nobody(tmp_path, archives):
         cluster.get_config_path("r0").write_text(release_config)
         PreviousReleaseCluster(cluster.directory).start_replica("r0", block_connections_to("r1"))
         # r1 announces its catalog once per election timeout, and r0 would record a rejection of each.
-        assert not is_true_within(10, lambda: fetch_status(cluster)["violations"])
+        assert not is_true_within(60, lambda: fetch_status(cluster)["violations"])
 
 
 def test_rollback_charges_nobody_if_only_an_incoming_connection_announced_the_upgrade(tmp_path, archives):
@@ -71,7 +71,21 @@ def test_batch_is_ordered_although_the_last_upgraded_replica_cannot_connect_to_t
             batch = client.sign_transfer("forwarded", format_version=2)
             responses = client.send_requests([ledger_pb2.SubmitRequest(batch=batch, forward=True)])
             is_paid = is_true_within(
-                12, lambda: cluster.run_json("balance", "--account=bank02", "--currency=EUR")["balance_minor"]
+                5, lambda: cluster.run_json("balance", "--account=bank02", "--currency=EUR")["balance_minor"]
             )
             responses.cancel()
         assert is_paid and cluster.get_metric("r0", "lemark_is_leader")
+
+
+def test_follower_keeps_version_1_while_its_leader_cannot_reach_the_last_upgraded_replica(tmp_path):
+    settings = {"election_timeout_ms": 3000, "peer_timeout_ms": 10000}
+    with start_release_cluster(tmp_path / "cluster", 1, settings=settings) as cluster:
+        restart_processes(cluster, "r0", "r1")
+        select_leader(cluster, "r1")
+        cluster.stop_replica("r0")
+        cluster.start_replica("r0", block_connections_to("r2"))
+        select_leader(cluster, "r0")
+        cluster.stop_replica("r2")
+        cluster.start_replica("r2", block_connections_to("r0"))
+        assert not is_true_within(5, lambda: cluster.get_metric("r1", "lemark_format_version") > 1)
+        assert cluster.get_metric("r0", "lemark_is_leader")

@@ -231,6 +231,77 @@ LEMARK_SCENARIO(snapshot_arrives_over_a_slow_link_without_repeated_chunks, 2) {
   LEMARK_REQUIRE(!requested_chunks.empty() && script.get_counter("snapshot_transfer_failed") == 0);
 }
 
+LEMARK_SCENARIO(follower_leaves_a_relay_with_a_slow_link, 2) {
+  script.start_cluster(5);
+  script.crash_replicas(make_set({2, 3}));
+  script.run_for(4s);
+  script.get_network().add_bottleneck(make_set({1}), make_set({4}), 30'000);
+  const auto record = script.submit_batch(0, make_random_batch(script, 20));
+  LEMARK_REQUIRE(run_until(script, 3s, [&] { return record->has_receipts(); }));
+}
+
+// r4 leaves its relay r1 once, and then waits for the frame, which needs 10 s per copy.
+LEMARK_SCENARIO(follower_with_a_slow_downlink_does_not_alternate_between_relay_and_leader, 2) {
+  script.start_cluster(5);
+  script.crash_replicas(make_set({2, 3}));
+  script.run_for(4s);
+  const Bottleneck& link = script.get_network().add_bottleneck(all_replicas, make_set({4}), 100'000);
+  for (const Duration timeout : {25s, 12s}) {
+    const auto record = script.submit_batch(0, make_random_batch(script, 20));
+    LEMARK_REQUIRE(run_until(script, timeout, [&] { return record->has_receipts(); }));
+  }
+  LEMARK_REQUIRE(link.get_enqueued_bytes() < 3'300'000);
+}
+
+LEMARK_SCENARIO(origin_bypasses_its_slow_link_to_the_leader, 2) {
+  start_direct_cluster(script, 3);
+  script.get_network().add_bottleneck(make_set({1}), make_set({0}), 20'000);
+  const auto record = script.submit_batch(1, make_random_batch(script, 20), /*may_forward=*/true);
+  LEMARK_REQUIRE(run_until(script, 3s, [&] { return record->has_receipts(); }));
+}
+
+// The group needs at least 66 s, and its copies arrive later still.
+LEMARK_SCENARIO(abandoned_batch_expires_in_transit, 2) {
+  start_direct_cluster(script, 3);
+  for (const ReplicaId peer : {0, 2})
+    script.get_network().add_bottleneck(make_set({1}), make_set({peer}), 15'000);
+  script.drop_messages<Complaint>(all_replicas);
+  const SharedBatch batch = make_random_batch(script, 20);
+  const auto record = script.submit_batch(1, batch, /*may_forward=*/true);
+  script.run_for(2s);
+  record->cancel_request();
+  script.run_for(150s);
+  LEMARK_REQUIRE(script.get_status(0).commit_index < 20);
+}
+
+// r1 is the preferred source of r2, because it does not lead.
+LEMARK_SCENARIO(snapshot_transfer_leaves_a_slow_source_for_a_fast_one, 2) {
+  start_snapshot_cluster(script, /*catch_up_entry_count=*/100);
+  script.crash_replicas(make_set({2}));
+  for (int count = 0; count < 5; ++count) script.commit_batch(script.make_batch(1000));
+  wait_for_certified_snapshot(script);
+  script.get_network().add_bottleneck(make_set({1}), make_set({2}), 10'000);
+  script.drop_messages<Subscribe>(make_set({2}));
+  script.start_processes(make_set({2}));
+  LEMARK_REQUIRE(run_until(script, 5s, [&] { return script.get_status(2).commit_index >= 4000; }));
+}
+
+// r0 is the first peer of the backfill.
+LEMARK_SCENARIO(backfill_leaves_a_slow_peer_for_a_fast_one, 2) {
+  start_snapshot_cluster(script, /*catch_up_entry_count=*/100);
+  script.crash_replicas(make_set({2}));
+  script.commit_batch(make_random_batch(script, 20));
+  for (int count = 0; count < 5; ++count) script.commit_batch(script.make_batch(1000));
+  wait_for_certified_snapshot(script);
+  script.get_network().add_bottleneck(make_set({0}), make_set({2}), 50'000);
+  script.drop_messages<Subscribe>(make_set({2}));
+  script.start_processes(make_set({2}));
+  script.wait_until([&] { return script.get_status(2).history.missing_entry_count > 0; });
+  script.clear_message_rules();
+  LEMARK_REQUIRE(
+      run_until(script, 8s, [&] { return script.get_status(2).history.missing_entry_count == 0; }));
+}
+
 // As under heavy packet loss, no connection lasts long enough for a message of over 20 KB.
 LEMARK_SCENARIO(snapshot_arrives_although_large_chunks_are_always_cut_off, 2) {
   start_snapshot_cluster(script, /*catch_up_entry_count=*/100);
