@@ -26,3 +26,4 @@ A test that a fix changes is checked by an independent tester (a model) who did 
 | `test_spelling_in_lost_history.py` | A slow cluster could pass it | It requires the refusal's counter, and reads the balance after another payment |
 | `test_backup_after_a_restore_over_existing_files_is_valid` | It audits only after a start | A second test audits overlapping files before one |
 | `test_slow_links.py` | Weaker: 120 s instead of 12 s for a catch-up, and one large batch instead of several | Both stricter forms were run once on a loaded host. The site's catch-up exceeded 12 s, and three large batches in a row made the followers distrust the leader |
+| `test_feed_of_a_new_member_starts_at_its_admission` | No independent check yet | It failed now and then on four reads of the first index, as a certification makes them. It waits for that certification, with the same assertion |

@@ -214,6 +214,8 @@ def test_feed_of_a_new_member_starts_at_its_admission(s3_mock, start_cluster, mo
     apply_change(cluster, "--add", public_path)
     run_transfer(cluster, "bank01", "newbank", check=True)
     wait_until_evicted(cluster)
+    # The certification of the first segment also reads its index.
+    wait_until(lambda: get_history_metric(cluster, "r0", "certified_index") > 0, "it is certified")
     s3_mock.read_keys.clear()
     output = cluster.run_command("watch", "--member", "newbank", "--no-follow", "--json").stdout
     assert [json.loads(line)["creditor_account"] for line in output.splitlines()] == ["newbank"]
