@@ -1,5 +1,7 @@
 """Disks that are reverted to a time at which their replica ran an earlier release."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from support.history import check_receipts, submit_history
@@ -46,8 +48,11 @@ def test_machine_reverted_to_before_the_upgrade_hides_no_receipt(tmp_path, forma
         for path in record_paths:
             path.unlink()
         cluster.start_replica("r2")
-        cluster.start_replica("r0", program=get_release_program(format_version))
-        assert read_balance(cluster, "r2") is None
+        with ThreadPoolExecutor(1) as executor:
+            # After an election, r2 would wait for a commit and give no answer either way.
+            balance = executor.submit(read_balance, cluster, "r2")
+            cluster.start_replica("r0", program=get_release_program(format_version))
+        assert balance.result() is None
         wait_until(lambda: "r0 runs a build before" in cluster.read_log("r2"), "r2 reports the earlier build")
 
         cluster.stop_replica("r0")
