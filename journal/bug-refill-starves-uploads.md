@@ -6,8 +6,11 @@
 
 **Cause.** Each step uploaded one segment, and then read four segments from each target.
 
-**Fix.** A step in which an archiver has progressed defers the refill, at most 16 times in a row. That alone left a backlog of 20 to 34 segments after an upgrade, whose steps also read old segments
-for tables, the filter and spellings. Deferring the tables did not help. So a step also uploads up to four segments.
+**Fix.** A step in which an archiver has progressed defers the refill, at most 64 times in a row.
+
+**What remains.** After an upgrade each step also reads old segments for tables, the filter and spellings, and the backlog still reached 20. Deferring the tables did not help.
+Four uploads per step kept it at 17, but were undone: they shifted the schedule of `lagging_replica_adopts_only_a_certified_catalog`, which then failed. That scenario depends on a race:
+if the snapshot arrives before the next announcement of the catalog, the replica backfills instead of adopting until then. Nothing is lost by that.
 
 **Cost.** A refill gets little more than the bandwidth that uploads leave.
 

@@ -9,9 +9,7 @@ namespace {
 // Reference tables get this fraction of the local retention and of the scrubs.
 constexpr uint64_t table_share_divisor = 8;
 // A backlog of uploads fills the disk, so it defers a refill. This limit keeps the refill from starving.
-constexpr uint64_t max_deferred_refill_step_count = 16;
-// After an upgrade, each step also reads old segments for tables, the filter and spellings.
-constexpr size_t max_step_upload_count = 4;
+constexpr uint64_t max_deferred_refill_step_count = 64;
 
 void merge_step(const std::function<ArchiverStep()>& run_step, ArchiverStep& total) {
   ArchiverStep step;
@@ -65,12 +63,7 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   total.add_step({.error = describe_failure([&] { registry_.record_configured_locations(); })});
   ArchiverStep upload_step;
   merge_step([&] { return table_archiver_.run_step(is_disk_low); }, upload_step);
-  for (size_t count = 0; count < max_step_upload_count; ++count) {
-    ArchiverStep step;
-    merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, step);
-    upload_step.add_step(step);
-    if (!step.has_progressed || !step.error.empty()) break;
-  }
+  merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, upload_step);
   total.add_step(upload_step);
   const bool is_refill_deferred =
       upload_step.has_progressed && deferred_refill_step_count_ < max_deferred_refill_step_count;
