@@ -16,3 +16,14 @@ signer save, the members' times on followers, the ages of open batches, and the 
 Not timed this way: the gateway and the Python client. [bug-resend-identity](bug-resend-identity.md) has single runs of ISO 20022 files.
 
 With two directory archives, e626b04 used 571 (574) CPU seconds against 551 (554), which is 4% more, and missed no transfer. Other tenants delayed that host, mostly in the runs of 1.1.0, so its latencies compare nothing.
+
+d9a2b62 adds submission IDs, confirmed signers, timeouts that count bytes and checked denials. It ran in the same way on a quiet host, with two directory archives, and missed no transfer:
+
+| Load | Figure | 1.1.0 | d9a2b62 |
+|---|---|---|---|
+| `--rate 25000 --transfers-per-signature 1 --independent-members` | p99, ms | 14.2 (15.4) | 14.2 (14.5) |
+| `--rate 25000 --uuid-references` | p99, ms | 15.7 (19.2) | 15.4 (15.6) |
+| `--rate 150000` | p99, ms | 36.4 (42.5) | 31.1 (33.3) |
+| All three | CPU seconds of the replicas | 565 (567) | 564 (571) |
+
+So the earlier 4% did not repeat, and no cost is measurable.

@@ -93,11 +93,11 @@ groups:
           summary: "Ledger time is {{ $value }} s in the future."
           runbook: operations.md#lemarkledgertimeahead
       - alert: LemarkFormatOutdated
-        expr: max(lemark_format_version) < 2
+        expr: max(lemark_format_version) < 3
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: Format version 2 is not active, so new entries have no salts.
+          summary: Format version 3 is not active, so an upgrade is unfinished.
           runbook: operations.md#lemarkformatoutdated
       - alert: LemarkUnsaltedBatches
         expr: sum(rate(lemark_events_total{event="unsalted_batch_admitted"}[1h])) > 0

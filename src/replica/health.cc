@@ -29,6 +29,8 @@ std::string describe_health_problem(const ReplicaComponents& components) {
   }
   if (components.signer.get_save_duration() > max_healthy_sync_duration)
     return "a sync of the signer directory has not returned, so the replica cannot vote or co-sign";
+  if (components.log_writer.get_stall_duration() > max_healthy_sync_duration)
+    return "a write or sync of the log has not returned, so the replica cannot co-sign";
   if (const LogIndex index = components.snapshot_fetcher.get_target_index(); index != 0) {
     return fmt::format("fetching the snapshot at index {}", index);
   }

@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+from contextlib import contextmanager
 
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -28,25 +29,36 @@ def fetch_page_status(address):
     return json.loads(fetch_page(address, "/status.json")[1])
 
 
-def test_check_stop_does_not_count_a_voter_that_cannot_sign(start_cluster):
+@contextmanager
+def hang_syncs_of_r1(start_cluster, parent_name):
     cluster = start_cluster(settings={"election_timeout_ms": 3000, "peer_timeout_ms": 10000})
-    signer_directory = (cluster.directory / "signers/r1").resolve()
+    directory = (cluster.directory / parent_name / "r1").resolve()
     environment = os.environ | {
         "LD_PRELOAD": str(BIN_DIRECTORY / "libsync_failure.so"),
-        "LEMARK_FAILING_DIRECTORY": str(signer_directory),
+        "LEMARK_FAILING_DIRECTORY": str(directory),
     }
     cluster.stop_replica("r1")
     cluster.run_command("cluster", "up", "--timeout", TIMEOUT_SECONDS, env=environment)
     cluster.stopped_names.clear()
     select_leader(cluster, "r0")
     cluster.wait_until_healthy()
-    marker_path = signer_directory.with_suffix(".hang")
+    marker_path = directory.with_suffix(".hang")
     marker_path.touch()
     try:
         cluster.run_command("bench", "--rate=20", "--duration=5", "--accounts=4", check=False)
-        assert not is_stop_approved(cluster, "r0")
+        yield cluster
     finally:
         marker_path.unlink()
+
+
+def test_check_stop_does_not_count_a_voter_that_cannot_sign(start_cluster):
+    with hang_syncs_of_r1(start_cluster, "signers") as cluster:
+        assert not is_stop_approved(cluster, "r0")
+
+
+def test_voter_whose_log_hangs_is_not_healthy(start_cluster):
+    with hang_syncs_of_r1(start_cluster, "data") as cluster:
+        assert is_true_within(25, lambda: "sync of the log" in cluster.fetch_page("r1", "/healthz")[1])
 
 
 def test_quorum_alert_fires_at_a_bare_majority_with_a_learner(start_cluster, tmp_path):

@@ -1,6 +1,7 @@
 #include "transport/peer_transport.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include <mutex>
 #include <thread>
@@ -14,6 +15,9 @@
 
 namespace lemark {
 namespace {
+
+// ThreadSanitizer cannot see spdlog's own synchronization, so no transport thread may create the logger.
+[[maybe_unused]] const auto* const default_logger = spdlog::default_logger_raw();
 
 bool wait_until(const std::function<bool()>& condition) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
