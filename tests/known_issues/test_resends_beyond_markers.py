@@ -4,8 +4,15 @@ import pytest
 
 from lemark import Transfer
 from support.governance import run_transfer
-from support.messages import MessageSender, create_other_host, format_message, generate_uetr
+from support.messages import (
+    POSSIBLE_DUPLICATE,
+    MessageSender,
+    create_other_host,
+    format_message,
+    generate_uetr,
+)
 from support.payments import CSV_HEADER, get_current_time
+from support.recovery import back_up_replica, recover_ledger
 
 pytestmark = pytest.mark.own_assertion
 
@@ -30,4 +37,19 @@ def test_resend_of_an_old_original_without_a_marker_pays_once(start_cluster, tmp
     path = sender.write_file(CSV_HEADER + "".join(f"{index}{suffix}" for index in range(500_001)))
     cluster.run_command("submit", path, "--member", "bank03", timeout=600)
     sender.send_text(format_message("M", [sender.format_transaction(generate_uetr(), "T")]))
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other host never saw the revoked marker")
+def test_revoked_payment_that_another_host_has_resent_pays_once(cluster, tmp_path):
+    kept = cluster.connect_client("bank03").submit_transfer(Transfer("kept", "bank03", "bank04", 1, "EUR"))
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept.receipt.index)
+    sender = MessageSender(cluster, tmp_path)
+    original = format_message("M", [sender.format_transaction(generate_uetr(), "T")])
+    sender.send_text(original)
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    resend = format_message("N", [sender.format_transaction(generate_uetr(), "T")], POSSIBLE_DUPLICATE)
+    MessageSender(create_other_host(cluster), tmp_path).send_text(resend)
+    sender.send_text(original)
     assert sender.get_paid_minor() == 100
