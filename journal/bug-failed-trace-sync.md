@@ -11,3 +11,7 @@ Found by an independent tester (a model) of storage.
 **Cost.** Up to 8 MiB of writes in such a start.
 
 **Test.** `test_failed_trace_sync_charges_nobody_once_the_page_cache_is_dropped`.
+
+## The last sync of a stop
+
+An independent tester (a model) of this fix made the sync after the closing seal fail. The next start read the seal from the cache and rewrote nothing. A stop counts as clean only if the anchor's synced position reaches its end. Test: `test_failed_trace_sync_during_a_stop_charges_nobody_once_the_page_cache_is_dropped`.

@@ -11,3 +11,11 @@ Found by an independent tester (a model) of the operator's tools.
 **Cost.** In a copy of a running or killed replica's files, a false citation beyond the end gives `partial`. Each segment is read twice.
 
 **Test.** `test_incident_bundles_of_running_replicas_charge_nobody`.
+
+## An early copy hid a violation
+
+An independent tester (a model) of this fix found that a bad leader's host turned `invalid` into `partial` with a copy from before its illegal steps, because the checkpoint was read only for pruned traces. If copied traces give `partial`, the report takes the violations of the signed checkpoint. A damaged checkpoint is then an error. A bundle without the checkpoint stays `partial`. Test: `test_bundle_with_a_violation_in_its_checkpoint_is_invalid`.
+
+## The copy of a stopped replica was charged
+
+The same tester restarted each replica after its copy, and the later copies cited a process that the earlier ones lack. A stopped copy gets a lost tail too, if another copy is open or a waiting event cites an unknown process of a stopped copy. A citation beyond a closing seal stays false. The cost is that an invented process of a copied replica gives `partial`, unless the checkpoint has the violation. Test: `test_incident_bundles_of_replicas_that_restart_after_the_copy_charge_nobody`.

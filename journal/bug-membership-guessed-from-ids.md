@@ -11,3 +11,9 @@ Found by an independent tester (a model) of the validator's verdicts.
 **Cost.** An outdated history file keeps the period `partial`. So does a learner that has been added but not started.
 
 **Test.** `test_current_period_is_not_valid_while_a_configured_learner_is_silent` and `test_current_period_becomes_valid_after_the_removal_of_a_dead_learner`.
+
+## A learner that never started
+
+An independent tester (a model) of this fix added a learner and removed it before its first start. The checkpoint kept its empty trace, for which offline validation of pruned traces found no anchor, so the verdict was `partial`. Both validators omit a removed replica that has no event, is not cited and is no voter of genesis; the offline one only if it has no trace directory either. Test: `test_learner_that_never_started_keeps_the_offline_verdict_after_pruning`.
+
+The empty trace stays in the live validator's state and counts as silent. The tester read that this keeps a gap open for terms without a known leader. That lead was not reproduced and is not fixed.

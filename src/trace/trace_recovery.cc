@@ -71,12 +71,27 @@ bool matches_anchor(const std::filesystem::path& directory, const TraceAnchor& a
   }
 }
 
+// Whether every process since the start of the trace was killed before its first event.
+bool has_only_killed_starts(const std::filesystem::path& directory, TraceFileScan scan) {
+  const std::vector<uint64_t> numbers = list_trace_files(directory);
+  while (!scan.has_event && scan.decoder.get_header().previous_end == TraceFileEnd::killed) {
+    const TracePosition end = scan.decoder.get_header().previous_position;
+    if (end.file_number >= scan.decoder.get_position().file_number ||
+        std::ranges::count(numbers, end.file_number) == 0) {
+      return false;
+    }
+    scan = scan_file(directory, end);
+    if (scan.decoder.get_position() != end) return false;
+  }
+  return !scan.has_event && scan.decoder.get_header().previous_end == TraceFileEnd::none;
+}
+
 // Whether the process ended between the header of the scanned file and the anchor's record of that header.
-bool is_header_interrupted(const TraceFileScan& scan, const std::optional<TraceAnchor>& anchor,
-                           TracePosition volatile_position) {
+bool is_header_interrupted(const std::filesystem::path& directory, const TraceFileScan& scan,
+                           const std::optional<TraceAnchor>& anchor, TracePosition volatile_position) {
   const TraceFileHeader& header = scan.decoder.get_header();
   if (scan.has_event) return false;
-  if (!anchor) return header.previous_end == TraceFileEnd::none;
+  if (!anchor) return has_only_killed_starts(directory, scan);
   if (anchor->is_copy || anchor->written_position.file_number >= header.file_number) return false;
   // A process publishes its anchor durably before its first event. A rotation syncs nothing.
   return header.previous_end != TraceFileEnd::rotated ||
@@ -95,7 +110,7 @@ TraceFileEnd classify_end(const std::filesystem::path& directory, const TraceFil
   if (scan.decoder.get_end() == TraceFileEnd::stopped) {
     return is_anchor_current ? TraceFileEnd::stopped : TraceFileEnd::unconfirmed;
   }
-  if (is_header_interrupted(scan, anchor, volatile_position)) return TraceFileEnd::killed;
+  if (is_header_interrupted(directory, scan, anchor, volatile_position)) return TraceFileEnd::killed;
   if (volatile_position.file_number == 0 || volatile_position > end) return TraceFileEnd::lost;
   // The host keeps the volatile position, so only the anchor can confirm that nothing is missing.
   if (is_anchor_current && anchor->written_position > end) return TraceFileEnd::lost;
@@ -212,11 +227,14 @@ TraceFileHeader recover_trace(const std::filesystem::path& directory,
   }
   header.previous_position = scan.decoder.get_position();
   header.previous_digest = scan.decoder.get_context().compute_digest();
+  // The closing seal precedes the last sync, which may have failed.
+  const bool is_synced = header.previous_end == TraceFileEnd::stopped && anchor &&
+                         anchor->synced_position >= header.previous_position;
   // A later power loss must not shorten what the new header describes.
   for (const uint64_t number : std::span(numbers).last(std::min<size_t>(numbers.size(), 2))) {
     const auto file =
         get_posix_file_system().open_file(get_trace_file_path(directory, number), OpenMode::read_write);
-    if (header.previous_end != TraceFileEnd::stopped) rewrite_records(*file);
+    if (!is_synced) rewrite_records(*file);
     file->sync_data();
   }
   return header;

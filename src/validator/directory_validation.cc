@@ -67,7 +67,7 @@ class DirectoryValidator {
     reject_absent_traces();
     DirectoryValidation result{.checkpoint_event_count = checkpoint_event_count};
     for (const ReplicaVerdict& verdict : validator_.get_report().replicas) {
-      if (try_confirm_tail(verdict.replica)) continue;
+      if (is_unstarted_replica(verdict) || try_confirm_tail(verdict.replica)) continue;
       validator_.report_unconfirmed_tail(verdict.replica);
       result.unsealed_event_count += chunks_.get_decoder(verdict.replica).get_context().unsealed_event_count;
     }
@@ -75,10 +75,33 @@ class DirectoryValidator {
       result.is_authenticated &= options_.trusted_keys.replica_keys.contains(source.replica);
     }
     result.report = validator_.get_report();
+    std::erase_if(result.report.replicas,
+                  [this](const ReplicaVerdict& verdict) { return is_unstarted_replica(verdict); });
+    if (has_copied_trace_ && result.report.get_verdict() == "partial")
+      add_checkpoint_violations(result.report);
     return result;
   }
 
  private:
+  // The checkpoint lists every replica whose stream the live validator has awaited.
+  bool is_unstarted_replica(const ReplicaVerdict& verdict) const {
+    return !contains_replica(present_replicas_, verdict.replica) && validator_.is_unstarted_replica(verdict);
+  }
+
+  // The live validator may have checked steps that a copy lacks.
+  void add_checkpoint_violations(ValidationReport& report) const {
+    const auto checkpoint_path = get_checkpoint_path(options_.directory / "validator");
+    if (!exists(checkpoint_path)) return;
+    ChunkValidator checkpoint(options_.trusted_keys, {});
+    checkpoint.load_checkpoint(checkpoint_path);
+    report.violations = checkpoint.get_validator().get_report().violations;
+    for (ReplicaVerdict& verdict : report.replicas) {
+      verdict.is_charged =
+          std::ranges::count(report.violations, verdict.replica, &Violation::charged_replica) > 0;
+      verdict.is_suspected = std::ranges::any_of(report.violations, &Violation::is_unattributed);
+    }
+  }
+
   void open_sources() {
     if (options_.accepts_pruned_traces) chunks_.accept_pruned_traces();
     for (const auto& [replica, directory] : find_trace_directories(options_.directory))
@@ -200,17 +223,21 @@ class DirectoryValidator {
       return true;
     }
     if (!source.has_reached_end && is_lost) validator_.report_lost_tail(source.replica);
-    if (!source.has_reached_end && is_copy_of_open_trace(source.replica))
-      validator_.report_copied_tail(source.replica);
+    if (!source.has_reached_end) report_end_of_copy(source.replica);
     source.has_reached_end = true;
     validator_.mark_complete(source.replica, poll);
     return false;
   }
 
-  bool is_copy_of_open_trace(ReplicaId replica) {
+  void report_end_of_copy(ReplicaId replica) {
     const std::optional<TraceAnchor> anchor = load_anchor(replica);
-    return anchor && anchor->is_copy && !validator_.is_rejected(replica) &&
-           chunks_.get_decoder(replica).get_end() != TraceFileEnd::stopped;
+    if (!anchor || !anchor->is_copy || validator_.is_rejected(replica)) return;
+    has_copied_trace_ = true;
+    if (chunks_.get_decoder(replica).get_end() == TraceFileEnd::stopped) {
+      validator_.report_stopped_copy(replica);
+    } else {
+      validator_.report_copied_tail(replica);
+    }
   }
 
   void mark_absent_traces_complete(uint64_t poll) {
@@ -255,6 +282,7 @@ class DirectoryValidator {
   std::map<ReplicaId, std::deque<std::filesystem::path>> directories_;
   std::vector<TraceSource> sources_;
   ReplicaSet present_replicas_ = 0;
+  bool has_copied_trace_ = false;
 };
 
 }  // namespace

@@ -23,8 +23,8 @@ struct DirectoryValidationOptions {
 
 struct DirectoryValidation {
   ValidationReport report;
-  // Those of report.event_count that the live validator's checkpoint covers. The checkpoint is used only if
-  // files have been pruned.
+  // Those of report.event_count that the live validator's checkpoint covers. The replay starts from the
+  // checkpoint only if files have been pruned.
   uint64_t checkpoint_event_count = 0;
   uint64_t unsealed_event_count = 0;  // At the ends of open traces, and covered by no seal or anchor.
   bool is_authenticated = true;       // Whether every trace is signed with a trusted key.

@@ -78,7 +78,7 @@ bool Validator::resolve_stall() {
 }
 
 void Validator::judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_traces) {
-  if (try_open_copied_tails()) return;
+  if (try_open_copied_tails(stalled_traces)) return;
   for (const ReplicaTrace* trace : stalled_traces) {
     // A silent sender completes no poll, which would show that its trace lacks the process.
     const Cause& cause = get_next_record(*trace).event.cause;
@@ -117,11 +117,27 @@ bool Validator::may_cite_lost_process(const ReplicaTrace& trace) {
          get_trace(event.cause.sender).can_add_lost_incarnation(event.cause.stamp.incarnation);
 }
 
-bool Validator::try_open_copied_tails() {
+bool Validator::cites_process_after_stopped_copy(const ReplicaTrace& trace) {
+  const Cause& cause = get_next_record(trace).event.cause;
+  return cause.sender != no_replica && contains_replica(stopped_copies_, cause.sender) &&
+         get_trace(cause.sender).find_incarnation(cause.stamp.incarnation) == nullptr;
+}
+
+bool Validator::try_open_copied_tails(const std::vector<ReplicaTrace*>& stalled_traces) {
+  // If all copies have stopped, only a citation shows that a process has started after one of them.
+  if (copied_tails_ != 0 || std::ranges::any_of(stalled_traces, [this](const ReplicaTrace* trace) {
+        return cites_process_after_stopped_copy(*trace);
+      })) {
+    copied_tails_ |= stopped_copies_;
+  }
   const ReplicaSet replicas = copied_tails_ & ~opened_copied_tails_;
   opened_copied_tails_ = copied_tails_;
-  for (const ReplicaTrace* trace : traces_) {
-    if (contains_replica(replicas, trace->id)) report_lost_tail(trace->id);
+  for (ReplicaTrace* trace : traces_) {
+    if (!contains_replica(replicas, trace->id)) continue;
+    report_lost_tail(trace->id);
+    // A citation beyond the closing seal of a process stays false.
+    if (contains_replica(stopped_copies_, trace->id) && !trace->incarnations.empty())
+      trace->incarnations.back().is_tail_lost = false;
   }
   return replicas != 0;
 }

@@ -43,6 +43,8 @@ class Validator {
   // Declares that the replica's events end where its trace was copied, and that it may have recorded more. If
   // the replay then stalls, that end is a lost tail.
   void report_copied_tail(ReplicaId replica) { copied_tails_ |= to_replica_set(replica); }
+  // As report_copied_tail, but the last process has stopped, so only a later one can have recorded more.
+  void report_stopped_copy(ReplicaId replica) { stopped_copies_ |= to_replica_set(replica); }
   // Sets the replicas that an earlier configuration has, and the latest one lacks.
   void set_removed_replicas(ReplicaSet replicas) { removed_replicas_ = replicas; }
   // As report_lost_tail, but every event before the last save of the signer state has been added.
@@ -86,6 +88,11 @@ class Validator {
   ReplicaSet get_expected_replicas() const {
     return global_state_.history.resume_term == 0 ? global_state_.history.genesis_voters : 0;
   }
+  // Whether governors added and removed the replica, and it has no event and is not cited.
+  bool is_unstarted_replica(const ReplicaVerdict& verdict) const {
+    return verdict.is_replaced && verdict.is_valid() && verdict.event_count == 0 &&
+           !contains_replica(get_expected_replicas(), verdict.replica);
+  }
   // The wall time of the oldest event that awaits replay.
   std::optional<Timestamp> get_oldest_pending_time() const;
 
@@ -117,7 +124,8 @@ class Validator {
   bool is_cause_unread(const ReplicaTrace& trace);
   // Whether the next event cites an unknown process, which may be in a lost tail of its sender.
   bool may_cite_lost_process(const ReplicaTrace& trace);
-  bool try_open_copied_tails();
+  bool cites_process_after_stopped_copy(const ReplicaTrace& trace);
+  bool try_open_copied_tails(const std::vector<ReplicaTrace*>& stalled_traces);
   bool is_waiting_for_cause(const ReplicaTrace& trace);
   bool is_citation_false(const ReplicaTrace& trace);
   // False if the next event may be legal, and only waits for the events of another stalled trace.
@@ -158,6 +166,7 @@ class Validator {
   ReplicaSet unread_senders_ = 0;
   ReplicaSet removed_replicas_ = 0;
   ReplicaSet copied_tails_ = 0;
+  ReplicaSet stopped_copies_ = 0;
   ReplicaSet opened_copied_tails_ = 0;  // Those of copied_tails_ that have been reported as lost.
   uint64_t latest_poll_ = 0;
   uint64_t rebuilt_step_count_ = 0;

@@ -59,6 +59,17 @@ def test_kill_during_a_first_start_keeps_the_verdict(cluster):
     assert cluster.validate_traces()["verdict"] == "valid"
 
 
+@pytest.mark.parametrize("kill_count", [2, 3])
+def test_repeated_kills_during_a_first_start_keep_the_verdict(cluster, kill_count):
+    cluster.allow_lost_events = True
+    add_learner(cluster, "r3")
+    for _ in range(kill_count):
+        kill_start_before_anchor(cluster, "r3")
+    cluster.start_all()
+    cluster.stop_all()
+    assert cluster.validate_traces()["verdict"] == "valid"
+
+
 def test_kill_during_a_later_start_loses_no_tail(cluster):
     cluster.stop_replica("r1")
     kill_start_before_anchor(cluster, "r1")
@@ -142,6 +153,29 @@ def test_failed_trace_sync_charges_nobody_once_the_page_cache_is_dropped(cluster
         return cluster.get_pid("r1") is None
 
     wait_until(has_exited, "r1 exits")
+    restart_and_drop_page_cache(cluster, hang_path)
+    assert list_charges(cluster.validate_traces()) == []
+
+
+def test_failed_trace_sync_during_a_stop_charges_nobody_once_the_page_cache_is_dropped(cluster):
+    cluster.expect_violation = True
+    hang_path = restart_with_hung_trace_sync(cluster, "r1")
+    record_read_events(cluster, "r1", 2000)
+    # The replica removes its preallocated segment between the closing seal and the last sync.
+    next_segment_path = max((cluster.directory / "traces/r1").glob("*.trace"))
+    os.kill(cluster.get_pid("r1"), signal.SIGTERM)
+    wait_until(lambda: not next_segment_path.exists(), "r1 has written the closing seal")
+    failure_path = hang_path.with_suffix(".fail_msync")
+    failure_path.touch()
+    hang_path.unlink()
+    wait_until(lambda: cluster.get_pid("r1") is None, "r1 exits")
+    failure_path.unlink(missing_ok=True)
+    restart_and_drop_page_cache(cluster, hang_path)
+    assert list_charges(cluster.validate_traces()) == []
+
+
+def restart_and_drop_page_cache(cluster, hang_path):
+    """Zeroes a page after the synced position of r1, unless the next process writes it again."""
     segment_number, synced_offset = read_synced_position(cluster, "r1")
     segment_path = cluster.directory / f"traces/r1/{segment_number:020}.trace"
     writes_path = hang_path.with_suffix(".writes")
@@ -158,4 +192,3 @@ def test_failed_trace_sync_charges_nobody_once_the_page_cache_is_dropped(cluster
     if not is_rewritten and page_offset < segment_path.stat().st_size:
         with segment_path.open("r+b") as segment:
             os.pwrite(segment.fileno(), bytes(PAGE_BYTES), page_offset)
-    assert list_charges(cluster.validate_traces()) == []

@@ -69,6 +69,22 @@ def test_current_period_becomes_valid_after_the_removal_of_a_dead_learner(cluste
     wait_until(is_period_valid, "the current period is valid")
 
 
+def test_learner_that_never_started_keeps_the_offline_verdict_after_pruning(start_cluster):
+    cluster = start_cluster(settings={"trace_retention_bytes": 0})
+    cluster.allow_lost_events = True
+    apply_change(cluster, "--add-learner", create_replica(cluster, "r3", "site4"))
+    wait_until(lambda: "r3" in index_replicas(fetch_status(cluster)), "the validator awaits r3")
+    apply_change(cluster, "--remove-replica", "r3")
+    cluster.stop_replica("r0")
+    first_segment = list_segments(cluster.directory / "traces/r0")[0]
+    cluster.start_replica("r0")
+    run_load(cluster)
+    wait_until(lambda: not first_segment.exists(), "the first segment is pruned")
+    cluster.stop_all()
+    report = cluster.validate_traces()
+    assert report["verdict"] == "valid", report["replicas"]
+
+
 def test_destroyed_trace_disk_charges_nobody_in_a_long_run(start_cluster):
     cluster = start_cluster(settings={"election_timeout_ms": 2000, "peer_timeout_ms": 5000})
     cluster.expect_violation = True
@@ -152,18 +168,30 @@ def test_validator_reset_charges_nobody_for_a_cosignature_of_an_earlier_holder(c
             assert list_charges(fetch_final_status(cluster)) == []
 
 
-def test_incident_bundles_of_running_replicas_charge_nobody(cluster, tmp_path):
-    def collect_bundle(name):
-        options = ("--replica-config", cluster.get_config_path(name), "--output", tmp_path / name)
-        run_lemark("incident", "collect", *options)
-        shutil.copytree(tmp_path / name, tmp_path / "merged", dirs_exist_ok=True)
+def collect_bundle(cluster, name, directory):
+    options = ("--replica-config", cluster.get_config_path(name), "--output", directory / name)
+    run_lemark("incident", "collect", *options)
+    shutil.copytree(directory / name, directory / "merged", dirs_exist_ok=True)
 
-    collect_bundle("r0")
+
+def test_incident_bundles_of_replicas_that_restart_after_the_copy_charge_nobody(cluster, tmp_path):
+    for name in ("r0", "r1", "r2"):
+        cluster.stop_replica(name)
+        collect_bundle(cluster, name, tmp_path)
+        cluster.start_replica(name)
+        cluster.wait_until_healthy()
+        run_load(cluster)
+    report = run_lemark_json("trace", "validate", tmp_path / "merged/traces", check=False)
+    assert (report["verdict"], report["violations"]) == ("partial", [])
+
+
+def test_incident_bundles_of_running_replicas_charge_nobody(cluster, tmp_path):
+    collect_bundle(cluster, "r0", tmp_path)
     # Each further commit cites events of r0.
     cluster.stop_replica("r2")
     run_load(cluster)
     for name in ("r1", "r2"):
-        collect_bundle(name)
+        collect_bundle(cluster, name, tmp_path)
     assert list_charges(run_lemark_json("trace", "validate", tmp_path / "merged/traces", check=False)) == []
 
 

@@ -182,11 +182,8 @@ LiveStatus LiveValidator::get_status(Duration catch_up_timeout) {
   const Timestamp checked_time = get_checked_time();
   ValidationReport report = validator_.get_report();
   report.is_behind = !is_caught_up();
-  // A replica that governors added and removed again has no trace, unless it has streamed or is cited.
-  std::erase_if(report.replicas, [this](const ReplicaVerdict& verdict) {
-    return verdict.is_replaced && verdict.is_valid() && verdict.event_count == 0 &&
-           !contains_replica(validator_.get_expected_replicas(), verdict.replica);
-  });
+  std::erase_if(report.replicas,
+                [this](const ReplicaVerdict& verdict) { return validator_.is_unstarted_replica(verdict); });
   for (ReplicaVerdict& verdict : report.replicas) {
     if (!verdict.is_silent || chunks_.get_decoder(verdict.replica).get_end() == TraceFileEnd::stopped)
       continue;
