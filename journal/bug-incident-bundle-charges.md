@@ -18,4 +18,4 @@ An independent tester (a model) of this fix found that a bad leader's host turne
 
 ## The copy of a stopped replica was charged
 
-The same tester restarted each replica after its copy, and the later copies cited a process that the earlier ones lack. A stopped copy gets a lost tail too, if another copy is open or a waiting event cites an unknown process of a stopped copy. A citation beyond a closing seal stays false. The cost is that an invented process of a copied replica gives `partial`, unless the checkpoint has the violation. Test: `test_incident_bundles_of_replicas_that_restart_after_the_copy_charge_nobody`.
+The same tester restarted each replica after its copy, and the later copies cited a process that the earlier ones lack. A stopped copy gets a lost tail too, if another copy is open or a waiting event cites an unknown process of a stopped copy. The first attempt looked only at each replica's next event, and charged a leader in 1 of 13 runs, because a commit can use a co-signature without citing it. A citation beyond a closing seal stays false. The cost is that an invented process of a copied replica gives `partial`, unless the checkpoint has the violation. Test: `test_incident_bundles_of_replicas_that_restart_after_the_copy_charge_nobody`.

@@ -118,9 +118,17 @@ bool Validator::may_cite_lost_process(const ReplicaTrace& trace) {
 }
 
 bool Validator::cites_process_after_stopped_copy(const ReplicaTrace& trace) {
-  const Cause& cause = get_next_record(trace).event.cause;
-  return cause.sender != no_replica && contains_replica(stopped_copies_, cause.sender) &&
-         get_trace(cause.sender).find_incarnation(cause.stamp.incarnation) == nullptr;
+  if (stopped_copies_ == 0) return false;
+  // All pending events count, because a commit can use a co-signature without citing it.
+  const EventQueue& queue = trace.queue;
+  for (uint64_t number = queue.get_replayed_count(); number < queue.get_received_count(); ++number) {
+    const Cause& cause = queue.get_event(number).record.event.cause;
+    if (cause.sender != no_replica && contains_replica(stopped_copies_, cause.sender) &&
+        get_trace(cause.sender).find_incarnation(cause.stamp.incarnation) == nullptr) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool Validator::try_open_copied_tails(const std::vector<ReplicaTrace*>& stalled_traces) {
