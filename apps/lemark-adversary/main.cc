@@ -70,7 +70,7 @@ void run_disk_attacks(const Options& options) {
 }
 
 void print_attacks() {
-  constexpr std::array<std::string_view, 4> role_names = {"follower", "relay", "leader", "source"};
+  constexpr std::array<std::string_view, 5> role_names = {"follower", "relay", "leader", "source", "server"};
   nlohmann::json names;
   for (const Attack& attack : get_attacks()) {
     names[std::string(role_names.at(static_cast<size_t>(attack.role)))].push_back(attack.name);

@@ -57,10 +57,11 @@ class Client {
   std::vector<Result<TransferAnswer>> submit_transfers(const std::vector<TransferRequest>& transfers);
 
   // Reads are linearizable. They go to the nearest replicas and fail over, unless `replica` selects one.
+  // Unless it does, a second replica confirms whatever no receipt proves.
   void get_balance_async(BalanceQuery query, Callback<BalanceAnswer> callback,
                          ReplicaId replica = no_replica);
   BalanceAnswer get_balance(BalanceQuery query, ReplicaId replica = no_replica);
-  // A second replica confirms `invalid` and `expired`.
+  // A second replica confirms `invalid` and `expired`, even with `replica`.
   void get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica = no_replica);
   TransferAnswer get_status(StatusQuery query, ReplicaId replica = no_replica);
   // Reads one page of a member's feed. Repeating it with the page's next_cursor gives no gap and no repeat.

@@ -16,6 +16,8 @@ constexpr Duration overload_duration = 1s;
 // An attempt that reaches its timeout doubles it, since the read itself may be slow.
 constexpr Duration initial_attempt_timeout = 300ms;
 constexpr Duration max_attempt_timeout = 10s;
+// Further requests for a confirmation wait for the backoff.
+constexpr size_t max_immediate_confirmation_count = 2;
 
 // Maps the type of a query that is not a ReadQuery to its call and to the answer that the call returns.
 template <typename Query>
@@ -38,6 +40,21 @@ struct ReadCall<ConsistencyQuery> {
   using Response = v1::GetConsistencyProofResponse;
   static constexpr std::string_view method = "Ledger/GetConsistencyProof";
 };
+
+// What a read keeps of the answers that await confirmation.
+template <typename Query>
+struct UnconfirmedAnswers {};
+template <>
+struct UnconfirmedAnswers<BalanceQuery> : std::vector<std::pair<ReplicaId, BalanceAnswer>> {};
+template <>
+struct UnconfirmedAnswers<StatusQuery> : StatusConfirmation {};
+template <>
+struct UnconfirmedAnswers<WatchQuery> : PageConfirmation {};
+
+Error create_unconfirmed_error(ReplicaId replica, std::string_view answer) {
+  return {ErrorCode::unavailable,
+          fmt::format("no other replica has confirmed the {} from {}", answer, format_replica_name(replica))};
+}
 
 template <typename Answer>
 Result<Answer> extract_answer(ReplicaId replica, ReadAnswer answer) {
@@ -92,16 +109,22 @@ struct Reader::Read {
   Query query;
   StatusOptions options;
   Callback<Answer> callback;
-  TimePoint deadline;
+  TimePoint deadline = TimePoint::max();
   Duration attempt_timeout = initial_attempt_timeout;
   Backoff backoff{2ms, 100ms};
   std::optional<CursorCodec> cursor_codec;  // Of a feed's current attempt.
   LogIndex requested_commit_index = 0;      // The caller's own min_commit_index.
   uint64_t configuration_number = 0;        // The latest known one at the start of the attempt.
   ReplicaSet failed_replicas = 0;           // Each healthy voter gets one attempt before any gets a second.
+  bool is_verified_by_caller = false;       // The answer then needs no confirmation.
+  UnconfirmedAnswers<Query> answers;
+  std::map<ErrorCode, ReplicaSet> refusing_replicas;
+  ReplicaSet unconfirmed_replicas = 0;  // They are asked again only once the others have been.
+  size_t confirmation_count = 0;
 
+  // The latest replica to answer is options.unconfirmed_replica.
   ReplicaSet get_excluded_replicas() const {
-    return failed_replicas | to_excluded_set(options.unconfirmed_replica);
+    return failed_replicas | unconfirmed_replicas | to_excluded_set(options.unconfirmed_replica);
   }
 };
 
@@ -110,7 +133,12 @@ void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<Balanc
 }
 
 void Reader::read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback) {
-  admit_read(std::make_shared<StatusRead>(StatusRead{std::move(query), options, std::move(callback)}));
+  auto read = std::make_shared<StatusRead>(StatusRead{std::move(query), options, std::move(callback)});
+  if (options.unconfirmed_replica != no_replica) {
+    read->answers.add_answer(options.unconfirmed_replica,
+                             {.status = TransferStatus::expired, .commit_index = UINT64_MAX});
+  }
+  admit_read(std::move(read));
 }
 
 void Reader::read_transfers(WatchQuery query, Callback<TransferPage> callback) {
@@ -139,7 +167,7 @@ void Reader::admit_read(std::shared_ptr<ReadType> read) {
     return finish_read(
         *read, Error(ErrorCode::overloaded, fmt::format("the client has {} unanswered reads", limit)));
   }
-  read->deadline = now + connections_.get_options().timeout;
+  read->deadline = std::min(read->deadline, now + connections_.get_options().timeout);
   connections_.get_context().reload_configurations();
   read->requested_commit_index = read->query.min_commit_index;
   read->query.min_commit_index =
@@ -211,7 +239,12 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId repl
   }
   const auto& error = std::get<Error>(result);
   if (!is_retryable(error)) {
-    if (replica != no_replica) tracker.record_success(replica);
+    if (replica != no_replica) {
+      tracker.record_success(replica);
+      const ReplicaSet replicas = read->refusing_replicas[error.get_code()] |= to_replica_set(replica);
+      if (needs_confirmation(*read) && std::popcount(replicas) == 1)
+        return request_confirmation(read, replica, error);
+    }
     if (error.get_code() != ErrorCode::permission_denied) return finish_read(*read, error);
     return connections_.confirm_refusal(read->configuration_number, [this, read, error](bool is_final) {
       is_final ? finish_read(*read, error) : retry_read(read, error);
@@ -227,9 +260,37 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId repl
     read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);
   }
   if (read->options.replica == no_replica) read->failed_replicas |= to_excluded_set(replica);
-  if (tracker.find_nearest_replica(0, read->get_excluded_replicas(), Clock::now()) == no_replica)
-    read->failed_replicas = 0;
+  reset_exhausted_exclusions(*read);
   retry_read(read, error);
+}
+
+template <typename ReadType>
+bool Reader::needs_confirmation(const ReadType& read) const {
+  return read.options.replica == no_replica && !read.is_verified_by_caller &&
+         connections_.get_options().confirms_reads && has_several_voters();
+}
+
+bool Reader::has_several_voters() const {
+  return std::popcount(connections_.get_context().get_tracker().get_voters()) > 1;
+}
+
+template <typename ReadType>
+void Reader::request_confirmation(const std::shared_ptr<ReadType>& read, ReplicaId replica,
+                                  const Error& reason) {
+  read->options.replica = no_replica;
+  read->options.unconfirmed_replica = replica;
+  read->unconfirmed_replicas |= to_replica_set(replica);
+  reset_exhausted_exclusions(*read);
+  ++read->confirmation_count <= max_immediate_confirmation_count && !connections_.is_closed()
+      ? start_attempt(read)
+      : retry_read(read, reason);
+}
+
+template <typename ReadType>
+void Reader::reset_exhausted_exclusions(ReadType& read) {
+  ReplicaTracker& tracker = connections_.get_context().get_tracker();
+  if (tracker.find_nearest_replica(0, read.get_excluded_replicas(), Clock::now()) == no_replica)
+    read.failed_replicas = read.unconfirmed_replicas = 0;
 }
 
 template <typename ReadType>
@@ -255,9 +316,38 @@ void Reader::finish_read(ReadType& read, Value result) {
   [&]() noexcept { read.callback(std::move(result)); }();  // Its exception is not the replica's error.
 }
 
-void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId /*replica*/,
+void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica,
                            const BalanceAnswer& answer) {
-  finish_read(*read, answer);
+  if (!needs_confirmation(*read)) return finish_read(*read, answer);
+  std::erase_if(read->answers, [replica](const auto& entry) { return entry.first == replica; });
+  read->answers.emplace_back(replica, answer);
+  compare_balances(read, read->answers.size() - 1);
+}
+
+void Reader::compare_balances(const std::shared_ptr<BalanceRead>& read, size_t end_offset) {
+  const auto [replica, answer] = read->answers.back();
+  if (end_offset == 0)
+    return request_confirmation(read, replica, create_unconfirmed_error(replica, "balance"));
+  advance_comparison(read, end_offset - 1, {read->query, read->answers[end_offset - 1].second, answer});
+}
+
+void Reader::advance_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset,
+                                BalanceComparison comparison) {
+  if (const auto answer = comparison.get_confirmed_answer()) return finish_read(*read, *answer);
+  std::optional<WatchQuery> query = comparison.get_next_query();
+  if (!query) return compare_balances(read, offset);
+  query->cursor =
+      CursorCodec(*connections_.get_context().get_configurations()).encode_index(query->cursor.value_or(0));
+  auto add_page = [this, read, offset, comparison](const Result<TransferPage>& result) mutable {
+    const auto* page = std::get_if<TransferPage>(&result);
+    if (page == nullptr) return compare_balances(read, offset);
+    comparison.add_page(*page);
+    advance_comparison(read, offset, comparison);
+  };
+  admit_read(std::make_shared<FeedRead>(FeedRead{.query = std::move(*query),
+                                                 .callback = std::move(add_page),
+                                                 .deadline = read->deadline,
+                                                 .is_verified_by_caller = true}));
 }
 
 void Reader::accept_answer(const std::shared_ptr<ConsistencyRead>& read, ReplicaId /*replica*/,
@@ -272,25 +362,28 @@ void Reader::accept_answer(const std::shared_ptr<ConsistencyRead>& read, Replica
 
 void Reader::accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId replica, StatusAnswer answer) {
   TransferAnswer verified = verify_status_answer(connections_.get_context(), read->query, std::move(answer));
-  const bool needs_confirmation =
-      verified.status == TransferStatus::invalid || verified.status == TransferStatus::expired;
-  const bool is_unconfirmed = read->options.unconfirmed_replica == no_replica ||
-                              (read->options.unconfirmed_replica == replica && read->failed_replicas != 0);
-  if (needs_confirmation && is_unconfirmed) {
-    read->options.unconfirmed_replica = replica;
-    read->options.replica = no_replica;
-    read->failed_replicas = 0;
-    start_attempt(read);
-  } else if (verified.status == TransferStatus::pending && read->options.wait_while_pending) {
-    retry_read(read, attribute_error(replica, Error(ErrorCode::unavailable, "the transfer is pending")));
-  } else {
-    finish_read(*read, std::move(verified));
+  if (verified.status == TransferStatus::pending && read->options.wait_while_pending) {
+    return request_confirmation(
+        read, replica, attribute_error(replica, Error(ErrorCode::unavailable, "the transfer is pending")));
   }
+  const bool is_final_denial =
+      verified.status == TransferStatus::invalid || verified.status == TransferStatus::expired;
+  if (is_final_denial ? !has_several_voters()
+                      : !needs_confirmation(*read) || is_status_proved(read->query, verified))
+    return finish_read(*read, std::move(verified));
+  if (auto confirmed = read->answers.add_answer(replica, std::move(verified)))
+    return finish_read(*read, std::move(*confirmed));
+  request_confirmation(read, replica, create_unconfirmed_error(replica, "status"));
 }
 
-void Reader::accept_answer(const std::shared_ptr<FeedRead>& read, ReplicaId /*replica*/, WatchAnswer answer) {
-  finish_read(*read, verify_watch_answer(connections_.get_context(), read->query, std::move(answer),
-                                         *read->cursor_codec));
+void Reader::accept_answer(const std::shared_ptr<FeedRead>& read, ReplicaId replica, WatchAnswer answer) {
+  TransferPage page =
+      verify_watch_answer(connections_.get_context(), read->query, std::move(answer), *read->cursor_codec);
+  if (!needs_confirmation(*read)) return finish_read(*read, std::move(page));
+  if (auto confirmed = read->answers.add_page(replica, std::move(page), read->query.cursor.has_value()))
+    return finish_read(*read, std::move(*confirmed));
+  read->query.wait = {};
+  request_confirmation(read, replica, create_unconfirmed_error(replica, "page"));
 }
 
 void Reader::accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId /*replica*/,

@@ -1,16 +1,19 @@
 #pragma once
 
 #include "client/read_batcher.h"
-#include "client/transfer_page.h"
+#include "client/read_confirmation.h"
 
 namespace lemark {
 
 // Runs one client's reads, with retries on other replicas. Public methods are thread-safe.
+//
+// Whatever no receipt proves, a refusal too, must come from two replicas.
 class Reader {
  public:
   struct StatusOptions {
-    ReplicaId replica = no_replica;  // If set, the only replica to ask, except for a confirmation.
-    // A replica that has already answered `invalid` or `expired`, and that is not asked again.
+    // If set, the only replica to ask, except for a confirmation of `invalid` or `expired`.
+    ReplicaId replica = no_replica;
+    // A replica that has already answered `expired`.
     ReplicaId unconfirmed_replica = no_replica;
     bool wait_while_pending = false;
   };
@@ -44,9 +47,22 @@ class Reader {
   void handle_result(const std::shared_ptr<ReadType>& read, ReplicaId replica, TimePoint attempt_deadline,
                      Result<Answer> result);
   template <typename ReadType>
+  bool needs_confirmation(const ReadType& read) const;
+  bool has_several_voters() const;
+  // Asks a replica other than `replica`, whose answer has not been confirmed.
+  template <typename ReadType>
+  void request_confirmation(const std::shared_ptr<ReadType>& read, ReplicaId replica, const Error& reason);
+  template <typename ReadType>
+  void reset_exhausted_exclusions(ReadType& read);
+  template <typename ReadType>
   void retry_read(std::shared_ptr<ReadType> read, const Error& error);
   template <typename ReadType, typename Value>
   void finish_read(ReadType& read, Value result);
+
+  // Compares the latest answer with those before `end_offset`, from the last, until one agrees.
+  void compare_balances(const std::shared_ptr<BalanceRead>& read, size_t end_offset);
+  void advance_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset,
+                          BalanceComparison comparison);
 
   // Each throws an Error if `answer` is wrong.
   void accept_answer(const std::shared_ptr<ConsistencyRead>& read, ReplicaId replica,

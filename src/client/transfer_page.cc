@@ -26,6 +26,8 @@ TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query
     throw_error(ErrorCode::invalid_argument, "next_cursor {} is outside {} to {}", answer.next_cursor,
                 previous_index, max_cursor);
   }
+  if (cursor_codec.decode_cursor(page.next_cursor) != answer.next_cursor)
+    throw_error(ErrorCode::invalid_argument, "next_cursor {} is no ledger index", answer.next_cursor);
   return page;
 }
 

@@ -71,6 +71,8 @@ struct ClientOptions {
   bool compress_batches = true;
   // Without it, as for a load test, the client sends every transfer at once however slow the answers are.
   bool uses_congestion_control = true;
+  // Without it, as for a load test, a read believes one replica, except about `invalid` and `expired`.
+  bool confirms_reads = true;
   // The limit on the size of the batches that are sent and unanswered.
   size_t max_in_flight_bytes = size_t{12} << 20;
   // The limit on the size of all unanswered transfers, sent or not.

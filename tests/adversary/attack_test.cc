@@ -102,9 +102,12 @@ TEST_P(RemovedCheckTest, FailsTheAttackTest) {
 
 INSTANTIATE_TEST_SUITE_P(All, RemovedCheckTest, testing::ValuesIn(load_refusals(true)), format_test_name);
 
-// split_in_half forks the ledger, so only test_bad_replica.py runs it.
+// split_in_half forks the ledger, so only test_bad_replica.py runs it. The attacks of a `server` need the
+// client libraries, which the simulator lacks.
 TEST(AttackTableTest, ListsEveryOtherAttack) {
-  EXPECT_EQ(load_refusals(false).size() + 1, get_attacks().size());
+  EXPECT_EQ(
+      load_refusals(false).size() + 1 + std::ranges::count(get_attacks(), AttackRole::server, &Attack::role),
+      get_attacks().size());
 }
 
 TEST(ElectionTest, FinishesWhileAReplicaClaimsHigherTerms) {

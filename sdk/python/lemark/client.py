@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .answer_future import AnswerFuture
 from .answers import Answer, Balance, Status, UnsentTransfer, resolve_own_replay
+from .balance import read_balance
 from .configuration import Configuration
 from .connections import Connections
 from .encoding import parse_decimal, to_microseconds
@@ -24,7 +25,7 @@ from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page,
 from .keys import load_signing_key
 from .leaf import TransactionId
 from .lookup_queue import AsyncCall, LookupQueue
-from .reader import read_balance, read_status
+from .reader import read_status
 from .receipt import Receipt
 from .references import list_spellings, resolve_transfers, select_answer, select_check
 from .submitter import ResultCallback, Submission, Submitter

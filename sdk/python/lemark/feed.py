@@ -1,13 +1,14 @@
 """A member's feed: the entries that it submitted, and the settled transfers that credit it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .authorization import Authorization, verify_authorization
 from .configuration import Replica
 from .connections import Connections
+from .cursor import CursorCodec
 from .errors import InvalidArgumentError, UnavailableError, VerificationError
 from .leaf import ExecutedTransfer
-from .reader import read_with_retries
+from .reader import read_with_confirmation, read_with_retries
 from .receipt import Receipt
 from .transfer import Operation
 from .v1 import ledger_pb2
@@ -33,12 +34,55 @@ def is_incoming_payment(member: str, receipt: Receipt) -> bool:
     )
 
 
-def read_page(connections: Connections, request: ledger_pb2.WatchRequest, deadline: float) -> TransferPage:
+class _PageConfirmation:
+    """Every entry has a receipt, so a replica can only omit entries, or claim to have scanned too far.
+
+    A page is complete as far as that of another replica, with the same entries, reaches.
+    """
+
+    def __init__(self, has_cursor: bool) -> None:
+        self._has_cursor = has_cursor
+        self._codec: CursorCodec | None = None
+        self._pages: list[tuple[Replica, TransferPage]] = []
+
+    def add_page(self, replica: Replica, page: TransferPage, codec: CursorCodec) -> TransferPage | None:
+        def omits_entry_of(first: TransferPage, second: TransferPage) -> bool:
+            end_index = codec.decode_cursor(first.next_cursor)
+            indexes = {receipt.index for receipt in second.receipts if receipt.index <= end_index}
+            return not indexes.issubset(receipt.index for receipt in first.receipts)
+
+        pages = [item for item in self._pages if codec == self._codec and not omits_entry_of(item[1], page)]
+        self._codec, self._pages = codec, pages
+        if any(omits_entry_of(page, other) for _, other in pages):
+            return None
+        pages.append((replica, page))
+        pages.sort(key=lambda entry: -codec.decode_cursor(entry[1].next_cursor))
+        longest_replica, longest = pages[0]
+        confirmed = next((other for source, other in pages if source != longest_replica), None)
+        if confirmed is None:
+            return None
+        count = len(confirmed.receipts)
+        replicas_at_end = {source for source, item in pages if item.is_at_end and len(item.receipts) <= count}
+        is_at_end = len(replicas_at_end) > 1
+        # Otherwise the shorter page may be a bad replica's, which would hold the feed back.
+        is_as_long = confirmed.next_cursor == longest.next_cursor or (self._has_cursor and is_at_end)
+        return replace(confirmed, is_at_end=is_at_end) if is_as_long or len(pages) > 2 else None
+
+
+def read_page(
+    connections: Connections,
+    request: ledger_pb2.WatchRequest,
+    deadline: float,
+    needs_confirmation: bool = True,
+) -> TransferPage:
     """`request.cursor` is a feed cursor, which each attempt converts with the history that it has."""
     cursor = request.cursor
     request.is_cursor_checked = True
+    codec = connections.verifier.cursor_codec
+    confirmation = _PageConfirmation(not request.start_at_end)
 
     def read_replica(replica: Replica, timeout: float) -> TransferPage | InvalidArgumentError:
+        nonlocal codec
         codec = connections.verifier.cursor_codec
         try:
             request.cursor = codec.decode_cursor(cursor)
@@ -71,10 +115,20 @@ def read_page(connections: Connections, request: ledger_pb2.WatchRequest, deadli
             raise UnavailableError(
                 f"commit_index {response.commit_index} is below {request.min_commit_index}"
             )
-        is_at_end = response.next_cursor == response.commit_index
-        return TransferPage(receipts, codec.encode_index(response.next_cursor), is_at_end)
+        next_cursor = codec.encode_index(response.next_cursor)
+        if codec.decode_cursor(next_cursor) != response.next_cursor:
+            raise UnavailableError(f"next_cursor {response.next_cursor} is no ledger index")
+        return TransferPage(receipts, next_cursor, response.next_cursor == response.commit_index)
 
-    result = read_with_retries(connections, deadline, read_replica)
+    def confirm_page(
+        replica: Replica, page: TransferPage | InvalidArgumentError
+    ) -> TransferPage | InvalidArgumentError | None:
+        if isinstance(page, InvalidArgumentError) or not needs_confirmation:
+            return page
+        request.wait_ms = 0
+        return confirmation.add_page(replica, page, codec)
+
+    result = read_with_confirmation(connections, deadline, read_replica, confirm_page)
     if isinstance(result, InvalidArgumentError):
         raise result
     return result

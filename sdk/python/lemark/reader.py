@@ -1,33 +1,49 @@
-"""Linearizable reads, which go to the nearest replica and fail over."""
+"""Linearizable reads, which go to the nearest replica and fail over.
 
-from collections.abc import Callable
+At most one replica is bad, so whatever no receipt proves must come from two.
+"""
+
+import sys
+from collections.abc import Callable, Sequence
+from dataclasses import replace
 from typing import TypeVar
 
 import grpc
 
-from .answers import Answer, Balance, Status
+from .answers import Answer, Status
 from .configuration import Replica
 from .connections import Connections, RetrySchedule
+from .encoding import to_microseconds
 from .errors import LemarkError, UnavailableError, VerificationError
-from .leaf import ExecutedTransfer, TransactionId
+from .leaf import ExecutedTransfer, Outcome, TransactionId
 from .receipt import Receipt
-from .transfer import normalize_reference
+from .transfer import is_uuid, normalize_reference
 from .v1 import ledger_pb2
 
 Value = TypeVar("Value")
 
 MAX_QUERY_COUNT = 256
+_CONFIRMATION_RETRY_SECONDS = 0.02
 
 
 def read_with_retries(
     connections: Connections,
     deadline: float,
     read_replica: Callable[[Replica, float], Value],
-    excluded: Replica | None = None,
+    unconfirmed_replicas: Sequence[Replica] = (),
 ) -> Value:
-    """Calls `read_replica(replica, timeout)` until it succeeds."""
+    """Calls `read_replica(replica, timeout)` until it succeeds, or two replicas refuse it for one reason.
+
+    It avoids `unconfirmed_replicas` while another replica is healthy, and always the last of them.
+    """
     schedule = RetrySchedule(deadline, connections.is_closed)
+    excluded = unconfirmed_replicas[-1] if unconfirmed_replicas else None
+    if excluded:
+        schedule.last_failure = f"no other replica has confirmed the answer from {excluded.name}"
     failed_replicas: set[Replica] = set()
+    if unconfirmed_replicas and connections.tracker.find_nearest_replica(unconfirmed_replicas):
+        failed_replicas.update(unconfirmed_replicas)
+    refusing_replicas: dict[type, Replica] = {}
     for attempt_count, timeout in enumerate(schedule, 1):
         connections.reload_history_file()
         replica = connections.select_replica(failed_replicas, excluded)
@@ -35,7 +51,14 @@ def read_with_retries(
         try:
             return read_replica(replica, timeout)
         except (grpc.RpcError, LemarkError) as error:
-            schedule.record_failure(replica, connections.review_error(error, configuration_number))
+            failure = connections.review_error(error, configuration_number)
+        try:
+            schedule.record_failure(replica, failure)
+        except LemarkError as refusal:
+            if refusing_replicas.setdefault(type(refusal), replica) != replica or _has_one_voter(connections):
+                raise
+            schedule.last_failure = f"{replica.name}: {refusal}"
+            excluded = replica
         failed_replicas.add(replica)
         if attempt_count % len(connections.verifier.configuration.replicas) == 0:
             failed_replicas.clear()
@@ -43,23 +66,32 @@ def read_with_retries(
     raise AssertionError("RetrySchedule ends only by raising")
 
 
-def read_balance(connections: Connections, account: str, currency: str, deadline: float) -> Balance:
-    def read_replica(replica: Replica, timeout: float) -> Balance:
-        request = ledger_pb2.GetBalanceRequest(
-            account=account, currency=currency, min_commit_index=connections.commit_index
-        )
-        response = connections.call_replica(
-            replica, "GetBalance", request, ledger_pb2.GetBalanceResponse, timeout
-        )
-        if response.commit_index < request.min_commit_index:
-            raise UnavailableError(
-                f"commit_index {response.commit_index} is below {request.min_commit_index}"
-            )
-        return Balance(
-            response.balance_minor, response.debit_cap_minor, response.sequence, response.commit_index
-        )
+def _has_one_voter(connections: Connections) -> bool:
+    return sum(replica.is_voter for replica in connections.verifier.configuration.replicas) == 1
 
-    return read_with_retries(connections, deadline, read_replica)
+
+def read_with_confirmation(
+    connections: Connections,
+    deadline: float,
+    read_replica: Callable[[Replica, float], Value],
+    confirm_answer: Callable[[Replica, Value], Value | None],
+    first_source: Replica | None = None,
+) -> Value:
+    """Asks one replica after another, until `confirm_answer` returns a value. `first_source` has answered."""
+
+    def read_with_source(replica: Replica, timeout: float) -> tuple[Replica, Value]:
+        return replica, read_replica(replica, timeout)
+
+    sources = [first_source] if first_source else []
+    while True:
+        source, answer = read_with_retries(connections, deadline, read_with_source, sources)
+        confirmed = answer if _has_one_voter(connections) else confirm_answer(source, answer)
+        if confirmed is not None:
+            return confirmed
+        if source in sources:  # A new round begins.
+            sources.clear()
+            connections.is_closed.wait(_CONFIRMATION_RETRY_SECONDS)
+        sources.append(source)
 
 
 def _matches_request(receipt: Receipt, request: ledger_pb2.GetStatusRequest) -> bool:
@@ -95,23 +127,59 @@ def _verify_status(
     return answer
 
 
+def _is_status_proved(request: ledger_pb2.GetStatusRequest, answer: Answer) -> bool:
+    """A receipt alone could be that of an earlier use of the reference, or of a rejected duplicate."""
+    if answer.receipt is None or request.HasField("transaction_id"):
+        return answer.receipt is not None
+    transfer = answer.receipt.transfer
+    if request.reference.HasField("created_at"):
+        is_same_use = to_microseconds(transfer.created_at) == request.reference.created_at
+        return is_same_use and transfer.outcome != Outcome.DUPLICATE
+    return answer.is_settled and is_uuid(normalize_reference(transfer.reference))
+
+
+def _confirm_status(
+    answers: dict[Replica, Answer], request: ledger_pb2.GetStatusRequest, replica: Replica, answer: Answer
+) -> Answer | None:
+    """Adds to `answers`. A confirmed answer has the lower commit index of the two replicas."""
+    if _is_status_proved(request, answer):
+        return answer
+
+    def get_claim(item: Answer) -> tuple[Status, TransactionId | None]:
+        return item.status, item.receipt.leaf.transaction_id if item.receipt else item.pending_id
+
+    for other_replica, other in answers.items():
+        if other_replica != replica and get_claim(other) == get_claim(answer):
+            return replace(answer, commit_index=min(answer.commit_index, other.commit_index))
+    answers[replica] = answer
+    return None
+
+
 def read_references(
     connections: Connections, member: str, references: list[str], deadline: float
 ) -> list[Answer]:
-    """Reads the status of up to MAX_QUERY_COUNT references in one call."""
+    """Reads the status of up to MAX_QUERY_COUNT references, in one call per replica."""
+    queries = {
+        reference: ledger_pb2.GetStatusRequest(
+            reference=ledger_pb2.GetStatusRequest.Reference(member=member, reference=reference),
+            include_receipt=True,
+            any_spelling=True,
+        )
+        for reference in references
+    }
+    unconfirmed_answers: dict[str, dict[Replica, Answer]] = {reference: {} for reference in queries}
+    confirmed_answers: dict[str, Answer] = {}
 
-    def read_replica(replica: Replica, timeout: float) -> list[Answer]:
+    def read_replica(replica: Replica, timeout: float) -> dict[str, Answer]:
         request = ledger_pb2.ReadRequest()
-        for reference in references:
-            query = request.queries.add().status
-            query.reference.member, query.reference.reference = member, reference
-            query.include_receipt = query.any_spelling = True
-            query.min_commit_index = connections.commit_index
+        for reference in unconfirmed_answers:
+            queries[reference].min_commit_index = connections.commit_index
+            request.queries.add(status=queries[reference])
         read = connections.get_method(replica, "stream_stream", "Read", ledger_pb2.ReadResponse)
         responses = connections.start_call(read, iter([request]), timeout, connections.get_metadata())
         with connections.tracker.track_call(replica, responses):
             messages = {message.query_id: message for response in responses for message in response.answers}
-        answers = []
+        answers = {}
         for query_id, query in enumerate(entry.status for entry in request.queries):
             if query_id in messages and messages[query_id].HasField("status"):
                 status = messages[query_id].status
@@ -119,10 +187,18 @@ def read_references(
                 status = connections.call_replica(
                     replica, "GetStatus", query, ledger_pb2.GetStatusResponse, timeout
                 )
-            answers.append(_verify_status(connections, replica, query, status))
+            answers[query.reference.reference] = _verify_status(connections, replica, query, status)
         return answers
 
-    return read_with_retries(connections, deadline, read_replica)
+    def confirm_answers(replica: Replica, answers: dict[str, Answer]) -> dict[str, Answer] | None:
+        for reference, answer in answers.items():
+            if result := _confirm_status(unconfirmed_answers[reference], queries[reference], replica, answer):
+                confirmed_answers[reference] = result
+                del unconfirmed_answers[reference]
+        return None if unconfirmed_answers else confirmed_answers
+
+    answers = read_with_confirmation(connections, deadline, read_replica, confirm_answers)
+    return [answers[reference] for reference in references]
 
 
 def read_status(
@@ -131,21 +207,23 @@ def read_status(
     deadline: float,
     first_source: Replica | None = None,
 ) -> Answer:
-    """No receipt proves INVALID or EXPIRED, so two replicas must give them. `first_source` has already."""
+    """`first_source` has already answered EXPIRED."""
     request.include_receipt = True
     request.any_spelling = request.HasField("reference")
 
-    def read_replica(replica: Replica, timeout: float) -> tuple[Answer, Replica]:
+    def read_replica(replica: Replica, timeout: float) -> Answer:
         request.min_commit_index = connections.commit_index
         response = connections.call_replica(
             replica, "GetStatus", request, ledger_pb2.GetStatusResponse, timeout
         )
-        return _verify_status(connections, replica, request, response), replica
+        answer = _verify_status(connections, replica, request, response)
+        key = request.transaction_id
+        is_discarded = connections.verifier.is_resume_checkpoint_id(key.term, key.index)
+        return Answer(Status.INVALID) if is_discarded else answer
 
-    answer, source = read_with_retries(connections, deadline, read_replica, first_source)
-    key = request.transaction_id
-    if connections.verifier.is_resume_checkpoint_id(key.term, key.index):
-        return Answer(Status.INVALID)
-    if answer.status in (Status.INVALID, Status.EXPIRED) and first_source is None:
-        return read_status(connections, request, deadline, source)
-    return answer
+    answers = {first_source: Answer(Status.EXPIRED, commit_index=sys.maxsize)} if first_source else {}
+
+    def confirm_answer(replica: Replica, answer: Answer) -> Answer | None:
+        return _confirm_status(answers, request, replica, answer)
+
+    return read_with_confirmation(connections, deadline, read_replica, confirm_answer, first_source)

@@ -75,8 +75,9 @@ Signature Interception::sign_proposal(const Checkpoint& checkpoint) const {
 const std::vector<Attack>& get_attacks() {
   static const std::vector<Attack> all_attacks = [] {
     std::vector<Attack> attacks;
-    for (const auto& group : {list_equivocation_attacks(), list_frame_attacks(), list_leader_attacks(),
-                              list_liveness_attacks(), list_message_attacks(), list_origin_attacks()}) {
+    for (const auto& group :
+         {list_equivocation_attacks(), list_frame_attacks(), list_leader_attacks(), list_liveness_attacks(),
+          list_message_attacks(), list_origin_attacks(), list_read_attacks()}) {
       attacks.insert(attacks.end(), group.begin(), group.end());
     }
     return attacks;
@@ -177,6 +178,13 @@ bool BadReplica::intercept_batch(ReplicaComponents& components, const SubmitCall
   components.runtime.environment.increment_counter(fmt::format("attempted_{}", attack->name));
   attack->answer_batch(callback);
   return true;
+}
+
+void BadReplica::forge_answer(ReplicaComponents& components, ReadResult result) {
+  for (const Attack& attack : attacks_) {
+    if (attack.forge_answer && attack.forge_answer(result))
+      components.runtime.environment.increment_counter(fmt::format("attempted_{}", attack.name));
+  }
 }
 
 }  // namespace lemark::adversary

@@ -2,14 +2,16 @@
 
 // A production replica whose messages an attack rewrites, withholds or adds to. It has only its own key.
 
+#include "adversary/bad_replica/hooks.h"
 #include "common/codec.h"
 #include "replica/components.h"
 #include "simulation/random_source.h"
 
 namespace lemark::adversary {
 
-// The role in which an attack takes effect. A `source` serves a peer that has lost its data.
-enum class AttackRole : uint8_t { follower, relay, leader, source };
+// The role in which an attack takes effect. A `source` serves a peer that has lost its data, and a
+// `server` answers clients in any role.
+enum class AttackRole : uint8_t { follower, relay, leader, source, server };
 
 // What attacks remember between messages.
 struct AttackState {
@@ -77,6 +79,8 @@ struct Attack {
   // If set, it gets the callback of each batch that a client sends, and the batch is lost. For the role
   // `leader`, that applies only while the replica leads.
   std::function<void(const SubmitCallback&)> answer_batch;
+  // If set, it gets the result of each read before the client does. Returns whether it has made an attempt.
+  std::function<bool(ReadResult)> forge_answer;
 };
 
 std::vector<Attack> list_equivocation_attacks();
@@ -85,6 +89,7 @@ std::vector<Attack> list_leader_attacks();
 std::vector<Attack> list_liveness_attacks();
 std::vector<Attack> list_message_attacks();
 std::vector<Attack> list_origin_attacks();
+std::vector<Attack> list_read_attacks();
 const std::vector<Attack>& get_attacks();
 // Throws Error(invalid_argument).
 const Attack& get_attack(std::string_view name);
@@ -117,6 +122,7 @@ class BadReplica {
   bool intercept_message(ReplicaComponents& components, ReplicaId peer, bool is_outgoing,
                          const PeerMessage& message);
   bool intercept_batch(ReplicaComponents& components, const SubmitCallback& callback);
+  void forge_answer(ReplicaComponents& components, ReadResult result);
 
  private:
   ReplicaId id_;

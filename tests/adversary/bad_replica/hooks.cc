@@ -46,4 +46,10 @@ bool intercept_batch(const ReplicaComponents& components, const SubmitCallback& 
          installation.bad_replica->intercept_batch(*installation.components, callback);
 }
 
+void forge_answer(const ReplicaComponents& components, ReadResult result) {
+  const Installation& installation = get_installation();
+  if (installation.components == &components)
+    installation.bad_replica->forge_answer(*installation.components, result);
+}
+
 }  // namespace lemark::adversary

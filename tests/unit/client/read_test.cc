@@ -9,7 +9,8 @@
 namespace lemark {
 namespace {
 
-constexpr ReplicaId replica_count = 3;
+// With two faulty replicas, one remains to answer and one to confirm.
+constexpr ReplicaId replica_count = 4;
 
 class ReadTest : public testing::Test {
  protected:
