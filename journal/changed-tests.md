@@ -40,4 +40,4 @@ An independent tester (a model) ran the tests of the first two rows four times o
 | `KeepsTheLatestAttachments`, `AttachmentScenario`, the ballot test of `guard_test`, and the exemption of `suspect_signer.nonce` in `edit_fuzz_test` | As strict, or stricter | |
 | `test_diagram_marks_the_step_that_sent_the_unexplained_message` | Its replacement is weaker: it passes if the cited step is not drawn. The old test passed 12 of 12 runs with the fix | It is back, in `test_diagram_mark.py`, with up to 3 runs, because timing decides whether the validator retains that step |
 
-The tester also read the changes of the specification. `mark_late_candidacy` accepts nothing that was refused before. `answer_status` is looser: after a recovery it accepts `INVALID` for any held checkpoint at or before `resume_index`, even one that stays committed.
+The tester also read the changes of the specification. `mark_late_candidacy` accepts nothing that was refused before.

@@ -386,6 +386,7 @@ function assume_genesis_shared(voters: ReplicaSet): boolean; begin return false;
 function assume_signer_current(replica: Replica): boolean; begin return false; end;
 function assume_no_other_rolled_back(replica: Replica): boolean; begin return false; end;
 function assume_recovery_shared(term: Term; index: Index): boolean; begin return false; end;
+function assume_earlier_recovery_shared(later_term: Term; term: Term; index: Index): boolean; begin return false; end;
 function assume_recovery_reached(index: Index): boolean; begin return false; end;
 function assume_nonce_unused(requester: Replica; nonce: Nonce): boolean; begin return false; end;
 function assume_status_in_snapshot(replica: Replica; term: Term; index: Index; status: Status): boolean;

@@ -137,6 +137,7 @@ type
     absent_reference: Reference;  -- The latest that a search of the committed history did not find.
     finished_nonce: Nonce;      -- The highest nonce of a barrier that this process has finished.
     is_unconfirmed: boolean;
+    resume_indexes: array [Term] of Index;  -- Of each disaster recovery's resume checkpoint, by its term.
   end;
 
   History: record
@@ -192,6 +193,8 @@ type
     has_rollback: boolean;
     rolled_back_replica: Replica;
     is_rollback_pending: boolean;  -- Its signer state is *stale*: rolled back, and not confirmed or lost since.
+    -- By the term of a resume checkpoint: that of the recovery before it, which is (0, 0) if there is none.
+    earlier_recoveries: array [Term] of record is_known: boolean; term: Term; index: Index; end;
   end;
 
 var
@@ -557,6 +560,12 @@ begin
       end end end;
 end;
 
+function was_earlier_recovery_shared(later_term: Term; term: Term; index: Index): boolean;
+begin
+  return !history.earlier_recoveries[later_term].is_known
+    | (history.earlier_recoveries[later_term].term = term & history.earlier_recoveries[later_term].index = index);
+end;
+
 function was_recovery_reached(index: Index): boolean;
 begin
   return index >= history.resume_index;
@@ -772,6 +781,13 @@ begin
     history.certified_term := term;
     history.certified_index := index;
   end;
+end;
+
+procedure record_earlier_recovery(later_term: Term; term: Term; index: Index);
+begin
+  history.earlier_recoveries[later_term].is_known := true;
+  history.earlier_recoveries[later_term].term := term;
+  history.earlier_recoveries[later_term].index := index;
 end;
 
 -- The first replica that takes the resume checkpoint shows which voters the governors chose.
@@ -1297,7 +1313,22 @@ ruleset self: Replica; term: Term; index: Index do
     & was_recovery_shared(term, index)
   ==> begin
     replicas[self].resume_index := index;
+    replicas[self].resume_indexes[term] := index;
     record_recovery(term, index);
+  end;
+end;
+
+-- The recovery before the one that resumed in later_term resumed from (term, index). That is (0, 0) if there is none.
+ruleset self: Replica; later_term: Term; term: Term; index: Index do
+  rule "load_earlier_recovery"
+    term < later_term
+    & index < replicas[self].resume_indexes[later_term]
+    & (term = 0) = (index = 0)
+    & replicas[self].last_index = 0
+    & was_earlier_recovery_shared(later_term, term, index)
+  ==> begin
+    replicas[self].resume_indexes[term] := index;
+    record_earlier_recovery(later_term, term, index);
   end;
 end;
 
@@ -1865,8 +1896,7 @@ ruleset self: Replica; term: Term; first_index: Index; last_index: Index; matche
 end;
 
 -- The replica reports the status of a transaction ID. Only a final status needs no barrier. A transfer that a
--- disaster recovery discarded can have had the ID of the resume checkpoint, so that ID is INVALID. The replica's
--- state names only the latest recovery, so an earlier one's is any checkpoint before it.
+-- disaster recovery discarded can have had the ID of the resume checkpoint, so that ID is INVALID.
 ruleset self: Replica; term: Term; index: Index; status: Status do
   rule "answer_status"
     is_explored_feature(ENABLE_READS)
@@ -1874,8 +1904,7 @@ ruleset self: Replica; term: Term; index: Index; status: Status do
     & (index < replicas[self].base_index
        ? (status = COMMITTED | status = INVALID)
        : (status = get_entry_status(self, term, index)
-          | (status = INVALID & index > 0 & index <= replicas[self].resume_index
-             & holds_checkpoint(self, term, index))))
+          | (status = INVALID & index > 0 & index = replicas[self].resume_indexes[term])))
     & (status = COMMITTED | status = INVALID | replicas[self].barrier_phase = FINISHED)
     & was_status_in_snapshot(self, term, index, status)
   ==> begin

@@ -226,9 +226,9 @@ begin
     & is_same_quorum(replicas[self].quorum, replicas[self].checkpoints[replicas[self].checkpoint_index].quorum);
 end;
 
-function invariant_resume_index(self: Replica): boolean;
+function invariant_resume_index(self: Replica; term: Term): boolean;
 begin
-  return replicas[self].resume_index = 0 | replicas[self].resume_index = history.resume_index;
+  return replicas[self].resume_indexes[term] > 0 -> precedes_recovery(term);
 end;
 
 function invariant_held_quorum(self: Replica; index: Index): boolean;

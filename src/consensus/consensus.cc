@@ -78,7 +78,14 @@ void Consensus::load_configuration(ReplicaSet voters) {
 
 void Consensus::load_recovery(EntryId resume_checkpoint) {
   resume_index_ = resume_checkpoint.index;
+  resume_ids_ = {resume_checkpoint};
   record_step(Step::load_recovery, {resume_checkpoint.term, resume_checkpoint.index});
+}
+
+void Consensus::load_earlier_recovery(EntryId resume_checkpoint) {
+  const Term later_term = resume_ids_.back().term;
+  if (resume_checkpoint.index > 0) resume_ids_.push_back(resume_checkpoint);
+  record_step(Step::load_earlier_recovery, {later_term, resume_checkpoint.term, resume_checkpoint.index});
 }
 
 void Consensus::save_signer() {

@@ -49,6 +49,8 @@ class Consensus {
   }
   // The checkpoint from which the latest disaster recovery resumed, or 0.
   LogIndex get_resume_index() const { return resume_index_; }
+  // The resume checkpoints of all disaster recoveries, the latest first.
+  const std::vector<EntryId>& get_resume_ids() const { return resume_ids_; }
 
   const TermRuns& get_terms() const { return terms_; }
   EntryId get_last_id() const { return terms_.get_last_id(); }
@@ -89,6 +91,8 @@ class Consensus {
   void lose_signer(uint64_t nonce, bool is_restart, const Cause& cause);
   void load_configuration(ReplicaSet voters);
   void load_recovery(EntryId resume_checkpoint);
+  // `resume_checkpoint` precedes get_resume_ids().back(), and is zero if no earlier recovery exists.
+  void load_earlier_recovery(EntryId resume_checkpoint);
   void save_signer();
   void append_nonce(ReplicaId requester, uint64_t nonce, LogIndex index, const Cause& cause);
   void find_nonce(EntryId id, const Cause& cause);
@@ -215,6 +219,7 @@ class Consensus {
   std::deque<Checkpoint> checkpoints_;
   EntryId durable_id_;
   LogIndex resume_index_ = 0;
+  std::vector<EntryId> resume_ids_;
 
   uint64_t barrier_nonce_ = 0;
   uint64_t highest_barrier_nonce_ = 0;

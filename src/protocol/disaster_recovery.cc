@@ -1,5 +1,7 @@
 #include "protocol/disaster_recovery.h"
 
+#include <ranges>
+
 #include "common/codec.h"
 #include "protocol/ledger_quorum.h"
 #include "receipt/recovery.h"
@@ -12,7 +14,14 @@ const ConfigurationHistory& DisasterRecovery::get_configurations() const {
 
 void DisasterRecovery::load_latest_recovery() {
   const std::vector<Recovery> recoveries = list_recoveries(get_configurations());
-  if (!recoveries.empty()) consensus_.load_recovery(recoveries.back().resume_id);
+  if (recoveries.empty()) return;
+  consensus_.load_recovery(recoveries.back().resume_id);
+  for (const Recovery& recovery : std::views::reverse(recoveries)) {
+    const EntryId later_id = consensus_.get_resume_ids().back();
+    if (recovery.resume_id.term < later_id.term && recovery.resume_id.index < later_id.index)
+      consensus_.load_earlier_recovery(recovery.resume_id);
+  }
+  if (consensus_.get_resume_ids().back().index > 0) consensus_.load_earlier_recovery({});
 }
 
 void DisasterRecovery::skip_discarded_terms() {

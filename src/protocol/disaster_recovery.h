@@ -15,7 +15,7 @@ class DisasterRecovery {
   DisasterRecovery(const Ledger& ledger, Consensus& consensus, const ConfigurationChain& configurations)
       : ledger_(ledger), consensus_(consensus), configurations_(configurations) {}
 
-  // Takes the load_recovery step, if the known history has a disaster recovery.
+  // Takes load_recovery and load_earlier_recovery, if the known history has a disaster recovery.
   void load_latest_recovery();
 
   // At the resume checkpoint, moves to the recovery's base term, so that no transaction ID of a discarded

@@ -311,7 +311,7 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
 }
 
 bool Queries::is_resume_id(EntryId id) const {
-  if (id.index > consensus_.get_resume_index()) return false;
+  if (std::ranges::count(consensus_.get_resume_ids(), id) == 0) return false;
   const ConfigurationHistory& history = ledger_.get_committed_configuration_state()->history;
   return std::ranges::count(list_recoveries(history), id, &Recovery::resume_id) > 0;
 }

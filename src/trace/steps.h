@@ -55,6 +55,7 @@ enum class Step : uint8_t {
   suspect_signer,
   confirm_signer,
   vouch_for_signer,
+  load_earlier_recovery,
 };
 
 }  // namespace lemark

@@ -12,6 +12,7 @@ MAX_STATE_COUNTS = {"rumur": 1_000_000, "explorer": 30_000_000}
 WALK_COUNT = 5_000
 # A mutant's walks stop at the first failure.
 MAX_MUTANT_WALK_COUNT = 200_000
+RECOVERY_RULES = {"load_recovery", "load_earlier_recovery"}
 # The rules that only the walk with this name enables.
 FEATURE_RULES = {
     "reconfiguration": {"stage_quorum"},
@@ -33,7 +34,7 @@ def assert_no_failure(name, result):
 def test_exhaustive_search_finds_no_failure(name):
     result = run_explorer(load_configuration("explorer", name), "search", MAX_STATE_COUNTS["explorer"])
     assert_no_failure(name, result)
-    assert ("load_recovery" in result.fired_rules) == (name == "recovery")
+    assert RECOVERY_RULES & result.fired_rules == (RECOVERY_RULES if name == "recovery" else set())
 
 
 @pytest.mark.parametrize("name", CONFIGURATIONS["rumur"])
@@ -48,13 +49,13 @@ def test_rumur_finds_no_failure_and_agrees_with_the_generated_code(name):
 
 @pytest.mark.parametrize("name", CONFIGURATIONS["walk"])
 def test_guided_walks_find_no_failure_and_fire_every_rule(name):
-    """The rule load_recovery fires in the search `recovery` instead."""
+    """RECOVERY_RULES fire in the search `recovery` instead."""
     specification = load_configuration("walk", name)
     result = run_explorer(specification, "walk", WALK_COUNT)
     assert_no_failure(name, result)
     unfired_rules = {rule.name for rule in parse_specification(specification).rules} - result.fired_rules
     disabled_rules = [rules for feature, rules in FEATURE_RULES.items() if feature != name]
-    assert unfired_rules == {"load_recovery"}.union(*disabled_rules)
+    assert unfired_rules == RECOVERY_RULES.union(*disabled_rules)
 
 
 def test_guided_walks_with_every_bound_lifted_find_no_failure():

@@ -75,8 +75,10 @@ std::vector<std::string> list_uncovered_counters(const Counters& counters) {
   for (const Step step : list_steps()) {
     if (step == Step::answer_read || step == Step::issue_receipts) continue;  // Only release 1.0 takes them.
     if (step == Step::roll_back_signer) continue;  // A replica records it as a restart.
-    // Only a bad replica causes the first two, and only real clusters go through a disaster recovery.
-    if (step != Step::reject_message && step != Step::abandon_checkpoints && step != Step::load_recovery)
+    // Only real clusters go through a disaster recovery.
+    if (step == Step::load_recovery || step == Step::load_earlier_recovery) continue;
+    // Only a bad replica causes these.
+    if (step != Step::reject_message && step != Step::abandon_checkpoints)
       names.push_back(format_step_counter(step));
   }
   std::erase_if(names, [&](const std::string& name) { return counters.contains(name); });

@@ -146,6 +146,48 @@ TEST_F(GuardTest, RefusesAReplicaThatResumesFromAnotherCheckpoint) {
   expect_violation(Step::load_recovery, "was_recovery_shared", 4);
 }
 
+// r3 holds the checkpoints 1.2, 1.3, 2.4 and 2.5, and recoveries have resumed from 1.3 and 2.5.
+class RecoveredLedgerGuardTest : public GuardTest {
+ protected:
+  RecoveredLedgerGuardTest() {
+    run_[3].load_recovery({2, 5});
+    run_[3].load_earlier_recovery({1, 3});
+    run_[3].load_earlier_recovery({});
+    run_[3].observe_term(2, {});
+    Checkpoint checkpoint;
+    for (const EntryId id : {EntryId{1, 2}, EntryId{1, 3}, EntryId{2, 4}, EntryId{2, 5}}) {
+      const EntryId previous_id = std::exchange(checkpoint.id, id);
+      run_[3].accept_frame(previous_id, id, &checkpoint, {});
+    }
+    run_[3].sync_log(checkpoint.id, checkpoint.id.index);
+    run_[3].advance_commit(checkpoint, old_voters, {});
+  }
+};
+
+TEST_F(RecoveredLedgerGuardTest, AcceptsInvalidForEachResumeCheckpointAfterTheCheckerHasPrunedIt) {
+  for (int count = 0; count < 20'000; ++count) {
+    run_[3].answer_status({1, 3}, EntryStatus::invalid);
+    run_[3].answer_status({2, 5}, EntryStatus::invalid);
+  }
+  expect_no_violation();
+}
+
+TEST_F(RecoveredLedgerGuardTest, RefusesInvalidForACommittedCheckpointBeforeTheFirstRecovery) {
+  run_[3].answer_status({1, 2}, EntryStatus::invalid);
+  expect_violation(Step::answer_status, "get_entry_status", 3);
+}
+
+TEST_F(RecoveredLedgerGuardTest, RefusesInvalidForACommittedCheckpointBetweenTheRecoveries) {
+  run_[3].answer_status({2, 4}, EntryStatus::invalid);
+  expect_violation(Step::answer_status, "get_entry_status", 3);
+}
+
+TEST_F(RecoveredLedgerGuardTest, RefusesAnEarlierRecoveryThatAnotherReplicaLacks) {
+  run_[4].load_recovery({2, 5});
+  run_[4].load_earlier_recovery({1, 2});
+  expect_violation(Step::load_earlier_recovery, "was_earlier_recovery_shared", 4);
+}
+
 TEST_F(GuardTest, RefusesTheVoteOfAReplicaThatIgnoresTheRecovery) {
   run_[3].load_recovery({1, 5});
   run_[0].start_election();
