@@ -42,7 +42,8 @@ TraceRecorder::TraceRecorder(const TraceRecorderOptions& options, const SigningK
       writer_({.directory = options.directory,
                .anchor_path = options.anchor_path,
                .replica = options.replica,
-               .backups = std::exchange(options_.backups, {})},
+               .backups = std::exchange(options_.backups, {}),
+               .vote_without_backup = options.vote_without_backup},
               key),
       checked_sink_(options.replica, writer_) {}
 

@@ -18,6 +18,7 @@ class CheckedTraceSink : public TraceSink {
 
   void record_event(const TraceEvent& event) override;
   PendingBackup prepare_backup() override { return next_sink_.prepare_backup(); }
+  std::function<void()> prepare_sync() override { return next_sink_.prepare_sync(); }
   // Empty until a step is illegal.
   const std::string& get_halt_reason() const { return halt_reason_; }
 
@@ -40,7 +41,9 @@ struct TraceRecorderOptions {
   bool sync_before_send = false;
   // Called when a step is illegal, after the trace is closed and before the LocalFailure is thrown.
   std::function<void()> before_halt;
-  std::optional<std::vector<Bytes>> backups;  // As in TraceWriterOptions.
+  // As in TraceWriterOptions.
+  std::optional<std::vector<Bytes>> backups;
+  std::optional<SavedVote> vote_without_backup;
 };
 
 // The sink of a replica process: trace files, the check, and a file that keeps a halted replica halted.
@@ -57,6 +60,7 @@ class TraceRecorder : public TraceSink {
     escalate_error([&] { options_.sync_before_send ? writer_.sync_events() : writer_.prepare_send(); });
   }
   PendingBackup prepare_backup() override { return writer_.prepare_backup(); }
+  std::function<void()> prepare_sync() override { return writer_.prepare_sync(); }
   void close_trace() { writer_.close_trace(); }
 
  private:

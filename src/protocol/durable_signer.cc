@@ -176,8 +176,13 @@ void DurableSigner::make_progress() {
 }
 
 PendingBackup DurableSigner::prepare_trace_backup() {
-  if (!stores_trace_backups_) return {};
-  PendingBackup backup = runtime_.environment.get_trace_sink().prepare_backup();
+  TraceSink& trace_sink = runtime_.environment.get_trace_sink();
+  if (!stores_trace_backups_) {
+    // The first election precedes every frame, and so every format version that permits backups.
+    if (consensus_.is_signer_lost() || consensus_.get_signer_state().highest_signed != EntryId{}) return {};
+    return {.sync_trace = trace_sink.prepare_sync()};
+  }
+  PendingBackup backup = trace_sink.prepare_backup();
   if (backup.sync_trace) runtime_.environment.increment_counter("signer_waited_for_trace");
   return backup;
 }

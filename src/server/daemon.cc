@@ -32,6 +32,13 @@ constexpr auto shutdown_poll_interval = std::chrono::milliseconds(2);
 // A draining replica that leads again this soon was probably chosen by another draining replica.
 constexpr auto repeated_handover_interval = std::chrono::seconds(5);
 
+std::optional<SavedVote> load_vote_without_mark(const ServerConfig& config, const PublicKey& public_key) {
+  const auto state =
+      StateFile::load_state(get_posix_file_system(), config.replica.signer_directory, public_key);
+  if (!state || state->highest_signed != EntryId{}) return std::nullopt;
+  return SavedVote{state->term, state->vote};
+}
+
 class Daemon {
  public:
   Daemon(const ServerConfig& config, const SigningKey& key)
@@ -41,7 +48,8 @@ class Daemon {
             {config.trace_directory, get_anchor_path(config.replica.signer_directory), config.replica.id,
              config.check_steps, config.sync_trace_before_send, [this] { flush_trace(); },
              StateFile::load_attachments(get_posix_file_system(), config.replica.signer_directory,
-                                         key.get_public_key())},
+                                         key.get_public_key()),
+             load_vote_without_mark(config, key.get_public_key())},
             key),
         callers_(config.limits),
         host_(config, key, trace_recorder_, callers_, metrics_),

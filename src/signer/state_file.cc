@@ -90,6 +90,13 @@ std::optional<std::vector<Bytes>> StateFile::load_attachments(FileSystem& file_s
   return attachments;
 }
 
+std::optional<SignerState> StateFile::load_state(FileSystem& file_system,
+                                                 const std::filesystem::path& directory,
+                                                 const PublicKey& public_key) {
+  const StoredRecords records = load_records(file_system, get_path(directory), public_key);
+  return records.loss_reason.empty() ? records.get_newest().state : std::nullopt;
+}
+
 StateFile::StateFile(FileSystem& file_system, const std::filesystem::path& directory,
                      const PublicKey& public_key, const LatestState& latest)
     : file_system_(file_system), path_(get_path(directory)), public_key_(public_key) {

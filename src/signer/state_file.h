@@ -46,6 +46,10 @@ class StateFile {
   static std::optional<std::vector<Bytes>> load_attachments(FileSystem& file_system,
                                                             const std::filesystem::path& directory,
                                                             const PublicKey& public_key);
+  // Returns nothing if the file is not the signer's own, or records a loss.
+  static std::optional<SignerState> load_state(FileSystem& file_system,
+                                               const std::filesystem::path& directory,
+                                               const PublicKey& public_key);
 
   // Loads the state, and atomically replaces the file by a new one, so that earlier copies no longer match.
   // The new file keeps the newest attachment. A state that precedes `latest` is lost.

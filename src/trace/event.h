@@ -86,6 +86,8 @@ class TraceSink {
   virtual void prepare_send() {}
   // Called when a save captures the signer state. The results must be stored in the order of the calls.
   virtual PendingBackup prepare_backup() { return {}; }
+  // Any thread may call the result, unless it is empty. That makes the events so far durable.
+  virtual std::function<void()> prepare_sync() { return {}; }
 };
 
 }  // namespace lemark

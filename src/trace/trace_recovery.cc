@@ -11,8 +11,11 @@ std::filesystem::path get_volatile_path(const std::filesystem::path& directory, 
   return "/dev/shm/lemark-trace-" + to_hex(ByteView(digest).first(16));
 }
 
-struct TraceFileScan {
+struct TraceFileScan : TraceConsumer {
+  void consume_record(const TraceRecord& record) override { last_state = record.event.state; }
+
   TraceDecoder decoder;
+  StateSummary last_state;
   TracePosition sealed_position;  // The end of the last seal.
   bool has_event = false;
   bool is_damaged = false;
@@ -27,8 +30,7 @@ TraceFileScan scan_file(const std::filesystem::path& directory, TracePosition en
   records.resize(measure_whole_records(ByteView(records).first(std::min(file_size, end.offset))));
   TraceFileScan scan;
   try {
-    TraceConsumer consumer;
-    scan.decoder.decode_chunk(chunk, consumer, SealCheck::deferred);
+    scan.decoder.decode_chunk(chunk, scan, SealCheck::deferred);
   } catch (const Error&) {
     // A page that never reached the disk reads as zeros, so a torn record ends with a zero.
     const size_t offset = scan.decoder.get_position().offset;
@@ -187,6 +189,13 @@ void VolatilePosition::store_position(TracePosition position) {
 void VolatilePosition::remove_file() {
   FileSystem& file_system = get_posix_file_system();
   if (file_system.has_path(file_.get_path())) file_system.remove_file(file_.get_path());
+}
+
+bool has_synced_vote(const std::filesystem::path& directory, const TraceAnchor& anchor, SavedVote vote) {
+  if (!is_trace_file_started(directory, anchor.synced_position.file_number)) return false;
+  const StateSummary state = scan_file(directory, anchor.synced_position).last_state;
+  if (state.term != vote.term) return state.term > vote.term;
+  return vote.candidate == no_replica || vote.candidate == state.vote;
 }
 
 TraceFileHeader recover_trace(const std::filesystem::path& directory,

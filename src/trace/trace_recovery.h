@@ -21,6 +21,14 @@ class VolatilePosition {
   MappedFile file_;
 };
 
+struct SavedVote {
+  Term term = 0;
+  ReplicaId candidate = no_replica;
+};
+
+// Whether the synced part of the trace has the steps that led to `vote`, which then needs no backup.
+bool has_synced_vote(const std::filesystem::path& directory, const TraceAnchor& anchor, SavedVote vote);
+
 // Returns a header for the next file of `directory`, with its number and its previous_* fields set.
 // After a lost tail, it first restores `backups`, and removes what follows the last authenticated record.
 TraceFileHeader recover_trace(const std::filesystem::path& directory,

@@ -25,9 +25,13 @@ TraceWriter::TraceWriter(TraceWriterOptions options, const SigningKey& key)
       key_(key),
       volatile_position_(ensure_directory(options_.directory), key.get_public_key()),
       anchor_(options_.anchor_path) {
-  const TraceFileHeader header =
-      recover_trace(options_.directory, load_trace_anchor(options_.anchor_path),
-                    volatile_position_.load_position(), std::exchange(options_.backups, {}));
+  const std::optional<TraceAnchor> anchor = load_trace_anchor(options_.anchor_path);
+  if (!options_.backups && anchor && options_.vote_without_backup &&
+      has_synced_vote(options_.directory, *anchor, *options_.vote_without_backup)) {
+    options_.backups.emplace();
+  }
+  const TraceFileHeader header = recover_trace(options_.directory, anchor, volatile_position_.load_position(),
+                                               std::exchange(options_.backups, {}));
   start_file(create_file(header.file_number), header);
   trace_file_->sync_data();
   // Only now, because the previous anchor is the evidence for the header.

@@ -18,6 +18,8 @@ struct TraceWriterOptions {
   Duration sync_interval = std::chrono::seconds(1);
   // What the signer has kept of the previous process's backups. Empty if that process stored none.
   std::optional<std::vector<Bytes>> backups;
+  // Set if `backups` is empty and the signer state is intact and has never permitted a co-signature.
+  std::optional<SavedVote> vote_without_backup;
 };
 
 // Appends events to memory-mapped files, so that a killed process loses none. One thread uses it.
@@ -33,6 +35,8 @@ class TraceWriter : public TraceSink {
   // Starts a sync that is due, so that the last events before an idle period become durable too.
   void prepare_send() override;
   PendingBackup prepare_backup() override;
+  // Also seals the events so far.
+  std::function<void()> prepare_sync() override;
   // Makes every recorded event durable.
   void sync_events();
   // Ends the trace durably with a signed seal. No event may follow.
@@ -47,8 +51,6 @@ class TraceWriter : public TraceSink {
   void remove_unused_space(const TraceFileHeader& header) const;
   void append_records(ByteView records);
   void sync_if_due(Timestamp now);
-  // Seals the events so far. Any thread may call the result, which makes them durable.
-  std::function<void()> prepare_sync();
   void save_synced_position(TracePosition position);
 
   TraceWriterOptions options_;
