@@ -3,13 +3,14 @@
 import subprocess
 import sys
 from dataclasses import replace
+from datetime import datetime
 
 import pytest
 from selenium.webdriver.common.by import By
 
 from interop.receipt_vectors import GENESIS, VECTORS, format_genesis, format_receipt
 from interop.statement_vectors import STATEMENT_VECTORS, UETR
-from support.programs import SOURCE_DIRECTORY, run_lemark
+from support.programs import SOURCE_DIRECTORY, run_lemark, run_lemark_json
 
 TEXTS = {
     **{name: vector.receipt for name, vector in (VECTORS | STATEMENT_VECTORS).items()},
@@ -141,6 +142,16 @@ def test_commands_give_a_verdict_per_file(directory, kind, valid_name, invalid_n
         assert result.returncode == 1 and "2 of 4 files failed" in result.stderr
         assert output.count(f"{valid_name}: {verdict}") == 2
         assert f"{invalid_name}: NOT VERIFIED" in output and "/missing: NOT VERIFIED" in output
+
+
+def test_python_prints_the_period_of_a_statement(directory):
+    arguments = [directory / "statement_plain", "--genesis", directory / "genesis.toml"]
+    output = subprocess.check_output(
+        [sys.executable, "-m", "lemark", *arguments], cwd=SOURCE_DIRECTORY / "sdk/python", text=True
+    )
+    closing = run_lemark_json("statement", "verify", *arguments)["closing"]
+    closing_time = datetime.fromisoformat(closing["ledger_time"]).isoformat()
+    assert f" to {closing_time} (transaction {closing['transaction_id']})" in output
 
 
 @pytest.mark.parametrize(

@@ -33,6 +33,10 @@ def describe_receipt(receipt: Receipt) -> str:
     )
 
 
+def describe_position(receipt: Receipt) -> str:
+    return f"{receipt.leaf.ledger_time.isoformat()} (transaction {receipt.leaf.transaction_id})"
+
+
 def describe_statement(statement: Statement) -> str:
     configuration = statement.closing.certificate.configuration
     opening_minor = statement.opening.transfer.detail if statement.opening else 0
@@ -40,9 +44,11 @@ def describe_statement(statement: Statement) -> str:
         configuration.format_amount(balance_minor, statement.currency)
         for balance_minor in (opening_minor, statement.closing_balance_minor)
     )
+    start = describe_position(statement.opening) if statement.opening else "the start of the ledger"
     return (
         f"COMPLETE: {len(statement.entries)} settled transfers of {statement.account!r} "
-        f"in {statement.currency}\nOpening balance {opening}, closing balance {closing}"
+        f"in {statement.currency}\nOpening balance {opening}, closing balance {closing}\n"
+        f"Period from {start} to {describe_position(statement.closing)}"
     )
 
 
