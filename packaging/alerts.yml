@@ -66,7 +66,8 @@ groups:
         # During an upgrade, a leader of release 1.1.0 has only lemark_connected_peers, which includes learners.
         expr: >
           lemark_is_leader == 1 and lemark_voters > 2
-          and (lemark_connected_voters or lemark_connected_peers) <= floor(lemark_voters / 2)
+          and (lemark_connected_voters - on (job) group_left () sum by (job) (lemark_is_unhealthy_voter)
+               or lemark_connected_voters or lemark_connected_peers) <= floor(lemark_voters / 2)
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -28,7 +28,8 @@ std::string describe_health_problem(const ReplicaComponents& components) {
     return "a read of the local disk has not returned";
   }
   if (components.signer.get_save_duration() > max_healthy_sync_duration)
-    return "a sync of the signer directory has not returned, so the replica cannot vote or co-sign";
+    return "a sync of the signer directory or of the trace has not returned, so the replica cannot vote or "
+           "co-sign";
   if (components.log_writer.get_stall_duration() > max_healthy_sync_duration)
     return "a write or sync of the log has not returned, so the replica cannot co-sign";
   if (const LogIndex index = components.snapshot_fetcher.get_target_index(); index != 0) {

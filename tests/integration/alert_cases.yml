@@ -101,3 +101,14 @@ tests:
       - expr: count(ALERTS{alertname="LemarkPaymentsNotSettling", alertstate="firing"}) or vector(0)
         eval_time: 5m
         exp_samples: [{labels: "{}", value: 1}]
+  - name: a connected voter that is not healthy does not count toward the quorum
+    interval: 1m
+    input_series:
+      - {series: 'lemark_is_leader{job="lemarkd",instance="r0"}', values: 1+0x20}
+      - {series: 'lemark_voters{job="lemarkd",instance="r0"}', values: 3+0x20}
+      - {series: 'lemark_connected_voters{job="lemarkd",instance="r0"}', values: 2+0x20}
+      - {series: 'lemark_is_unhealthy_voter{job="lemarkd",instance="r0"}', values: 0+0x20}
+      - {series: 'lemark_is_unhealthy_voter{job="lemarkd",instance="r1"}', values: 0+0x9 1+0x10}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="LemarkQuorumAtRisk"})', eval_time: 9m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="LemarkQuorumAtRisk", alertstate="firing"})', eval_time: 15m, exp_samples: [{value: 1}]}

@@ -59,6 +59,7 @@ def test_check_stop_does_not_count_a_voter_that_cannot_sign(start_cluster):
 def test_voter_whose_log_hangs_is_not_healthy(start_cluster):
     with hang_syncs_of_r1(start_cluster, "data") as cluster:
         assert is_true_within(25, lambda: "sync of the log" in cluster.fetch_page("r1", "/healthz")[1])
+        wait_until(lambda: cluster.get_metric("r1", "lemark_is_unhealthy_voter") == 1, "the alert omits r1")
 
 
 def test_quorum_alert_fires_at_a_bare_majority_with_a_learner(start_cluster, tmp_path):
