@@ -8,7 +8,7 @@ Found by an independent tester (a model) of the validator's verdicts.
 
 **Fix.** A replica is removed if an earlier configuration of the history file has it and the latest does not. The live validator follows changes of that file, and awaits the trace of each added replica.
 
-**Cost.** An outdated history file keeps the period `partial`. So does a learner that has been added but not started.
+**Cost.** A learner that has been added but not started keeps the period `partial`. So did an outdated history file: see [validator-history-outdated](bug-validator-history-outdated.md).
 
 **Test.** `test_current_period_is_not_valid_while_a_configured_learner_is_silent` and `test_current_period_becomes_valid_after_the_removal_of_a_dead_learner`.
 
@@ -16,8 +16,4 @@ Found by an independent tester (a model) of the validator's verdicts.
 
 An independent tester (a model) of this fix added a learner and removed it before its first start. The checkpoint kept its empty trace, for which offline validation of pruned traces found no anchor, so the verdict was `partial`. Both validators omit a removed replica that has no event, is not cited and is no voter of genesis; the offline one only if it has no trace directory either. Test: `test_learner_that_never_started_keeps_the_offline_verdict_after_pruning`.
 
-The empty trace stays in the live validator's state and counts as silent. The tester read that this keeps a gap open for terms without a known leader. That lead was not reproduced and is not fixed.
-
-## Open: a removal needs a new history file
-
-The same tester showed that the first cost is a regression: on its own host, the validator stays `incomplete` after the removal of a dead voter until its file is updated. The certified quorum cannot tell a removal from a demotion, so using it again would bring back the wrong `valid`. The fix is to send the configuration links in the trace stream, which was not attempted. docs/governance.md lists the step. Expected failure: `test_current_period_becomes_valid_after_the_removal_of_a_dead_voter`.
+The empty trace stays in the live validator's state and counts as silent: see [stopped-replica-explains-messages](bug-stopped-replica-explains-messages.md).

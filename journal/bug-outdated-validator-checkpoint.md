@@ -8,6 +8,15 @@ Found by an independent tester (a model) of the validator's verdicts.
 
 **Fix.** With the option, a resumed stream may also skip forward, and an ID with several keys starts with a gap. The events up to the next process start are skipped.
 
-**Cost.** Still open: without the option, the missing segments are charged, because a host that removes them leaves the same files. `tests/known_issues/test_outdated_validator_checkpoint.py` shows it.
-
 **Test.** `test_outdated_validator_checkpoint_charges_nobody` and `test_validator_reset_charges_nobody_for_a_cosignature_of_an_earlier_holder`.
+
+## Without the option
+
+The missing segments were still charged, because a host that removes them left the same files. Accepting every gap would have excused such a host.
+
+**Fix.** With each checkpoint the validator signs a permit per replica, which the replica stores before it prunes and sends at the start of each stream. A gap that a permit covers is `partial`, and any other is charged.
+A permit states whether its checkpoint held a violation, so the loss of that checkpoint does not hide one. Offline, a copy without any checkpoint stays `invalid`, but charges nobody.
+
+**Cost.** One signature per replica and checkpoint, and one small synced file per pruning. Segments that an earlier release pruned last still need the option.
+
+**Tests.** `tests/integration/test_trace_pruning.py`.

@@ -18,7 +18,6 @@
 #include "server/services.h"
 #include "signer/state_file.h"
 #include "trace_stream/trace_streamer.h"
-#include "trace_stream/validator_status.h"
 
 namespace lemark {
 namespace {
@@ -65,7 +64,7 @@ class Daemon {
     }
     trace_streamer_.emplace(
         TraceStreamerOptions{config.trace_directory, get_anchor_path(config_.replica.signer_directory),
-                             config.validator_address, [this] { return get_latest_validator_key(); },
+                             config.validator_address, [this] { return host_.get_configurations(); },
                              config.trace_retention_bytes},
         key);
   }
@@ -108,12 +107,6 @@ class Daemon {
 
  private:
   // Until the log is replayed, the history file can name a later configuration than the replica.
-  PublicKey get_latest_validator_key() const {
-    const std::shared_ptr<const Configuration> current = host_.get_configuration();
-    const Configuration& loaded = config_.replica.configuration_history->get_latest();
-    return get_validator_key(loaded.number > current->number ? loaded : *current);
-  }
-
   void flush_trace() {
     if (trace_streamer_) trace_streamer_->flush_events();
   }

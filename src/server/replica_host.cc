@@ -36,6 +36,7 @@ ReplicaHost::ReplicaHost(const ServerConfig& config, const SigningKey& key, Trac
       callers_(callers),
       metrics_(metrics),
       configuration_(std::make_shared<Configuration>(config.replica.genesis)),
+      configurations_(std::make_shared<ConfigurationHistory>(*config.replica.configuration_history)),
       transport_(config.transport, config.replica.id, key, create_transport_handlers()) {
   for (const std::string_view name : queue_names) {
     const auto queue = static_cast<JobQueue>(queues_.size());
@@ -76,6 +77,7 @@ TransportHandlers ReplicaHost::create_transport_handlers() {
 
 void ReplicaHost::start_replica() {
   replica_ = std::make_unique<Replica>(config_.replica, static_cast<Environment&>(*this));
+  publish_configurations();
   replica_thread_ = start_named_thread("replica", ThreadClass::relay,
                                        [this] { run_or_exit([this] { loop_.run_loop(); }); });
 }
@@ -92,6 +94,16 @@ void ReplicaHost::post_request(Request request) {
 std::shared_ptr<const Configuration> ReplicaHost::get_configuration() const {
   const std::scoped_lock lock(configuration_mutex_);
   return configuration_;
+}
+
+std::shared_ptr<const ConfigurationHistory> ReplicaHost::get_configurations() const {
+  const std::scoped_lock lock(configuration_mutex_);
+  return configurations_;
+}
+
+void ReplicaHost::publish_configurations() {
+  const std::scoped_lock lock(configuration_mutex_);
+  configurations_ = replica_->get_configurations();
 }
 
 void ReplicaHost::submit_job(JobQueue queue, Job job) {
@@ -141,6 +153,8 @@ void ReplicaHost::register_keys(const Configuration& configuration) {
 
 void ReplicaHost::apply_configuration(std::shared_ptr<const Configuration> configuration) {
   register_keys(*configuration);
+  // Before the transport admits a new replica. The constructor of Replica calls this too.
+  if (replica_) publish_configurations();
   transport_.apply_configuration(configuration);
   callers_.apply_configuration(*configuration);
   const std::scoped_lock lock(configuration_mutex_);

@@ -31,6 +31,7 @@ class ReplicaHost : private Environment {
   // Runs `request` on the replica thread. This and the getters are thread-safe.
   void post_request(Request request);
   std::shared_ptr<const Configuration> get_configuration() const;
+  std::shared_ptr<const ConfigurationHistory> get_configurations() const;
   const PublicKey& get_public_key() const { return public_key_; }
   const PeerTransport& get_transport() const { return transport_; }
   // These only on the replica thread.
@@ -71,6 +72,7 @@ class ReplicaHost : private Environment {
   }
 
   TransportHandlers create_transport_handlers();
+  void publish_configurations();
 
   const ServerConfig& config_;
   const PublicKey public_key_;
@@ -80,6 +82,7 @@ class ReplicaHost : private Environment {
   Metrics& metrics_;
   mutable std::mutex configuration_mutex_;
   std::shared_ptr<const Configuration> configuration_;
+  std::shared_ptr<const ConfigurationHistory> configurations_;
   MonitoredFileSystem file_system_{get_posix_file_system()};
   TaskLoop loop_;
   std::atomic<bool> has_unauthenticated_message_ = false;  // At most one waits in loop_.

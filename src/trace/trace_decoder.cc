@@ -111,7 +111,9 @@ void TraceDecoder::start_file(uint64_t file_number, ByteView record) {
 }
 
 void TraceDecoder::check_continuity(const TraceFileHeader& header) const {
-  if (header.file_number <= position_.file_number) {
+  // A trace that replaces a destroyed one takes its number from the clock, which may have been set back.
+  const bool is_new_trace = is_resumed_ && header.previous_end == TraceFileEnd::none;
+  if (header.file_number <= position_.file_number && !is_new_trace) {
     throw_error(ErrorCode::corrupt_data, "the segment is replayed after segment {}", position_.file_number);
   }
   if (header.replica != header_.replica || header.public_key != header_.public_key) {

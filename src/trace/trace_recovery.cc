@@ -211,13 +211,12 @@ TraceFileHeader recover_trace(const std::filesystem::path& directory,
   std::erase_if(numbers, [&](uint64_t number) { return !is_trace_file_started(directory, number); });
   if (numbers.empty()) {
     // The operator has probably lost the trace disk, and a start would charge the replica for good.
-    if (!anchor && required_file_number != 0) {
+    if (anchor || required_file_number != 0) {
       throw_error(ErrorCode::corrupt_data,
-                  "{} has no trace, but the signer state records one; mount its disk, or remove the file "
-                  "`state` from signer_directory to declare the loss",
+                  "{} has no trace, but the signer state records one; mount its disk, or remove the files "
+                  "`trace-anchor` and `state` from signer_directory to declare the loss",
                   directory.string());
     }
-    if (anchor) header.previous_end = TraceFileEnd::dropped;
     return header;
   }
 

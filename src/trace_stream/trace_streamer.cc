@@ -6,7 +6,10 @@
 
 #include "http2/blocking_stream.h"
 #include "lemark/v1/validator.pb.h"
+#include "trace/pruning_permit.h"
 #include "trace/trace_anchor.h"
+#include "trace_stream/trace_pruning.h"
+#include "trace_stream/validator_status.h"
 
 namespace lemark {
 namespace {
@@ -15,11 +18,12 @@ constexpr auto reconnect_interval = std::chrono::milliseconds(100);
 constexpr auto flush_timeout = std::chrono::seconds(1);
 constexpr size_t chunk_bytes = size_t{32} << 10;
 constexpr int max_answer_chunk_count = 16;
+constexpr size_t target_link_bytes = size_t{256} << 10;
 
-v1::TraceAnswer read_answer(AnchoredTraceReader& reader, const std::filesystem::path& anchor_path) {
+void add_chunks(v1::TraceAnswer& answer, AnchoredTraceReader& reader,
+                const std::filesystem::path& anchor_path) {
   const std::optional<TraceAnchor> anchor = load_trace_anchor(anchor_path);
   if (!anchor) throw_error(ErrorCode::not_found, "{} is missing or damaged", anchor_path.string());
-  v1::TraceAnswer answer;
   try {
     while (answer.chunks_size() < max_answer_chunk_count && !answer.is_complete()) {
       const TraceChunk chunk = reader.read_chunk(chunk_bytes, *anchor);
@@ -34,21 +38,16 @@ v1::TraceAnswer read_answer(AnchoredTraceReader& reader, const std::filesystem::
     if (error.get_code() != ErrorCode::corrupt_data) throw;
     answer.set_damage(error.what());
   }
-  return answer;
 }
 
-void prune_files(const TraceStreamerOptions& options, uint64_t checkpoint_file_number) {
-  std::vector<uint64_t> numbers = list_trace_files(options.directory);
-  std::erase_if(numbers, [&](uint64_t number) { return number >= checkpoint_file_number; });
-  uint64_t retained_bytes = 0;
-  while (!numbers.empty()) {
-    retained_bytes += file_size(get_trace_file_path(options.directory, numbers.back()));
-    if (retained_bytes > options.retained_bytes) break;
-    numbers.pop_back();
-  }
-  for (const uint64_t number : numbers) {
-    get_posix_file_system().remove_file(get_trace_file_path(options.directory, number));
-  }
+// Returns whether `answer` has all links from `first_number` on.
+bool add_links(v1::TraceAnswer& answer, const ConfigurationHistory& history, uint64_t first_number) {
+  if (first_number == 0) return true;
+  first_number += static_cast<uint64_t>(answer.configuration_links_size());
+  if (first_number > history.get_latest().number) return true;
+  const LinkPage page = history.get_page(first_number, target_link_bytes);
+  for (const Bytes& link : page.links) answer.add_configuration_links(link.data(), link.size());
+  return first_number + page.links.size() > page.latest_number;
 }
 
 }  // namespace
@@ -96,7 +95,7 @@ class TraceStreamer::State {
 
   // Returns why the stream ended. Throws if the configuration names no validator.
   std::string run_stream() {
-    const PublicKey pinned_key = options_.get_validator_key();
+    const PublicKey pinned_key = get_latest_validator_key();
     const auto stream = http2::BlockingStream::open_call(
         loop_, {options_.validator_address, pinned_key, tls_context_}, {"/lemark.v1.Validator/StreamTrace"});
     {
@@ -109,16 +108,12 @@ class TraceStreamer::State {
       uint64_t complete_poll = 0;
       while (const std::optional<Bytes> message = stream->read_message()) {
         const auto poll = http2::parse_proto<v1::TracePoll>(*message);
-        if (options_.get_validator_key() != pinned_key) {
+        if (get_latest_validator_key() != pinned_key) {
           throw_error(ErrorCode::permission_denied, "governance has replaced its key");
         }
         const uint64_t poll_number = count_poll(complete_poll);
-        if (!reader) reader.emplace(options_.directory, TracePosition{poll.segment_number(), poll.offset()});
-        if (std::exchange(pruned_below_, poll.checkpoint_segment_number()) !=
-            poll.checkpoint_segment_number()) {
-          prune_files(options_, pruned_below_);
-        }
-        const v1::TraceAnswer answer = read_answer(*reader, options_.anchor_path);
+        prune_covered_files(poll);
+        const v1::TraceAnswer answer = read_answer(poll, reader);
         if (answer.is_complete()) complete_poll = poll_number;
         stream->post_message(answer.SerializeAsString());
       }
@@ -129,6 +124,47 @@ class TraceStreamer::State {
     const http2::Status status = stream->wait_for_status();
     // The text of a connection failure varies between attempts, which would repeat the warning.
     return status.code == http2::StatusCode::unavailable ? "it is unreachable" : status.message;
+  }
+
+  PublicKey get_latest_validator_key() const {
+    return get_validator_key(options_.get_configurations()->get_latest());
+  }
+
+  // A position beyond the last segment belongs to a destroyed trace, so the validator gets all of this one.
+  TracePosition find_start_position(const v1::TracePoll& poll) const {
+    const std::optional<TraceAnchor> anchor = load_trace_anchor(options_.anchor_path);
+    if (anchor && anchor->written_position.file_number < poll.segment_number()) return {};
+    return {poll.segment_number(), poll.offset()};
+  }
+
+  v1::TraceAnswer read_answer(const v1::TracePoll& poll, std::optional<AnchoredTraceReader>& reader) const {
+    v1::TraceAnswer answer;
+    if (!add_links(answer, *options_.get_configurations(), poll.first_configuration_number())) return answer;
+    if (!reader) {
+      reader.emplace(options_.directory, find_start_position(poll));
+      answer.set_pruning_permit(std::string(to_string_view(load_pruning_permit(options_.directory))));
+    }
+    add_chunks(answer, *reader, options_.anchor_path);
+    // An event in the chunks can cite a replica whose configuration was adopted during the read.
+    add_links(answer, *options_.get_configurations(), poll.first_configuration_number());
+    return answer;
+  }
+
+  // A failure does not end the stream. The next checkpoint of the validator causes another attempt.
+  void prune_covered_files(const v1::TracePoll& poll) {
+    const PruningRequest request{poll.violation_id() == 0 ? poll.checkpoint_segment_number()
+                                                          : poll.evidence_checkpoint_segment_number(),
+                                 to_bytes(to_byte_view(poll.pruning_permit())), poll.violation_id()};
+    if (request == last_pruning_request_) return;
+    try {
+      // The files must keep the segment in which a power loss can end the trace.
+      const std::optional<TraceAnchor> anchor = load_trace_anchor(options_.anchor_path);
+      if (!anchor || anchor->synced_position.file_number < request.checkpoint_file_number) return;
+      last_pruning_request_ = request;
+      prune_trace(options_.directory, request, options_.retained_bytes);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("cannot prune the trace in {}: {}", options_.directory.string(), error.what());
+    }
   }
 
   // A poll also acknowledges the answers before it. Returns the poll's number.
@@ -144,7 +180,7 @@ class TraceStreamer::State {
   const TraceStreamerOptions options_;
   const http2::TlsContext tls_context_;
   http2::EventLoop loop_{"trace-socket", ThreadClass::computation};
-  uint64_t pruned_below_ = 0;
+  PruningRequest last_pruning_request_;
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "receipt/configuration.h"
+#include "receipt/configuration_history.h"
 
 namespace lemark {
 
@@ -12,8 +12,9 @@ struct TraceStreamerOptions {
   std::filesystem::path directory;
   std::filesystem::path anchor_path;
   std::string validator_address;
-  // Called on the streamer's thread for each connection and poll, because governance can rotate the key.
-  std::function<PublicKey()> get_validator_key;
+  // Called on the streamer's thread. The result has every configuration whose replicas a recorded event
+  // cites.
+  std::function<std::shared_ptr<const ConfigurationHistory>()> get_configurations;
   // Of the files that the validator's checkpoint covers, the newest are kept up to this size.
   uint64_t retained_bytes = 0;
 };

@@ -71,7 +71,7 @@ class ChunkValidator::Consumer : public TraceConsumer {
                   "the replica found at its restart that synced records had been removed from its trace");
     }
     if (is_first_file_ && header.previous_end != TraceFileEnd::none) {
-      if (owner_.accepts_pruned_traces_) return owner_.validator_.report_pruned_events(replica_);
+      if (owner_.try_accept_pruned_files(header)) return;
       throw_error(
           ErrorCode::corrupt_data,
           "segment {} before it is missing, and no validator checkpoint covers it; see --accept-pruned",
@@ -127,21 +127,52 @@ void ChunkValidator::start_successor(ReplicaId replica, bool is_tail_lost) {
   validator_.start_successor(replica, is_tail_lost);
 }
 
+void ChunkValidator::add_pruning_permit(ReplicaId replica, ByteView signed_permit) {
+  if (const auto permit = verify_pruning_permit(signed_permit, keys_.validator_keys))
+    permits_[replica] = *permit;
+}
+
+const PruningPermit* ChunkValidator::find_permit(const TraceFileHeader& header) const {
+  const auto entry = permits_.find(header.replica);
+  const bool is_covered = entry != permits_.end() && entry->second.replica_key == header.public_key &&
+                          header.file_number <= entry->second.file_number;
+  return is_covered ? &entry->second : nullptr;
+}
+
+bool ChunkValidator::try_accept_pruned_files(const TraceFileHeader& header) {
+  if (!accepts_pruned_traces_) {
+    const PruningPermit* permit = find_permit(header);
+    if (permit == nullptr) return false;
+    if (permit->has_violation) {
+      validator_.report_missing_checkpoint(
+          "a trace was pruned under a later validator checkpoint, which holds a violation; see "
+          "--accept-pruned");
+    } else if (is_checkpoint_missing_) {
+      validator_.report_missing_checkpoint(
+          "the start of a trace was pruned, and no validator checkpoint covers it; see --accept-pruned");
+    }
+  }
+  validator_.report_pruned_events(header.replica);
+  return true;
+}
+
 bool ChunkValidator::follows_pruned_records(ReplicaId replica, const TraceChunk& chunk) {
   const TraceDecoder& decoder = get_decoder(replica);
+  if (!accepts_pruned_traces_ && !permits_.contains(replica)) return false;
   if (!decoder.is_resumed() || chunk.position.offset != 0 || chunk.records.empty()) return false;
   TraceDecoder next_decoder;
   TraceConsumer consumer;
   next_decoder.decode_chunk(chunk, consumer, SealCheck::deferred);
   const TraceFileHeader& header = next_decoder.get_header();
   return header.public_key == decoder.get_header().public_key && header.previous_end != TraceFileEnd::none &&
-         header.previous_position > decoder.get_position();
+         header.previous_position > decoder.get_position() &&
+         (accepts_pruned_traces_ || find_permit(header) != nullptr);
 }
 
 void ChunkValidator::add_chunk(ReplicaId replica, const TraceChunk& chunk, SealCheck check) {
   if (validator_.is_rejected(replica)) return;
   try {
-    if (accepts_pruned_traces_ && follows_pruned_records(replica, chunk)) get_decoder(replica) = {};
+    if (follows_pruned_records(replica, chunk)) get_decoder(replica) = {};
     Consumer consumer(*this, replica);
     get_decoder(replica).decode_chunk(chunk, consumer, check);
   } catch (const Error& error) {

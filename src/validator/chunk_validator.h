@@ -4,6 +4,7 @@
 #include <map>
 
 #include "receipt/configuration_history.h"
+#include "trace/pruning_permit.h"
 #include "trace/trace_decoder.h"
 #include "validator/validator.h"
 
@@ -33,6 +34,11 @@ class ChunkValidator {
   // A trace whose first files, or those after a checkpoint, are missing is then checked from its next process
   // start on, after a gap.
   void accept_pruned_traces() { accepts_pruned_traces_ = true; }
+  // The same for the files that `signed_permit` covers, if a trusted validator has signed it.
+  void add_pruning_permit(ReplicaId replica, ByteView signed_permit);
+  // Declares that a checkpoint must exist, so that a permit without one shows a violation by nobody.
+  void require_checkpoint() { is_checkpoint_missing_ = true; }
+  void set_validator_keys(std::vector<PublicKey> keys) { keys_.validator_keys = std::move(keys); }
 
   Validator& get_validator() { return validator_; }
   TraceDecoder& get_decoder(ReplicaId replica) { return decoders_[replica]; }
@@ -48,11 +54,17 @@ class ChunkValidator {
  private:
   class Consumer;
 
-  // Whether `chunk` starts a resumed stream, and the records before it are missing.
+  // Returns nullptr unless a permit covers all files before that of `header`.
+  const PruningPermit* find_permit(const TraceFileHeader& header) const;
+  // Returns whether the files before that of `header` may be missing, and then reports the gap.
+  bool try_accept_pruned_files(const TraceFileHeader& header);
+  // Whether `chunk` starts a resumed stream, and the records before it are missing and may be.
   bool follows_pruned_records(ReplicaId replica, const TraceChunk& chunk);
 
   TrustedKeys keys_;
   bool accepts_pruned_traces_ = false;
+  bool is_checkpoint_missing_ = false;
+  std::map<ReplicaId, PruningPermit> permits_;
   Validator validator_;
   std::map<ReplicaId, TraceDecoder> decoders_;
 };

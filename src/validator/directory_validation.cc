@@ -11,6 +11,7 @@ namespace {
 constexpr size_t chunk_bytes = size_t{16} << 10;
 constexpr uint64_t low_pending_event_count = 64;
 constexpr uint64_t progress_interval_polls = 256;
+constexpr int max_attempt_count = 3;
 
 struct TraceSource {
   ReplicaId replica = 0;
@@ -44,6 +45,29 @@ std::deque<std::filesystem::path> list_holder_directories(const std::filesystem:
   } while (is_directory(paths.back()));
   paths.back() = directory;
   return paths;
+}
+
+using FileNumbers = std::map<ReplicaId, uint64_t>;
+
+// Omits the replicas without a segment.
+FileNumbers list_first_file_numbers(const std::filesystem::path& directory) {
+  FileNumbers numbers;
+  for (const auto& [replica, path] : find_trace_directories(directory)) {
+    if (const uint64_t number = read_first_header(path).file_number; number != 0) numbers[replica] = number;
+  }
+  return numbers;
+}
+
+// Whether a replica that has pruned or started its trace during the validation can explain the report.
+bool may_have_missed_files(const ValidationReport& report, const FileNumbers& before,
+                           const FileNumbers& after) {
+  return std::ranges::any_of(after, [&](const auto& entry) {
+    if (!before.contains(entry.first)) return !report.is_valid();
+    return before.at(entry.first) != entry.second &&
+           std::ranges::any_of(report.violations, [&](const Violation& violation) {
+             return violation.replica == entry.first && !violation.record;
+           });
+  });
 }
 
 class DirectoryValidator {
@@ -112,6 +136,7 @@ class DirectoryValidator {
         })) {
       chunks_.load_checkpoint(checkpoint_path);
     }
+    if (!exists(checkpoint_path)) chunks_.require_checkpoint();
     for (const auto& [replica, directories] : directories_) {
       skip_earlier_holders(replica);
       sources_.push_back(open_source(replica));
@@ -126,6 +151,7 @@ class DirectoryValidator {
   }
 
   TraceSource open_source(ReplicaId replica) {
+    chunks_.add_pruning_permit(replica, load_pruning_permit(get_trace_directory(replica)));
     return {replica, TraceReader(get_trace_directory(replica), chunks_.get_decoder(replica).get_position()),
             find_interrupted_append(replica)};
   }
@@ -301,7 +327,20 @@ std::map<ReplicaId, std::filesystem::path> find_trace_directories(const std::fil
 }
 
 DirectoryValidation validate_trace_directory(const DirectoryValidationOptions& options) {
-  DirectoryValidation result = DirectoryValidator(options).run_validation();
+  DirectoryValidation result;
+  for (int attempt = 1;; ++attempt) {
+    const auto first_file_numbers = list_first_file_numbers(options.directory);
+    result = DirectoryValidator(options).run_validation();
+    if (!may_have_missed_files(result.report, first_file_numbers, list_first_file_numbers(options.directory)))
+      break;
+    if (attempt == max_attempt_count) {
+      throw_error(
+          ErrorCode::unavailable,
+          "the replicas pruned segments in {} before they were read, in each of {} attempts; validate "
+          "the output of lemark incident collect",
+          options.directory.string(), max_attempt_count);
+    }
+  }
   if (result.report.event_count == 0 && result.report.violations.empty()) {
     throw_error(ErrorCode::not_found, "the traces in {} hold no event", options.directory.string());
   }

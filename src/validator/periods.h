@@ -26,7 +26,11 @@ class PeriodHistory {
   // Beyond this count, the oldest periods are merged.
   static constexpr size_t max_past_period_count = 256;
 
-  void add_checked_event(Timestamp time) { append_period(current_period_, {true, time, time, 1}); }
+  // The times of a fully checked period exclude those of unchecked events, whatever the order of the replay.
+  void add_checked_event(Timestamp time) {
+    if (!past_periods_.empty()) time = std::max(time, past_periods_.back().end_time);
+    append_period(current_period_, {true, time, time, 1});
+  }
   void add_unchecked_event(Timestamp time);
   void add_past_period(const Period& period) { past_periods_.push_back(period); }
 

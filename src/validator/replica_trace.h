@@ -114,14 +114,16 @@ struct ReplicaTrace {
   uint64_t gap_end_number = 0;
   OwedCosignatures owed_cosignatures;
   std::vector<BoundedTail> bounded_tails;  // Those that the history does not have yet.
+  // Since its last complete poll, a message was rebuilt although each silent replica had stopped cleanly.
+  bool has_assumed_restart = false;
 
-  static uint32_t get_field_version(size_t index) { return index < 15 ? 1 : 2; }
+  static uint32_t get_field_version(size_t index) { return index < 15 ? 1 : index < 18 ? 2 : 3; }
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.checker, self.queue, self.incarnations, self.open_citations,
                     self.event_count, self.last_order_time, self.late_end_number, self.late_end_poll,
                     self.complete_poll, self.has_lost_tail, self.has_unconfirmed_tail, self.lost_tails,
                     self.is_charged, self.is_rejected, self.gap_end_number, self.owed_cosignatures,
-                    self.bounded_tails);
+                    self.bounded_tails, self.has_assumed_restart);
   }
 };
 

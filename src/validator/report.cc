@@ -122,8 +122,10 @@ std::string format_violation(const Violation& violation) {
   std::string text = fmt::format("r{}: illegal step {}\n  event: {}\n", violation.replica,
                                  format_step_name(event.step), format_event(event));
   if (violation.charged_replica != violation.replica) {
-    text += fmt::format("  charged to r{}, whose trace does not explain the message\n",
-                        violation.charged_replica);
+    text += fmt::format(
+        "  charged to r{}, whose trace does not explain the message\n"
+        "  the record of r{} is the only evidence of that message, so examine both replicas\n",
+        violation.charged_replica, violation.replica);
   }
   text += "  failed condition: " + format_failure({violation.condition, "", violation.values});
   text += "\n  preceding steps:";

@@ -250,6 +250,7 @@ bool Validator::try_rebuild(ReplicaTrace& trace) {
       if (!assume_messages(global_state_, std::nullopt, trace)) {
         if (!assume_messages(global_state_, get_open_gaps(), trace)) return false;
         is_checked = false;
+        if (!trace.is_next_event_late()) mark_assumed_restarts();
       }
     } catch (const model::ConditionFailure& failure) {
       add_violation(trace.id, trace.id, record, failure);
@@ -261,6 +262,13 @@ bool Validator::try_rebuild(ReplicaTrace& trace) {
   }
   replay_next_event(trace, is_checked);
   return true;
+}
+
+void Validator::mark_assumed_restarts() {
+  const ReplicaSet open_gaps = get_open_gaps();
+  if ((open_gaps & ~stopped_replicas_) != 0 || std::ranges::any_of(traces_, &ReplicaTrace::has_lost_tail))
+    return;
+  for (ReplicaTrace* trace : traces_) trace->has_assumed_restart |= contains_replica(open_gaps, trace->id);
 }
 
 bool Validator::try_accept_cause(ReplicaTrace& trace) {

@@ -85,6 +85,7 @@ void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
 void Validator::mark_complete(ReplicaId replica, uint64_t poll) {
   ReplicaTrace& trace = get_trace(replica);
   trace.complete_poll = std::max(trace.complete_poll, poll);
+  trace.has_assumed_restart = false;
   std::erase_if(trace.open_citations, [&](const OpenCitation& citation) {
     const Stamp& stamp = citation.event.record.event.cause.stamp;
     if (citation.event.arrival_poll >= poll) return false;
@@ -100,6 +101,12 @@ void Validator::mark_complete(ReplicaId replica, uint64_t poll) {
 void Validator::reject_trace(ReplicaId replica, std::string reason) {
   get_trace(replica).is_rejected = true;
   add_violation(replica, replica, std::nullopt, {reason, "", {}});
+}
+
+void Validator::report_missing_checkpoint(std::string condition) {
+  if (std::ranges::count(violations_, condition, &Violation::condition) > 0) return;
+  violations_.push_back(
+      {.replica = no_replica, .charged_replica = no_replica, .condition = std::move(condition)});
 }
 
 void Validator::replay_global_parts() {
@@ -237,6 +244,7 @@ ValidationReport Validator::get_report() const {
     ReplicaVerdict& verdict = report.replicas.emplace_back(ReplicaVerdict{
         trace->id, trace->is_charged, trace->is_silent, !trace->has_lost_tail && !trace->has_unconfirmed_tail,
         trace->event_count, trace->queue.get_pending_count(), is_suspected});
+    verdict.is_complete &= !trace->has_assumed_restart;
     verdict.is_replaced = is_replaced(trace->id);
     verdict.is_in_gap = trace->is_in_gap() || trace->is_after_unbounded_tail();
     if (!trace->owed_cosignatures.is_empty()) {

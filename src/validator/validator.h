@@ -77,8 +77,12 @@ class Validator {
   }
   // The others do not wait for a silent replica. Its messages are rebuilt from their records.
   void set_silent(ReplicaId replica, bool is_silent) { get_trace(replica).is_silent = is_silent; }
+  // Sets the replicas whose traces are empty or end with a clean stop. Their silence alone keeps the verdict.
+  void set_stopped_replicas(ReplicaSet replicas) { stopped_replicas_ = replicas; }
   // Records that the replica's trace cannot be read or is not authentic.
   void reject_trace(ReplicaId replica, std::string reason);
+  // Records a violation that is charged to nobody, unless one with this `condition` exists.
+  void report_missing_checkpoint(std::string condition);
 
   bool is_rejected(ReplicaId replica) { return get_trace(replica).is_rejected; }
   uint64_t get_pending_count(ReplicaId replica) { return get_trace(replica).queue.get_pending_count(); }
@@ -141,6 +145,7 @@ class Validator {
                        const ReplicaTrace& trace) const;
   void add_silent_voters();
   bool try_rebuild(ReplicaTrace& trace);
+  void mark_assumed_restarts();
   bool try_accept_cause(ReplicaTrace& trace);
   void reject_next_event(ReplicaTrace& trace);
   ReplicaId find_sender_to_charge(const ReplicaTrace& trace) const;
@@ -165,6 +170,7 @@ class Validator {
   // The replicas whose unread events were cited at an unattributed violation. A charge of one explains it.
   ReplicaSet unread_senders_ = 0;
   ReplicaSet removed_replicas_ = 0;
+  ReplicaSet stopped_replicas_ = 0;
   ReplicaSet copied_tails_ = 0;
   ReplicaSet stopped_copies_ = 0;
   ReplicaSet opened_copied_tails_ = 0;  // Those of copied_tails_ that have been reported as lost.

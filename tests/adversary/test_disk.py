@@ -237,8 +237,20 @@ def test_the_edited_tail_of_a_killed_replica_is_never_valid(cluster, attack):
     assert report["verdict"] in expected_verdicts and not report["valid"]
 
 
+def test_a_replica_whose_only_trace_segment_is_dropped_does_not_start(cluster):
+    cluster.expect_violation = True
+    fill_ledger(cluster)
+    cluster.stop_all()
+    edit_files(cluster, "r1", "drop_trace_segment")
+    assert run_program("lemarkd", "--config", cluster.get_config_path("r1"), check=False).returncode == 1
+    assert [violation["charged_replica"] for violation in cluster.validate_traces()["violations"]] == ["r1"]
+
+
 def test_a_trace_that_is_dropped_before_a_restart_is_never_valid(cluster):
     cluster.expect_violation = True
+    # The restart adds the segment that the attack removes.
+    cluster.stop_replica("r1")
+    cluster.start_all()
     fill_ledger(cluster)
     cluster.stop_all()
     shutil.rmtree(cluster.directory / "traces/validator")

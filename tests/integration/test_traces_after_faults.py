@@ -1,19 +1,33 @@
 """Crashes during a start, and failed syncs, keep the verdict of a correct run."""
 
 import os
+import shutil
 import signal
 import subprocess
 
 import pytest
 
+from support.cluster import Cluster
 from support.governance import apply_change
 from support.power_loss import drop_unsynced_trace, read_synced_position, reset_anchor_slots
-from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, reserve_ports, run_lemark, run_program, wait_until
 from support.recovery import create_replica
-from support.traces import fetch_final_status, fetch_status, list_charges, record_read_events, run_load
+from support.traces import (
+    declare_trace_loss,
+    fetch_final_status,
+    fetch_status,
+    list_charges,
+    list_segments,
+    record_read_events,
+    run_load,
+)
 
 PAGE_BYTES = 4096
 VERSION_1_STATE_BYTES = 16384
+KILL_BEFORE_ANCHOR = os.environ | {
+    "LD_PRELOAD": str(BIN_DIRECTORY / "libkill_at_rename.so"),
+    "LEMARK_FATAL_RENAME_SUFFIX": "/trace-anchor",
+}
 
 
 def add_learner(cluster, name):
@@ -42,11 +56,8 @@ def restart_with_hung_trace_sync(cluster, name):
 
 def kill_start_before_anchor(cluster, name):
     """The process ends after it has written the header of its trace segment."""
-    environment = os.environ | {
-        "LD_PRELOAD": str(BIN_DIRECTORY / "libkill_at_rename.so"),
-        "LEMARK_FATAL_RENAME_SUFFIX": "/trace-anchor",
-    }
-    result = run_program("lemarkd", "--config", cluster.get_config_path(name), check=False, env=environment)
+    config_path = cluster.get_config_path(name)
+    result = run_program("lemarkd", "--config", config_path, check=False, env=KILL_BEFORE_ANCHOR)
     assert result.returncode == -signal.SIGKILL, result
 
 
@@ -121,6 +132,69 @@ def test_power_loss_before_the_first_catch_up_keeps_the_verdict(cluster):
     cluster.start_all()
     cluster.stop_all()
     assert cluster.validate_traces()["verdict"] == "valid"
+
+
+@pytest.fixture
+def unstarted_cluster(tmp_path):
+    cluster = Cluster(tmp_path / "cluster")
+    with reserve_ports(11) as ports:
+        options = ("--replicas", 3, "--members", 4, "--base-port", ports[0])
+        assert cluster.run_command("cluster", "up", *options, check=False, env=KILL_BEFORE_ANCHOR).returncode != 0
+        cluster.stop_all()
+        yield cluster
+        cluster.tear_down()
+
+
+def test_power_loss_between_the_first_vote_and_the_first_cosignature_keeps_the_verdict(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.allow_lost_events = True
+    environment = os.environ | {
+        "LD_PRELOAD": str(BIN_DIRECTORY / "libsync_failure.so"),
+        "LEMARK_FAILING_DIRECTORY": str((cluster.directory / "data/r1").resolve()),
+    }
+    cluster.run_command("cluster", "start", "--replica", "r1", "--timeout", TIMEOUT_SECONDS, env=environment)
+    # Without a synced log, r1 co-signs nothing. Without r2, every election needs its vote.
+    hang_path = cluster.directory / "data/r1.hang"
+    hang_path.touch()
+    cluster.start_replica("r0")
+    arguments = ("trace", "dump", cluster.directory / "traces/r1", "--step", "send_vote")
+    wait_until(lambda: run_lemark(*arguments).stdout, "r1 has voted")
+    cluster.kill_replicas("r1")
+    hang_path.unlink()
+    drop_unsynced_trace(cluster, "r1")
+    cluster.start_all()
+    run_load(cluster)
+    cluster.stop_all()
+    report = cluster.validate_traces()
+    assert report["verdict"] == "valid" and [window["bounded"] for window in report["lost_windows"]] == [True]
+
+
+def test_replica_does_not_start_while_its_trace_volume_is_unmounted(cluster, tmp_path):
+    cluster.stop_replica("r1")
+    directory = cluster.directory / "traces/r1"
+    volume = shutil.move(directory, tmp_path / "volume")
+    result = run_program("lemarkd", "--config", cluster.get_config_path("r1"), check=False)
+    assert result.returncode == 1 and "mount its disk" in result.stdout + result.stderr
+    shutil.rmtree(directory)
+    shutil.move(volume, directory)
+    cluster.start_all()
+    assert fetch_final_status(cluster)["verdict"] == "valid"
+
+
+def test_new_trace_with_lower_segment_numbers_charges_nobody(cluster):
+    """The number of a first segment comes from the clock, unless the directory has an empty segment."""
+    cluster.allow_lost_events = True
+    directory = cluster.directory / "traces/r1"
+    fetch_final_status(cluster)
+    cluster.stop_replica("r1")
+    declare_trace_loss(cluster, "r1")
+    directory.mkdir()
+    (directory / f"{1:020}.trace").touch()
+    cluster.start_all()
+    run_load(cluster)
+    assert int(list_segments(directory)[0].stem) == 2
+    status = fetch_final_status(cluster)
+    assert (status["verdict"], list_charges(status)) == ("partial", [])
 
 
 def test_kill_during_the_start_after_a_power_loss_charges_nobody(cluster):

@@ -399,6 +399,16 @@ def test_traces_of_another_ledger_are_rejected(traces, cluster):
     assert "not the replica's key" in report["violations"][0]["condition"]
 
 
+def test_traces_are_not_valid_unless_genesis_pins_their_keys(traces, tmp_path):
+    (tmp_path / "genesis.toml").unlink()
+    report = run_lemark_json("trace", "validate", traces, "--allow-partial")
+    assert_partial(report)
+    assert not report["authenticated"] and report["current_period"]["verdict"] == "partial"
+    (tmp_path / "history.txt").touch()
+    result = run_lemark("trace", "validate", traces, "--history", tmp_path / "history.txt", check=False)
+    assert result.returncode == 1 and "genesis.toml" in result.stderr
+
+
 def test_lost_machine_is_accepted_only_if_named(traces):
     shutil.rmtree(traces / "r1")
     arguments = ("trace", "validate", traces)

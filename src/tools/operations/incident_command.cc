@@ -6,6 +6,7 @@
 #include "tools/cluster/cluster_directory.h"
 #include "tools/common/formats.h"
 #include "tools/operations/commands.h"
+#include "trace/pruning_permit.h"
 #include "trace/trace_anchor.h"
 
 namespace lemark {
@@ -61,7 +62,11 @@ class IncidentBundle {
     if (!fs::exists(source)) return;
     // In descending order, so that the predecessor of a started trace segment is complete when it is copied.
     const std::set<fs::path, std::greater<>> paths(fs::directory_iterator(source), fs::directory_iterator{});
-    for (const fs::path& path : paths) add_file(path, target / path.filename());
+    for (const fs::path& path : paths) {
+      const bool is_evidence =
+          path.filename().string().starts_with(evidence_prefix) && fs::is_directory(path);
+      is_evidence ? add_directory(path, target / path.filename()) : add_file(path, target / path.filename());
+    }
   }
 
   // Skips a missing file, because a running process may prune its trace during the copy.

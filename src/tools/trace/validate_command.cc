@@ -6,6 +6,7 @@
 #include "tools/trace/diagram.h"
 #include "tools/trace/exit_status.h"
 #include "validator/directory_validation.h"
+#include "validator/fetched_history.h"
 
 namespace lemark {
 namespace {
@@ -26,11 +27,13 @@ TrustedKeys load_trusted_keys(const ValidateOptions& options) {
   std::filesystem::path genesis_path = options.genesis_path;
   if (genesis_path.empty()) {
     genesis_path = canonical(options.directory).parent_path() / "genesis.toml";
-    if (!exists(genesis_path)) return {};
+    if (!exists(genesis_path) && options.history_path.empty()) return {};
   }
-  return collect_trusted_keys(load_optional_history(
-      load_genesis(genesis_path),
-      options.history_path.empty() ? get_default_history_path(genesis_path) : options.history_path));
+  const Configuration genesis = load_genesis(genesis_path);
+  const ConfigurationHistory configured = load_optional_history(
+      genesis, options.history_path.empty() ? get_default_history_path(genesis_path) : options.history_path);
+  const ConfigurationHistory fetched = load_fetched_history(genesis, options.directory / "validator");
+  return collect_trusted_keys(extends_history(fetched, configured) ? fetched : configured);
 }
 
 DirectoryValidation validate_with_progress(const ValidateOptions& options) {
@@ -48,7 +51,15 @@ DirectoryValidation validate_with_progress(const ValidateOptions& options) {
   for (const std::string& name : options.lost_replica_names) {
     validation.lost_replicas |= to_replica_set(parse_replica_name(name));
   }
-  return validate_trace_directory(validation);
+  DirectoryValidation result = validate_trace_directory(validation);
+  for (ReplicaVerdict& verdict : result.report.replicas) {
+    if (validation.trusted_keys.replica_keys.contains(verdict.replica)) continue;
+    // Anyone can have written a trace whose key is not pinned.
+    verdict.is_complete = false;
+    verdict.is_in_gap = true;
+    result.is_authenticated = false;
+  }
+  return result;
 }
 
 void run_validate_command(const ValidateOptions& options) {

@@ -10,6 +10,15 @@ namespace {
 constexpr size_t lag_bucket_count = 10'000;
 constexpr Duration max_lag_without_wait = std::chrono::seconds(5);
 
+// Returns 0 if there is no violation.
+uint64_t get_violation_id(const Validator& validator) {
+  if (!validator.has_violation()) return 0;
+  const Violation& violation = validator.get_violations().back();
+  return to_trace_root(compute_sha256({encode_fields(violation.charged_replica, violation.record),
+                                       to_byte_view(violation.condition)})) |
+         1;
+}
+
 }  // namespace
 
 LiveValidator::LiveValidator(LiveValidatorOptions options, const ConfigurationHistory& history,
@@ -35,10 +44,26 @@ LiveValidator::LiveValidator(LiveValidatorOptions options, const ConfigurationHi
 }
 
 void LiveValidator::update_membership(const ConfigurationHistory& history) {
-  const ReplicaSet removed_replicas = collect_trusted_keys(history).removed_replicas;
+  const TrustedKeys keys = collect_trusted_keys(history);
   const std::lock_guard lock(mutex_);
-  validator_.set_removed_replicas(removed_replicas);
+  removed_replicas_ = keys.removed_replicas;
+  validator_.set_removed_replicas(removed_replicas_);
+  chunks_.set_validator_keys(keys.validator_keys);
   for (const ReplicaRecord& replica : history.get_latest().replicas) get_stream(replica.id);
+  replica_keys_ = keys.replica_keys;
+  for (auto& [replica, stream] : streams_) {
+    if (stream.replica_key == PublicKey{} || is_latest_holder(replica, stream.replica_key)) continue;
+    // The complete polls of the earlier holder would show that the events of the new one do not exist.
+    ++stream.number;
+    stream.replica_key = {};
+    stream.unanswered_time = options_.silence_timeout;
+    validator_.set_silent(replica, true);
+  }
+}
+
+bool LiveValidator::is_latest_holder(ReplicaId replica, const PublicKey& key) const {
+  const auto entry = replica_keys_.find(replica);
+  return entry != replica_keys_.end() && entry->second.back() == key;
 }
 
 LiveValidator::Stream& LiveValidator::get_stream(ReplicaId replica) {
@@ -50,12 +75,13 @@ LiveValidator::Stream& LiveValidator::get_stream(ReplicaId replica) {
 
 uint64_t LiveValidator::open_stream(ReplicaId replica, const PublicKey& replica_key) {
   const std::lock_guard lock(mutex_);
+  if (!is_latest_holder(replica, replica_key))
+    throw_error(ErrorCode::permission_denied, "the ID r{} has passed to another replica", replica);
   chunks_.trust_replica_key(replica, replica_key);
   chunks_.get_decoder(replica).mark_resumed();
   Stream& stream = get_stream(replica);
   stream.is_behind = true;
-  stream.checkpoint_file_number =
-      std::min(stream.checkpoint_file_number, chunks_.get_decoder(replica).get_position().file_number);
+  stream.replica_key = replica_key;
   return ++stream.number;
 }
 
@@ -71,10 +97,16 @@ std::optional<PollRequest> LiveValidator::wait_for_poll(ReplicaId replica, uint6
     stopped_.wait_for(lock, options_.poll_interval);
   }
   if (is_ended()) return std::nullopt;
-  // After a violation, the traces are evidence.
-  return PollRequest{stream_number, validator_.start_poll(), get_current_timestamp(),
-                     chunks_.get_decoder(replica).get_position(),
-                     validator_.has_violation() ? 0 : stream.checkpoint_file_number};
+  PollRequest request{stream_number, validator_.start_poll(), get_current_timestamp(),
+                      chunks_.get_decoder(replica).get_position()};
+  // The segments are evidence of a violation, which the replica must know of before it prunes again.
+  if (stream.permit.replica_key == stream.replica_key &&
+      saved_violation_id_ == get_violation_id(validator_)) {
+    request.checkpoint_file_number = stream.permit.file_number;
+    request.pruning_permit = stream.signed_permit;
+    request.violation_id = saved_violation_id_;
+  }
+  return request;
 }
 
 void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, const PollAnswer& answer) {
@@ -86,6 +118,7 @@ void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, co
   stream.is_behind = !answer.is_complete && !answer.chunks.empty();
   validator_.set_silent(replica, false);
   validator_.set_record_times(stream.complete_time, get_current_timestamp());
+  chunks_.add_pruning_permit(replica, answer.pruning_permit);
   for (const TraceChunk& chunk : answer.chunks) chunks_.add_chunk(replica, chunk);
   has_unsaved_events_ |= !answer.chunks.empty();
   if (!answer.damage.empty()) validator_.reject_trace(replica, answer.damage);
@@ -129,6 +162,15 @@ void LiveValidator::advance_clock() {
 }
 
 void LiveValidator::replay_global_parts() {
+  ReplicaSet stopped_replicas = 0;
+  for (const auto& [replica, stream] : streams_) {
+    const TraceDecoder& decoder = chunks_.get_decoder(replica);
+    const bool is_unstarted =
+        decoder.get_position().file_number == 0 && contains_replica(removed_replicas_, replica);
+    if (is_unstarted || decoder.get_end() == TraceFileEnd::stopped)
+      stopped_replicas |= to_replica_set(replica);
+  }
+  validator_.set_stopped_replicas(stopped_replicas);
   replay_time_ = get_current_timestamp();
   validator_.replay_global_parts();
   replayed_.notify_all();
@@ -150,14 +192,21 @@ void LiveValidator::save_checkpoint() {
   std::unique_lock lock(mutex_);
   if (!std::exchange(has_unsaved_events_, false)) return;
   const Bytes state = chunks_.encode_state();
-  std::map<ReplicaId, uint64_t> file_numbers;
+  const uint64_t violation_id = get_violation_id(validator_);
+  std::map<ReplicaId, PruningPermit> permits;
   for (const auto& [replica, stream] : streams_) {
-    file_numbers[replica] = chunks_.get_decoder(replica).get_position().file_number;
+    const TraceDecoder& decoder = chunks_.get_decoder(replica);
+    permits[replica] = {decoder.get_header().public_key, decoder.get_position().file_number,
+                        violation_id != 0};
   }
   lock.unlock();
   ChunkValidator::save_checkpoint(get_checkpoint_path(options_.state_directory), state, key_);
   lock.lock();
-  for (const auto& [replica, number] : file_numbers) streams_[replica].checkpoint_file_number = number;
+  saved_violation_id_ = violation_id;
+  for (const auto& [replica, permit] : permits) {
+    streams_[replica].permit = permit;
+    streams_[replica].signed_permit = permit.sign_permit(key_);
+  }
 }
 
 Timestamp LiveValidator::get_checked_time() const {

@@ -22,12 +22,15 @@ struct PollRequest {
   Timestamp start_time = 0;
   TracePosition position;
   uint64_t checkpoint_file_number = 0;
+  Bytes pruning_permit;
+  uint64_t violation_id = 0;  // Of the latest violation in the checkpoint, or 0 for none.
 };
 
 struct PollAnswer {
   std::vector<TraceChunk> chunks;
   bool is_complete = false;
   std::string damage;
+  Bytes pruning_permit;
 };
 
 struct LiveStatus {
@@ -42,9 +45,11 @@ class LiveValidator {
   // Resumes from the checkpoint in options.state_directory, if there is one.
   LiveValidator(LiveValidatorOptions options, const ConfigurationHistory& history, const SigningKey& key);
 
-  // Awaits the traces of the latest configuration's replicas.
+  // Awaits the traces of the latest configuration's replicas, and ends the streams of their IDs' earlier
+  // holders.
   void update_membership(const ConfigurationHistory& history);
-  // Returns the number of a new stream, which replaces the replica's earlier ones.
+  // Returns the number of a new stream, which replaces the replica's earlier ones. Throws
+  // Error(permission_denied) unless `replica_key` is that of the ID's latest holder.
   uint64_t open_stream(ReplicaId replica, const PublicKey& replica_key);
   // Waits until the replica's next poll is due. Returns nothing if the stream is replaced or stop_streams
   // ran.
@@ -71,11 +76,14 @@ class LiveValidator {
     Timestamp complete_time = 0;
     bool has_complete_poll = false;  // Until then, the age of the unread events is unknown.
     bool is_behind = true;
-    uint64_t checkpoint_file_number = 0;
+    PublicKey replica_key{};  // Zero until the ID's latest holder has opened a stream.
+    PruningPermit permit;     // For the latest checkpoint that this process has saved.
+    Bytes signed_permit;
   };
 
   Stream& get_stream(ReplicaId replica);
   bool is_silent(const Stream& stream) const { return stream.unanswered_time >= options_.silence_timeout; }
+  bool is_latest_holder(ReplicaId replica, const PublicKey& key) const;
   void replay_global_parts();
   void report_violations();
   Timestamp get_checked_time() const;
@@ -89,10 +97,13 @@ class LiveValidator {
   std::condition_variable replayed_;
   ChunkValidator chunks_;
   Validator& validator_;
+  std::map<ReplicaId, std::vector<PublicKey>> replica_keys_;  // As in TrustedKeys.
+  ReplicaSet removed_replicas_ = 0;
   std::map<ReplicaId, Stream> streams_;
   std::vector<uint64_t> lag_counts_;
   Timestamp replay_time_ = 0;
   size_t logged_violation_count_ = 0;
+  uint64_t saved_violation_id_ = 0;
   bool has_unsaved_events_ = false;
   bool is_stopping_ = false;
 };

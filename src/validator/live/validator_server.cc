@@ -1,5 +1,7 @@
 #include "validator/live/validator_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 #include <list>
 #include <nlohmann/json.hpp>
@@ -10,6 +12,7 @@
 #include "http2/blocking_stream.h"
 #include "http2/server.h"
 #include "lemark/v1/validator.pb.h"
+#include "validator/fetched_history.h"
 #include "validator/live/metrics.h"
 
 namespace lemark {
@@ -18,7 +21,7 @@ namespace {
 constexpr std::chrono::milliseconds max_catch_up_timeout = std::chrono::seconds(60);
 // Each call has a thread.
 constexpr size_t max_calls_per_key = 32;
-constexpr size_t max_answer_bytes = size_t{2} << 20;
+constexpr size_t max_answer_bytes = size_t{8} << 20;
 constexpr size_t max_status_request_bytes = 1024;
 constexpr http2::QuotaLimits replica_limits{.max_connection_count = 4,
                                             .max_buffered_bytes = size_t{16} << 20};
@@ -46,7 +49,8 @@ std::optional<ReplicaId> find_replica(const ConfigurationHistory& history, const
 }
 
 PollAnswer from_proto(const v1::TraceAnswer& message) {
-  PollAnswer answer{.is_complete = message.is_complete()};
+  PollAnswer answer{.is_complete = message.is_complete(),
+                    .pruning_permit = to_bytes(to_byte_view(message.pruning_permit()))};
   if (!message.damage().empty()) answer.damage = "the replica reports " + quote_text(message.damage());
   for (const v1::TraceAnswer::Chunk& chunk : message.chunks()) {
     answer.chunks.push_back(
@@ -62,6 +66,8 @@ class ValidatorServer::State {
   State(const ValidatorServerOptions& options, const SigningKey& key)
       : options_(options),
         genesis_(load_genesis(options.genesis_path)),
+        fetched_history_(std::make_shared<const ConfigurationHistory>(
+            load_fetched_history(genesis_, options.validation.state_directory))),
         validator_(options.validation, *get_configurations(), key) {
     const std::vector<PartyRecord> validators = get_configurations()->get_latest().validators;
     if (validators.empty() || validators.front().public_key != key.get_public_key()) {
@@ -107,12 +113,45 @@ class ValidatorServer::State {
         return std::make_shared<const ConfigurationHistory>(
             load_optional_history(genesis_, options_.history_path));
       });
+      longest_history_.reset();
     }
     if (const auto* error = std::get_if<Error>(&history_)) {
       if (error->get_code() == ErrorCode::io_failure) history_version_.reset();
       throw Error(*error);
     }
-    return std::get<0>(history_);
+    const auto& configured = std::get<0>(history_);
+    if (!longest_history_)
+      longest_history_ = extends_history(*fetched_history_, *configured) ? fetched_history_ : configured;
+    return longest_history_;
+  }
+
+  // Returns false if a link of `answer` does not continue `known`, whose successors the poll has requested.
+  bool try_adopt_links(ReplicaId replica, const ConfigurationHistory& known, const v1::TraceAnswer& answer) {
+    if (answer.configuration_links().empty()) return true;
+    LinkPage page;
+    for (const std::string& link : answer.configuration_links())
+      page.links.push_back(to_bytes(to_byte_view(link)));
+    const std::scoped_lock fetch_lock(fetch_mutex_);
+    const auto current = get_configurations();
+    const auto history = std::make_shared<ConfigurationHistory>(*current);
+    bool is_verified = true;
+    try {
+      history->append_page(known.get_latest().number + 1, page);
+    } catch (const Error& error) {
+      spdlog::warn("r{} sent a link to configuration {} that does not verify: {}", replica,
+                   history->get_latest().number + 1, error.what());
+      is_verified = false;
+    }
+    if (history->get_latest().number == current->get_latest().number) return is_verified;
+    // Before a checkpoint can depend on it.
+    save_fetched_history(*history, options_.validation.state_directory);
+    {
+      const std::scoped_lock lock(mutex_);
+      fetched_history_ = history;
+      longest_history_.reset();
+    }
+    update_membership();
+    return is_verified;
   }
 
   std::shared_ptr<http2::Quota> find_quota(const PublicKey& key) {
@@ -164,16 +203,28 @@ class ValidatorServer::State {
   }
 
   http2::Status poll_replica(http2::BlockingStream& stream, ReplicaId replica, const PublicKey& key) {
+    update_membership();
     const uint64_t stream_number = validator_.open_stream(replica, key);
+    bool requests_links = true;
     while (const std::optional<PollRequest> request = validator_.wait_for_poll(replica, stream_number)) {
       v1::TracePoll poll;
       poll.set_segment_number(request->position.file_number);
       poll.set_offset(request->position.offset);
-      poll.set_checkpoint_segment_number(request->checkpoint_file_number);
+      // A replica of an earlier release would prune without preserving the evidence.
+      if (request->violation_id == 0) poll.set_checkpoint_segment_number(request->checkpoint_file_number);
+      poll.set_evidence_checkpoint_segment_number(request->checkpoint_file_number);
+      poll.set_violation_id(request->violation_id);
+      poll.set_pruning_permit(std::string(to_string_view(request->pruning_permit)));
+      // An unreadable history file does not end the stream.
+      const auto known = capture_error([this] { return get_configurations(); });
+      const auto* history = requests_links ? std::get_if<0>(&known) : nullptr;
+      if (history != nullptr) poll.set_first_configuration_number((*history)->get_latest().number + 1);
       stream.post_message(poll.SerializeAsString());
       const std::optional<Bytes> answer = stream.read_message();
       if (!answer) break;
-      validator_.add_answer(replica, *request, from_proto(http2::parse_proto<v1::TraceAnswer>(*answer)));
+      const auto message = http2::parse_proto<v1::TraceAnswer>(*answer);
+      if (history != nullptr) requests_links = try_adopt_links(replica, **history, message);
+      validator_.add_answer(replica, *request, from_proto(message));
     }
     validator_.close_stream(replica, stream_number);
     return {http2::StatusCode::unavailable, "the validator closed the stream"};
@@ -199,7 +250,10 @@ class ValidatorServer::State {
 
   const ValidatorServerOptions options_;
   const Configuration genesis_;
-  std::mutex mutex_;  // Guards the next three members.
+  std::mutex fetch_mutex_;
+  std::mutex mutex_;  // Guards the next five members.
+  std::shared_ptr<const ConfigurationHistory> fetched_history_;
+  std::shared_ptr<const ConfigurationHistory> longest_history_;  // Of fetched_history_ and history_, or null.
   std::optional<std::pair<std::filesystem::file_time_type, uintmax_t>> history_version_;
   Result<std::shared_ptr<const ConfigurationHistory>> history_;
   std::map<PublicKey, std::shared_ptr<http2::Quota>> quotas_;

@@ -6,7 +6,7 @@ namespace lemark {
 
 struct ValidatorServerOptions {
   std::filesystem::path genesis_path;
-  // Read again when it changes, because it may name a new replica. It may be missing.
+  // Read again when it changes. It may be missing or outdated, because the replicas send the later links.
   std::filesystem::path history_path;
   std::string listen_address;
   std::string metrics_listen_address;  // Empty for no metrics.

@@ -168,7 +168,7 @@ TEST_F(KilledTraceTest, DoesNotTakeTheRemovalOfSyncedRecordsForAPowerLoss) {
   drop_volatile_position();
   EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::dropped);
   std::filesystem::remove_all(directory_);
-  EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::dropped);
+  EXPECT_ERROR(open_writer(), corrupt_data, "has no trace");
 }
 
 TEST_F(KilledTraceTest, KeepsEveryEventButConfirmsNothingWithoutACurrentAnchor) {

@@ -111,6 +111,35 @@ TEST(PeriodHistoryTest, MergesTheOldestPeriodsWithoutImprovingTheirVerdict) {
   EXPECT_EQ(event_count, time);
 }
 
+TEST(PeriodHistoryTest, KeepsTheTimesOfUncheckedEventsOutOfFullyCheckedPeriods) {
+  PeriodHistory periods;
+  for (const Timestamp time : {10, 50}) periods.add_checked_event(time);
+  for (const Timestamp time : {40, 60, 30}) periods.add_unchecked_event(time);
+  periods.add_checked_event(55);
+  ASSERT_EQ(periods.get_past_periods().size(), 2);
+  EXPECT_EQ(periods.get_past_periods()[0].start_time, 10);
+  EXPECT_EQ(periods.get_past_periods()[0].end_time, 30);
+  EXPECT_EQ(periods.get_past_periods()[1].start_time, 30);
+  EXPECT_EQ(periods.get_past_periods()[1].end_time, 60);
+  EXPECT_EQ(periods.get_current_period().start_time, 60);
+}
+
+TEST_F(GapTest, IsNotValidIfOnlyTheRestartOfAStoppedReplicaExplainsAFrame) {
+  run_[2].start_barrier(1);
+  Validator validator({.is_live = true});
+  validator.set_stopped_replicas(0b100);
+  validator.set_silent(2, true);
+  const Checkpoint forged{.id = {2, 2}};
+  run_[1].observe_term(2, {});
+  run_[1].accept_frame({1, 1}, forged.id, &forged, {});
+  for (const RecordedEvent& recorded : run_.get_recording()) add_recorded_event(validator, recorded);
+  for (const ReplicaId replica : ScriptedRun::Replicas{0, 1})
+    validator.mark_complete(replica, validator.start_poll());
+  validator.replay_global_parts();
+  EXPECT_EQ(validator.get_report().rebuilt_step_count, 1);
+  EXPECT_EQ(validator.get_report().get_verdict(), "partial");
+}
+
 TEST_F(GapTest, KeepsNothingOfBarriersThatWereSuspendedAtARestart) {
   auto measure_state_after_restarts = [&, nonce = uint64_t{0}]() mutable {
     for (int restart_count = 0; restart_count < 300; ++restart_count) {

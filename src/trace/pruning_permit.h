@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "crypto/signature.h"
+
+namespace lemark {
+
+// Starts the name of a subdirectory of a trace directory, which keeps the segments around a violation.
+constexpr std::string_view evidence_prefix = "evidence-";
+
+// The validator's signed statement that its checkpoint covers a replica's segments below `file_number`. The
+// replica stores it before it prunes, to show a validator without that checkpoint that the removal was legal.
+struct PruningPermit {
+  PublicKey replica_key{};
+  uint64_t file_number = 0;
+  bool has_violation = false;  // Whether that checkpoint holds a violation.
+
+  Bytes sign_permit(const SigningKey& validator_key) const;
+  static auto tie_fields(auto& self) {
+    return std::tie(self.replica_key, self.file_number, self.has_violation);
+  }
+};
+
+// Returns nothing unless one of `validator_keys` has signed `signed_permit`.
+std::optional<PruningPermit> verify_pruning_permit(ByteView signed_permit,
+                                                   const std::vector<PublicKey>& validator_keys);
+
+// Returns no bytes if `trace_directory` has no readable permit.
+Bytes load_pruning_permit(const std::filesystem::path& trace_directory);
+void save_pruning_permit(const std::filesystem::path& trace_directory, ByteView signed_permit);
+
+}  // namespace lemark
