@@ -1,7 +1,5 @@
 #include "protocol/disaster_recovery.h"
 
-#include <ranges>
-
 #include "common/codec.h"
 #include "protocol/ledger_quorum.h"
 #include "receipt/recovery.h"
@@ -13,13 +11,13 @@ const ConfigurationHistory& DisasterRecovery::get_configurations() const {
 }
 
 void DisasterRecovery::load_latest_recovery() {
-  const std::vector<Recovery> recoveries = list_recoveries(get_configurations());
+  std::vector<Recovery> recoveries = list_recoveries(get_configurations());
   if (recoveries.empty()) return;
   consensus_.load_recovery(recoveries.back().resume_id);
-  for (const Recovery& recovery : std::views::reverse(recoveries)) {
+  for (; !recoveries.empty(); recoveries.pop_back()) {
+    const EntryId id = recoveries.back().resume_id;
     const EntryId later_id = consensus_.get_resume_ids().back();
-    if (recovery.resume_id.term < later_id.term && recovery.resume_id.index < later_id.index)
-      consensus_.load_earlier_recovery(recovery.resume_id);
+    if (id.term < later_id.term && id.index < later_id.index) consensus_.load_earlier_recovery(id);
   }
   if (consensus_.get_resume_ids().back().index > 0) consensus_.load_earlier_recovery({});
 }

@@ -82,7 +82,7 @@ def test_pruning_continues_after_a_violation_and_keeps_its_evidence(start_cluste
         assert [name for name, _ in list_charges(fetch_status(cluster))] == ["r1"]
     (evidence_directory,) = traces.glob("r0/evidence-*")
     assert (evidence_directory / segment.name).read_bytes() == content
-    assert list_segments(evidence_directory) == [evidence_directory / path.name for path in (segment, later_segment)]
+    assert [path.name for path in list_segments(evidence_directory)] == [segment.name, later_segment.name]
     assert "restart" in run_lemark("trace", "dump", evidence_directory).stdout
     cluster.run_command("incident", "collect", "--output", tmp_path / "bundle")
     assert (tmp_path / "bundle/traces/r0" / evidence_directory.name / segment.name).read_bytes() == content

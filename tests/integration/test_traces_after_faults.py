@@ -10,7 +10,14 @@ import pytest
 from support.cluster import Cluster
 from support.governance import apply_change
 from support.power_loss import drop_unsynced_trace, read_synced_position, reset_anchor_slots
-from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, reserve_ports, run_lemark, run_program, wait_until
+from support.programs import (
+    BIN_DIRECTORY,
+    TIMEOUT_SECONDS,
+    reserve_ports,
+    run_lemark,
+    run_program,
+    wait_until,
+)
 from support.recovery import create_replica
 from support.traces import (
     declare_trace_loss,
@@ -139,7 +146,8 @@ def unstarted_cluster(tmp_path):
     cluster = Cluster(tmp_path / "cluster")
     with reserve_ports(11) as ports:
         options = ("--replicas", 3, "--members", 4, "--base-port", ports[0])
-        assert cluster.run_command("cluster", "up", *options, check=False, env=KILL_BEFORE_ANCHOR).returncode != 0
+        result = cluster.run_command("cluster", "up", *options, check=False, env=KILL_BEFORE_ANCHOR)
+        assert result.returncode != 0
         cluster.stop_all()
         yield cluster
         cluster.tear_down()

@@ -8,7 +8,12 @@ from support.governance import apply_change, generate_replica_key
 from support.known_issues import is_true_within
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, reserve_ports, run_lemark_json, wait_until
 from support.recovery import create_replica
-from support.traces import fetch_final_status, fetch_status, index_replicas, run_load, run_validator
+from support.traces import fetch_final_status, fetch_status, run_load, run_validator
+
+
+def list_streaming_replicas(cluster):
+    replicas = fetch_status(cluster)["replicas"]
+    return [replica["id"] for replica in replicas if replica["event_count"] and not replica["silent"]]
 
 
 def create_successor(cluster, name, directory, ports):
@@ -74,7 +79,7 @@ def test_fetched_history_admits_a_learner_after_a_restart_and_offline(cluster, t
     with run_validator(cluster, state_directory, genesis_path=genesis_path):
         apply_change(cluster, "--add-learner", create_replica(cluster, "r3", "site4"))
         cluster.start_replica("r3")
-        wait_until(lambda: index_replicas(fetch_status(cluster)).get("r3", {}).get("event_count"), "r3 streams")
+        wait_until(lambda: "r3" in list_streaming_replicas(cluster), "r3 streams")
         for name in ("r0", "r1", "r2"):
             cluster.stop_replica(name)
     with run_validator(cluster, state_directory, genesis_path=genesis_path):
@@ -82,7 +87,3 @@ def test_fetched_history_admits_a_learner_after_a_restart_and_offline(cluster, t
     cluster.stop_all()
     report = run_lemark_json("trace", "validate", cluster.directory / "traces", "--genesis", genesis_path)
     assert report["valid"] and report["authenticated"]
-
-
-def list_streaming_replicas(cluster):
-    return [replica["id"] for replica in fetch_status(cluster)["replicas"] if not replica["silent"]]
