@@ -9,3 +9,10 @@ With semicolons, an unquoted one in a note before the amount, or an omitted note
 **Fix.** The column after `reference` decides, and a text before the amount counts like a comma in it. A second tester moved a text into the reference, which has the same rule. **Cost.** A file with such an order of columns needs the same number of fields in each row as in its header.
 
 **Tests.** `RefusesAnUnquotedCommaThatSpillsIntoTheReference` and `RefusesARowWhoseTextMovesAnotherValueIntoTheAmount`.
+
+## The creditor, the currency and the value date
+
+**Found by** another independent tester (a model) of a bank's use. An unquoted comma in `payload` moved ` bank03` into `creditor_account`, and the file paid that member.
+The fix above had assumed that a value that moves into a required column fails its check, and the empty last column passed for a trailing delimiter.
+A surplus field is refused whenever the last column is optional and follows a text. Such a file with trailing delimiters needs one in its header too.
+Test: `CsvReader.RefusesSurplusFieldThatCanHideASplitText`.

@@ -19,8 +19,8 @@
 
 | Test | Verdict | Action |
 |---|---|---|
-| `test_flagged_resend_does_not_get_the_status_of_an_equal_payment`, for another `MsgId` | Weaker: the system had changed, and the test was not wrong | Its former assertion is an expected failure in `tests/known_issues/test_refusal_of_flagged_rerun.py`. Paying would pay twice if the equal payment is its original |
-| The deleted `test_refusal_of_flagged_rerun.py` | Only partly replaced | It is an expected failure again |
+| `test_flagged_resend_does_not_get_the_status_of_an_equal_payment`, for another `MsgId` | Weaker: the system had changed, and the test was not wrong | [No rule can meet its former assertion](bug-original-after-its-resend.md). Paying would pay twice if the equal payment is its original |
+| The deleted `test_refusal_of_flagged_rerun.py` | Only partly replaced | The same |
 | `test_resend_with_only_placeholders_neither_pays_nor_gets_a_receipt`, and the second test of `test_random_resends.py` | Another contract: a second equal `NONREF` payment gets AM05 | The first asserts that a new `MsgId` pays it |
 | The test of concurrent flagged copies | It passed if nothing was paid | It requires one payment per round |
 | `test_unusable_state_directory.py` | It covered only failures at opening | It covers later ones |

@@ -41,8 +41,6 @@ A message with one transaction takes two entries instead of one, and a large one
 An ISO 20022 file needs the ledger's recent entries to be readable. A suspended member cannot record a resend under a new UETR, so that run fails.
 CSV rows and JSON transfers cost nothing more.
 
-**Remains.** An original of an earlier release that precedes the ledger's last 500,000 entries and that the state directory lacks: searching further would make a new host read the whole history before its first payment.
-The UETR of a resend pays as JSON, as CSV or under a new `MsgId` on a host that has not read its marker. An entry under that UETR would prevent it, but the client libraries would report that entry as the payment's status.
-`tests/known_issues/test_resends_beyond_markers.py` shows both.
+**Left open by this fix.** [An old original without a marker](bug-original-beyond-the-search.md), and [the UETR of a resend on another host](bug-uetr-of-resend-pays.md).
 
 **Tests.** `tests/integration/test_resends_from_other_hosts.py`, `test_random_resends_from_several_hosts.py` and `tests/upgrade/test_resends_of_earlier_releases.py`.

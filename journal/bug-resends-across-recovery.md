@@ -20,8 +20,7 @@
 
 **Cost.** About 150 bytes per payment in the database. The first ISO 20022 file after a recovery updates every message's row, and reads the feed again. Neither was timed.
 
-**Remains.** A host that has never seen a revoked message cannot link a flagged resend under another `MsgId` to it, so the original's rerun pays again, as after any resend that overtakes its original.
-Payments that are in flight during a recovery can reach the recovered ledger before their marker does. Other hosts then find them only in the feed.
+**Left open by this fix.** [An original that follows its flagged resend](bug-original-after-its-resend.md), and [payments in flight](bug-payment-in-flight-at-recovery.md).
 
 **Tests.** `tests/integration/test_resends_across_recovery.py`. `test_each_payment_settles_once_across_faults_and_a_recovery` adds snapshots, a wiped replica, changes of the window
 and a recovery that revokes a random tail to the seeded workload. `LEMARK_RESEND_SEED_COUNT` sets its number of seeds. It has no reset of time.

@@ -86,9 +86,11 @@ TransferAnswer Client::submit_by_reference(TransferRequest transfer) {
 
 void Client::submit_unused_reference_async(const TransferRequest& transfer,
                                            std::optional<LogIndex> lookup_index,
-                                           Callback<TransferAnswer> callback) {
-  submitter_->submit_transfer(transfer, std::move(callback),
-                              SendCondition::require_unused_reference(lookup_index));
+                                           Callback<TransferAnswer> callback,
+                                           std::optional<uint64_t> recovery_salt) {
+  SendCondition condition = SendCondition::require_unused_reference(lookup_index);
+  condition.recovery_salt = recovery_salt;
+  submitter_->submit_transfer(transfer, std::move(callback), condition);
 }
 
 void Client::submit_duplicate_async(TransferRequest transfer, const Receipt& original,

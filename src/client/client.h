@@ -46,8 +46,11 @@ class Client {
   TransferAnswer submit_by_reference(TransferRequest transfer);
   // Submits `transfer` as it is, unless its reference may have been used: at any age or, if a status query
   // has found it unused, after that answer's commit_index `lookup_index`. The answer is then `unknown`.
+  // So it is if `recovery_salt` is set, and the client adopts another disaster recovery before it has an
+  // answer.
   void submit_unused_reference_async(const TransferRequest& transfer, std::optional<LogIndex> lookup_index,
-                                     Callback<TransferAnswer> callback);
+                                     Callback<TransferAnswer> callback,
+                                     std::optional<uint64_t> recovery_salt = std::nullopt);
   // Asks the ledger to reject `transfer`, whose reference `original` has used with other content. It is sent
   // in the original's spelling and with no later created_at, so it cannot settle. The answer has the AM05
   // receipt, or that of an identical entry. Fails with `invalid_argument` if that time has expired.

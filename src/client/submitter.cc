@@ -2,6 +2,7 @@
 
 #include "api/reference.h"
 #include "client/original_transfer.h"
+#include "receipt/recovery.h"
 #include "rpc/compact_receipts.h"
 
 namespace lemark {
@@ -239,6 +240,7 @@ void Submitter::send_batch(BatchMap::iterator position) {
     return_transfer(batch, offset);
     has_changed = true;
   }
+  has_changed |= return_transfers_of_other_recovery(batch);
   if (has_changed && !has_unanswered_transfer(batch.callbacks)) return erase_batch(position);
   if (has_changed) sign_unanswered_transfers(batch);
   batch.attempts->add_attempt(batch.signed_batch->signature_commitment);
@@ -247,7 +249,7 @@ void Submitter::send_batch(BatchMap::iterator position) {
   window_.record_request(position->first, batch.send_time);
   SubmitStream::Request request{position->first, batch.signed_batch, std::nullopt, batch.deadline};
   request.reference_checks.reserve(batch.conditions.size());
-  for (const auto& [check, lookup_index] : batch.conditions) {
+  for (const auto& [check, lookup_index, recovery_salt] : batch.conditions) {
     request.reference_checks.push_back(check);
     if (lookup_index)
       request.lookup_index = std::min(request.lookup_index.value_or(*lookup_index), *lookup_index);
@@ -314,6 +316,20 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
 void Submitter::return_transfer(Batch& batch, size_t offset, std::string_view spelling) {
   run_callback(batch.callbacks[offset],
                create_unsent_answer(batch.signed_batch->items[offset], batch.attempts, spelling));
+}
+
+bool Submitter::return_transfers_of_other_recovery(Batch& batch) const {
+  std::optional<uint64_t> current_salt;
+  bool has_returned = false;
+  for (size_t offset = 0; offset < batch.conditions.size(); ++offset) {
+    const std::optional<uint64_t>& salt = batch.conditions[offset].recovery_salt;
+    if (salt && !current_salt)
+      current_salt = get_last_recovery_salt(*connections_.get_context().get_configurations());
+    if (!salt || salt == current_salt) continue;
+    return_transfer(batch, offset);
+    has_returned = true;
+  }
+  return has_returned;
 }
 
 bool Submitter::return_refused_transfers(Batch& batch, const SubmitUpdate& update) {

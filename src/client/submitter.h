@@ -67,7 +67,8 @@ class Submitter {
   void report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const;
   void deliver_receipts(Batch& batch, ReceiptRun run);
   static void return_transfer(Batch& batch, size_t offset, std::string_view spelling = {});
-  // Returns true if it has answered a transfer.
+  // These two return true if they have answered a transfer.
+  bool return_transfers_of_other_recovery(Batch& batch) const;
   static bool return_refused_transfers(Batch& batch, const SubmitUpdate& update);
   void confirm_expiry(Batch& batch, uint32_t offset);
   // Drops the answered transfers of `batch`, and sets the time to send the others again.

@@ -16,6 +16,8 @@ size_t estimate_transfer_bytes(const Transfer& transfer);
 struct SendCondition {
   ReferenceCheck check = ReferenceCheck::none;
   std::optional<LogIndex> lookup_index;  // The commit index at which a lookup found it unused.
+  // If set, the transfer is sent only while this is the get_last_recovery_salt of the client's history.
+  std::optional<uint64_t> recovery_salt;
 
   static SendCondition require_unused_reference(std::optional<LogIndex> lookup_index) {
     return {lookup_index ? ReferenceCheck::none : ReferenceCheck::any_age, lookup_index};

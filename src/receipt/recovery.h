@@ -39,6 +39,13 @@ uint64_t compute_recovery_salt(const Configuration& configuration);
 // In ledger order.
 std::vector<Recovery> list_recoveries(const ConfigurationHistory& history);
 
+// Returns 0 without a recovery. The number of recoveries does not identify the last one, since a recovery can
+// discard an earlier one.
+inline uint64_t get_last_recovery_salt(const ConfigurationHistory& history) {
+  const std::vector<Recovery> recoveries = list_recoveries(history);
+  return recoveries.empty() ? 0 : recoveries.back().salt;
+}
+
 // Returns the first recovery that discarded `checkpoint`.
 std::optional<Recovery> find_discarding_recovery(const ConfigurationHistory& history,
                                                  const Checkpoint& checkpoint);

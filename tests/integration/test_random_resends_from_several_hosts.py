@@ -1,278 +1,15 @@
-"""Payments with hidden identities are resent from two hosts. The ledger's entries are the oracle.
-
-The workload has only resends that something identifies: an unflagged one keeps its MsgId, and a payment
-has one variant beside its original, since two different changes can leave nothing in common.
-"""
+"""Seeded payments settle once, however they are resent, and every report agrees with the ledger."""
 
 import os
-import random
-import re
-import shutil
-import time
-import uuid
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
-from datetime import timedelta
-from functools import partial
 
 import pytest
 
-from lemark import Transfer
-from support.gateway import Gateway
-from support.governance import apply_change
-from support.messages import (
-    DUPLICATE,
-    POSSIBLE_DUPLICATE,
-    MessageSender,
-    create_other_host,
-    format_message,
-    post_message,
-    read_entries,
-)
-from support.payments import get_current_time
-from support.recovery import back_up_replica, recover_ledger
+from support.messages import create_other_host
+from support.resend_scenarios import FaultScenario, Host, InterfaceScenario, Scenario
 
 MESSAGE_COUNT = 10
 FAULT_SEEDS = range(int(os.environ.get("LEMARK_RESEND_SEED_COUNT", "3")))
 SNAPSHOT_SETTINGS = {"snapshot_interval_entry_count": 50, "snapshot_catch_up_entry_count": 50}
-
-
-@dataclass(frozen=True)
-class Transaction:
-    """`number` is the hidden identity. Only the remittance text holds it in every transaction."""
-
-    number: int
-    uetr: str
-    amount: str
-    transaction_id: str
-    instruction_id: str
-    end_to_end_id: str
-    text_suffix: str = ""
-
-
-class Host:
-    def __init__(self, cluster, directory):
-        self.sender = MessageSender(cluster, directory)
-        self.message_ids = set()  # Those whose original its state directory has recorded.
-        self.start_gateway()
-
-    def start_gateway(self):
-        self.gateway = Gateway(self.sender.cluster, "bank01", self.sender.directory / "token")
-
-    def restart_gateway(self, loses_state):
-        self.gateway.process.kill()
-        self.gateway.process.wait()
-        if loses_state:
-            shutil.rmtree(self.sender.cluster.directory / "client-state")
-            self.message_ids.clear()
-        self.start_gateway()
-
-    def send_text(self, text, uses_gateway, kill_delay=None):
-        """Returns the statuses, or None if the outcome is unknown."""
-        if uses_gateway:
-            return post_message(self.gateway, text)
-        if kill_delay is not None:
-            self.sender.kill_submission(text, kill_delay)
-            return None
-        result, statuses = self.sender.submit_path(self.sender.write_file(text))
-        assert statuses or "has no entry yet" in result.stderr, result.stderr
-        return statuses
-
-
-class Scenario:
-    def __init__(self, cluster, hosts, seed):
-        self.cluster, self.hosts, self.random = cluster, hosts, random.Random(seed)
-        self.variants = {}  # The changed fields, by number.
-        self.answers = []  # The transactions with their statuses, in the order of completion.
-
-    def generate_uetr(self):
-        return str(uuid.UUID(int=self.random.getrandbits(128), version=4))
-
-    def generate_payment(self):
-        number, choose = len(self.variants), self.random.choice
-        payment = Transaction(
-            number,
-            self.generate_uetr(),
-            choose(["1", "2"]),
-            choose([f"T{number}", f"T{number}", "NOTPROVIDED", ""]),
-            choose([f"I{number}", ""]),
-            choose([f"E{number}", "SALARY", "NOTPROVIDED"]),
-        )
-        has_transaction_id = payment.transaction_id.startswith("T")
-        variants = [{"transaction_id": "" if has_transaction_id else f"T{number}"}]
-        variants.append({"instruction_id": f"J{number}"})
-        if payment.instruction_id:
-            variants.append({"transaction_id": f"U{number}"})
-        if payment.instruction_id or has_transaction_id:
-            variants.append({"text_suffix": " repaired"})
-        self.variants[number] = choose(variants)
-        return payment
-
-    def renew_uetrs(self, payments):
-        return [replace(payment, uetr=self.generate_uetr()) for payment in payments]
-
-    def generate_resends(self, payments):
-        resends = []
-        for payment in self.random.sample(payments, self.random.randint(1, len(payments))):
-            changes = self.variants[payment.number] if self.random.random() < 0.3 else {}
-            if changes or self.random.random() < 0.7:
-                payment = replace(payment, uetr=self.generate_uetr(), **changes)
-            resends.append(payment)
-        return resends
-
-    def create_send(self, message_id, transactions, header="", is_expired=False, may_kill=False, host=None):
-        """Returns a function that sends the message through a random host and interface."""
-        host, uses_gateway = host or self.random.choice(self.hosts), self.random.random() < 0.6
-        kill_delay = self.random.uniform(0, 0.1) if may_kill and self.random.random() < 0.5 else None
-        elements = [
-            host.sender.format_transaction(
-                item.uetr,
-                item.transaction_id,
-                item.instruction_id,
-                item.end_to_end_id,
-                item.amount,
-                f"Payment {item.number}{item.text_suffix}",
-            )
-            for item in transactions
-        ]
-        created_at = get_current_time() - timedelta(days=30 * is_expired)
-        text = format_message(message_id, elements, header, created_at=created_at)
-
-        def send_message():
-            statuses = host.send_text(text, uses_gateway, kill_delay)
-            assert statuses or may_kill
-            self.answers += zip(transactions, statuses or [])
-
-        return send_message
-
-    def run_concurrently(self, sends):
-        with ThreadPoolExecutor(len(sends)) as executor:
-            futures = [executor.submit(send) for send in sends]
-            killed_host = self.random.choice([*self.hosts, None, None, None, None])
-            if killed_host:
-                time.sleep(self.random.uniform(0, 0.02))
-                killed_host.gateway.process.kill()
-            for future in futures:
-                future.result()
-        for host in self.hosts:
-            loses_state = self.random.random() < 0.15
-            if loses_state or host is killed_host:
-                host.restart_gateway(loses_state)
-
-    def resend_at_random(self, message_id, payments):
-        sends = []
-        for _ in range(self.random.randint(1, 4)):
-            header = self.random.choice(["", "", POSSIBLE_DUPLICATE, POSSIBLE_DUPLICATE, DUPLICATE])
-            resend_id = self.random.choice([message_id, self.generate_uetr()[:18]]) if header else message_id
-            is_expired = self.random.random() < 0.15
-            resends = self.generate_resends(payments)
-            sends.append(self.create_send(resend_id, resends, header, is_expired, may_kill=True))
-        self.run_concurrently(sends)
-        self.random.choice(sends)()
-
-    def run_message(self, message_id):
-        choose = self.random.choice
-        payments = [self.generate_payment() for _ in range(choose([1, 1, 3, 12]))]
-        if self.random.random() < 0.15:
-            rejected = self.renew_uetrs(payments)
-            apply_change(self.cluster, "--debit-cap", "bank01:EUR=0")
-            self.create_send(f"rejected-{message_id}", rejected)()
-            apply_change(self.cluster, "--debit-cap", "bank01:EUR=100000")
-        else:
-            rejected = None
-        start = choose(["settled", "unexecuted", "concurrent"])
-        if start == "concurrent":
-            self.run_concurrently(
-                [self.create_send(message_id, self.renew_uetrs(payments), may_kill=True) for _ in range(3)]
-            )
-        self.create_send(message_id, payments, is_expired=start != "settled")()
-        for _ in range(choose([0, 1, 2])):
-            self.resend_at_random(message_id, payments)
-        # An unflagged attempt under another MsgId is a new payment if it executes, so this one never does.
-        attempts = self.renew_uetrs(payments)
-        steps = [
-            self.create_send(f"attempt-{message_id}", attempts, is_expired=True),
-            self.create_send(message_id, payments),
-        ]
-        for step in self.random.sample(steps, len(steps)):
-            step()
-        for other_id, others in ((f"attempt-{message_id}", attempts), (f"rejected-{message_id}", rejected)):
-            for _ in range(2 if others else 0):
-                resend_id = choose([other_id, other_id, self.generate_uetr()[:18]])
-                self.create_send(resend_id, self.generate_resends(others), POSSIBLE_DUPLICATE)()
-        if rejected:
-            self.create_send(f"rejected-{message_id}", self.generate_resends(rejected))()
-        self.resend_at_random(message_id, payments)
-
-    def check_answers(self):
-        client = self.cluster.connect_client("bank01")
-        numbers, settled_numbers = {}, []  # The first is by transaction ID and settlement.
-        for receipt in read_entries(client):
-            if match := re.search(rb"<Ustrd>Payment (\d+)", client.get_payload(receipt)):
-                numbers[str(receipt.leaf.transaction_id), receipt.is_settled] = int(match[1])
-                settled_numbers += [int(match[1])] * receipt.is_settled
-        assert sorted(settled_numbers) == sorted(self.variants)
-        final_statuses = {}
-        for transaction, status in self.answers:
-            if status.code in ("ACSC", "AM04"):
-                assert numbers[status.transaction_id, status.code == "ACSC"] == transaction.number
-                final_status = final_statuses.setdefault(transaction, status)
-                # A refused resend can learn that its original has an entry, but it never pays.
-                assert status.is_replay if final_status.code == "AM05" else status[:2] == final_status[:2]
-            elif status.code == "AM05":
-                assert final_statuses.setdefault(transaction, status).code == "AM05"
-
-
-class FaultScenario(Scenario):
-    """Adds faults of the ledger, and a disaster recovery that revokes a random tail of the sends."""
-
-    def change_window(self):
-        apply_change(self.cluster, "--duplicate-window", self.random.randrange(3600, 20 * 86400))
-
-    def wipe_replica(self):
-        name = self.random.choice(["r1", "r2"])
-        self.cluster.stop_replica(name)
-        shutil.rmtree(self.cluster.directory / "data" / name)
-        # These entries put the earlier markers behind a snapshot.
-        with self.cluster.connect_client("bank03") as client:
-            transfers = [Transfer(f"filler-{index}", "bank03", "bank04", 1, "EUR") for index in range(150)]
-            client.submit_transfers(transfers)
-        self.cluster.start_replica(name)
-        self.cluster.wait_until_healthy()
-
-    def send_original(self, message_id, payments):
-        host = self.random.choice(self.hosts)
-        self.create_send(message_id, payments, host=host)()
-        host.message_ids.add(message_id)
-
-    def run_revoked_tail(self, messages, backup_directory):
-        steps = [
-            partial(step, *message)
-            for message in messages.items()
-            for step in (self.send_original, self.resend_at_random)
-        ]
-        backup_step_index = self.random.randrange(len(steps) // 2)
-        for step in steps[:backup_step_index]:
-            step()
-        with self.cluster.connect_client("bank01") as client:
-            back_up_replica(self.cluster, "r0", backup_directory, read_entries(client)[-1].index)
-        kept_answer_count = len(self.answers)
-        for step in steps[backup_step_index:]:
-            step()
-        del self.answers[kept_answer_count:]
-        self.cluster.stop_all()
-        recover_ledger(self.cluster, [backup_directory], ["r3", "r4", "r5"])
-
-    def resend_after_recovery(self, message_id, payments):
-        """Only a host that has recorded a revoked message can link another MsgId to it."""
-        host = self.random.choice(self.hosts)
-        resends = self.renew_uetrs(self.random.sample(payments, self.random.randint(1, len(payments))))
-        if message_id in host.message_ids and self.random.random() < 0.7:
-            self.create_send(self.generate_uetr()[:18], resends, POSSIBLE_DUPLICATE, host=host)()
-        else:
-            self.create_send(message_id, resends, self.random.choice(["", POSSIBLE_DUPLICATE]), host=host)()
-        self.send_original(message_id, payments)
-        self.resend_at_random(message_id, payments)
 
 
 @pytest.mark.parametrize("seed", FAULT_SEEDS)
@@ -299,4 +36,27 @@ def test_each_payment_settles_once_and_every_report_agrees_with_the_ledger(clust
     scenario = Scenario(cluster, [Host(create_other_host(cluster), tmp_path) for _ in range(2)], seed)
     for index in range(MESSAGE_COUNT):
         scenario.run_message(f"M{index}")
+    scenario.check_answers()
+
+
+@pytest.mark.parametrize("seed", range(100, 99 + len(FAULT_SEEDS)))
+def test_each_payment_settles_once_across_interfaces_and_a_reset_of_time(start_cluster, tmp_path, seed):
+    cluster = start_cluster(settings=SNAPSHOT_SETTINGS)
+    hosts = [Host(create_other_host(cluster), tmp_path) for _ in range(2)]
+    scenario, messages = InterfaceScenario(cluster, hosts, seed), {}
+    for index, fault in enumerate(scenario.random.sample([scenario.change_window, scenario.reset_time], 2)):
+        scenario.run_message(f"M{index}")
+        messages[f"O{index}"] = [scenario.generate_payment() for _ in range(3)]
+        scenario.send_original(f"O{index}", messages[f"O{index}"])
+        scenario.resend_through_other_interfaces()
+        fault()
+        for message in messages.items():
+            scenario.resend_at_random(*message)
+        scenario.resend_through_other_interfaces()
+    revoked_messages = {f"R{index}": [scenario.generate_payment() for _ in range(3)] for index in range(2)}
+    scenario.run_revoked_tail(revoked_messages, tmp_path / "backup")
+    for message in revoked_messages.items():
+        scenario.resend_after_recovery(*message)
+    scenario.resend_through_other_interfaces()
+    scenario.check_statuses()
     scenario.check_answers()

@@ -1,8 +1,13 @@
 """A BIC keeps its meaning for the transfers that executed before a branch became a member."""
 
+import time
+from datetime import timedelta
+
 import pytest
 
+from support.clock_steps import restart_with_fake_clock, send_future_transfer
 from support.gateway import Gateway
+from support.governance import reset_ledger_time
 from support.messages import MessageSender, admit_member, format_message, generate_uetr, list_codes
 from support.payments import CSV_HEADER, get_current_time
 
@@ -28,3 +33,17 @@ def test_settled_row_is_a_replay_after_a_branch_has_become_a_member(cluster, tmp
     report = cluster.run_json("status", "--member", "bank01", "--reference", "unsent", check=False)
     assert report.get("creditor_account") == ("branch" if bic == "ABCDDEFF500" else None)
     assert sender.get_paid_minor("primary") == 200
+
+
+def test_row_that_settles_for_a_branch_after_a_reset_of_time_keeps_that_creditor(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=1)
+    sender = MessageSender(cluster, tmp_path)
+    admit_member(cluster, tmp_path, "primary", "ABCDDEFF")
+    clock = restart_with_fake_clock(cluster, ["r0"], "+1h")
+    assert not list(send_future_transfer(cluster, timedelta(hours=1)))[-1].HasField("error")
+    admit_member(cluster, tmp_path, "branch", "ABCDDEFF500")
+    clock.set_offset("+0")
+    time.sleep(max(0, reset_ledger_time(cluster).timestamp() - time.time()))
+    path = sender.write_file(f"{CSV_HEADER}row,{get_current_time().isoformat()},bank01,ABCDDEFF500,1,EUR\n")
+    assert [sender.submit_path(path)[0].returncode for _ in range(2)] == [0, 0]
+    assert sender.get_paid_minor("branch") == 100

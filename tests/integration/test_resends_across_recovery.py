@@ -3,6 +3,7 @@
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
 import pytest
 
@@ -18,6 +19,8 @@ from support.messages import (
     post_message,
     read_entries,
 )
+from support.payments import get_current_time
+from support.programs import wait_until
 from support.recovery import back_up_replica, recover_ledger
 
 
@@ -119,3 +122,44 @@ def test_gateway_request_across_a_recovery_is_recognised_in_its_resend(sender, c
         future.result()
     assert {status.code for status in sender.send_text(format_payments(), gateway)} == {"ACSC"}
     assert sender.get_paid_minor() == 1000
+
+
+def test_payment_in_flight_does_not_reach_the_recovered_ledger_without_its_marker(
+    sender, other_sender, cluster
+):
+    backup, client = create_backup(sender), cluster.connect_client("bank01")
+    cursor = read_entries(client)[-1].cursor
+    # The ledger executes the marker at once, and the postdated payment only when it is due.
+    created_at = get_current_time() + timedelta(seconds=55)
+    text = format_message("M", [sender.format_transaction(generate_uetr(), "T")], created_at=created_at)
+    path = sender.write_file(text)
+    process = cluster.start_command("submit", path, "--member", "bank01", "--timeout", 300)
+    wait_until(lambda: client.read_transfers(cursor).receipts, "the marker has committed")
+    # These round trips let the payment leave.
+    for _ in range(100):
+        client.get_balance("bank01", "EUR")
+    process.send_signal(signal.SIGSTOP)
+    try:
+        recover_from_backup(cluster, backup)
+        assert send_payment(other_sender, "M") == "ACSC"
+    finally:
+        process.send_signal(signal.SIGCONT)
+    output, error_text = process.communicate()
+    assert process.returncode == 0 and "1 are replays" in output, error_text
+    assert sender.get_paid_minor() == 100
+
+
+def test_rerun_pays_each_revoked_payment_that_two_hosts_had_recorded(sender, other_sender, cluster, tmp_path):
+    senders, backup = [sender, other_sender], create_backup(sender)
+    gateways = [Gateway(host.cluster, "bank01", tmp_path / "token") for host in senders]
+    messages = []
+    with ThreadPoolExecutor(len(senders)) as executor:
+        for index in range(6):
+            transactions = [sender.format_transaction(generate_uetr(), f"T{index}") for _ in senders]
+            texts = [format_message(generate_uetr()[:8], [item], POSSIBLE_DUPLICATE) for item in transactions]
+            list(executor.map(sender.send_text, texts, gateways))
+            messages += zip(senders, texts)
+    recover_from_backup(cluster, backup)
+    for host, text in messages:
+        host.send_text(text)
+    assert sender.get_paid_minor() == 600

@@ -73,8 +73,13 @@ void print_evidence_report(const EvidenceOptions& options, const Json& report) {
 
 void run_export(const EvidenceOptions& options) {
   const auto client = connect_for_lookup(options.lookup);
-  const auto [receipt, payload, authorization] =
-      client->get_signed_transfer(look_up_receipt(*client, options.lookup).get_index());
+  const EntryId id = look_up_receipt(*client, options.lookup).get_leaf().id;
+  const auto [receipt, payload, authorization] = client->get_signed_transfer(id.index);
+  if (receipt.get_leaf().id != id) {
+    throw_error(ErrorCode::unavailable,
+                "a disaster recovery has revoked transaction {}; run the command again",
+                format_transaction_id(id));
+  }
   std::optional<CheckpointLink> link;
   if (!options.checkpoint_path.empty()) {
     link = fetch_checkpoint_link(*client, receipt.get_range().receipts.certificate->checkpoint,

@@ -12,6 +12,7 @@
 #include "tools/common/created_at.h"
 #include "tools/common/formats.h"
 #include "tools/gateway/transfer_json.h"
+#include "tools/payments/alias_entry.h"
 #include "tools/payments/bound_reference.h"
 #include "tools/payments/branch_admissions.h"
 #include "tools/payments/instruction_binder.h"
@@ -91,17 +92,16 @@ void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAns
 void submit_bound_transfer(Client& client, GatewayTransfer input, const Binding& binding,
                            Callback<TransferAnswer> callback) {
   const std::string reference = input.transfer.reference;
-  client.find_original_async(reference,
-                             [&client, input = std::move(input), binding,
-                              callback = std::move(callback)](const Result<TransferAnswer>& result) mutable {
-                               const auto* answer = std::get_if<TransferAnswer>(&result);
-                               if (answer == nullptr) return callback(result);
-                               if (!answer->receipt && !binding.may_execute)
-                                 return callback(create_doubtful_resend_error(binding));
-                               if (!answer->receipt && !apply_binding(binding, input.transfer))
-                                 input.has_created_at = false;
-                               submit_transfer(client, std::move(input), std::move(callback));
-                             });
+  client.find_original_async(
+      reference, [&client, input = std::move(input), binding,
+                  callback = std::move(callback)](const Result<TransferAnswer>& result) mutable {
+        const auto* answer = std::get_if<TransferAnswer>(&result);
+        if (answer == nullptr) return callback(result);
+        if (!binding.may_execute && (!answer->receipt || may_be_alias_entry(*answer->receipt)))
+          return callback(create_doubtful_resend_error(binding));
+        if (!answer->receipt && !apply_binding(binding, input.transfer)) input.has_created_at = false;
+        submit_transfer(client, std::move(input), std::move(callback));
+      });
 }
 
 template <typename Answer>
@@ -366,19 +366,20 @@ void GatewayApi::submit_payment_file(const Call& call) const {
         instructions->push_back(instruction);
       });
   for (const std::string& warning : summary.warnings) spdlog::warn("{}", warning);
-  create_binder(client_, sent_messages_, [&](InstructionBinder& binder) {
-    if (summary.format == PaymentFormat::iso20022) {
-      binder.add_instructions(*instructions);
-      binder.bind_instructions();
-    }
-    for (size_t index = 0; index < instructions->size(); ++index)
-      binder.assign_binding(index, (*instructions)[index]);
-  });
+  const int64_t recovery_salt =
+      create_binder(client_, sent_messages_, options.first_searched_index, [&](InstructionBinder& binder) {
+        if (summary.format == PaymentFormat::iso20022) {
+          binder.add_instructions(*instructions);
+          binder.bind_instructions();
+        }
+        for (size_t index = 0; index < instructions->size(); ++index)
+          binder.assign_binding(index, (*instructions)[index]);
+      })->get_recovery_salt();
   const auto format_response = [configuration, format = summary.format,
                                 instructions](const InstructionAnswers& answers) {
     return format_status_report(*configuration, format, *instructions, answers);
   };
-  InstructionSubmitter submitter(client_);
+  InstructionSubmitter submitter(client_, recovery_salt);
   const auto submit_item = [&](size_t index, Callback<InstructionAnswer> callback) {
     submitter.submit_instruction({instructions, &(*instructions)[index]}, std::move(callback));
   };
@@ -398,28 +399,9 @@ ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {
 
 void GatewayApi::read_status(StatusQuery query, Callback<TransferAnswer> callback) const {
   const auto* key = std::get_if<ReferenceKey>(&query.key);
-  const std::optional<Binding> binding =
-      key == nullptr ? std::nullopt : sent_messages_.find_binding(key->reference);
-  if (!binding) return client_.get_status_async(std::move(query), std::move(callback));
-  const StatusQuery bound_query = create_bound_query(*binding, query);
-  client_.get_status_async(std::move(query), [&client = client_, bound_query, binding = *binding,
-                                              callback =
-                                                  std::move(callback)](const Result<TransferAnswer>& result) {
-    const auto* own_answer = std::get_if<TransferAnswer>(&result);
-    if (own_answer == nullptr || own_answer->id) return callback(result);
-    client.get_status_async(bound_query, [&client, binding, callback,
-                                          result](const Result<TransferAnswer>& bound_result) {
-      const auto* answer = std::get_if<TransferAnswer>(&bound_result);
-      if (answer == nullptr || is_status_of_resend(binding, *answer)) return callback(bound_result);
-      if (!answer->receipt) return callback(result);
-      client.get_signed_transfer_async(
-          answer->receipt->get_index(),
-          [binding, callback, result, bound_result](const Result<SignedTransfer>& entry) {
-            if (const auto* error = std::get_if<Error>(&entry)) return callback(*error);
-            callback(is_entry_of_resend(binding, std::get<SignedTransfer>(entry)) ? bound_result : result);
-          });
-    });
-  });
+  if (key == nullptr) return client_.get_status_async(std::move(query), std::move(callback));
+  read_bound_status(client_, query, sent_messages_.find_binding(key->reference), no_replica,
+                    std::move(callback));
 }
 
 void GatewayApi::answer_status_query(const Call& call, StatusQuery query) const {

@@ -7,6 +7,7 @@
 #include "receipt/amount.h"
 #include "tools/common/created_at.h"
 #include "tools/common/formats.h"
+#include "tools/payments/instruction_checker.h"
 
 namespace lemark {
 namespace {
@@ -97,6 +98,7 @@ class TransferParser final : public Json::json_sax_t {
         parse_amount(take_required_value(amount), get_minor_digits(configuration_, transfer.currency));
     if (values_[created_at]) transfer.created_at = parse_created_at(*values_[created_at]);
     const std::string normalized_reference = validate_normalized_transfer(transfer.get_view());
+    check_unreserved_reference(normalized_reference);
     if (output_.is_array && !references_.insert(normalized_reference).second) {
       throw_error(ErrorCode::invalid_argument, "reference {} is repeated", quote_text(transfer.reference));
     }

@@ -1,8 +1,9 @@
 #pragma once
 
-// The reference of a resend names the payment that it is bound to, unless it has an entry of its own.
+// The reference of a resend names the payment that it is bound to, unless it has a payment of its own.
 
 #include "api/reference.h"
+#include "client/client.h"
 #include "tools/payments/payment_payload.h"
 
 namespace lemark {
@@ -21,29 +22,10 @@ inline bool apply_binding(const Binding& binding, TransferRequest& transfer) {
   return is_uuid(transfer.reference);
 }
 
-// Returns the query for the ledger reference. `query` must have a ReferenceKey.
-inline StatusQuery create_bound_query(const Binding& binding, StatusQuery query) {
-  query.key = ReferenceKey{std::get<ReferenceKey>(query.key).member, binding.ledger_reference};
-  query.include_receipt = true;
-  return query;
-}
-
-// True if `answer`, the status of the ledger reference, is that of the resend, whatever the entry's payload.
-// A doubtful resend has AM05 unless it is the one that executed.
-inline bool is_status_of_resend(const Binding& binding, const TransferAnswer& answer) {
-  if (!answer.receipt) return binding.is_certain && !answer.id;
-  return binding.value_key == 0 ||
-         compute_payload_key(answer.receipt->get_transfer().fields.payload_digest) == binding.payload_key;
-}
-
-// True if `entry`, that of the ledger reference, is the resend's payment. Another payment can have used the
-// reference first, and a recurring one can have reused a TxId.
-inline bool is_entry_of_resend(const Binding& binding, const SignedTransfer& entry) {
-  const std::optional<PaymentIdentity> identity = find_payment_identity(entry);
-  return binding.is_certain && identity && identity->value_key == binding.value_key &&
-         (is_uuid(binding.ledger_reference) || identity->date_key == binding.date_key) &&
-         (identity->creditor_key == binding.creditor_key ||
-          identity->instructed_agent_key == binding.instructed_agent_key);
-}
+// Reads the status of `query`, which must have a ReferenceKey. If that is the reference of a resend, by its
+// alias entry or else by `stored_binding`, the answer is the status of its payment, with the receipt. A
+// resend that has been refused is `unknown`.
+void read_bound_status(Client& client, const StatusQuery& query, const std::optional<Binding>& stored_binding,
+                       ReplicaId replica, Callback<TransferAnswer> callback);
 
 }  // namespace lemark

@@ -13,8 +13,8 @@ constexpr Duration max_created_at_lead = std::chrono::minutes(1);
 
 }  // namespace
 
-void BranchAdmissions::read_admission_times() {
-  admission_times_.clear();
+void BranchAdmissions::read_admissions() {
+  admissions_.clear();
   std::set<std::string> institutions;  // Those that have had a branch as a member.
   for (const Configuration* configuration : history_->list_configurations()) {
     for (const MemberRecord& member : configuration->members) {
@@ -24,7 +24,8 @@ void BranchAdmissions::read_admission_times() {
           history_->find_resume_checkpoint(configuration->number) != nullptr)
         continue;
       const VerifiedReceipt receipt = verify_receipt(*history_, history_->get_link(configuration->number));
-      admission_times_[institution] = parse_leaf(receipt.leaf).ledger_time;
+      const Leaf leaf = parse_leaf(receipt.leaf);
+      admissions_[institution] = {leaf.id.index, leaf.ledger_time};
     }
   }
 }
@@ -32,11 +33,11 @@ void BranchAdmissions::read_admission_times() {
 bool BranchAdmissions::precedes_admission(std::string_view institution_bic, const TransferRequest& transfer) {
   if (auto history = client_.get_context().get_configurations(); history != history_) {
     history_ = std::move(history);
-    read_admission_times();
+    read_admissions();
   }
-  const auto admission = admission_times_.find(institution_bic);
-  if (admission == admission_times_.end() ||
-      transfer.created_at > admission->second + max_created_at_lead.count())
+  const auto admission = admissions_.find(institution_bic);
+  if (admission == admissions_.end() ||
+      transfer.created_at > admission->second.ledger_time + max_created_at_lead.count())
     return false;
   const std::string reference = normalize_reference(transfer.reference);
   if (reference.size() > max_reference_bytes || !is_printable_ascii(reference)) return false;
@@ -47,7 +48,7 @@ bool BranchAdmissions::precedes_admission(std::string_view institution_bic, cons
                          .include_receipt = true})
             .receipt;
     // With another created_at, the reference can be that of a new payment.
-    return original && original->get_leaf().ledger_time <= admission->second &&
+    return original && original->get_index() < admission->second.index &&
            (is_uuid(reference) || original->get_transfer().fields.created_at == transfer.created_at);
   } catch (const Error& error) {
     throw_error(ErrorCode::unavailable, "cannot look up the reference {}: {}", reference, error.what());

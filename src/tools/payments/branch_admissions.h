@@ -17,11 +17,16 @@ class BranchAdmissions {
   bool precedes_admission(std::string_view institution_bic, const TransferRequest& transfer);
 
  private:
-  void read_admission_times();
+  struct Admission {
+    LogIndex index = 0;
+    Timestamp ledger_time = 0;
+  };
+
+  void read_admissions();
 
   Client& client_;
   std::shared_ptr<const ConfigurationHistory> history_;
-  std::map<std::string, Timestamp, std::less<>> admission_times_;  // By institution.
+  std::map<std::string, Admission, std::less<>> admissions_;  // By institution.
 };
 
 }  // namespace lemark

@@ -26,6 +26,7 @@ enum Column : uint8_t {
 constexpr std::array<std::string_view, 8> column_names = {"reference",        "created_at", "debtor_account",
                                                           "creditor_account", "amount",     "currency",
                                                           "payload",          "value_date"};
+constexpr std::array delimiters = {',', ';', '\t', '|'};
 constexpr size_t required_column_count = 6;
 constexpr size_t max_header_line_number = 100;
 constexpr size_t max_row_bytes = size_t{256} * 1024;
@@ -81,7 +82,7 @@ CsvHeader find_header(std::string_view text) {
   for (uint64_t line_number = 1; line_number <= max_header_line_number && offset < text.size();
        ++line_number) {
     const size_t end_offset = find_next_line(text, offset);
-    for (const char delimiter : {',', ';', '\t', '|'}) {
+    for (const char delimiter : delimiters) {
       CsvHeader header = parse_header(text.substr(offset, end_offset - offset), delimiter);
       if (header.missing_names.size() >= best.missing_names.size()) continue;
       best = std::move(header);
@@ -99,10 +100,16 @@ void check_title_rows(std::string_view text, const CsvHeader& header, Instructio
   size_t offset = 0;
   for (uint64_t line_number = 1; line_number < header.line_number; ++line_number) {
     const size_t end_offset = find_next_line(text, offset);
-    const auto fields = parse_header(text.substr(offset, end_offset - offset), header.delimiter).names;
-    const size_t debtor_index = *header.field_indexes[debtor_account];
-    if (fields.size() >= required_column_count && debtor_index < fields.size() &&
-        checker.find_member(get_account_owner(fields[debtor_index])) != nullptr) {
+    const auto is_transfer = [&](char delimiter) {
+      const auto fields = parse_header(text.substr(offset, end_offset - offset), delimiter).names;
+      const auto names_member = [&](Column column) {
+        const size_t index = *header.field_indexes[column];
+        return index < fields.size() && checker.find_member(get_account_owner(fields[index])) != nullptr;
+      };
+      return names_member(debtor_account) &&
+             (fields.size() >= required_column_count || names_member(creditor_account));
+    };
+    if (std::ranges::any_of(delimiters, is_transfer)) {
       checker.record_error(line_number,
                            fmt::format("a transfer precedes the header row on line {}", header.line_number));
     }
@@ -170,9 +177,26 @@ bool can_change_reference(const CsvHeader& header, size_t field_count) {
   return (field_count > header.names.size() || follows_text) && !is_checked_column(header, index + 1);
 }
 
+// A surplus empty field is a trailing delimiter, or else the value of an optional last column, which an
+// unquoted delimiter in an earlier text has moved. The values between them can pass every check.
+bool can_hide_split_text(const CsvHeader& header) {
+  const auto required_indexes = std::span(header.field_indexes).first(required_column_count);
+  const size_t last_index = header.names.size() - 1;
+  if (std::ranges::count(required_indexes, last_index) > 0) return false;
+  for (size_t index = 0; index < last_index; ++index) {
+    // The second part of a split reference is no valid time.
+    const bool precedes_time =
+        index == header.field_indexes[reference] && index + 1 == header.field_indexes[created_at];
+    if (!is_checked_column(header, index) && index != header.field_indexes[value_date] && !precedes_time)
+      return true;
+  }
+  return false;
+}
+
 void check_field_count(const CsvHeader& header, const std::vector<std::string>& fields) {
   bool is_valid = fields.size() == header.names.size() ||
-                  !(requires_exact_field_count(header) || can_change_reference(header, fields.size()));
+                  !(requires_exact_field_count(header) || can_change_reference(header, fields.size()) ||
+                    (fields.size() > header.names.size() && can_hide_split_text(header)));
   for (size_t index = *header.field_indexes[amount]; index < fields.size(); ++index) {
     const bool is_unnamed = index >= header.names.size() || header.names[index].empty();
     if (is_unnamed && !fields[index].empty()) is_valid = false;
@@ -194,8 +218,9 @@ void check_reference(const std::string& text) {
                 "reference {} is a number that a spreadsheet has rounded; format the column as text",
                 quote_text(text));
   }
-  // Such as #N/A, #REF! and their translations, or a column that is too narrow.
-  static const std::regex error_value(R"(#\S+[!?]|#N/?[A-Z]|##+|Err:\d{3})");
+  // Such as #N/A, #REF!, #YOK and #Error, or a column that is too narrow. A reference such as #4711 has a
+  // digit.
+  static const std::regex error_value(R"(#\S+[!?]|#\D+|#DIV/0|Err:\d{3})");
   if (text.size() <= max_reference_bytes && (text.starts_with('#') || text.starts_with("Err:")) &&
       std::regex_match(text, error_value)) {
     throw_error(ErrorCode::invalid_argument,

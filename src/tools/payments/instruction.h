@@ -13,6 +13,9 @@
 
 namespace lemark {
 
+// The start of the reference of every marker.
+constexpr std::string_view marker_reference_prefix = "lemark-message/";
+
 enum class PaymentFormat : uint8_t { csv, iso20022 };
 
 // What a header says about earlier transmissions: nothing, PssblDplct, or CpyDplct with the code DUPL.
@@ -91,6 +94,7 @@ struct PaymentFileOptions {
   std::set<std::string, std::less<>> ignored_elements;  // Names of XML elements and attributes.
   std::string control_sum;  // If set, the sum of all amounts, as a plain decimal number.
   std::optional<size_t> transfer_count;
+  LogIndex first_searched_index = 1;  // Of the entries in which originals without a known MsgId are searched.
   Timestamp max_created_at = UINT64_MAX;
   // The shortest duplicate window that the ledger has had, if that is shorter than the current one.
   uint64_t min_duplicate_window_seconds = UINT64_MAX;

@@ -9,14 +9,15 @@ constexpr int max_match_count = 100;
 
 }  // namespace
 
-InstructionBinder::InstructionBinder(Client& client, SentMessages& sent_messages, SentMessages& records)
+InstructionBinder::InstructionBinder(Client& client, SentMessages& sent_messages, SentMessages& records,
+                                     LogIndex first_searched_index)
     : client_(client),
       sent_messages_(sent_messages),
       records_(records),
       connection_(records.acquire_connection()),
       recovery_guard_(client, records, *connection_),
       log_(client, records, *connection_, recovery_guard_),
-      search_(client, records, *connection_, log_, recovery_guard_),
+      search_(client, records, *connection_, log_, recovery_guard_, first_searched_index),
       matcher_(records, *connection_, log_) {}
 
 void InstructionBinder::add_instructions(std::span<const PaymentInstruction> instructions) {
@@ -37,22 +38,37 @@ void InstructionBinder::bind_instructions() {
   // Any other message has a new record, whose publication fails if the ledger has a marker.
   matcher_.visit_messages(Selection::possible_resends, std::bind_front(&MessageLog::import_markers, &log_));
   bool has_read_new_markers = false;
+  bool has_read_earlier_resends = false;
   for (int match_count = 0; match_count < max_match_count; ++match_count) {
     const int64_t discard_count = log_.read_discard_count();
     matcher_.bind_transactions();
     if (!publish_records()) return;
     if (log_.read_discard_count() != discard_count) {
-      has_read_new_markers = false;
+      has_read_new_markers = has_read_earlier_resends = false;
       continue;
     }
     // Of two hosts that record one flagged payment under two MsgIds, the later one sees both markers here.
     if (matcher_.has_flagged_origin() && !std::exchange(has_read_new_markers, true)) {
-      search_.import_new_markers();
+      search_.import_new_markers(0);
+    } else if (!std::exchange(has_read_earlier_resends, true) && import_earlier_resends()) {
+      matcher_.include_earlier_resends();
     } else if (!replace_unused_references()) {
       return recovery_guard_.check_recovery();
     }
   }
   throw_error(ErrorCode::unavailable, "other senders keep changing the records of the file's messages");
+}
+
+bool InstructionBinder::import_earlier_resends() {
+  const bool has_revocable_origin = matcher_.has_revocable_origin();
+  if (has_revocable_origin) search_.import_new_markers(recovery_guard_.read_unrevoked_index());
+  // Only the marker of a payment tells whether its message was flagged.
+  MessageMatcher::Payments payments = matcher_.list_earlier_resends(has_revocable_origin);
+  if (payments.references.empty()) return false;
+  log_.import_markers({payments.message_keys.begin(), payments.message_keys.end()});
+  payments = matcher_.list_earlier_resends(has_revocable_origin);
+  search_.import_entries({payments.references.begin(), payments.references.end()});
+  return !payments.references.empty();
 }
 
 bool InstructionBinder::publish_records() {
@@ -102,11 +118,13 @@ void InstructionBinder::assign_binding(size_t index, PaymentInstruction& instruc
 }
 
 std::unique_ptr<InstructionBinder> create_binder(Client& client, SentMessages& sent_messages,
+                                                 LogIndex first_searched_index,
                                                  const std::function<void(InstructionBinder&)>& bind_file) {
   for (SentMessages* records = &sent_messages;;) {
     const int64_t recovery_salt = get_recovery_salt(client);
     try {
-      auto binder = std::make_unique<InstructionBinder>(client, sent_messages, *records);
+      auto binder =
+          std::make_unique<InstructionBinder>(client, sent_messages, *records, first_searched_index);
       bind_file(*binder);
       if (get_recovery_salt(client) == recovery_salt) return binder;
     } catch (const Error& error) {

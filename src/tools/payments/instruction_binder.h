@@ -11,15 +11,21 @@ namespace lemark {
 class InstructionBinder {
  public:
   // The arguments must outlive the binder. `records` is `sent_messages` or its fallback.
-  InstructionBinder(Client& client, SentMessages& sent_messages, SentMessages& records);
+  InstructionBinder(Client& client, SentMessages& sent_messages, SentMessages& records,
+                    LogIndex first_searched_index);
 
   // Call it for all instructions of an ISO 20022 file, in order, and then call bind_instructions.
   void add_instructions(std::span<const PaymentInstruction> instructions);
   void bind_instructions();
   // Sets the binding of the file's instruction at `index`, which can also be a CSV row.
   void assign_binding(size_t index, PaymentInstruction& instruction);
+  // The get_recovery_salt of the ledger that has the markers of the bindings.
+  int64_t get_recovery_salt() const { return recovery_guard_.get_salt(); }
 
  private:
+  // Imports the payments that a flagged resend can have made before an unflagged transaction of the file
+  // arrived. Returns false if there is none.
+  bool import_earlier_resends();
   // Returns false unless it has changed a ledger reference.
   bool replace_unused_references();
   // Returns false if the member is suspended, and each transaction has an entry under its own reference.
@@ -38,6 +44,7 @@ class InstructionBinder {
 // Returns a binder for which `bind_file` has returned. It calls `bind_file` with another binder after the
 // client has adopted a disaster recovery, which can revoke markers, and after the database file has failed.
 std::unique_ptr<InstructionBinder> create_binder(Client& client, SentMessages& sent_messages,
+                                                 LogIndex first_searched_index,
                                                  const std::function<void(InstructionBinder&)>& bind_file);
 
 }  // namespace lemark

@@ -24,6 +24,12 @@ std::string normalize_bic(std::string_view bic) {
   return key;
 }
 
+void check_unreserved_reference(std::string_view reference) {
+  if (!normalize_reference(reference).starts_with(marker_reference_prefix)) return;
+  throw_error(ErrorCode::invalid_argument, "reference {} is reserved for the markers of ISO 20022 messages",
+              quote_text(reference));
+}
+
 void check_due_time(std::string_view field_name, std::string_view text, Timestamp due_time,
                     const PaymentFileOptions& options) {
   if (due_time <= options.get_current_time()) return;
@@ -103,6 +109,7 @@ const CurrencyRecord& InstructionChecker::resolve_currency(std::string_view text
 
 void InstructionChecker::check_instruction(const PaymentInstruction& instruction) const {
   validate_transfer(instruction.transfer.get_view());
+  check_unreserved_reference(instruction.transfer.reference);
   if (get_account_owner(instruction.transfer.debtor_account) != options_.member) {
     throw_error(ErrorCode::invalid_argument, "debtor account {} does not belong to the submitting member {}",
                 instruction.transfer.debtor_account, options_.member);

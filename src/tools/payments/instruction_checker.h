@@ -17,6 +17,10 @@ constexpr size_t institution_bic_size = 8;
 // Converts to upper case, and removes the branch code XXX, which names the primary office.
 std::string normalize_bic(std::string_view bic);
 
+// Throws Error(invalid_argument) if `reference` can be that of a marker. After the duplicate window, the
+// transfer would hide that marker from every lookup.
+void check_unreserved_reference(std::string_view reference);
+
 // Throws Error(invalid_argument) if `due_time`, which is the value of `text`, is in the future.
 void check_due_time(std::string_view field_name, std::string_view text, Timestamp due_time,
                     const PaymentFileOptions& options);

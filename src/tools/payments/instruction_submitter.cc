@@ -6,8 +6,10 @@
 #include "client/original_transfer.h"
 #include "client/send_order.h"
 #include "common/text.h"
+#include "tools/payments/alias_entry.h"
 #include "tools/payments/payload_read_queue.h"
 #include "tools/payments/payment_payload.h"
+#include "tools/payments/recovery_guard.h"
 
 namespace lemark {
 namespace {
@@ -58,7 +60,7 @@ InstructionAnswer create_duplicate_answer(const Receipt& original) {
 
 class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipeline> {
  public:
-  explicit Pipeline(Client& client) : client_(client) {}
+  Pipeline(Client& client, int64_t recovery_salt) : client_(client), recovery_salt_(recovery_salt) {}
 
   struct Call {
     std::shared_ptr<const PaymentInstruction> instruction;
@@ -68,10 +70,13 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     std::optional<LogIndex> lookup_index;  // A commit index at which the ledger reference was unused.
     std::optional<Receipt> original;       // The use of the reference that is being compared.
     bool is_lookup_by_time = false;
+    bool has_followed_alias =
+        false;  // Of its ledger reference. The alias of a settled resend names no alias.
     size_t send_count = 0;
     SendOrder::Slot slot = nullptr;
     // Of the sends that have come back unexecuted. An earlier attempt of each can still have executed.
     std::vector<std::shared_ptr<BatchAttempts>> attempts;
+    bool has_alias_step = false;  // `callback` submits an alias entry first.
   };
   using SharedCall = std::shared_ptr<Call>;
 
@@ -117,17 +122,23 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
 
   void handle_status(const SharedCall& call, const TransferAnswer& answer) {
     if (!answer.receipt)
-      return call->is_lookup_by_time ? reject_as_duplicate(call) : follow_binding(call, answer);
+      return call->is_lookup_by_time ? reject_as_duplicate(call) : handle_unused_own_reference(call, answer);
     call->original = answer.receipt;
     const TransferRequest& transfer = call->instruction->transfer;
     const TransferFields original = answer.receipt->get_transfer().fields;
     if (has_same_content(transfer, original)) return answer_with_original(*call);
-    if (!requires_payload_comparison(*call->instruction, original)) return handle_other_payment(call);
+    if (!requires_payload_comparison(*call->instruction, original) && !may_be_alias_entry(*answer.receipt))
+      return handle_other_payment(call);
     payloads_->read_payload(answer.receipt->get_index(), bind_step(call, &Pipeline::compare_payloads));
   }
 
   void compare_payloads(const SharedCall& call, const SignedTransfer& original) {
-    if (names_same_creditor(call->instruction->transfer, original) &&
+    if (const std::optional<Binding> binding = parse_alias_entry(original)) {
+      replace_binding(*call, *binding);
+      return follow_binding(call);
+    }
+    if (requires_payload_comparison(*call->instruction, original.receipt.get_transfer().fields) &&
+        names_same_creditor(call->instruction->transfer, original) &&
         has_equivalent_payload(*call->instruction, to_string_view(original.payload)))
       return answer_with_original(*call);
     handle_other_payment(call);
@@ -143,10 +154,47 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
         bind_step(call, &Pipeline::handle_status));
   }
 
-  // `answer` says that the instruction's own reference is unused.
-  void follow_binding(const SharedCall& call, const TransferAnswer& answer) {
+  // An alias entry precedes the records of any host, since it holds an answer that was given.
+  static void replace_binding(Call& call, Binding binding) {
+    auto instruction = std::make_shared<PaymentInstruction>(*call.instruction);
+    binding.is_shared = instruction->binding.is_shared;
+    instruction->binding = std::move(binding);
+    call.instruction = std::move(instruction);
+    call.spelling.clear();
+  }
+
+  void handle_unused_own_reference(const SharedCall& call, const TransferAnswer& answer) {
+    const PaymentInstruction& instruction = *call->instruction;
+    if (has_own_reference(instruction)) return handle_ledger_status(call, answer);
+    if (!instruction.identifiers.message_name.empty() && !std::exchange(call->has_alias_step, true))
+      add_alias_step(*call, answer.commit_index);
+    follow_binding(call);
+  }
+
+  // Delays a final answer until the instruction's own reference, which was unused at `lookup_index`, has an
+  // entry.
+  void add_alias_step(Call& call, LogIndex lookup_index) {
+    const auto next_call = std::make_shared<const Call>(call);
+    call.callback = [self = shared_from_this(), next_call, lookup_index](Result<InstructionAnswer> result) {
+      const auto* answer = std::get_if<InstructionAnswer>(&result);
+      std::optional<TransferRequest> alias =
+          answer == nullptr ? std::nullopt : create_alias_entry(*next_call->instruction, *answer);
+      if (!alias) return next_call->callback(std::move(result));
+      submit_alias_entry(self->client_, std::move(*alias), lookup_index, self->recovery_salt_,
+                         [self, next_call, answer = *answer](const Result<bool>& is_stored) {
+                           if (const auto* error = std::get_if<Error>(&is_stored))
+                             return next_call->callback(mark_outcome_unknown(*error));
+                           // The other entry can be this very transaction, from another host.
+                           if (!std::get<bool>(is_stored) && !answer.receipt)
+                             return self->restart_call(*next_call, "");
+                           next_call->callback(answer);
+                         });
+    };
+  }
+
+  // The instruction's own reference has no payment.
+  void follow_binding(const SharedCall& call) {
     const Binding& binding = call->instruction->binding;
-    if (has_own_reference(*call->instruction)) return handle_ledger_status(call, answer);
     if (binding.is_shared) {
       return refuse_call(*call, "AM05",
                          fmt::format("it repeats another transaction of the message, with the reference {}",
@@ -168,11 +216,18 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     call->original = answer.receipt;
     const TransferFields original = answer.receipt->get_transfer().fields;
     if (has_same_content(instruction.transfer, original)) return answer_with_original(*call);
-    if (!requires_payload_comparison(instruction, original)) return refuse_possible_resend(*call);
+    if (!requires_payload_comparison(instruction, original) && original.operation != Operation::open_account)
+      return refuse_possible_resend(*call);
     payloads_->read_payload(answer.receipt->get_index(), bind_step(call, &Pipeline::compare_identities));
   }
 
   void compare_identities(const SharedCall& call, const SignedTransfer& original) {
+    if (std::optional<Binding> binding = parse_alias_entry(original);
+        binding && !std::exchange(call->has_followed_alias, true)) {
+      binding->is_certain = call->instruction->binding.is_certain;
+      replace_binding(*call, std::move(*binding));
+      return follow_binding(call);
+    }
     if (is_original_of_resend(*call->instruction, original)) return answer_with_original(*call);
     refuse_possible_resend(*call);
   }
@@ -180,6 +235,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   // The original can be in flight. Both are sent under one reference, so the ledger executes at most one.
   void handle_unused_reference(const SharedCall& call, LogIndex commit_index) {
     const Binding& binding = call->instruction->binding;
+    if (!call->instruction->identifiers.message_name.empty() && get_recovery_salt(client_) != recovery_salt_)
+      return finish_unsent_call(*call, create_recovery_error());
     if (call->instruction->identifiers.resend_flag != ResendFlag::duplicate) {
       if (!binding.may_execute) {
         return refuse_call(*call, "AM05",
@@ -228,7 +285,7 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
                                                   call->instruction->binding.possible_original)});
     };
     send_order_.fill_slot(call->slot, [this, transfer, lookup_index, callback = std::move(callback)] {
-      client_.submit_unused_reference_async(transfer, lookup_index, callback);
+      client_.submit_unused_reference_async(transfer, lookup_index, callback, recovery_salt_);
     });
   }
 
@@ -318,11 +375,16 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     };
     const TransferRequest& transfer = call->instruction->transfer;
     if (!call->requires_unused_reference) return client_.submit_transfer_async(transfer, std::move(callback));
+    // A recovered ledger can lack the marker, and have the payment under another reference.
+    std::optional<uint64_t> recovery_salt;
+    if (!call->instruction->identifiers.message_name.empty()) recovery_salt = recovery_salt_;
     if (has_own_reference(*call->instruction) && is_normalized_reference(transfer.reference))
-      return client_.submit_unused_reference_async(transfer, call->lookup_index, std::move(callback));
+      return client_.submit_unused_reference_async(transfer, call->lookup_index, std::move(callback),
+                                                   recovery_salt);
     TransferRequest bound_transfer = transfer;
     bound_transfer.reference = normalize_reference(call->instruction->binding.ledger_reference);
-    client_.submit_unused_reference_async(bound_transfer, call->lookup_index, std::move(callback));
+    client_.submit_unused_reference_async(bound_transfer, call->lookup_index, std::move(callback),
+                                          recovery_salt);
   }
 
   // A row that is too old for an AM05 entry fails with `invalid_argument` if another payment has its
@@ -358,7 +420,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
                                            .callback = call.callback,
                                            .spelling = std::move(spelling),
                                            .send_count = call.send_count + 1,
-                                           .attempts = call.attempts}));
+                                           .attempts = call.attempts,
+                                           .has_alias_step = call.has_alias_step}));
   }
 
   void handle_submission_answer(Call& call, const TransferAnswer& answer) {
@@ -376,6 +439,7 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   }
 
   Client& client_;
+  const int64_t recovery_salt_;
   SendOrder send_order_;
   std::mutex mutex_;  // Guards the next two.
   size_t unanswered_payment_count_ = 0;
@@ -383,7 +447,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   const std::shared_ptr<PayloadReadQueue> payloads_ = std::make_shared<PayloadReadQueue>(client_);
 };
 
-InstructionSubmitter::InstructionSubmitter(Client& client) : pipeline_(std::make_shared<Pipeline>(client)) {}
+InstructionSubmitter::InstructionSubmitter(Client& client, int64_t recovery_salt)
+    : pipeline_(std::make_shared<Pipeline>(client, recovery_salt)) {}
 
 void InstructionSubmitter::submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,
                                               Callback<InstructionAnswer> callback) {

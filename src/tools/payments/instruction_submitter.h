@@ -10,8 +10,9 @@ namespace lemark {
 // Each instruction must have the binding from InstructionBinder.
 class InstructionSubmitter {
  public:
-  // `client` must outlive the callbacks. The submitter need not.
-  explicit InstructionSubmitter(Client& client);
+  // `client` must outlive the callbacks. The submitter need not. `recovery_salt` is the binder's. After
+  // another disaster recovery, an ISO 20022 payment without an entry fails with `unavailable`.
+  InstructionSubmitter(Client& client, int64_t recovery_salt);
 
   // `callback` runs as a callback of Client does, and must not call this method.
   void submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,

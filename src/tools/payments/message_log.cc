@@ -9,13 +9,12 @@
 namespace lemark {
 namespace {
 
-constexpr std::string_view reference_prefix = "lemark-message/";
 constexpr char marker_version = 1;
 constexpr size_t max_concurrent_marker_count = 256;
 constexpr int max_failed_round_count = 100;
 
 std::string format_marker_reference(int64_t message_key, int64_t sequence) {
-  return fmt::format("{}{:016x}/{}", reference_prefix, static_cast<uint64_t>(message_key), sequence);
+  return fmt::format("{}{:016x}/{}", marker_reference_prefix, static_cast<uint64_t>(message_key), sequence);
 }
 
 std::vector<PaymentRecord> decode_records(ByteView encoded) {
@@ -73,8 +72,8 @@ MessageLog::MessageLog(Client& client, SentMessages& sent_messages, SqliteConnec
       recovery_guard_(recovery_guard) {}
 
 std::optional<int64_t> MessageLog::parse_message_key(std::string_view reference) {
-  if (!reference.starts_with(reference_prefix)) return std::nullopt;
-  reference.remove_prefix(reference_prefix.size());
+  if (!reference.starts_with(marker_reference_prefix)) return std::nullopt;
+  reference.remove_prefix(marker_reference_prefix.size());
   uint64_t key = 0;
   std::from_chars(reference.data(), reference.data() + reference.size(), key, 16);
   return key == 0 ? std::nullopt : std::optional(static_cast<int64_t>(key));
@@ -94,9 +93,11 @@ bool MessageLog::is_unread_marker(SqliteConnection& connection, std::string_view
 }
 
 void MessageLog::add_record(const PaymentRecord& record) {
-  const auto [has_new_binding, has_new_payment] = sent_messages_.insert_record(connection_, record, false);
-  if (record.identity.message_key == 0 || !(has_new_binding || has_new_payment)) return;
-  queue_record(record, {has_new_binding, has_new_payment}, false);
+  const SentMessages::Insertions insertions = sent_messages_.insert_record(connection_, record, false);
+  if (record.identity.message_key == 0) return;
+  if (insertions.has_new_binding || insertions.has_new_payment ||
+      (insertions.has_update && sent_messages_.is_provisional(connection_, record.ledger_reference)))
+    queue_record(record, insertions, false);
 }
 
 std::vector<int64_t> MessageLog::add_replacement(PaymentRecord replacement) {
@@ -348,13 +349,16 @@ std::vector<std::string> MessageLog::delete_records(
                                   : "DELETE FROM bindings WHERE account = ? AND reference = ?",
                               member, normalize_reference(record.reference));
     }
-    if (rows.get_integer(2) != 0) {
-      connection_.execute_sql(
-          "DELETE FROM payments WHERE reference_key = ? AND message_key = ? AND value_key = ? AND NOT "
-          "is_settled",
-          compute_stable_key(member, record.ledger_reference), message_key,
-          record.keeps_values ? record.identity.value_key : 0);
-    }
+    // With an earlier created_at in the row that stays, the next match queues the record again.
+    connection_.execute_sql(
+        rows.get_integer(2) != 0
+            ? "DELETE FROM payments WHERE reference_key = ? AND message_key = ? AND value_key = ? AND NOT "
+              "is_settled"
+            : "UPDATE payments SET created_at = created_at - 1 WHERE reference_key = ? AND message_key = ? "
+              "AND "
+              "value_key = ? AND created_at = ? AND created_at > 0",
+        compute_stable_key(member, record.ledger_reference), message_key,
+        record.keeps_values ? record.identity.value_key : 0, static_cast<int64_t>(record.created_at));
     if (record.is_origin || (is_revoked && record.reference == record.ledger_reference))
       new_references.push_back(record.ledger_reference);
   }
@@ -404,6 +408,7 @@ void MessageLog::publish_records(const std::vector<int64_t>& message_keys) {
   bool has_expired = false;
   for (int failed_round_count = 0; failed_round_count < max_failed_round_count;) {
     std::vector<Marker> markers;
+    if (failed_round_count > 0) recovery_guard_.check_recovery();
     for (const int64_t message_key : message_keys) {
       if (auto marker = create_marker(message_key, last_record_id)) markers.push_back(std::move(*marker));
     }
@@ -419,7 +424,8 @@ void MessageLog::publish_records(const std::vector<int64_t>& message_keys) {
               absence != absences.end() && absence->second.sequence == markers[index].sequence;
           client_.submit_unused_reference_async(
               create_transfer(markers[index], uses_current_time),
-              is_absent ? std::optional(absence->second.commit_index) : std::nullopt, std::move(callback));
+              is_absent ? std::optional(absence->second.commit_index) : std::nullopt, std::move(callback),
+              recovery_guard_.get_salt());
         },
         [&](const TransferAnswer& answer) {
           has_expired |= answer.status == TransferStatus::expired;

@@ -28,7 +28,7 @@ class MessageLog {
   // True if `reference` is that of a marker that the database of `connection` may lack.
   static bool is_unread_marker(SqliteConnection& connection, std::string_view reference);
 
-  // Requires write_records. Stores `record`, and queues it for publication if it is new.
+  // Requires write_records. Stores `record`, and queues it for publication if it changes anything.
   void add_record(const PaymentRecord& record);
   // Requires write_records. Stores `replacement`, and queues it for every message that names its `reference`,
   // since an unflagged resend reads only the markers of its own MsgId. Returns the keys of those messages.

@@ -37,6 +37,11 @@ constexpr std::string_view has_version_1_record =
     "transaction_id_key = staged.transaction_id_key AND instruction_key = staged.instruction_key AND "
     "message_key = staged.message_key)";
 
+// True for a row of `payments` whose reference no unflagged message is known to have.
+constexpr std::string_view has_no_unflagged_record =
+    "NOT EXISTS(SELECT 1 FROM payments AS other INDEXED BY payments_by_reference WHERE other.reference_key = "
+    "payments.reference_key AND other.is_unflagged)";
+
 // ?1 and ?2 are the key and the text of the ledger reference of the transaction at ?3.
 constexpr std::string_view mark_provisional_sql = R"(
   UPDATE staged SET is_provisional = 1,
@@ -210,6 +215,41 @@ bool MessageMatcher::has_flagged_origin() {
       .has_row();
 }
 
+bool MessageMatcher::has_revocable_origin() {
+  const int64_t last_record_id =
+      connection_.execute_sql("SELECT last_revocable_record_id FROM counters").get_integer(0);
+  if (last_record_id == 0) return false;
+  for (SqliteRows rows = connection_.execute_sql(
+           "SELECT ledger_reference FROM staged WHERE NOT is_flagged AND NOT is_origin");
+       rows.has_row(); rows.read_next_row()) {
+    if (connection_
+            .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND is_origin AND +rowid <= ?",
+                         compute_stable_key(sent_messages_.get_member(), rows.get_string(0)), last_record_id)
+            .has_row())
+      return true;
+  }
+  return false;
+}
+
+MessageMatcher::Payments MessageMatcher::list_earlier_resends(bool has_revocable_origin) {
+  static const std::string sql = fmt::format(R"(
+      SELECT payments.reference, payments.message_key FROM (
+          SELECT value_key, transaction_id_key, date_key, iif(count(*) = 1, ledger_reference, '') AS own_reference
+          FROM staged WHERE NOT is_flagged AND transaction_id_key > 0 GROUP BY 1, 2, 3)
+        CROSS JOIN payments INDEXED BY payments_by_value USING(value_key, transaction_id_key, date_key)
+        WHERE payments.reference != own_reference AND {0}
+      UNION ALL SELECT reference, message_key FROM payments INDEXED BY flagged_origins
+        WHERE ? AND marker_index > 0 AND marker_index > (SELECT unrevoked_index FROM counters) AND {0})",
+                                             has_no_unflagged_record);
+  Payments payments;
+  for (SqliteRows rows = connection_.execute_sql(sql, has_revocable_origin); rows.has_row();
+       rows.read_next_row()) {
+    payments.references.insert(rows.get_string(0));
+    if (rows.get_integer(1) != 0) payments.message_keys.insert(rows.get_integer(1));
+  }
+  return payments;
+}
+
 MessageMatcher::Message MessageMatcher::read_message(int64_t first_index) {
   SqliteRows rows = connection_.execute_sql(
       "SELECT message_index, message_key, is_flagged, has_placeholder_id FROM staged WHERE file_index >= ? "
@@ -228,6 +268,9 @@ MessageMatcher::Message MessageMatcher::read_message(int64_t first_index) {
 void MessageMatcher::bind_message(Message message) {
   // From the closest match to the loosest. Another TxId makes another payment, unless all else is equal.
   static constexpr std::string_view has_instruction_key = "(has_instruction_id OR has_end_to_end_id)";
+  static constexpr Rule transaction_id_rule = {
+      "1", "transaction_id_key > 0", "value_key, transaction_id_key, date_key",
+      "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3"};
   static constexpr Rule rules[] = {
       {"1", "(transaction_id_key > 0 OR has_instruction_id OR has_end_to_end_id)",
        "value_key, transaction_id_key, date_key, instruction_key",
@@ -236,8 +279,7 @@ void MessageMatcher::bind_message(Message message) {
        "value_key = ?1 AND transaction_id_key = 0 AND date_key = ?3 AND instruction_key = ?4"},
       {"transaction_id_key = 0", has_instruction_key, "value_key, date_key, instruction_key",
        "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND +value_key = ?1 AND date_key = ?3"},
-      {"1", "transaction_id_key > 0", "value_key, transaction_id_key, date_key",
-       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3"},
+      transaction_id_rule,
       {"transaction_id_key > 0 AND (has_instruction_id OR (is_flagged AND ?3))", "0",
        "value_key, date_key, instruction_key",
        "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND +value_key = ?1 AND date_key = ?3"},
@@ -290,6 +332,12 @@ void MessageMatcher::bind_message(Message message) {
     }
   }
   store_message(message);
+  if (message.is_flagged || !includes_earlier_resends_) return;
+  mark_provisional_transactions(message);
+  for (const Rule& rule : rules) {
+    if (message.unmatched_count > 0) apply_rule(message, rule, Scope::resends_after_recovery);
+  }
+  if (message.unmatched_count > 0) apply_rule(message, transaction_id_rule, Scope::earlier_resends);
 }
 
 void MessageMatcher::mark_provisional_transactions(Message& message) {
@@ -371,14 +419,29 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
     scope_condition += " AND +rowid <= ?11";
     group_columns += fmt::format(", {}", has_no_identifier);
   }
-  const bool is_settled_scope = scope == Scope::settled || scope == Scope::other_release;
-  if (is_settled_scope) {
+  const bool is_resend_scope = scope == Scope::earlier_resends || scope == Scope::resends_after_recovery;
+  const bool is_settled_scope = scope == Scope::settled || scope == Scope::other_release || is_resend_scope;
+  if (is_resend_scope) {
+    const bool is_after_recovery = scope == Scope::resends_after_recovery;
+    // A payment without a marker can have been unflagged.
+    scope_condition = fmt::format(
+        "is_settled AND {} AND EXISTS(SELECT 1 FROM payments AS other INDEXED BY payments_by_reference WHERE "
+        "other.reference_key = payments.reference_key AND {})",
+        has_no_unflagged_record,
+        is_after_recovery ? "other.marker_index > (SELECT unrevoked_index FROM counters)"
+                          : "NOT other.is_imported");
+    transaction_filter = is_after_recovery ? "is_provisional AND origin_record_id BETWEEN 1 AND (SELECT "
+                                             "last_revocable_record_id FROM counters)"
+                                           : "is_provisional AND transaction_id_key > 0";
+    group_columns += ", origin_message_keys";
+  } else if (is_settled_scope) {
     // ?9 lists the messages in which the provisional reference was new, and ?10 is the last such record. ?12
     // is 1 if they were flagged, ?15 is the index of the marker, or 0, and ?16 is 1 if another host wrote it.
     scope_condition =
         scope == Scope::settled
-            ? "(is_settled OR (?12 AND (is_foreign OR ?16) AND is_origin AND NOT is_unflagged AND (?15 = 0 "
-              "OR marker_index < ?15))) AND NOT EXISTS(SELECT 1 FROM payments AS origin INDEXED BY "
+            ? "(is_settled OR (?12 AND (is_foreign OR ?16) AND is_origin AND NOT is_unflagged AND "
+              "marker_index > 0 AND (?15 = 0 OR marker_index < ?15))) AND NOT EXISTS(SELECT 1 FROM payments "
+              "AS origin INDEXED BY "
               "payments_by_reference WHERE origin.reference_key = payments.reference_key AND "
               "origin.is_origin AND instr(CAST(?9 AS TEXT), ',' || origin.message_key || ',') > 0)"
             : "message_key = ?5 AND iif(length(?9) = 0, is_origin, is_imported AND +rowid > ?10)";

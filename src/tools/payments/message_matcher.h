@@ -13,6 +13,11 @@ namespace lemark {
 // are known to differ if both were new in one message, or in two unflagged messages with other identifiers or
 // dates. If both were first sent with a flag, another host's unsettled payment counts too if its marker is
 // the earlier one.
+//
+// An earlier resend is a settled payment that only flagged messages have, because it overtook its original.
+// An unflagged transaction is its original if their TxIds, values and dates are equal. One whose record a
+// disaster recovery can have revoked is compared by all rules with the earlier resends that follow the
+// recovery.
 class MessageMatcher {
  public:
   // The arguments must outlive the matcher.
@@ -26,6 +31,16 @@ class MessageMatcher {
   // True if the last bind_transactions has bound a flagged transaction to an unsettled reference that no
   // unflagged message has.
   bool has_flagged_origin();
+  // True if it has bound an unflagged transaction to a reference that was new before a disaster recovery.
+  bool has_revocable_origin();
+  struct Payments {
+    std::set<std::string> references;
+    std::set<int64_t> message_keys;
+  };
+  // Returns the recorded payments that can be earlier resends of the bound transactions, settled or not.
+  Payments list_earlier_resends(bool has_revocable_origin);
+  // Makes each later bind_transactions compare the unflagged transactions with earlier resends.
+  void include_earlier_resends() { includes_earlier_resends_ = true; }
   // `possible_resends` are the file's flagged or recorded messages. `of_originals` are the messages in
   // which the ledger references of its transactions were new.
   enum class MessageSelection : uint8_t { possible_resends, of_originals, of_file };
@@ -50,10 +65,19 @@ class MessageMatcher {
   };
   struct Rule;
   // The recorded payments that a rule searches. `other_than_version_1` is `all_messages` for the
-  // transactions without a record of schema version 1. The last two are for transactions with a provisional
+  // transactions without a record of schema version 1. The others are for transactions with a provisional
   // reference: `settled` if they are flagged, and else `other_release`, the payments of the same MsgId that
-  // an earlier release and this one have recorded without knowing of each other.
-  enum class Scope : uint8_t { same_message, other_than_version_1, all_messages, settled, other_release };
+  // an earlier release and this one have recorded without knowing of each other. The last two hold
+  // earlier resends.
+  enum class Scope : uint8_t {
+    same_message,
+    other_than_version_1,
+    all_messages,
+    settled,
+    other_release,
+    earlier_resends,
+    resends_after_recovery
+  };
 
   Message read_message(int64_t first_index);
   void bind_message(Message message);
@@ -72,6 +96,7 @@ class MessageMatcher {
   MessageLog& log_;
   int64_t staged_count_ = 0;
   bool has_bindings_ = false;
+  bool includes_earlier_resends_ = false;
   int64_t last_earlier_record_id_ = 0;  // The last row of `payments` that precedes bind_transactions.
 };
 

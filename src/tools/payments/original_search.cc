@@ -10,7 +10,7 @@ namespace {
 // Of an account with more transfers, only those among the ledger's last max_recent_entry_count are read.
 constexpr uint64_t max_account_transfer_count = 200'000;
 constexpr size_t max_candidate_count = 20'000;
-constexpr size_t max_recent_marker_count = 4096;
+constexpr size_t marker_batch_size = 4096;
 // Above this number of candidates, markers are read first, since each describes hundreds of payments.
 constexpr size_t max_direct_read_count = 256;
 
@@ -26,10 +26,10 @@ int64_t compute_transaction_key(const PaymentInstruction& instruction) {
 
 }  // namespace
 
-void OriginalSearch::import_recent_markers() {
-  if (std::exchange(has_read_markers_, true)) return;
-  const std::vector<RecentEntries::Entry> markers = recent_entries_.list_markers(max_recent_marker_count);
-  if (markers.empty()) return;
+bool OriginalSearch::import_next_markers(LogIndex after_index) {
+  const std::vector<RecentEntries::Entry> markers =
+      recent_entries_.list_markers(marker_batch_size, after_index);
+  if (markers.empty()) return false;
   std::set<int64_t> message_keys;
   for (const RecentEntries::Entry& marker : markers) {
     if (const auto message_key = MessageLog::parse_message_key(marker.reference))
@@ -37,12 +37,25 @@ void OriginalSearch::import_recent_markers() {
   }
   log_.import_markers({message_keys.begin(), message_keys.end()});
   sent_messages_.write_cached_records(connection_, [&] { recent_entries_.remove_entries(markers); });
+  return true;
 }
 
-void OriginalSearch::import_new_markers() {
+void OriginalSearch::import_new_markers(LogIndex after_index) {
   recent_entries_.read_feed();
-  has_read_markers_ = false;
-  import_recent_markers();
+  while (import_next_markers(after_index)) {
+  }
+}
+
+void OriginalSearch::import_entries(std::vector<std::string> references) {
+  std::erase_if(references, [this](const std::string& reference) {
+    return !sent_messages_.is_provisional(connection_, reference);
+  });
+  std::vector<LogIndex> indexes;
+  for (const std::optional<LogIndex>& index : find_entry_indexes(references)) {
+    if (index) indexes.push_back(*index);
+  }
+  unstored_payments_ = read_payments(indexes);
+  store_payments();
 }
 
 void OriginalSearch::import_recent_originals(std::span<const PaymentInstruction> instructions) {
@@ -50,12 +63,13 @@ void OriginalSearch::import_recent_originals(std::span<const PaymentInstruction>
   std::set<int64_t> candidate_keys;
   for (const PaymentInstruction& instruction : instructions) {
     // The original of a flagged resend can have a marker under another MsgId, and no entry yet.
-    if (instruction.identifiers.resend_flag != ResendFlag::none) import_recent_markers();
+    while (instruction.identifiers.resend_flag != ResendFlag::none && !has_read_markers_)
+      has_read_markers_ = !import_next_markers(0);
     candidate_keys.insert(compute_candidate_key(*configuration_, instruction.transfer.get_view()));
   }
   std::vector<RecentEntries::Entry> entries;
-  const auto import_entries = [&] {
-    if (entries.size() > max_direct_read_count) import_recent_markers();
+  const auto import_candidates = [&] {
+    if (entries.size() > max_direct_read_count) import_next_markers(0);
     std::vector<LogIndex> indexes;
     for (const RecentEntries::Entry& entry : entries) {
       if (!sent_messages_.has_confirmed_payment(connection_, entry.reference)) indexes.push_back(entry.index);
@@ -67,11 +81,14 @@ void OriginalSearch::import_recent_originals(std::span<const PaymentInstruction>
     entries.clear();
   };
   for (const int64_t candidate_key : candidate_keys) {
-    std::ranges::move(recent_entries_.list_transfers(candidate_key, max_candidate_count),
-                      std::back_inserter(entries));
-    if (entries.size() >= max_candidate_count) import_entries();
+    for (bool has_more = true; has_more;) {
+      std::ranges::move(recent_entries_.list_transfers(candidate_key, max_candidate_count),
+                        std::back_inserter(entries));
+      has_more = entries.size() >= max_candidate_count;
+      if (has_more) import_candidates();
+    }
   }
-  if (!entries.empty()) import_entries();
+  if (!entries.empty()) import_candidates();
 }
 
 bool OriginalSearch::is_recorded(std::string_view reference) const {

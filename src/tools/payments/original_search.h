@@ -8,24 +8,27 @@
 
 namespace lemark {
 
-// Copies into SentMessages the possible originals that only the ledger describes: the recent ones of other
+// Copies into SentMessages the possible originals that only the ledger describes: those of other
 // senders, those that a flagged resend can have at any age, and those that version 1 of the database has
 // without their content. It reads each feed and each payload once. Methods block, and throw the errors of the
 // client.
 class OriginalSearch {
  public:
-  // The arguments must outlive the search.
+  // The arguments must outlive the search. `first_index` is as in RecentEntries.
   OriginalSearch(Client& client, SentMessages& sent_messages, SqliteConnection& connection, MessageLog& log,
-                 const RecoveryGuard& recovery_guard)
+                 const RecoveryGuard& recovery_guard, LogIndex first_index)
       : client_(client),
         sent_messages_(sent_messages),
         connection_(connection),
         log_(log),
-        recovery_guard_(recovery_guard) {}
+        recovery_guard_(recovery_guard),
+        recent_entries_(client, sent_messages, connection, recovery_guard, first_index) {}
 
   void import_originals(std::span<const PaymentInstruction> instructions);
-  // Imports the markers that have committed since import_originals.
-  void import_new_markers();
+  // Imports the unread markers after `after_index`, also those that have committed since import_originals.
+  void import_new_markers(LogIndex after_index);
+  // Imports the entries of those `references` that are not known to have settled.
+  void import_entries(std::vector<std::string> references);
   // True if import_originals has read every settled transfer with the money of `transfer`.
   bool is_complete(const TransferRequest& transfer) const;
 
@@ -43,7 +46,9 @@ class OriginalSearch {
   };
 
   void import_recent_originals(std::span<const PaymentInstruction> instructions);
-  void import_recent_markers();
+  // Imports a bounded number of the newest unread markers after `after_index`. Returns false if there is
+  // none.
+  bool import_next_markers(LogIndex after_index);
   bool is_recorded(std::string_view reference) const;
   std::string get_ledger_reference(const std::string& reference) const;
   void index_version_1_chunks(int64_t message_key);
@@ -63,7 +68,7 @@ class OriginalSearch {
   SqliteConnection& connection_;
   MessageLog& log_;
   const RecoveryGuard& recovery_guard_;
-  RecentEntries recent_entries_{client_, sent_messages_, connection_, recovery_guard_};
+  RecentEntries recent_entries_;
   bool has_read_feed_ = false;
   bool has_read_markers_ = false;
   const std::shared_ptr<const Configuration> configuration_ = client_.get_context().get_configuration();

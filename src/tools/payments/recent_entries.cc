@@ -32,7 +32,8 @@ std::optional<RecentEntries::Entry> RecentEntries::create_entry(const Configurat
   const TransferBody body = receipt.get_transfer();
   const TransferFields& fields = body.fields;
   if (fields.member != sent_messages_.get_member() || body.result.outcome == Outcome::duplicate ||
-      fields.payload_digest == empty_payload_digest)
+      fields.payload_digest == empty_payload_digest ||
+      (fields.operation == Operation::transfer && fields.amount_minor == 0))
     return std::nullopt;
   Entry entry{get_marker_key(), receipt.get_index(), std::string(fields.reference)};
   if (fields.operation != Operation::transfer)
@@ -40,6 +41,18 @@ std::optional<RecentEntries::Entry> RecentEntries::create_entry(const Configurat
   if (sent_messages_.has_confirmed_payment(connection_, fields.reference)) return std::nullopt;
   entry.candidate_key = compute_candidate_key(configuration, fields);
   return entry;
+}
+
+TransferPage RecentEntries::read_page(const CursorCodec& codec, LogIndex after_index,
+                                      LogIndex last_index) try {
+  return client_.read_transfers({.member = sent_messages_.get_member(),
+                                 .cursor = codec.encode_index(after_index),
+                                 .last_index = last_index});
+} catch (const Error& error) {
+  throw_error(error.get_code(),
+              "cannot search the entries after index {} for the originals of resends: {}. If they are lost "
+              "for good, set --search-from-index",
+              after_index, error.what());
 }
 
 void RecentEntries::read_feed() {
@@ -53,10 +66,8 @@ void RecentEntries::read_feed() {
   const TransferPage end_page = client_.read_transfers({.member = member, .cursor = std::nullopt});
   const CursorCodec& codec = end_page.cursor_codec;
   const LogIndex end_index = codec.decode_cursor(end_page.next_cursor);
-  const LogIndex start_index = end_index - std::min(end_index, max_recent_entry_count);
-  for (LogIndex index = 0; (index = std::max(start_index, read_last_index())) < end_index;) {
-    const TransferPage page = client_.read_transfers(
-        {.member = member, .cursor = codec.encode_index(index), .last_index = end_index});
+  for (LogIndex index = 0; (index = std::max(first_index_ - 1, read_last_index())) < end_index;) {
+    const TransferPage page = read_page(codec, index, end_index);
     std::vector<Entry> entries;
     connection_.run_transaction("BEGIN", [&] {
       for (const Receipt& receipt : page.receipts) {
@@ -77,19 +88,21 @@ void RecentEntries::read_feed() {
   }
 }
 
-std::vector<RecentEntries::Entry> RecentEntries::list_transfers(int64_t candidate_key, size_t max_count) {
+std::vector<RecentEntries::Entry> RecentEntries::list_transfers(int64_t candidate_key, size_t max_count,
+                                                                LogIndex after_index) {
   std::vector<Entry> entries;
   for (SqliteRows rows = connection_.execute_sql(
            "SELECT ledger_index, reference FROM unread_entries WHERE account = ? AND candidate_key = ? "
-           "ORDER BY ledger_index DESC LIMIT ?",
-           sent_messages_.get_member(), candidate_key, static_cast<int64_t>(max_count));
+           "AND ledger_index > ? ORDER BY ledger_index DESC LIMIT ?",
+           sent_messages_.get_member(), candidate_key,
+           static_cast<int64_t>(std::max(after_index, first_index_ - 1)), static_cast<int64_t>(max_count));
        rows.has_row(); rows.read_next_row())
     entries.push_back({candidate_key, static_cast<LogIndex>(rows.get_integer(0)), rows.get_string(1)});
   return entries;
 }
 
-std::vector<RecentEntries::Entry> RecentEntries::list_markers(size_t max_count) {
-  return list_transfers(get_marker_key(), max_count);
+std::vector<RecentEntries::Entry> RecentEntries::list_markers(size_t max_count, LogIndex after_index) {
+  return list_transfers(get_marker_key(), max_count, after_index);
 }
 
 void RecentEntries::remove_entries(std::span<const Entry> entries) {

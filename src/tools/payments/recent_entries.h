@@ -7,9 +7,6 @@
 
 namespace lemark {
 
-// The number of the ledger's last entries that every search for an original covers.
-constexpr uint64_t max_recent_entry_count = 500'000;
-
 // Identifies the currency, the amount and the creditor's institution, since a branch's BIC can have resolved
 // to its primary office.
 int64_t compute_candidate_key(const Configuration& configuration, const Transfer& transfer);
@@ -26,23 +23,25 @@ class RecentEntries {
     std::string reference;
   };
 
-  // The arguments must outlive the index.
+  // The arguments must outlive the index, which ignores the entries before `first_index`.
   RecentEntries(Client& client, SentMessages& sent_messages, SqliteConnection& connection,
-                const RecoveryGuard& recovery_guard)
+                const RecoveryGuard& recovery_guard, LogIndex first_index)
       : client_(client),
         sent_messages_(sent_messages),
         connection_(connection),
-        recovery_guard_(recovery_guard) {}
+        recovery_guard_(recovery_guard),
+        first_index_(first_index) {}
 
-  // Continues the member's feed from the stored cursor, over at most max_recent_entry_count ledger entries.
+  // Continues the member's feed from the stored cursor.
   void read_feed();
-  // These two return the newest entries.
-  std::vector<Entry> list_transfers(int64_t candidate_key, size_t max_count);
-  std::vector<Entry> list_markers(size_t max_count);
+  // These two return the newest entries after `after_index`.
+  std::vector<Entry> list_transfers(int64_t candidate_key, size_t max_count, LogIndex after_index = 0);
+  std::vector<Entry> list_markers(size_t max_count, LogIndex after_index);
   // Requires write_records.
   void remove_entries(std::span<const Entry> entries);
 
  private:
+  TransferPage read_page(const CursorCodec& codec, LogIndex after_index, LogIndex last_index);
   std::optional<Entry> create_entry(const Configuration& configuration, const Receipt& receipt);
   int64_t get_marker_key() const { return compute_stable_key(sent_messages_.get_member()); }
 
@@ -50,6 +49,7 @@ class RecentEntries {
   SentMessages& sent_messages_;
   SqliteConnection& connection_;
   const RecoveryGuard& recovery_guard_;
+  const LogIndex first_index_;
 };
 
 }  // namespace lemark

@@ -5,6 +5,10 @@
 
 namespace lemark {
 
+// The number of a ledger's last entries that the search of a large account covers, and that are read again
+// after a recovery.
+constexpr uint64_t max_recent_entry_count = 500'000;
+
 // Ties one run's use of SentMessages to the last disaster recovery that the client knew at its start.
 //
 // A recovery deletes no record. It makes every payment provisional and every message outdated, until their
@@ -19,6 +23,9 @@ class RecoveryGuard {
   // Throws Error(unavailable) if the client or the database has adopted another recovery. Each write
   // transaction that stores an answer of the ledger calls it.
   void check_recovery() const;
+  // No recovery that the database has adopted has revoked an entry through this index.
+  LogIndex read_unrevoked_index() const;
+  int64_t get_salt() const { return salt_; }
 
  private:
   int64_t read_stored_salt() const;
@@ -30,8 +37,10 @@ class RecoveryGuard {
   bool has_adopted_recovery_ = false;
 };
 
-// Returns the salt of the last recovery in the client's history, or 0. The number of recoveries does not
-// identify it, since a recovery can discard an earlier one.
+// Returns the get_last_recovery_salt of the client's history.
 int64_t get_recovery_salt(Client& client);
+
+// The error of an operation that a disaster recovery has interrupted.
+Error create_recovery_error();
 
 }  // namespace lemark

@@ -33,6 +33,7 @@ constexpr const char* schema = R"(
       message_key INTEGER, is_settled INTEGER, is_unflagged INTEGER, creditor_key INTEGER,
       is_imported INTEGER, is_origin INTEGER, is_foreign INTEGER, marker_index INTEGER);
   CREATE INDEX IF NOT EXISTS settled_payments ON payments(reference_key) WHERE is_settled;
+  CREATE INDEX IF NOT EXISTS flagged_origins ON payments(marker_index) WHERE marker_index > 0;
   CREATE INDEX IF NOT EXISTS imported_payments ON payments(message_key) WHERE is_imported;
   CREATE UNIQUE INDEX IF NOT EXISTS payments_by_reference ON payments(reference_key, message_key, value_key);
   CREATE INDEX IF NOT EXISTS payments_by_value
@@ -49,7 +50,8 @@ constexpr const char* schema = R"(
       record BLOB, has_new_binding INTEGER, has_new_payment INTEGER, is_revoked INTEGER);
   CREATE INDEX IF NOT EXISTS unpublished_by_message ON unpublished(message_key);
   CREATE INDEX IF NOT EXISTS revoked_records ON unpublished(message_key) WHERE is_revoked;
-  CREATE TABLE IF NOT EXISTS counters AS SELECT 0 AS discard_count, 0 AS recovery_salt;
+  CREATE TABLE IF NOT EXISTS counters AS SELECT 0 AS discard_count, 0 AS recovery_salt,
+      NULL AS unrevoked_index, NULL AS last_revocable_record_id;
   CREATE TABLE IF NOT EXISTS feeds(account BLOB PRIMARY KEY, last_index INTEGER);
   CREATE TABLE IF NOT EXISTS unread_entries(account BLOB, candidate_key INTEGER, ledger_index INTEGER,
       reference BLOB, PRIMARY KEY(account, candidate_key, ledger_index)) WITHOUT ROWID;
@@ -308,6 +310,7 @@ SentMessages::Insertions SentMessages::insert_record(SqliteConnection& connectio
       "value_key = ?6 AND (created_at < ?1 OR is_unflagged < ?2 OR is_origin < ?3)",
       static_cast<int64_t>(record.created_at), record.is_unflagged, record.is_origin,
       compute_stable_key(member_, record.ledger_reference), identity.message_key, identity.value_key);
+  insertions.has_update = connection.get_change_count() > 0;
   return insertions;
 }
 

@@ -77,6 +77,7 @@ class SentMessages {
   struct Insertions {
     bool has_new_binding = false;
     bool has_new_payment = false;
+    bool has_update = false;  // Of a recorded payment, such as a later created_at.
   };
   // These two require write_records. `is_foreign` is set for a record of another state directory.
   Insertions insert_record(SqliteConnection& connection, const PaymentRecord& record, bool is_foreign) const;

@@ -160,10 +160,10 @@ size_t withdraw_from_other_journals(const std::filesystem::path& own_path, Clien
   }
   size_t total_count = 0;
   for (const std::filesystem::path& path : paths) {
-    ReceiptJournal journal(path, ReceiptJournal::Access::read_write, context);
-    if (journal.has_foreign_certificate()) continue;
+    ReceiptJournal saved_journal(path, ReceiptJournal::Access::read_only, context);
+    if (saved_journal.has_foreign_certificate()) continue;
     std::set<std::string> references;
-    journal.visit_revoked_entries([&](const Leaf& leaf) {
+    saved_journal.visit_revoked_entries([&](const Leaf& leaf) {
       const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
       if (fields.member == sent_messages.get_member())
         references.insert(normalize_reference(fields.reference));
@@ -178,6 +178,7 @@ size_t withdraw_from_other_journals(const std::filesystem::path& own_path, Clien
                  unsent_references.size(), path.string(), quote_text(*unsent_references.begin()));
       continue;
     }
+    ReceiptJournal journal(path, ReceiptJournal::Access::read_write, context);
     withdraw_revoked_receipts(journal, path);
     // Reading truncates the journal at its first revoked record.
     while (journal.peek_receipt() != nullptr) journal.pop_receipt();
@@ -221,16 +222,18 @@ size_t send_instructions(InstructionSpool& spool, InstructionBinder& binder, Rec
                          OwnEntries& own_entries) {
   const OwnEntries previous_entries = std::exchange(own_entries, {});
   size_t answer_count = 0;
-  OrderedSubmitter submitter(client, [&](const PaymentInstruction& instruction, InstructionAnswer answer) {
-    const size_t index = answer_count++;
-    if (answer.receipt) {
-      new_journal.append_receipt(*answer.receipt);
-      const EntryId id = answer.receipt->get_leaf().id;
-      answer.is_replay = answer.is_replay && !previous_entries.contains_entry(index, id);
-      if (!answer.is_replay) own_entries.add_entry(index, id);
-    }
-    results.write_result(instruction, answer);
-  });
+  OrderedSubmitter submitter(client, binder.get_recovery_salt(),
+                             [&](const PaymentInstruction& instruction, InstructionAnswer answer) {
+                               const size_t index = answer_count++;
+                               if (answer.receipt) {
+                                 new_journal.append_receipt(*answer.receipt);
+                                 const EntryId id = answer.receipt->get_leaf().id;
+                                 answer.is_replay =
+                                     answer.is_replay && !previous_entries.contains_entry(index, id);
+                                 if (!answer.is_replay) own_entries.add_entry(index, id);
+                               }
+                               results.write_result(instruction, answer);
+                             });
   bool is_replaced = false;
   size_t resumed_count = 0;
   spool.rewind_spool();
@@ -284,14 +287,17 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
   std::filesystem::remove(partial_path);
   ReceiptJournal new_journal(partial_path, ReceiptJournal::Access::read_write, client.get_context());
   try {
-    const auto binder = create_binder(client, sent_messages, [&](InstructionBinder& new_binder) {
-      if (format == PaymentFormat::iso20022) bind_instructions(spool, new_binder);
-    });
+    const auto binder = create_binder(client, sent_messages, options.file.first_searched_index,
+                                      [&](InstructionBinder& new_binder) {
+                                        if (format == PaymentFormat::iso20022)
+                                          bind_instructions(spool, new_binder);
+                                      });
     summary.resumed_count =
         send_instructions(spool, *binder, journal, new_journal, client, results, own_entries);
   } catch (const Error& error) {
     new_journal.sync_journal();
     std::filesystem::remove(partial_path);
+    if (get_recovery_salt(client) != recovery_salt) return false;
     throw_error(error.get_code(), "{}\nRun the same command again to resume; no transfer is paid twice.",
                 error.what());
   }

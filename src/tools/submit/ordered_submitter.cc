@@ -21,8 +21,8 @@ struct OrderedSubmitter::Chunk {
   std::atomic<size_t> unanswered_count = 0;
 };
 
-OrderedSubmitter::OrderedSubmitter(Client& client, AnswerHandler handler)
-    : submitter_(client),
+OrderedSubmitter::OrderedSubmitter(Client& client, int64_t recovery_salt, AnswerHandler handler)
+    : submitter_(client, recovery_salt),
       handler_(std::move(handler)),
       delivery_thread_(std::bind_front(&OrderedSubmitter::deliver_chunks, this)) {}
 

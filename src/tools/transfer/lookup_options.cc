@@ -2,6 +2,7 @@
 
 #include "tools/common/connect.h"
 #include "tools/common/formats.h"
+#include "tools/payments/blocking_calls.h"
 #include "tools/payments/bound_reference.h"
 #include "tools/payments/sent_messages.h"
 
@@ -73,18 +74,18 @@ TransferAnswer look_up_transfer(Client& client, const LookupOptions& options, bo
     if (!options.date.empty()) key.created_day = parse_day(options.date);
     query.key = std::move(key);
   }
-  TransferAnswer answer = client.get_status(query, options.get_replica());
   const auto* key = std::get_if<ReferenceKey>(&query.key);
-  if (key == nullptr || answer.id) return answer;
+  if (key == nullptr) return client.get_status(query, options.get_replica());
   const auto binding = find_resend_binding(options.connection, client, key->member, key->reference);
-  if (!binding) return answer;
-  TransferAnswer bound_answer = client.get_status(create_bound_query(*binding, query), options.get_replica());
-  if (!is_status_of_resend(*binding, bound_answer) &&
-      !(bound_answer.receipt &&
-        is_entry_of_resend(*binding, client.get_signed_transfer(bound_answer.receipt->get_index()))))
-    return answer;
-  if (!include_receipt) bound_answer.receipt.reset();
-  return bound_answer;
+  TransferAnswer answer;
+  run_calls<TransferAnswer>(
+      1,
+      [&](size_t, Callback<TransferAnswer> callback) {
+        read_bound_status(client, query, binding, options.get_replica(), std::move(callback));
+      },
+      [&answer](const TransferAnswer& value) { answer = value; });
+  if (!include_receipt) answer.receipt.reset();
+  return answer;
 }
 
 Receipt look_up_receipt(Client& client, const LookupOptions& options) {

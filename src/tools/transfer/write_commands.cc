@@ -8,6 +8,7 @@
 #include "tools/common/created_at.h"
 #include "tools/common/output_option.h"
 #include "tools/payments/bound_reference.h"
+#include "tools/payments/instruction_checker.h"
 #include "tools/transfer/lookup_options.h"
 #include "tools/transfer/receipt_report.h"
 
@@ -26,6 +27,7 @@ struct WriteOptions {
 
 TransferRequest build_request(const WriteOptions& options, Client& client) {
   TransferRequest request = options.request;
+  check_unreserved_reference(request.reference);
   const uint8_t minor_digits = fetch_minor_digits(client, request.currency);
   if (request.operation == Operation::transfer)
     request.amount_minor = parse_amount_option(options.amount, minor_digits);

@@ -117,6 +117,36 @@ TEST_F(CsvReader, RefusesASpreadsheetErrorAsReference) {
   EXPECT_EQ(read_instructions(start + "#4711\n").size(), 1U);
 }
 
+TEST_F(CsvReader, RefusesErrorValuesWithoutPunctuation) {
+  const std::string start =
+      "created_at,debtor_account,creditor_account,amount,currency,reference\n"
+      "2027-01-05,bank01,bank02,1,EUR,";
+  for (const char* text : {"#YOK", "#Error", "#N/D", "#I/T", "#HIANYZIK"})
+    EXPECT_ERROR(read_instructions(start + text + "\n"), invalid_argument, "error value");
+  EXPECT_EQ(read_instructions(start + "#INV-1\n").size(), 1U);
+}
+
+TEST_F(CsvReader, RefusesShortOrDifferentlyDelimitedTransferAboveTheHeader) {
+  for (const char* row : {"a,2027-01-05,bank01,bank02,1\n", "a;2027-01-05;bank01;bank02;1;EUR\n"})
+    EXPECT_ERROR(read_instructions(row + header + first_row), invalid_argument, "precedes the header row");
+  EXPECT_EQ(read_instructions("Payments,of,bank01\n" + header + first_row).size(), 1U);
+}
+
+TEST_F(CsvReader, RefusesSurplusFieldThatCanHideASplitText) {
+  options.ignored_columns = {"note"};
+  const std::string names = "reference,created_at,debtor_account,", values = "a,2027-01-05,bank01,";
+  const std::pair<const char*, const char*> cases[] = {
+      {"amount,currency,payload,creditor_account,note\n", "1,EUR,On behalf of, bank03,bank02,\n"},
+      {"creditor_account,amount,payload,currency,note\n", "bank02,1,Deal, USD,EUR,\n"},
+      {"creditor_account,amount,currency,payload,value_date,note\n",
+       "bank02,1,EUR,Invoices 17,,2099-01-01,\n"},
+      {"creditor_account,amount,currency,payload,note\n", "bank02,1,EUR,Invoices 17, 18,\n"}};
+  for (const auto& [last_names, last_values] : cases) {
+    const std::string text = fmt::format("{}{}{}{}", names, last_names, values, last_values);
+    EXPECT_ERROR(read_instructions(text), invalid_argument, "quote any value");
+  }
+}
+
 TEST_F(CsvReader, ReportsSeveralErrorsAndStopsAtTheLimit) {
   std::string text = header;
   for (int index = 0; index < 100; ++index) text += "a,never,bank01,bank02,1,EUR\n";

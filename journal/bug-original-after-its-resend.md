@@ -1,0 +1,26 @@
+# An original paid again after its flagged resend
+
+**Found by** the author of the markers.
+
+**How it showed.** A disaster recovery revoked a payment. Its flagged resend, under a new UETR and `MsgId` from another host, found no original and paid. The rerun of the original file paid too.
+Without a recovery, so did any original that its flagged resend had overtaken.
+
+**Cause.** Only flagged transactions were compared with other `MsgId`s.
+
+**Fix.** A settled payment that only flagged messages have is an *earlier resend*. An unflagged transaction with its `TxId`, values and dates is its replay.
+One that was recorded before a recovery is compared by all rules with the earlier resends that follow that recovery, and gets AM05 in doubt.
+
+**Rejected.** Comparing every unflagged transaction by all rules: a second payment with the same `EndToEndId` would be refused, also under a new UETR and `MsgId`, which is the way out of an AM05.
+
+**Cost.** One index probe per transaction with a `TxId`. A rerun after a recovery reads the markers since then.
+
+**Tests.** `test_revoked_payment_that_another_host_has_resent_pays_once` and `test_original_that_follows_its_flagged_resend_is_a_replay`.
+
+## The flagged rerun that gets AM05 is no bug
+
+The ledger's input is: message `M` with the UETR X, interrupted before its payment; an unflagged `N` with a new UETR and the same identifiers, amount and creditor, which settles; `M` again, flagged.
+Two histories give exactly these bytes. In one, `N` is a second payment, and `M` is owed. In the other, the sender has issued the interrupted payment again as `N`, and its queue then redelivers `M`, which must not pay.
+No rule can answer both rightly, and doubt never pays. 449eaa9 paid in both. The seeded test generates the second history, and
+`test_flagged_resend_does_not_get_the_status_of_an_equal_payment` has these inputs and requires AM05.
+
+So the expected failure in `test_refusal_of_flagged_rerun.py` could never pass. It asserts the refusal instead, and that a new UETR and `MsgId` pay exactly once more.

@@ -1,0 +1,27 @@
+#pragma once
+
+// An alias entry uses up the own reference of a resend that has been answered under another one, so that the
+// ledger refuses that reference to every client. It moves no money, and its payload holds the Binding. Its
+// outcome is that of the resend: a settled open_account, or a rejected transfer of the amount 0.
+
+#include "client/client.h"
+#include "tools/payments/instruction.h"
+
+namespace lemark {
+
+// False if the fields exclude an alias entry. Otherwise parse_alias_entry decides.
+bool may_be_alias_entry(const Receipt& receipt);
+
+// Returns nothing for any other entry. The binding never has may_execute.
+std::optional<Binding> parse_alias_entry(const SignedTransfer& entry);
+
+// Returns nothing unless `answer` is a settlement or AM05. `resend` must be an ISO 20022 transaction.
+std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& resend,
+                                                  const InstructionAnswer& answer);
+
+// `lookup_index` is a commit index at which the reference of `alias` was unused, on the ledger of
+// `recovery_salt`. The value is false if another entry has used the reference.
+void submit_alias_entry(Client& client, TransferRequest alias, LogIndex lookup_index, int64_t recovery_salt,
+                        Callback<bool> callback);
+
+}  // namespace lemark

@@ -1,0 +1,107 @@
+#include "tools/payments/bound_reference.h"
+
+#include "tools/payments/alias_entry.h"
+
+namespace lemark {
+namespace {
+
+// Returns the query for the ledger reference. `query` must have a ReferenceKey.
+StatusQuery create_bound_query(const Binding& binding, StatusQuery query) {
+  query.key = ReferenceKey{std::get<ReferenceKey>(query.key).member, binding.ledger_reference};
+  query.include_receipt = true;
+  return query;
+}
+
+// True if `answer`, the status of the ledger reference, is that of the resend, whatever the entry's payload.
+// A doubtful resend has AM05 unless it is the one that executed.
+bool is_status_of_resend(const Binding& binding, const TransferAnswer& answer) {
+  if (!answer.receipt) return binding.is_certain && !answer.id;
+  return binding.value_key == 0 ||
+         compute_payload_key(answer.receipt->get_transfer().fields.payload_digest) == binding.payload_key;
+}
+
+// True if `entry`, that of the ledger reference, is the resend's payment. Another payment can have used the
+// reference first, and a recurring one can have reused a TxId.
+bool is_entry_of_resend(const Binding& binding, const SignedTransfer& entry) {
+  const std::optional<PaymentIdentity> identity = find_payment_identity(entry);
+  return binding.is_certain && identity && identity->value_key == binding.value_key &&
+         (is_uuid(binding.ledger_reference) || identity->date_key == binding.date_key) &&
+         (identity->creditor_key == binding.creditor_key ||
+          identity->instructed_agent_key == binding.instructed_agent_key);
+}
+
+class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
+ public:
+  BoundStatusRead(Client& client, StatusQuery query, std::optional<Binding> binding, ReplicaId replica,
+                  Callback<TransferAnswer> callback)
+      : client_(client),
+        query_(std::move(query)),
+        binding_(std::move(binding)),
+        replica_(replica),
+        callback_(std::move(callback)) {}
+
+  void read_own_status() {
+    client_.get_status_async(query_, bind_step(&BoundStatusRead::handle_own_status), replica_);
+  }
+
+ private:
+  // Returns a callback that passes a value to `method`, and ends the read at an error.
+  template <typename Value>
+  Callback<Value> bind_step(void (BoundStatusRead::*method)(const Value&)) {
+    return [self = shared_from_this(), method](const Result<Value>& result) {
+      if (const auto* error = std::get_if<Error>(&result)) return self->callback_(*error);
+      (*self.*method)(std::get<Value>(result));
+    };
+  }
+
+  void handle_own_status(const TransferAnswer& answer) {
+    own_answer_ = answer;
+    if (answer.receipt && may_be_alias_entry(*answer.receipt))
+      return client_.get_signed_transfer_async(answer.receipt->get_index(),
+                                               bind_step(&BoundStatusRead::handle_own_entry));
+    binding_ && !answer.id ? read_payment_status(*binding_) : callback_(answer);
+  }
+
+  void handle_own_entry(const SignedTransfer& entry) {
+    const std::optional<Binding> binding = parse_alias_entry(entry);
+    if (!binding) return callback_(own_answer_);
+    own_answer_ = {.commit_index = own_answer_.commit_index};
+    read_payment_status(*binding);
+  }
+
+  void read_payment_status(Binding binding) {
+    const StatusQuery query = create_bound_query(binding, query_);
+    binding_ = std::move(binding);
+    client_.get_status_async(query, bind_step(&BoundStatusRead::handle_payment_status), replica_);
+  }
+
+  void handle_payment_status(const TransferAnswer& answer) {
+    if (is_status_of_resend(binding_.value(), answer)) return callback_(answer);
+    if (!answer.receipt) return callback_(own_answer_);
+    payment_answer_ = answer;
+    client_.get_signed_transfer_async(answer.receipt->get_index(),
+                                      bind_step(&BoundStatusRead::handle_payment_entry));
+  }
+
+  void handle_payment_entry(const SignedTransfer& entry) {
+    callback_(is_entry_of_resend(binding_.value(), entry) ? payment_answer_ : own_answer_);
+  }
+
+  Client& client_;
+  const StatusQuery query_;
+  std::optional<Binding> binding_;
+  const ReplicaId replica_;
+  const Callback<TransferAnswer> callback_;
+  TransferAnswer own_answer_;
+  TransferAnswer payment_answer_;
+};
+
+}  // namespace
+
+void read_bound_status(Client& client, const StatusQuery& query, const std::optional<Binding>& stored_binding,
+                       ReplicaId replica, Callback<TransferAnswer> callback) {
+  std::make_shared<BoundStatusRead>(client, query, stored_binding, replica, std::move(callback))
+      ->read_own_status();
+}
+
+}  // namespace lemark

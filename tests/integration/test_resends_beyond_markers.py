@@ -1,0 +1,175 @@
+"""Resends that the markers of their own MsgId do not link to their originals."""
+
+from datetime import timedelta
+
+import pytest
+
+from lemark import Transfer
+from support.gateway import Gateway
+from support.governance import run_transfer
+from support.messages import (
+    DUPLICATE,
+    POSSIBLE_DUPLICATE,
+    MessageSender,
+    create_other_host,
+    format_message,
+    generate_uetr,
+    list_codes,
+    read_entries,
+)
+from support.payments import CSV_HEADER, get_current_time, wait_for_window_to_pass
+from support.programs import wait_until
+from support.recovery import back_up_replica, recover_ledger
+
+
+def test_uetr_of_a_resend_does_not_pay_as_a_transfer_from_another_host(cluster, tmp_path):
+    sender, resend_uetr = MessageSender(cluster, tmp_path), generate_uetr()
+    for uetr in (generate_uetr(), resend_uetr):
+        sender.send_text(format_message("M", [sender.format_transaction(uetr, "T")]))
+    run_transfer(create_other_host(cluster), "bank01", "bank02", "--reference", resend_uetr)
+    assert sender.get_paid_minor() == 100
+
+
+def test_resend_of_an_old_original_without_a_marker_pays_once(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=1)
+    sender, uetr = MessageSender(cluster, tmp_path), generate_uetr()
+    payload = format_message("M", [sender.format_transaction(uetr, "T")]).encode()
+    original = Transfer(uetr, "bank01", "bank02", 100, "EUR", get_current_time(), payload)
+    cluster.connect_client("bank01").submit_transfer(original)
+    suffix = f",{get_current_time().isoformat()},bank03,bank04,0.01,EUR\n"
+    path = sender.write_file(CSV_HEADER + "".join(f"{index}{suffix}" for index in range(500_001)))
+    cluster.run_command("submit", path, "--member", "bank03", timeout=600)
+    sender.send_text(format_message("M", [sender.format_transaction(generate_uetr(), "T")]))
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("transaction_id, expected_code", [("T", "ACSC replay"), ("", "AM05")])
+def test_revoked_payment_that_another_host_has_resent_pays_once(
+    cluster, tmp_path, transaction_id, expected_code
+):
+    kept = cluster.connect_client("bank03").submit_transfer(Transfer("kept", "bank03", "bank04", 1, "EUR"))
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept.receipt.index)
+    sender = MessageSender(cluster, tmp_path)
+    original = format_message("M", [sender.format_transaction(generate_uetr(), transaction_id)])
+    sender.send_text(original)
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    transaction = sender.format_transaction(generate_uetr(), transaction_id)
+    resend = format_message("N", [transaction], POSSIBLE_DUPLICATE)
+    MessageSender(create_other_host(cluster), tmp_path).send_text(resend)
+    for _ in range(2):
+        assert list_codes(sender.send_text(original)) == [expected_code]
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.fixture
+def sender(cluster, tmp_path):
+    return MessageSender(cluster, tmp_path)
+
+
+def create_other_sender(sender):
+    return MessageSender(create_other_host(sender.cluster), sender.directory)
+
+
+def send_payment(sender, message_id, uetr=None, header="", text="Invoice", **options):
+    transaction = sender.format_transaction(uetr or generate_uetr(), "T", text=text)
+    return sender.send_text(format_message(message_id, [transaction], header, **options))[0]
+
+
+@pytest.mark.parametrize("text", ["Invoice", "Repaired invoice"], ids=["settled", "refused"])
+def test_uetr_of_an_answered_resend_has_that_answer_on_every_host(sender, cluster, tmp_path, text):
+    original, uetr = send_payment(sender, "M"), generate_uetr()
+    resend = send_payment(sender, "M", uetr, text=text)
+    is_settled = text == "Invoice"
+    assert resend == (original._replace(is_replay=True) if is_settled else ("AM05", None, False))
+
+    host, client = create_other_host(cluster), cluster.connect_client("bank01")
+    gateway = Gateway(host, "bank01", tmp_path / "token")
+    for report in (
+        host.run_json("status", "--member", "bank01", "--reference", uetr),
+        gateway.send_request("GET", f"/v1/transfers/{uetr}")[1],
+    ):
+        assert report["status"] == ("committed" if is_settled else "unknown")
+        assert report.get("transaction_id") == resend.transaction_id
+    alias = read_entries(client)[-1]
+    assert (alias.transfer.reference, alias.transfer.amount_minor, alias.is_settled) == (uetr, 0, is_settled)
+
+    other_sender = MessageSender(host, tmp_path)
+    assert send_payment(other_sender, "N", uetr, text=text) == resend
+    assert send_payment(other_sender, "N", text=text) == resend
+    row = f"{CSV_HEADER}{uetr.upper()},{get_current_time().isoformat()},bank01,bank02,1,EUR\n"
+    assert create_other_sender(sender).submit_path(sender.write_file(row))[0].returncode == 3
+    transfer = {"reference": uetr, "creditor_account": "bank02", "amount": "1", "currency": "EUR"}
+    assert gateway.send_request("POST", "/v1/transfers", transfer)[1]["reason_code"] == "AM05"
+    assert not client.submit_transfer(Transfer(uetr, "bank01", "bank02", 100, "EUR")).receipt.is_settled
+    assert sender.get_paid_minor() == 100
+
+
+def test_uetr_that_was_bound_only_in_memory_does_not_pay(sender, cluster):
+    (cluster.directory / "client-state").touch()
+    send_payment(sender, "M")
+    uetr = generate_uetr()
+    assert send_payment(sender, "M", uetr).is_replay
+    assert "AM05" in run_transfer(cluster, "bank01", "bank02", "--reference", uetr).stdout
+
+
+def test_search_from_index_skips_earlier_originals(sender, cluster):
+    client = cluster.connect_client("bank01")
+    for transaction_id in ("T", "U"):
+        uetr = generate_uetr()
+        payload = format_message("M", [sender.format_transaction(uetr, transaction_id)]).encode()
+        answer = client.submit_transfer(Transfer(uetr, "bank01", "bank02", 100, "EUR", payload=payload))
+    resends = [sender.format_transaction(generate_uetr(), transaction_id) for transaction_id in ("T", "U")]
+    path = sender.write_file(format_message("M", resends))
+    statuses = sender.submit_path(path, "--search-from-index", answer.receipt.index)[1]
+    assert list_codes(statuses) == ["ACSC", "ACSC replay"]
+
+
+@pytest.mark.parametrize("is_other_host", [False, True])
+def test_original_that_follows_its_flagged_resend_is_a_replay(sender, is_other_host):
+    resend = send_payment(sender, "N", header=POSSIBLE_DUPLICATE)
+    sender = create_other_sender(sender) if is_other_host else sender
+    assert send_payment(sender, "M") == resend._replace(is_replay=True)
+    assert send_payment(create_other_sender(sender), "M") == resend._replace(is_replay=True)
+    assert sender.get_paid_minor() == 100
+
+
+def test_equal_payment_without_a_transaction_id_pays_after_a_flagged_one(sender):
+    for message_id, header in (("N", POSSIBLE_DUPLICATE), ("M", "")):
+        text = format_message(message_id, [sender.format_transaction(generate_uetr())], header)
+        assert list_codes(sender.send_text(text)) == ["ACSC"]
+
+
+def test_copy_is_not_refused_while_a_later_attempt_of_another_host_can_settle(sender, cluster):
+    uetr, time = generate_uetr(), get_current_time()
+    assert send_payment(sender, "M", uetr, created_at=time - timedelta(days=30)).code == "DT01"
+    # The ledger executes the markers of the postdated attempt at once, and its payment only when it is due.
+    text = format_message(
+        "M", [sender.format_transaction(uetr, "T")], created_at=time + timedelta(seconds=55)
+    )
+    client = cluster.connect_client("bank01")
+    process = cluster.start_command("submit", sender.write_file(text), "--member", "bank01")
+    wait_until(lambda: len(read_entries(client)) > 1, "the attempt has an entry")
+    process.kill()
+    other_sender = create_other_sender(sender)
+    copy = format_message("M", [sender.format_transaction(uetr, "T")], DUPLICATE)
+    result, statuses = other_sender.submit_path(sender.write_file(copy))
+    assert statuses is None and "has no entry yet" in result.stderr, statuses
+
+
+def test_no_interface_of_the_command_reuses_the_reference_of_a_marker(start_cluster, tmp_path):
+    cluster = start_cluster("--duplicate-window", 10)
+    sender = MessageSender(cluster, tmp_path)
+    send_payment(sender, "M", created_at=get_current_time() - timedelta(days=30))
+    reference = read_entries(cluster.connect_client("bank01"))[0].transfer.reference
+    gateway = Gateway(cluster, "bank01", tmp_path / "token")
+    wait_for_window_to_pass(cluster)
+    time = get_current_time().isoformat()
+    row = f"{CSV_HEADER}{reference},{time},bank01,bank03,1,EUR\n"
+    transfer = {"reference": reference, "creditor_account": "bank03", "amount": "1", "currency": "EUR"}
+    for message in (
+        sender.submit_path(sender.write_file(row))[0].stderr,
+        run_transfer(cluster, "bank01", "bank03", "--reference", reference, "--created-at", time).stderr,
+        str(gateway.send_request("POST", "/v1/transfers", {**transfer, "created_at": time})),
+    ):
+        assert "is reserved" in message
