@@ -66,18 +66,41 @@ void MemberReads::read_signed_transfer(SignedTransferQuery query, Callback<Signe
           return callback(
               Error(ErrorCode::not_found, fmt::format("no transfer has committed at index {}", index)));
         }
-        const auto read_transfer = [index, commit_index](const History& history) {
-          const auto [batch, offset] = history.read_transfer(index);
-          return SignedTransferAnswer{history.read_receipts(index, 1), to_bytes(batch->items[offset].payload),
-                                      build_authorization(*batch, offset), commit_index};
-        };
-        history_queries_.run_query<SignedTransferAnswer>(HistoryQueries::unnamed_party, index, read_transfer,
-                                                         callback);
+        start_transfer_read({index, runtime_.get_time() + runtime_.options.read_timeout, callback});
       });
+}
+
+void MemberReads::start_transfer_read(TransferRead read) {
+  const LogIndex commit_index = consensus_.get_commit_id().index;
+  const auto read_transfer = [index = read.index, commit_index](const History& history) {
+    const auto [batch, offset] = history.read_transfer(index);
+    return SignedTransferAnswer{history.read_receipts(index, 1), to_bytes(batch->items[offset].payload),
+                                build_authorization(*batch, offset), commit_index};
+  };
+  const bool may_wait = is_waiting_for_log(read);
+  history_queries_.run_query<SignedTransferAnswer>(
+      HistoryQueries::unnamed_party, read.index, read_transfer,
+      [this, read, may_wait](Result<SignedTransferAnswer> result) {
+        const auto* error = std::get_if<Error>(&result);
+        if (may_wait && error != nullptr && error->get_code() == ErrorCode::unavailable)
+          return waiting_transfer_reads_.push_back(read);
+        read.callback(std::move(result));
+      });
+}
+
+bool MemberReads::is_waiting_for_log(const TransferRead& read) const {
+  return consensus_.get_durable_id().index < read.index && runtime_.get_time() < read.deadline;
 }
 
 void MemberReads::handle_tick() {
   for (Watch& watch : std::exchange(waiting_watches_, {})) advance_watch(std::move(watch));
+  for (TransferRead& read : std::exchange(waiting_transfer_reads_, {})) {
+    if (is_waiting_for_log(read)) {
+      waiting_transfer_reads_.push_back(std::move(read));
+    } else {
+      start_transfer_read(std::move(read));
+    }
+  }
 }
 
 void MemberReads::advance_watch(Watch watch) {

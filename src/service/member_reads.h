@@ -33,6 +33,15 @@ class MemberReads : public Component {
     Callback<WatchAnswer> callback;
   };
 
+  struct TransferRead {
+    LogIndex index = 0;
+    Duration deadline{};
+    Callback<SignedTransferAnswer> callback;
+  };
+
+  // A majority can commit a frame before it is in this replica's log file. The read then waits for that.
+  void start_transfer_read(TransferRead read);
+  bool is_waiting_for_log(const TransferRead& read) const;
   // Scans the new entries, answers an expired watch, or makes the watch wait.
   void advance_watch(Watch watch);
   void finish_scan(Watch watch, WatchAnswer answer);
@@ -43,6 +52,7 @@ class MemberReads : public Component {
   HistoryQueries& history_queries_;
 
   std::vector<Watch> waiting_watches_;
+  std::vector<TransferRead> waiting_transfer_reads_;
 };
 
 }  // namespace lemark

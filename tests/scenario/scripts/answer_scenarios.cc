@@ -47,12 +47,25 @@ LEMARK_SCENARIO(lagging_replica_answers_from_state_after_barrier, 3) {
   LEMARK_REQUIRE(wait_for_answer(script, status).id == id);
   LEMARK_REQUIRE(wait_for_answer(script, page).ranges.at(0).first_index == id.index);
   LEMARK_REQUIRE(wait_for_answer(script, checkpoint).certificate.checkpoint.id > id);
-  // A signed transfer is unavailable until its frame is in the replica's log file.
-  script.wait_until([&] { return transfer->has_value() && script.get_status(2).durable_index >= id.index; });
-  const auto* error = std::get_if<Error>(&transfer->value());
-  LEMARK_REQUIRE(error == nullptr || error->get_code() == ErrorCode::unavailable);
-  const auto retry = start_read(script, 2, &Replica::read_signed_transfer, {id.index});
-  LEMARK_REQUIRE(wait_for_answer(script, retry).receipt.first_index == id.index);
+  LEMARK_REQUIRE(wait_for_answer(script, transfer).receipt.first_index == id.index);
+}
+
+// With seed 1 the log's disk resumes within the read timeout.
+LEMARK_SCENARIO(signed_transfer_waits_for_log_write, 2) {
+  script.start_cluster(3);
+  script.get_host(2).get_queues().set_stalled(JobQueue::log, true);
+  const EntryId id = script.commit_transfer();
+  const auto transfer = start_read(script, 2, &Replica::read_signed_transfer, {id.index});
+  script.run_for(script.get_options().replica.read_timeout / 2);
+  LEMARK_REQUIRE(!transfer->has_value());
+  if (script.get_options().seed == 1) {
+    script.get_host(2).clear_faults();
+    LEMARK_REQUIRE(wait_for_answer(script, transfer).receipt.first_index == id.index);
+  } else {
+    script.run_for(script.get_options().replica.read_timeout);
+    LEMARK_REQUIRE(transfer->has_value() &&
+                   std::get<Error>(transfer->value()).get_code() == ErrorCode::unavailable);
+  }
 }
 
 LEMARK_SCENARIO(answers_exclude_uncommitted_transfers, 3) {
