@@ -4,7 +4,7 @@ import os
 import time
 from pathlib import Path
 
-from support.programs import TIMEOUT_SECONDS
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS
 
 
 class FakeClock:
@@ -12,9 +12,10 @@ class FakeClock:
         self._offset_path = offset_path
         offset_path.write_text(offset)
         self._library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+        timer_library_path = BIN_DIRECTORY / "libreal_timerfd.so"
         self.environment = os.environ | {
             # libfaketime deadlocks in the initialization of jemalloc, so the default allocator is used.
-            "LD_PRELOAD": f"{self._library_path} libstdc++.so.6 libc.so.6",
+            "LD_PRELOAD": f"{timer_library_path} {self._library_path} libstdc++.so.6 libc.so.6",
             "FAKETIME_TIMESTAMP_FILE": str(self._offset_path),
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
