@@ -74,8 +74,9 @@ def test_a_leader_whose_entries_are_refused_loses_its_leadership(start_cluster, 
     def is_leader_rejected():
         if count_events(cluster, CORRECT_NAMES, event) > 0:
             return True
-        # On a loaded machine, an election timeout can end r3's term after the first refusal.
-        transfer_leadership(cluster, "r3")
+        # A leader is distrusted at its third stall, and a timeout can end its term earlier.
+        if REFUSALS[attack]["counter"] == "subscription_stalled":
+            transfer_leadership(cluster, "r3")
         return False
 
     with replace_by_adversary(cluster, [attack]), check_client_history(cluster), Load(cluster) as load:

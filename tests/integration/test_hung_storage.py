@@ -2,6 +2,8 @@
 
 from datetime import datetime, timezone
 
+import pytest
+
 from lemark import Transfer
 from support.history import (
     SMALL_HISTORY,
@@ -44,8 +46,10 @@ def run_default_transfer(cluster, reference):
     )
 
 
-def test_hung_archive_stops_neither_payments_nor_feeds(start_cluster, archives):
-    option = format_directories_option(archives, timeout_seconds=3)
+@pytest.mark.parametrize("waits_for_stall", [False, True])
+def test_hung_archive_stops_neither_payments_nor_feeds(start_cluster, archives, waits_for_stall):
+    """Without `waits_for_stall`, the archives have the default timeout, and the requests begin before it."""
+    option = format_directories_option(archives, **({"timeout_seconds": 3} if waits_for_stall else {}))
     cluster = start_cluster(option, "--duplicate-window", 4, settings=SMALL_HISTORY)
     restart_with_hung_read_library(cluster)
     client = cluster.connect_client("bank01")
@@ -61,7 +65,8 @@ def test_hung_archive_stops_neither_payments_nor_feeds(start_cluster, archives):
         return cluster.get_metric("r0", "lemark_stalled_archives")
 
     with hang_reads(cluster, archives[0]):
-        wait_until(count_stalled_archives, "a scrub has timed out")
+        if waits_for_stall:
+            wait_until(count_stalled_archives, "a scrub has timed out")
         evicted_count = get_history_metric(cluster, "r0", "evicted_segments")
         history += submit_history(client, "new", batch_count=4)
         run_default_transfer(cluster, "default")

@@ -1,6 +1,8 @@
 """Restart and catch-up from snapshots, and exactly-once execution across both."""
 
 import json
+import math
+import re
 import shutil
 import subprocess
 import sys
@@ -63,9 +65,14 @@ def restart_r2_with_empty_disk(cluster):
 def elect_r2(cluster, client):
     """Leaves r0 and r2 running. r0 has the shorter log, so only r2 can win the first election."""
     cluster.stop_replica("r0")
-    wait_until(lambda: client.submit_transfer(make_transfer()).is_settled, "a transfer settles")
+    receipt = wait_until(lambda: client.submit_transfer(make_transfer()).receipt, "a transfer executes")
+    assert receipt.is_settled
     cluster.kill_replicas("r1")
     cluster.start_replica("r0")
+
+    def find_first_led_term(name):
+        terms = map(int, re.findall(r"leading term (\d+)", cluster.read_log(name)))
+        return min((term for term in terms if term >= receipt.leaf.transaction_id.term), default=math.inf)
 
     def is_r2_leader():
         if cluster.wait_for_leader() == "r2":
@@ -75,6 +82,7 @@ def elect_r2(cluster, client):
         return False
 
     wait_until(is_r2_leader, "r2 leads")
+    assert find_first_led_term("r2") < find_first_led_term("r0")
 
 
 def assert_retry_pays_nothing(cluster, client, transfer, receipt):

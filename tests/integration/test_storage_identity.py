@@ -134,6 +134,9 @@ def test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted(
     assert not read_files(archives[0]) and not read_files(archives[1])
 
     volumes[0].rename(archives[0])
+    cluster.wait_until_healthy()
+    cluster.stop_all()
+    cluster.start_all()
     adopt_command = [
         "lemarkd",
         "--config",

@@ -24,13 +24,16 @@ constexpr int64_t max_steady_backlog = base_rate / 5;
 
 class Workload {
  public:
-  explicit Workload(Script& script, std::optional<Duration> attempt_timeout = {}) : script_(script) {
+  explicit Workload(Script& script, std::optional<Duration> attempt_timeout = {},
+                    std::optional<bool> changes_origin = {})
+      : script_(script) {
     script.start_cluster(replica_count);
     for (const ReplicaId replica : list_replica_ids(script.get_cluster().get_replicas()))
       script.get_host(replica).set_operation_costs(costs);
-    const ResubmissionOptions options{.attempt_timeout = attempt_timeout,
-                                      .payload_bytes = payload_bytes,
-                                      .changes_origin = changes_origin()};
+    const ResubmissionOptions options{
+        .attempt_timeout = attempt_timeout,
+        .payload_bytes = payload_bytes,
+        .changes_origin = changes_origin.value_or(script.get_options().seed % 2 == 0)};
     for (size_t index = 0; index < member_count; ++index)
       clients_.push_back(std::make_shared<ResubmittingClient>(script.get_cluster(), index, options));
     offer_load(base_rate, 500ms);
@@ -59,14 +62,13 @@ class Workload {
                       backlog, max_duration / 1ms);
   }
 
-  // The last member uses half of its share of its origin.
-  void require_service_under_overload() {
-    constexpr Duration duration = 2s;
+  // The last member offers `small_rate`.
+  void require_service_under_overload(Duration duration, int64_t small_rate) {
     const Term term = script_.get_status(0).term;
     const int64_t initial_count = count_receipts();
     for (const auto& client : std::span(clients_).first(member_count - 1))
       client->set_transfers_per_second(3 * peak_rate / (member_count - 1));
-    clients_.back()->set_transfers_per_second(peak_rate / replica_count / member_count / 2);
+    clients_.back()->set_transfers_per_second(small_rate);
     script_.run_for(duration);
     const int64_t goodput = (count_receipts() - initial_count) * Duration(1s) / duration;
     require_condition(goodput >= peak_rate * 9 / 10, "the goodput is {} a second", goodput);
@@ -84,8 +86,6 @@ class Workload {
   }
 
  private:
-  bool changes_origin() const { return script_.get_options().seed % 2 == 0; }
-
   void set_rate(int64_t rate) {
     for (const auto& client : clients_) client->set_transfers_per_second(rate / member_count);
   }
@@ -120,7 +120,24 @@ LEMARK_SCENARIO(backlog_drains_after_every_burst, 2) {
 // From seed 3 on, the clients abandon each attempt after four resubmissions.
 LEMARK_SCENARIO(overload_keeps_goodput_and_spares_small_member, 4) {
   Workload workload(script, script.get_options().seed > 2 ? std::optional<Duration>(1200ms) : std::nullopt);
-  workload.require_service_under_overload();
+  // Half of the member's share of its origin.
+  workload.require_service_under_overload(2s, peak_rate / replica_count / member_count / 2);
+  workload.require_drain();
+  workload.finish_transfers();
+}
+
+LEMARK_SCENARIO(longer_overload_spares_member_at_its_own_origin, 3) {
+  Workload workload(script, script.get_options().seed > 2 ? std::optional<Duration>(1200ms) : std::nullopt,
+                    /*changes_origin=*/false);
+  workload.require_service_under_overload(3s, base_rate / member_count);
+  workload.require_drain();
+  workload.finish_transfers();
+}
+
+// tests/known_issues runs it. The other members' resubmissions reach the small member's origin too.
+LEMARK_SCENARIO(DISABLED_longer_overload_spares_member_at_a_shared_origin, 1) {
+  Workload workload(script, std::nullopt, /*changes_origin=*/true);
+  workload.require_service_under_overload(6s, peak_rate / replica_count / member_count / 2);
   workload.require_drain();
   workload.finish_transfers();
 }
