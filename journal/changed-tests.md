@@ -41,3 +41,48 @@ An independent tester (a model) ran the tests of the first two rows four times o
 | `test_diagram_marks_the_step_that_sent_the_unexplained_message` | Its replacement is weaker: it passes if the cited step is not drawn. The old test passed 12 of 12 runs with the fix | It is back, in `test_diagram_mark.py`, with up to 3 runs, because timing decides whether the validator retains that step |
 
 The tester also read the changes of the specification. `mark_late_candidacy` accepts nothing that was refused before.
+
+The tester also read the changes of the specification. `mark_late_candidacy` accepts nothing that was refused before. `answer_status` is looser: after a recovery it accepts `INVALID` for any held checkpoint at or before `resume_index`, even one that stays committed.
+
+## Every changed file of the fault tests, from 449eaa9 to c1470e7
+
+A reader (a model) who wrote none of them read each changed or removed line. Nothing in `tests/fault` had changed.
+
+| Files | Verdict |
+|---|---|
+| `adversary/attack_support.py`, `test_bad_replica.py` | As strict: a moved helper, and new tests |
+| `adversary/attacks.toml`, `bad_replica/liveness_attacks.cc`, `origin_attacks.cc` | As strict: the attacks follow moved code, a new message and the new stream IDs |
+| `bad_replica/bad_replica.cc`, `bad_replica.h`, `message_attacks.cc` (8069435) | [As strict](bug-adversary-overloads-itself.md) |
+| `adversary/test_disk.py` | As strict. The three excluded attacks are new, and run in `test_backfill.py`. Either of two checks may log the swapped segments |
+| `mutation/protocol_mutants.toml` | Stricter: the same bugs in renamed code, and four more |
+| `backlog_scenarios.cc` | Stricter: the backlog must reach zero |
+| `block_scenarios.cc`, `forwarding_scenarios.cc`, `origin_scenarios.cc` | As strict: a valid stream ID, and the new message is dropped with the old ones |
+| `clock_scenarios.cc`, `reference_scenarios.cc`, `time_reset_scenarios.cc`, `upgrade_scenarios.cc`, `script.cc`, `script.h` | Additions only |
+| `election_scenarios.cc`, `reconfiguration_scenarios.cc`, `replication_scenarios.cc` | As strict. An operator confirms rebooted replicas, which is the recorded cost of detecting a rollback |
+| `recovery_scenarios.cc` | Weaker, and repaired. In `first_start_is_never_inferred`, r1 would have been silent anyway, as unconfirmed. It is confirmed first, and must be `recovering` |
+| `snapshot_scenarios.cc` | As strict. A replay that meets a damaged run ends the process once, and must keep the log, where it used to discard it |
+| `simulation/cluster.cc`, `cluster.h`, `host.cc`, `host.h`, `fault_injector*`, `trace_monitor.h`, `coverage.cc` | Stricter: a new fault. Only a reverted host is exempt from the check of its co-signatures, and only the simulator records the rollback that the validator accepts. A kill must not leave a replica unconfirmed |
+| `simulation/random_simulation.cc`, `cluster_operations.*`, `recovery/random_disasters.cc` | As strict, apart from that cost: a bare majority is confirmed before it must commit. The audit covers late entries too |
+| `simulation/promise_checker.*`, `ledger_model.*`, `recovery/disaster.cc` (7dd1ed2) | Stricter: the ID of a resume checkpoint must be `invalid`, and only a missing segment excuses a survivor's entries |
+| `simulation/network.*`, `seed_runner.*`, `CMakeLists.txt` | Additions only |
+| `support/audit.py` | As strict: it waits for a backfill before it expects whole archives |
+| The other files of `support`, `upgrade/test_time_reset.py` | As strict: new options with the old defaults, and moved helpers |
+| `upgrade/test_rolling_upgrade.py` | Stricter: it runs from both releases |
+
+| Commit | Verdict on its other tests |
+|---|---|
+| 3c60af4 | Stricter: restarted replicas are confirmed before negative assertions, apart from the one above. A lone replica must wait for an operator, which is the fix |
+| 7bc6bb2 | Stricter: five timeouts are shorter, one observation is longer, and the site's election timeout is that of its expected failure again |
+| 1892b6b | Stricter, but for `test_recovery_without_a_segment.py`. That waits for a certified catalog over the lost segment, and for 40 s instead of 10. The case without a catalog is a known issue |
+| d9a2b62 | Stricter |
+
+**The catch-ups of `test_slow_links.py` keep 30 s and 60 s.** The 12 s of their expected failures only kept those short. Let L be the load, and the backlog about 3.3 s of it.
+
+| | The link's least time | Measured in four runs, at a host load of 70 to 180 | 449eaa9, in one run |
+|---|---|---|---|
+| One follower, 1.8 L | 3.5 s, with 0.8 L to spare | 6.1, 6.3, 6.7 and 19.7 s | Fails at 30 s |
+| A site, an uplink of 3 L | About 12 s. The lag is announced after 2 s, when three copies of 5 s are queued, and about 1.5 L is spare. A change of source takes 32 s | 16.6, 20.0, 33.7 and 34.2 s | Fails at 60 s |
+
+So 12 s is the least that the site's link allows, and both limits separate the bug from the fix. Two scenarios require the catch-up within 10 simulated seconds, on slower links.
+
+**`lagging_replica_adopts_only_a_certified_catalog`** raced the snapshot against the next announcement of the catalog. It withholds the snapshot until the genuine catalog has arrived, with the same assertions, and passed 60 seeds.

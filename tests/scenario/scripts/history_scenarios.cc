@@ -108,6 +108,14 @@ LEMARK_SCENARIO(lagging_replica_adopts_only_a_certified_catalog, 4) {
   script.forge_message(0, 2, CatalogOffer{SharedBytes(encode_certified_catalog(catalog))});
   script.wait_until([&] { return script.get_counter("rejected_catalog_offer_bad_signature") > 0; });
 
+  // The genuine catalog arrives before the snapshot. In the other order, r2 backfills until it has the
+  // catalog.
+  script.clear_message_rules();
+  script.drop_messages<FrameDelivery, SnapshotOffer>(all_replicas, make_set({2}));
+  script.hold_messages<CatalogOffer>(all_replicas, make_set({2}));
+  for (const Packet& packet : script.wait_for_held_packets()) script.get_network().inject_packet(packet);
+  script.run_for(20ms);
+  LEMARK_REQUIRE(script.get_counter("snapshot_installed") == 0);
   script.clear_message_rules();
   script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
   script.wait_until([&] { return script.get_counter("snapshot_installed") > 0; });

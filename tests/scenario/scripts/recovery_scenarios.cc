@@ -144,7 +144,9 @@ LEMARK_SCENARIO(first_start_is_never_inferred, 3) {
   script.crash_replicas(make_set({1, 2}));
   script.get_host(1).remove_signer_state();
   script.start_processes(make_set({1}));
+  script.vouch_for_signers(make_set({1}));
   require_group_is_silent(script, make_set({0, 1}));
+  LEMARK_REQUIRE(script.get_status(1).role == "recovering");
   script.start_processes(make_set({2}));
   script.vouch_for_signers(make_set({2}));
 }
