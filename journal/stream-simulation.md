@@ -12,3 +12,5 @@ in the ordinary runs would have changed every seed.
 The first version reported a fifth of all seeds out of order, because a simulated host shuffles its tasks after a pause. Each task now takes its stream's oldest call.
 
 The rule on abandoned batches has not failed on 1.1.0, whose bug needs an origin to time its leader for longer than these faults last. So only scenarios show that bug.
+A planted bug shows that the rule can fail: with the mutant `abandoned_batch_reaches_new_leader`, whose origin sends a delivered and abandoned batch to the next leader,
+`lemark-mutant-sim --streams --seed 1001 --count 300` fails 117 seeds, all by this rule.
