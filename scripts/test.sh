@@ -38,8 +38,7 @@ test_preset() {
     /usr/bin/python3 -m pytest -n "$((($(nproc) + 3) / 4))" "${@:2}"
 }
 
-# nghttp2, OpenSSL and spdlog are not instrumented, so their calls of memcpy and free would look like races.
-export TSAN_OPTIONS="ignore_interceptors_accesses=1 suppressions=$PWD/tests/support/thread_sanitizer_suppressions.txt"
+export TSAN_OPTIONS="suppressions=$PWD/tests/support/thread_sanitizer_suppressions.txt"
 
 stages=("${@:-release}")
 [[ ${stages[*]} != all ]] || stages=("${all_stages[@]}")
