@@ -68,6 +68,30 @@ def check_exactly_once(history, entries):
                 history.report_violation("exactly_once", f"the retry of {original} was rejected as {entry}")
 
 
+def check_replay_flags(history):
+    flags_by_key = defaultdict(list)
+    for line in history.stream_receipts:
+        flags_by_key[line["member"], line["reference"]].append(line["is_replay"])
+        history.counts["replay"] += line["is_replay"]
+    for key, flags in flags_by_key.items():
+        if flags.count(False) > 1:
+            history.report_violation("replay_flag", f"{key} got several receipts without is_replay")
+        if history.stream_call_counts[key] == 1 and all(flags):
+            history.report_violation("replay_flag", f"the only call of {key} was answered as a replay")
+
+
+def check_stream_order(history, entries):
+    """Compares the calls that have executed their transfer, as their receipt without is_replay says."""
+    indexes = {entry.content[:2]: entry.log_index for entry in entries}
+    lines = [line for line in history.stream_receipts if not line["is_replay"]]
+    lines.sort(key=lambda line: (line["stream"], line["request_id"]))
+    for earlier, later in pairwise(lines):
+        if earlier["stream"] == later["stream"]:
+            history.counts["ordered_stream_call"] += 1
+            if indexes[get_status_key(earlier)] > indexes[get_status_key(later)]:
+                history.report_violation("stream_order", f"{later} executed before {earlier}")
+
+
 def check_authorization(history, entries, requests):
     for entry in entries:
         if entry.content not in requests:
@@ -240,6 +264,8 @@ def check_history(history, is_exclusive=False):
     check_ledger_time(history, entries)
     check_durability(history, entries)
     check_exactly_once(history, entries)
+    check_replay_flags(history)
+    check_stream_order(history, entries)
     check_final_statuses(history, entries)
     check_accounts(history, entries, requests, is_exclusive)
     if is_exclusive:

@@ -6,6 +6,8 @@ A record file has the JSON Lines format of `lemark bench --record` (docs/cli.md)
 - `entry` has an answer from a member's feed. `feed_end` says that the feed of `member` was read in full,
   after all other requests had their answers.
 - `consistency` has the proof that the checkpoint in `note` extends `old_tree_size` and `old_root`.
+- `stream_call` is a batch of one transfer on a `stream`, whose `request_id` counts the calls.
+  `stream_answer` is its final response, which has `is_replay` only with a receipt.
 - `outage` says that no majority could commit from `at_ms` to `until_ms`.
 - `is_audit` marks a read after all transfers were resolved. Such balances cover a closed set of accounts.
 
@@ -138,6 +140,8 @@ class History:
         self.feed_indexes = set()
         self.feed_members = set()
         self.proof_lines = []
+        self.stream_call_counts = Counter()  # By (member, reference).
+        self.stream_receipts = []  # The `stream_answer` lines with a receipt.
         self.audit_sums = defaultdict(int)  # By replica and currency.
 
     def report_violation(self, check_name, message):
@@ -196,6 +200,10 @@ class History:
                 self.feed_members.add(line["member"])
             case "consistency":
                 self.proof_lines.append(line)
+            case "stream_call":
+                self.stream_call_counts[line["member"], line["reference"]] += 1
+            case "stream_answer" if "is_replay" in line:
+                self.stream_receipts.append(line)
             case "outage":
                 timeline.outages.append((line["at_ms"], line["until_ms"]))
 

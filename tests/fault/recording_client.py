@@ -76,23 +76,34 @@ class RecordingClient:
     def close_channels(self):
         self._connections.close_channels()
 
+    def sign_transfers(self, transfers):
+        encoded = [encode_transfer(self.party, transfer, transfer.created_at) for transfer in transfers]
+        return sign_batch(self._connections.verifier.configuration.origin, self.party, self._key, encoded)
+
+    def open_submit_stream(self, replica, requests, timeout=None):
+        """Returns the iterator of responses."""
+        method = self._connections.get_method(replica, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
+        return method(requests, timeout, None, None, True)
+
+    def record_answers(self, replica, transfers, response, at_ms):
+        """Returns the final answers of the SubmitResponse by offset."""
+        times = {"at_ms": at_ms, "answered_at_ms": get_time_ms()}
+        code_name = ledger_pb2.SubmitError.Code.Name(response.error.code)
+        assert code_name in RETRYABLE_SUBMIT_CODES, f"{replica.name}: {response.error}"
+        answers = self._parse_answers(replica, response)
+        for offset, answer in answers.items():
+            request = format_request(transfers[offset])
+            self._recorder.write_line(request, replica=replica.name, answer=answer, **times)
+        return answers
+
     def submit_batch(self, replica, transfers, timeout):
         """Returns the final answers by offset, and the transaction IDs that were reported pending."""
-        encoded = [encode_transfer(self.party, transfer, transfer.created_at) for transfer in transfers]
-        batch = sign_batch(self._connections.verifier.configuration.origin, self.party, self._key, encoded)
-        method = self._connections.get_method(replica, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
+        request = ledger_pb2.SubmitRequest(batch=self.sign_transfers(transfers))
         at_ms, answers, pending_ids = get_time_ms(), {}, []
         try:
-            for response in method(iter([ledger_pb2.SubmitRequest(batch=batch)]), timeout, None, None, True):
-                answered_at_ms = get_time_ms()
-                code_name = ledger_pb2.SubmitError.Code.Name(response.error.code)
-                assert code_name in RETRYABLE_SUBMIT_CODES, f"{replica.name}: {response.error}"
+            for response in self.open_submit_stream(replica, iter([request]), timeout):
+                answers |= self.record_answers(replica, transfers, response, at_ms)
                 pending_ids += self._record_pending_ids(transfers, response)
-                for offset, answer in self._parse_answers(replica, response).items():
-                    answers[offset] = answer
-                    times = {"at_ms": at_ms, "answered_at_ms": answered_at_ms}
-                    request = format_request(transfers[offset])
-                    self._recorder.write_line(request, replica=replica.name, answer=answer, **times)
         except grpc.RpcError as error:
             if error.code().name not in RETRYABLE_CODES:
                 raise

@@ -8,6 +8,7 @@ import shutil
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,12 +18,14 @@ from fault.bench_load import DEFAULT_RECORDED_COUNT, MEMBER_NAMES, RECORDED_MEMB
 from fault.checks import check_history
 from fault.faults import DEFAULT_FAULT_NAMES, FAULT_NAMES, FaultInjector
 from fault.history import History
+from fault.overlapping_faults import OVERLAP_FAULT_NAMES, OverlapInjector
 from fault.proxy import Network
 from fault.recording_client import Recorder, load_verifier
+from fault.stream_load import STREAM_MEMBERS, StreamLoad
 from fault.workload import MEMBERS, Workload
 from support.cluster import Cluster
 from support.history import format_directories_option
-from support.programs import find_free_ports, run_lemark
+from support.programs import find_free_ports, run_lemark, wait_until
 
 
 @dataclass
@@ -33,9 +36,11 @@ class RunOptions:
     max_hold_seconds: float = 1
     max_recorded_count: int = DEFAULT_RECORDED_COUNT
     peer_timeout_ms: int | None = None
+    overlaps_faults: bool = False  # Selects the faults of OverlapInjector, and adds StreamLoad.
+    allows_misses: bool = False  # At a high rate, the bench's queues overflow without a majority.
 
 
-def start_cluster(cluster, rate, peer_timeout_ms):
+def start_cluster(cluster, rate, peer_timeout_ms, member_count):
     """Scales segments and snapshots to `rate`, so that a run seals, evicts and installs them."""
     archives = [cluster.directory / "archives" / name for name in ("first", "second")]
     settings = {
@@ -53,13 +58,13 @@ def start_cluster(cluster, rate, peer_timeout_ms):
     if peer_timeout_ms:
         settings["peer_timeout_ms"] = peer_timeout_ms
     archives_option = format_directories_option(archives)
-    layout = ["--replicas", 7, "--members", len(MEMBER_NAMES), "--base-port", find_free_ports(3 * 7 + 2)[0]]
+    layout = ["--replicas", 7, "--members", member_count, "--base-port", find_free_ports(3 * 7 + 2)[0]]
     cluster.start_all(*layout, archives_option, settings=settings)
     for archive in archives:
         archive.mkdir(parents=True)
 
 
-def check_records(cluster, seed, bench_reports):
+def check_records(cluster, seed, bench_reports, allows_misses):
     history = History(load_verifier(cluster))
     for path in sorted(cluster.directory.glob("*.record")):
         history.add_file(path)
@@ -67,7 +72,9 @@ def check_records(cluster, seed, bench_reports):
     read_consistency_proofs(cluster, proofs_path, history, seed)
     history.add_file(proofs_path)
     for report in bench_reports:
-        # A miss is no violation: without a majority, the bench's queues overflow.
+        is_missed = any(" missed " in failure for failure in report["failures"])
+        if is_missed and not allows_misses:
+            history.report_violation("answered", json.dumps(report["failures"]))
         is_correct = report["balances_correct"] and not report["wrong_answer_count"]
         if not is_correct or (report["validator_verdict"] == "invalid" and not cluster.expect_violation):
             history.report_violation("bench", json.dumps(report))
@@ -80,20 +87,20 @@ def check_records(cluster, seed, bench_reports):
 
 
 def check_stored_files(cluster, injector, seed):
-    """Stops the cluster, and audits an unedited data directory against receipts, or else an archive."""
+    """Stops the cluster, and audits each unedited data directory against receipts, and each archive."""
     assert cluster.get_pid("validator"), cluster.read_log("validator")[-8000:]
     if not injector.adversary_names:
         injector.check_live_verdict()
     names = sorted({replica.name for replica in injector.workload.replicas} - injector.edited_names)
-    archive = cluster.directory / "archives/first"
-    sources = [archive]
-    if names:
-        receipts_directory = cluster.directory / "receipts"
-        save_receipts(cluster.directory / "clients.record", receipts_directory, seed)
-        data_directory = cluster.directory / "data" / names[0]
-        sources = [data_directory, "--archive", archive, "--receipts", receipts_directory]
+    archives = [cluster.directory / "archives" / name for name in ("first", "second")]
+    receipts_directory = cluster.directory / "receipts"
+    save_receipts(cluster.directory / "clients.record", receipts_directory, seed)
     cluster.stop_all()
-    run_lemark("audit", "--genesis", cluster.genesis_path, *sources, timeout=None)
+    options = ("--archive", archives[0], "--receipts", receipts_directory)
+    audits = [(cluster.directory / "data" / name, *options) for name in names] + list(zip(archives))
+    command = ("audit", "--genesis", cluster.genesis_path)
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(lambda sources: run_lemark(*command, *sources, timeout=None), audits))
 
 
 def check_traces(cluster, injector):
@@ -108,19 +115,31 @@ def check_traces(cluster, injector):
     assert injector.attempted_attacks or not injector.adversary_names, "the adversary attempted no attack"
 
 
+def wait_for_replay_flags(cluster):
+    """Below format version 3, two replicas may both omit is_replay."""
+    for name in cluster.get_replica_names():
+        wait_until(lambda: cluster.get_metric(name, "lemark_format_version") >= 3, f"{name} has version 3")
+
+
 def run_faults(cluster, fault_names, options):
     """Starts `cluster`, and returns the checker's report. The caller's tear_down validates the traces."""
     seed = options.seed
-    start_cluster(cluster, options.rate, options.peer_timeout_ms)
+    stream_members = STREAM_MEMBERS if options.overlaps_faults else ()
+    start_cluster(cluster, options.rate, options.peer_timeout_ms, len(MEMBER_NAMES) + len(stream_members))
     with ExitStack() as stack:
         network, recorder = Network(), Recorder(cluster.directory / "clients.record")
         stack.callback(network.stop_process)
         stack.callback(recorder.close_file)
-        injector = FaultInjector(cluster, network, recorder, seed, options.max_hold_seconds)
+        injector_type = OverlapInjector if options.overlaps_faults else FaultInjector
+        injector = injector_type(cluster, network, recorder, seed, options.max_hold_seconds)
         injector.route_through_proxies()
         workload = injector.workload = Workload(cluster, recorder, seed)
         stack.callback(workload.stop_clients)
         workload.wait_for_commit()
+        if stream_members:
+            wait_for_replay_flags(cluster)
+            stream_load = StreamLoad(cluster, workload.replicas, recorder, seed)
+            stack.callback(stream_load.close_streams)
 
         bench_load = BenchLoad(cluster, options.rate, options.duration, options.max_recorded_count)
         stack.callback(bench_load.kill_processes)
@@ -132,13 +151,17 @@ def run_faults(cluster, fault_names, options):
         injector.log_action("wait for the load to end")
         bench_reports = bench_load.collect_reports()
         workload.wait_for_commit()
+        if stream_members:
+            stream_load.wait_for_answers()
         workload.resolve_transfers()
         cluster.wait_until_healthy()
         injector.log_action("read the final state")
-        read_final_state(cluster, recorder, workload, [*MEMBERS, *RECORDED_MEMBERS], seed)
+        read_final_state(cluster, recorder, workload, [*MEMBERS, *RECORDED_MEMBERS, *stream_members], seed)
         recorder.close_file()
         injector.log_action("check the records")
-        report = check_records(cluster, seed, bench_reports)
+        report = check_records(cluster, seed, bench_reports, options.allows_misses)
+    if options.overlaps_faults:
+        report["restored_page_counts"] = injector.restored_page_counts
     if report["valid"]:
         injector.log_action("audit the ledger")
         check_stored_files(cluster, injector, seed)
@@ -171,6 +194,10 @@ def main():
     )
     parser.add_argument("--adversary", action="store_true", help="add the fault bad_replica")
     parser.add_argument(
+        "--overlap", action="store_true", help=f"run these faults instead: {', '.join(OVERLAP_FAULT_NAMES)}"
+    )
+    parser.add_argument("--allow-misses", action="store_true", help="accept unanswered requests of the bench")
+    parser.add_argument(
         "--recorded-count",
         type=int,
         default=DEFAULT_RECORDED_COUNT,
@@ -181,6 +208,8 @@ def main():
     )
     options = parser.parse_args()
     fault_names = [*options.faults, "bad_replica"] if options.adversary else options.faults
+    if options.overlap:
+        fault_names = OVERLAP_FAULT_NAMES
     run_options = RunOptions(
         options.seed,
         options.rate,
@@ -188,6 +217,8 @@ def main():
         options.hold,
         options.recorded_count,
         options.peer_timeout_ms,
+        options.overlap,
+        options.allow_misses,
     )
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="faults-")))
     print(f"The cluster is in {cluster.directory}, which is kept if the run fails", flush=True)

@@ -10,15 +10,7 @@ from fault.history import History
 from fault.planted_bugs import PLANTED_BUGS
 from fault.recording_client import load_verifier
 from fault.runner import RunOptions, run_faults
-from support.cluster import Cluster
 from support.programs import SOURCE_DIRECTORY
-
-
-@pytest.fixture
-def new_cluster(tmp_path_factory):
-    cluster = Cluster(tmp_path_factory.mktemp("cluster"))
-    yield cluster
-    cluster.tear_down()
 
 
 def check_faults(cluster, fault_names, seed):
