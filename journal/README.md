@@ -108,6 +108,8 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [lost-trace-verdict](lost-trace-verdict.md) | The verdict after a lost tail |
 | [bounded-tails](bounded-tails.md) | A power loss that keeps the verdict |
 | [violation-attribution](violation-attribution.md) | Which replica a violation is charged to |
+| [overlapping-faults](overlapping-faults.md) | Overlapping faults, a power loss of real processes, and ThreadSanitizer's suppressions |
+| [relaxed-tests](relaxed-tests.md) | The strict forms of six relaxed tests |
 | [changed-tests](changed-tests.md) | Independent checks of the tests that fixes have changed |
 | [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 
