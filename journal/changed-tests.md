@@ -42,8 +42,6 @@ An independent tester (a model) ran the tests of the first two rows four times o
 
 The tester also read the changes of the specification. `mark_late_candidacy` accepts nothing that was refused before.
 
-The tester also read the changes of the specification. `mark_late_candidacy` accepts nothing that was refused before. `answer_status` is looser: after a recovery it accepts `INVALID` for any held checkpoint at or before `resume_index`, even one that stays committed.
-
 ## Every changed file of the fault tests, from 449eaa9 to c1470e7
 
 A reader (a model) who wrote none of them read each changed or removed line. Nothing in `tests/fault` had changed.
