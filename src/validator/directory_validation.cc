@@ -58,15 +58,13 @@ FileNumbers list_first_file_numbers(const std::filesystem::path& directory) {
   return numbers;
 }
 
-// Whether a replica that has pruned or started its trace during the validation can explain the report.
-bool may_have_missed_files(const ValidationReport& report, const FileNumbers& before,
+// Whether the report rejects a trace whose replica has started or pruned it during the validation.
+bool rejects_changed_trace(const ValidationReport& report, const FileNumbers& before,
                            const FileNumbers& after) {
-  return std::ranges::any_of(after, [&](const auto& entry) {
-    if (!before.contains(entry.first)) return !report.is_valid();
-    return before.at(entry.first) != entry.second &&
-           std::ranges::any_of(report.violations, [&](const Violation& violation) {
-             return violation.replica == entry.first && !violation.record;
-           });
+  return std::ranges::any_of(report.violations, [&](const Violation& violation) {
+    const ReplicaId replica = violation.charged_replica;
+    if (!after.contains(replica)) return false;
+    return !before.contains(replica) || (!violation.record && before.at(replica) != after.at(replica));
   });
 }
 
@@ -329,17 +327,17 @@ std::map<ReplicaId, std::filesystem::path> find_trace_directories(const std::fil
 DirectoryValidation validate_trace_directory(const DirectoryValidationOptions& options) {
   DirectoryValidation result;
   for (int attempt = 1;; ++attempt) {
-    const auto first_file_numbers = list_first_file_numbers(options.directory);
+    const FileNumbers before = list_first_file_numbers(options.directory);
     result = DirectoryValidator(options).run_validation();
-    if (!may_have_missed_files(result.report, first_file_numbers, list_first_file_numbers(options.directory)))
-      break;
-    if (attempt == max_attempt_count) {
-      throw_error(
-          ErrorCode::unavailable,
-          "the replicas pruned segments in {} before they were read, in each of {} attempts; validate "
-          "the output of lemark incident collect",
-          options.directory.string(), max_attempt_count);
-    }
+    const FileNumbers after = list_first_file_numbers(options.directory);
+    if (result.report.is_valid() || before == after) break;
+    // Running replicas may have pruned segments before they were read, or a new one has joined.
+    if (attempt < max_attempt_count) continue;
+    if (!rejects_changed_trace(result.report, before, after)) break;
+    throw_error(ErrorCode::unavailable,
+                "the replicas pruned segments in {} before they were read, in each of {} attempts; validate "
+                "the output of lemark incident collect",
+                options.directory.string(), max_attempt_count);
   }
   if (result.report.event_count == 0 && result.report.violations.empty()) {
     throw_error(ErrorCode::not_found, "the traces in {} hold no event", options.directory.string());

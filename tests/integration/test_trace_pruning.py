@@ -1,8 +1,12 @@
 """A permit tells the segments that a replica has pruned from those that its host has removed."""
 
+import json
+import os
 import shutil
+import signal
+import subprocess
 
-from support.programs import run_lemark, wait_until
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, wait_until
 from support.traces import fetch_final_status, fetch_status, list_charges, list_segments, run_validator
 
 CHECKPOINT_OPTIONS = ("--checkpoint-interval", "0.2")
@@ -65,6 +69,27 @@ def test_removal_beyond_the_permit_or_with_an_edited_one_is_charged(start_cluste
     permit[32:40] = b"\xff" * 8
     (traces / "r0/pruning-permit").write_bytes(permit)
     assert [name for name, _ in list_charges(cluster.validate_traces())] == ["r0"]
+
+
+def test_offline_validation_starts_again_if_a_replica_prunes_meanwhile(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"trace_retention_bytes": 0})
+    traces, log_path = cluster.directory / "traces", tmp_path / "strace.log"
+    cluster.stop_replica("validator")
+    log_path.touch()
+    # The validation stops after it has found nothing pruned, and before it opens a segment.
+    command = ["strace", "--follow-forks", "--output", log_path, "--trace-path", traces / "r0/pruning-permit"]
+    command += ["--trace=openat", "--inject=openat:signal=STOP:when=1"]
+    command += [BIN_DIRECTORY / "lemark", "trace", "validate", traces, "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as validation:
+        try:
+            wait_until(lambda: "stopped by SIGSTOP" in log_path.read_text(), "the validation stops")
+            with run_validator(cluster, traces / "validator", *CHECKPOINT_OPTIONS):
+                restart_and_prune(cluster, "r0")
+                cluster.stop_all()
+        finally:
+            os.killpg(validation.pid, signal.SIGCONT)
+        report = json.loads(validation.communicate(timeout=TIMEOUT_SECONDS)[0])
+    assert report["verdict"] == "valid", report
 
 
 def test_pruning_continues_after_a_violation_and_keeps_its_evidence(start_cluster, tmp_path):
