@@ -9,6 +9,10 @@ from support.history import submit_history
 from support.raw_client import RawClient
 from support.recovery import back_up_replica, recover_ledger
 from support.recovery_terms import prepare_until
+from support.traces import record_read_events
+
+# pruning_period_steps of ReplicaChecker
+PRUNING_PERIOD_STEPS = 1 << 14
 
 
 def test_replicas_answer_invalid_for_the_first_discarded_id(cluster, tmp_path):
@@ -22,6 +26,23 @@ def test_replicas_answer_invalid_for_the_first_discarded_id(cluster, tmp_path):
     client = RawClient(cluster, "r3", "bank01", history_path=cluster.directory / "history.txt")
     call = client.start_call("GetStatus", transaction_id=ledger_pb2.TransactionId(term=term, index=index))
     assert call.result().status == ledger_pb2.GetStatusResponse.INVALID
+
+
+def test_resume_ids_of_two_recoveries_are_invalid_after_the_step_checker_has_pruned_them(cluster, tmp_path):
+    resume_ids = []
+    for source, names in [("r0", ["r3", "r4", "r5"]), ("r3", ["r6", "r7", "r8"])]:
+        kept = submit_history(cluster.connect_client("bank01"), source, batch_count=1)
+        backup = back_up_replica(cluster, source, tmp_path / source, kept[-1][1].index)
+        cluster.stop_all()
+        output = recover_ledger(cluster, [backup], names).stdout
+        term, index = map(int, re.search(r"after checkpoint (\d+)\.(\d+)", output).groups())
+        resume_ids.append(ledger_pb2.TransactionId(term=term, index=index))
+    submit_history(cluster.connect_client("bank01"), "last", batch_count=1)
+    record_read_events(cluster, "r6", 2 * PRUNING_PERIOD_STEPS)
+    client = RawClient(cluster, "r6", "bank01", history_path=cluster.directory / "history.txt")
+    for resume_id in resume_ids:
+        call = client.start_call("GetStatus", transaction_id=resume_id)
+        assert call.exception() is None and call.result().status == ledger_pb2.GetStatusResponse.INVALID
 
 
 def test_ids_of_a_discarded_recovery_are_invalid(cluster, tmp_path):
