@@ -94,6 +94,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 |---|---|
 | [bugs-found](bugs-found.md) | Bugs, and what found each |
 | [leads-of-clients](leads-of-clients.md) | Leads about the clients, and what became of each |
+| [leads-on-verdicts](leads-on-verdicts.md) | Leads about traces, verdicts and health, and what became of each |
 | [simulation](simulation.md) | The simulator and mutants |
 | [fault-suite](fault-suite.md) | The black-box fault suite |
 | [bad-replica](bad-replica.md) | Testing against a replica that misuses its key |
