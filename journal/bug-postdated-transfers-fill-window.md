@@ -12,5 +12,5 @@
 
 **Test.** tests/integration/test_postdated_transfers.py.
 
-**Open in Python.** Later calls wait for a transfer that becomes valid within the timeout. Separating it is one line, and was not done: a debit could then overtake that funding and be rejected for good, which is worse than the delay.
-tests/known_issues/test_python_postdated_order.py shows it.
+**In Python,** later calls waited for a transfer that becomes valid within the timeout, since a debit must not overtake its funding. Only a transfer that opens or credits one of the member's own accounts can fund another.
+Any other has a submitter of its own, apart from those that stay in the future. Test: tests/integration/test_python_postdated_order.py.

@@ -7,6 +7,7 @@ import pytest
 from lemark import Transfer
 from support.gateway import Gateway
 from support.governance import run_transfer
+from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
 from support.messages import (
     DUPLICATE,
     POSSIBLE_DUPLICATE,
@@ -173,3 +174,31 @@ def test_no_interface_of_the_command_reuses_the_reference_of_a_marker(start_clus
         str(gateway.send_request("POST", "/v1/transfers", {**transfer, "created_at": time})),
     ):
         assert "is reserved" in message
+
+
+def test_flagged_resend_finds_a_recorded_payment_beyond_the_limit_of_candidates(sender, cluster):
+    uetr, time = generate_uetr(), get_current_time()
+    assert send_payment(sender, "M", uetr, created_at=time - timedelta(days=30)).code == "DT01"
+    original = send_payment(sender, "N")
+    rows = "".join(f"{index},{time.isoformat()},bank01,bank02,1,EUR\n" for index in range(20_001))
+    cluster.run_command("submit", sender.write_file(CSV_HEADER + rows), "--member", "bank01")
+    assert send_payment(sender, "O", uetr, POSSIBLE_DUPLICATE) == original._replace(is_replay=True)
+
+
+def test_archived_marker_is_read_or_else_nothing_is_sent(start_cluster, archives, tmp_path):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    sender, uetr = MessageSender(cluster, tmp_path), generate_uetr()
+    send_payment(sender, "M", uetr, created_at=get_current_time() - timedelta(days=30))
+    submit_history(cluster.connect_client("bank01"), "filler")
+    wait_until_evicted(cluster)
+    wait_until(lambda: not [*cluster.directory.glob(f"data/*/log/{1:020}.log")], "the first logs are removed")
+    paid_minor, other_sender = sender.get_paid_minor(), create_other_sender(sender)
+    path = sender.write_file(format_message("M", [sender.format_transaction(generate_uetr(), "T")]))
+    for archive in archives:
+        archive.rename(archive.with_suffix(".offline"))
+    assert other_sender.submit_path(path, "--timeout", 2)[1] is None
+    for archive in archives:
+        archive.with_suffix(".offline").rename(archive)
+    assert list_codes(other_sender.submit_path(path)[1]) == ["ACSC"]
+    assert send_payment(sender, "M", uetr).is_replay
+    assert sender.get_paid_minor() == paid_minor + 100

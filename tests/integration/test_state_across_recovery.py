@@ -1,5 +1,6 @@
 """What clients saved before a disaster recovery never skips, repeats or reports a revoked transfer."""
 
+import fcntl
 import json
 import re
 import shutil
@@ -270,6 +271,36 @@ def test_file_claims_no_resend_for_other_journals_of_its_directory(start_cluster
     recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
     assert [submit_file(cluster, name)["revoked_count"] for name in ("tuesday", "monday")] == [0, 1]
     assert foreign_path.read_bytes() == foreign_content
+
+
+def test_file_claims_no_resend_of_another_payment_with_its_reference(cluster, tmp_path):
+    def submit_row(creditor):
+        path = tmp_path / "payments.csv"
+        path.write_text(f"{CSV_HEADER}row,{get_current_time().isoformat()},bank01,{creditor},1.00,EUR\n")
+        return cluster.run_command("submit", path, "--member=bank01", "--json")
+
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", pay_bank02(cluster, "kept", 1)[0].index)
+    submit_row("bank02")
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    result = submit_row("bank04")
+    assert json.loads(result.stdout)["revoked_count"] == 0 and "does NOT send" in result.stderr
+
+
+def test_file_does_not_lock_a_journal_without_revoked_transfers(cluster, tmp_path):
+    def submit_row(reference):
+        path = tmp_path / "payments.csv"
+        path.write_text(f"{CSV_HEADER}{reference},{get_current_time().isoformat()},bank01,bank02,1.00,EUR\n")
+        return cluster.run_json("submit", path, "--member=bank01")
+
+    journal_path = submit_row("monday")["receipt_journal"]
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", pay_bank02(cluster, "kept", 1)[0].index)
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    # Unlike a read-only mode, the lock also stops a writer that runs as root.
+    with open(journal_path) as journal:
+        fcntl.flock(journal, fcntl.LOCK_EX)
+        assert submit_row("tuesday")["settled_count"] == 1
 
 
 @pytest.mark.parametrize("lost_payload", [b"", b"lost"])

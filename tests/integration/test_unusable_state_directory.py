@@ -1,12 +1,14 @@
 """A full or damaged state directory stops no command, and lets no resend pay."""
 
 import subprocess
+from datetime import timedelta
 
 import pytest
 
 from support.gateway import Gateway
-from support.governance import run_transfer
-from support.messages import MessageSender, format_message, generate_uetr, list_codes
+from support.governance import apply_change, run_transfer
+from support.messages import MessageSender, create_other_host, format_message, generate_uetr, list_codes
+from support.payments import get_current_time
 
 
 @pytest.fixture
@@ -65,3 +67,21 @@ def test_commands_continue_if_the_database_fails_after_opening(cluster, state_di
     assert send_payment("M", generate_uetr()) + send_payment("N", resend_uetr, gateway) == ["ACSC replay"] * 2
     assert gateway.send_request("GET", f"/v1/transfers/{resend_uetr}")[1]["status"] == "committed"
     assert sender.get_paid_minor() == 300
+
+
+@pytest.mark.parametrize("fault", ["full"])
+def test_binding_without_a_marker_yields_to_a_marker_in_memory_too(cluster, state_directory, tmp_path):
+    sender, other_sender = (MessageSender(host, tmp_path) for host in (cluster, create_other_host(cluster)))
+    transactions = [sender.format_transaction(generate_uetr(), "T") for _ in range(3)]
+    texts = [format_message("M", [transaction]) for transaction in transactions]
+    apply_change(cluster, "--suspend-member", "bank01")
+    for text in texts[:2]:
+        assert sender.submit_path(sender.write_file(text))[0].returncode == 1
+    apply_change(cluster, "--resume-member", "bank01")
+    other_sender.send_text(
+        format_message("M", transactions[2:], created_at=get_current_time() - timedelta(days=30))
+    )
+    with pytest.raises(OSError):
+        (state_directory / "filler").write_bytes(bytes(2 << 20))
+    statuses = sender.send_text(texts[1]) + other_sender.send_text(texts[2])
+    assert list_codes(statuses) == ["ACSC", "ACSC replay"]

@@ -37,7 +37,7 @@ from .verifier import Verifier
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _WATCH_WAIT_MS = 1000
 # The ledger refuses a batch, retryably, while a created_at in it is further ahead than this.
-_MAX_CLOCK_SKEW_SECONDS = 5.0
+_MAX_CLOCK_SKEW = timedelta(seconds=5)
 # Keeps the sum of the current time and any `timeout`, such as math.inf, within the range of datetime.
 _MAX_POSTDATED_SECONDS = 1e9
 
@@ -63,11 +63,12 @@ class Client:
         self._process_id = os.getpid()
         self._create_submitter = partial(Submitter, self._connections, name, key, timeout)
         self._submitter = self._create_submitter()
-        self._postdated_submitter: Submitter | None = None
+        # By whether their transfers become valid within the timeout.
+        self._postdated_submitters: dict[bool, Submitter] = {}
+        # Until then, a postdated transfer in `_submitter` can fund later ones.
+        self._funding_time = datetime.min.replace(tzinfo=timezone.utc)
         self._postdated_lock = threading.Lock()
-        self._postdated_interval = timedelta(
-            seconds=min(_MAX_POSTDATED_SECONDS, timeout + _MAX_CLOCK_SKEW_SECONDS)
-        )
+        self._postdated_interval = timedelta(seconds=min(_MAX_POSTDATED_SECONDS, timeout)) + _MAX_CLOCK_SKEW
         self._lookup_queue = LookupQueue(partial(self._send_async_calls, is_first_attempt=True))
         self._deliver_first_result = self._finish_first_attempt  # Binding a method allocates.
         # These lookups can wait for an archive, so no new transfer waits for them.
@@ -112,8 +113,8 @@ class Client:
         self._connections.close_channels()
         self._submitter.join_workers()
         with self._postdated_lock:
-            postdated_submitter = self._postdated_submitter
-        if postdated_submitter:
+            postdated_submitters = list(self._postdated_submitters.values())
+        for postdated_submitter in postdated_submitters:
             postdated_submitter.join_workers()
         self._lookup_queue.join_worker()
         self._retry_queue.join_worker()
@@ -264,13 +265,26 @@ class Client:
             )
 
     def _select_submitter(self, transfers: list[Transfer]) -> Submitter:
-        """A submitter sends nothing past a refused batch, so postdated transfers have their own."""
-        limit = datetime.now(timezone.utc) + self._postdated_interval
+        """A submitter sends nothing past a refused batch, so postdated transfers have their own.
+
+        One that becomes valid within the timeout keeps its position if it opens or credits an account of this
+        member, or follows such a transfer, since a debit that overtakes its funding is rejected for good.
+        """
+        now = datetime.now(timezone.utc)
+        limit = now + _MAX_CLOCK_SKEW
         if not any(item.created_at and item.created_at > limit for item in transfers):
             return self._submitter
+        created_at = max(item.created_at for item in transfers if item.created_at)
+        becomes_valid = created_at <= now + self._postdated_interval
+        is_funding = any(item.creditor_account.partition("/")[0] in ("", self.name) for item in transfers)
         with self._postdated_lock:
-            self._postdated_submitter = self._postdated_submitter or self._create_submitter()
-            return self._postdated_submitter
+            if becomes_valid and is_funding:
+                self._funding_time = max(self._funding_time, created_at)
+            if becomes_valid and now < self._funding_time:
+                return self._submitter
+            if becomes_valid not in self._postdated_submitters:
+                self._postdated_submitters[becomes_valid] = self._create_submitter()
+            return self._postdated_submitters[becomes_valid]
 
     def _start_directly(
         self,

@@ -330,13 +330,13 @@ class Connections:
         return error if self.confirm_denial(configuration_number) else UnavailableError(error.details())
 
     def confirm_denial(self, configuration_number: int) -> bool:
-        """True if a majority answers, and no replica reports a configuration after `configuration_number`."""
+        """True if most voters answer, and no replica reports a configuration after `configuration_number`."""
         answer_count = 0
-        for _, call, _ in self._poll_replicas(_INITIAL_ATTEMPT_SECONDS):
+        for replica, call, _ in self._poll_replicas(_INITIAL_ATTEMPT_SECONDS):
             if self.verifier.configuration.number > configuration_number:
                 return False
-            answer_count += call.code() == grpc.StatusCode.OK or _is_denial(call)
-        return 2 * answer_count > len(self.verifier.configuration.replicas)
+            answer_count += replica.is_voter and (call.code() == grpc.StatusCode.OK or _is_denial(call))
+        return 2 * answer_count > sum(replica.is_voter for replica in self.verifier.configuration.replicas)
 
     def verify_range(self, source: Replica, message: ledger_pb2.ReceiptRange) -> list[Receipt]:
         """Verifies the receipts that the replica `source` returned."""

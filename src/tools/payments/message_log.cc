@@ -250,6 +250,7 @@ void MessageLog::store_markers(const std::vector<Marker>& markers) {
       const ByteView records = to_byte_view(payload).subspan(payload.empty() ? 0 : 1);
       const std::vector<PaymentRecord> committed_records = decode_records(records);
       if (!remove_published_records(message_key, records)) {
+        connection_.execute_sql("DELETE FROM bindings WHERE message_key = ? AND is_copy", message_key);
         discard_records(message_key, committed_records);
         for (const PaymentRecord& record : committed_records)
           sent_messages_.insert_record(connection_, record, true);

@@ -208,6 +208,7 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
   const std::vector<std::optional<LogIndex>> own_indexes = find_entry_indexes(references);
   references.clear();
   std::vector<LogIndex> candidate_indexes;
+  std::vector<std::string> recorded_references;
   for (size_t offset = 0; offset < instructions.size(); ++offset) {
     const TransferRequest& transfer = instructions[offset]->transfer;
     if (own_indexes[offset]) {
@@ -224,6 +225,8 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
     std::vector<LogIndex>& indexes =
         accounts_[transfer.currency]
             .unread_indexes[compute_candidate_key(*configuration_, transfer.get_view())];
+    if (indexes.size() > max_candidate_count || !accounts_[transfer.currency].is_complete)
+      list_recorded_originals(transfer, recorded_references);
     if (indexes.size() > max_candidate_count) continue;
     candidate_indexes.insert(candidate_indexes.end(), indexes.begin(), indexes.end());
     indexes.clear();
@@ -233,6 +236,25 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
   }
   std::ranges::move(read_payments(candidate_indexes), std::back_inserter(unstored_payments_));
   store_payments();
+  import_entries(std::move(recorded_references));
+}
+
+// The feed has supplied every payment without a record, so these complete a search that has reached a limit.
+void OriginalSearch::list_recorded_originals(const TransferRequest& resend,
+                                             std::vector<std::string>& references) {
+  const PaymentIdentity identity = compute_payment_identity(resend);
+  const std::pair<std::string_view, int64_t> searches[] = {
+      {"value_key = ?", identity.value_key},
+      {"transaction_id_key = ? AND transaction_id_key > 0", identity.transaction_id_key},
+      {"instruction_key = ?", identity.instruction_key}};
+  for (const auto& search : searches) {
+    if (!listed_keys_.insert(search).second) continue;
+    for (SqliteRows rows = connection_.execute_sql(
+             fmt::format("SELECT DISTINCT reference FROM payments WHERE {} AND NOT is_settled", search.first),
+             search.second);
+         rows.has_row(); rows.read_next_row())
+      references.push_back(rows.get_string(0));
+  }
 }
 
 bool OriginalSearch::is_complete(const TransferRequest& transfer) const {

@@ -54,6 +54,9 @@ class OriginalSearch {
   void index_version_1_chunks(int64_t message_key);
   void import_version_1_records(const Instructions& instructions);
   void import_flagged_originals(const Instructions& instructions);
+  // Appends the references of the unsettled records that a rule of MessageMatcher can link to `resend`,
+  // unless an earlier call has listed them.
+  void list_recorded_originals(const TransferRequest& resend, std::vector<std::string>& references);
   // Reads the entries of all references that version 1 has for the message.
   void import_message_originals(int64_t message_key);
   // Returns the index of each reference's entry, if it has one.
@@ -74,6 +77,8 @@ class OriginalSearch {
   const std::shared_ptr<const Configuration> configuration_ = client_.get_context().get_configuration();
   std::map<std::string, Account> accounts_;  // By currency.
   std::set<int64_t> imported_message_keys_;
+  std::set<std::pair<std::string_view, int64_t>>
+      listed_keys_;  // Of list_recorded_originals, with their conditions.
   std::vector<Payment> unstored_payments_;
 };
 

@@ -44,7 +44,9 @@ constexpr const char* schema = R"(
       ON payments(instruction_key, (transaction_id_key > 0), message_key);
   CREATE TABLE IF NOT EXISTS bindings(account BLOB, reference BLOB, ledger_reference BLOB, is_certain INTEGER,
       payload_key INTEGER, may_execute INTEGER, value_key INTEGER, date_key INTEGER, creditor_key INTEGER,
-      instructed_agent_key INTEGER, message_key INTEGER, PRIMARY KEY(account, reference)) WITHOUT ROWID;
+      instructed_agent_key INTEGER, message_key INTEGER, is_copy INTEGER,
+      PRIMARY KEY(account, reference)) WITHOUT ROWID;
+  CREATE INDEX IF NOT EXISTS copied_bindings ON bindings(message_key) WHERE is_copy;
   CREATE INDEX IF NOT EXISTS bindings_by_ledger_reference ON bindings(account, ledger_reference);
   CREATE TABLE IF NOT EXISTS unpublished(record_id INTEGER PRIMARY KEY AUTOINCREMENT, message_key INTEGER,
       record BLOB, has_new_binding INTEGER, has_new_payment INTEGER, is_revoked INTEGER);
@@ -128,7 +130,11 @@ void SentMessages::copy_bindings(std::string source_path) {
       connection->execute_sql("ATTACH CAST(? AS TEXT) AS source", uri + option);
       connection->execute_script(
           "INSERT OR IGNORE INTO aliases SELECT * FROM source.aliases; "
-          "INSERT OR IGNORE INTO bindings SELECT * FROM source.bindings");
+          "INSERT OR IGNORE INTO bindings SELECT account, reference, ledger_reference, is_certain, "
+          "payload_key, 0, "
+          "value_key, date_key, creditor_key, instructed_agent_key, message_key, 1 FROM source.bindings "
+          "WHERE "
+          "message_key NOT IN (SELECT message_key FROM main.messages WHERE marker_count > 0)");
     });
     describe_failure([&] { connection->execute_script("DETACH source"); });
   }
@@ -293,10 +299,11 @@ SentMessages::Insertions SentMessages::insert_record(SqliteConnection& connectio
   Insertions insertions;
   PaymentIdentity identity = record.identity;
   if (record.reference != record.ledger_reference) {
-    connection.execute_sql("INSERT OR IGNORE INTO bindings VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", member_,
-                           normalize_reference(record.reference), record.ledger_reference, record.is_certain,
-                           record.payload_key, record.may_execute, identity.value_key, identity.date_key,
-                           identity.creditor_key, identity.instructed_agent_key, identity.message_key);
+    connection.execute_sql("INSERT OR IGNORE INTO bindings VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0)",
+                           member_, normalize_reference(record.reference), record.ledger_reference,
+                           record.is_certain, record.payload_key, record.may_execute, identity.value_key,
+                           identity.date_key, identity.creditor_key, identity.instructed_agent_key,
+                           identity.message_key);
     insertions.has_new_binding = connection.get_change_count() > 0;
   }
   if (!record.keeps_values) identity.value_key = identity.date_key = 0;

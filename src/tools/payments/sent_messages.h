@@ -92,6 +92,7 @@ class SentMessages {
   SentMessages* get_fallback();
   void create_schema();
   void open_memory_database(std::string source_path, const Error& error);
+  // The ledger may have no marker of a copy, so it cannot execute, and any marker of its message replaces it.
   void copy_bindings(std::string source_path);
   // Returns false if the payment has a row already.
   bool insert_payment(SqliteConnection& connection, std::string_view reference,

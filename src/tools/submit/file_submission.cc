@@ -8,6 +8,7 @@
 #include "common/codec.h"
 #include "common/file.h"
 #include "common/text.h"
+#include "io/file_system.h"
 #include "receipt/recovery.h"
 #include "tools/common/progress_line.h"
 #include "tools/payments/instruction_binder.h"
@@ -49,7 +50,9 @@ class ResultWriter {
     text_.clear();
     count_outcome(instruction.transfer.reference, answer);
     if (const auto& receipt = answer.receipt; receipt && !summary_.receipt_directory.empty()) {
-      BufferedFile file(summary_.receipt_directory / format_receipt_file_name(receipt->get_transfer()), "we");
+      BufferedFile file(receipt_paths_.emplace_back(summary_.receipt_directory /
+                                                    format_receipt_file_name(receipt->get_transfer())),
+                        "we");
       file.write_bytes(to_byte_view(receipt_formatter_.format_receipt(*receipt)));
       file.flush_buffer();
     }
@@ -59,7 +62,10 @@ class ResultWriter {
     }
   }
 
+  // The report says that the results are complete, so the receipt files become durable first.
   void finish_report() {
+    for (const std::filesystem::path& path : receipt_paths_) BufferedFile(path, "ae").sync_data();
+    if (!receipt_paths_.empty()) get_posix_file_system().sync_directory(summary_.receipt_directory);
     report_writer_.append_footer(text_);
     report_file_.write_text(text_);
     report_file_.publish_file();
@@ -87,6 +93,7 @@ class ResultWriter {
   ProgressLine progress_;
   std::string text_;
   size_t result_count_ = 0;
+  std::vector<std::filesystem::path> receipt_paths_;
 };
 
 // Identifies the ledger and the member, so that a journal is never resumed for another one.
@@ -131,18 +138,28 @@ size_t withdraw_revoked_receipts(ReceiptJournal& journal, const std::filesystem:
   return revoked_count;
 }
 
-// Returns the normalized references of `revoked_references` that the file of `spool` lacks.
-std::set<std::string> list_unsent_references(const std::set<std::string>& revoked_references,
-                                             InstructionSpool& spool, SentMessages& sent_messages) {
-  std::set<std::string> references = revoked_references;
+// The normalized reference of a transfer, and a hash of the money that it moves.
+using PaymentKey = std::pair<std::string, int64_t>;
+
+// `Fields` is TransferRequest or TransferFields.
+template <typename Fields>
+PaymentKey create_payment_key(std::string_view reference, const Fields& fields) {
+  return {normalize_reference(reference),
+          compute_stable_key(fields.debtor_account, fields.creditor_account, fields.currency,
+                             std::to_string(fields.amount_minor))};
+}
+
+// Returns those of `payments` that the file of `spool` lacks.
+std::set<PaymentKey> list_unsent_payments(std::set<PaymentKey> payments, InstructionSpool& spool,
+                                          SentMessages& sent_messages) {
   spool.rewind_spool();
-  for (size_t index = 0; index < spool.get_instruction_count() && !references.empty(); ++index) {
-    const std::string reference = spool.read_instruction().transfer.reference;
-    if (references.erase(normalize_reference(reference)) > 0) continue;
-    if (const auto binding = sent_messages.find_binding(reference))
-      references.erase(normalize_reference(binding->ledger_reference));
+  for (size_t index = 0; index < spool.get_instruction_count() && !payments.empty(); ++index) {
+    const TransferRequest transfer = spool.read_instruction().transfer;
+    if (payments.erase(create_payment_key(transfer.reference, transfer)) > 0) continue;
+    if (const auto binding = sent_messages.find_binding(transfer.reference))
+      payments.erase(create_payment_key(binding->ledger_reference, transfer));
   }
-  return references;
+  return payments;
 }
 
 // A journal's name depends on the member's key and the file's content, so an earlier run can have another
@@ -162,20 +179,20 @@ size_t withdraw_from_other_journals(const std::filesystem::path& own_path, Clien
   for (const std::filesystem::path& path : paths) {
     ReceiptJournal saved_journal(path, ReceiptJournal::Access::read_only, context);
     if (saved_journal.has_foreign_certificate()) continue;
-    std::set<std::string> references;
+    std::set<PaymentKey> payments;
     saved_journal.visit_revoked_entries([&](const Leaf& leaf) {
       const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
       if (fields.member == sent_messages.get_member())
-        references.insert(normalize_reference(fields.reference));
+        payments.insert(create_payment_key(fields.reference, fields));
     });
-    if (references.empty()) continue;
-    const std::set<std::string> unsent_references = list_unsent_references(references, spool, sent_messages);
-    total_count += references.size() - unsent_references.size();
-    if (!unsent_references.empty()) {
+    if (payments.empty()) continue;
+    const std::set<PaymentKey> unsent_payments = list_unsent_payments(payments, spool, sent_messages);
+    total_count += payments.size() - unsent_payments.size();
+    if (!unsent_payments.empty()) {
       fmt::print(stderr,
                  "warning: a disaster recovery revoked {} transfers of {} that this run does NOT send, such "
                  "as {}; submit their file again\n",
-                 unsent_references.size(), path.string(), quote_text(*unsent_references.begin()));
+                 unsent_payments.size(), path.string(), quote_text(unsent_payments.begin()->first));
       continue;
     }
     ReceiptJournal journal(path, ReceiptJournal::Access::read_write, context);

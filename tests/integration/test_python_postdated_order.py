@@ -1,0 +1,31 @@
+"""A Python client's later transfers wait for a postdated one only if it can fund them."""
+
+from datetime import timedelta
+
+from lemark import Transfer
+from support.payments import get_current_time
+
+
+def test_transfer_that_is_seconds_ahead_delays_no_other(shared_cluster):
+    client, now = shared_cluster.connect_client("bank01"), get_current_time()
+    postdated = client.submit_transfer_async(
+        Transfer("seconds ahead", "bank01", "bank02", 1, "EUR", now + timedelta(seconds=15))
+    )
+    # The postdated transfer leaves in a batch of its own during these round trips.
+    for _ in range(20):
+        client.get_balance("bank01", "EUR")
+    current = client.submit_transfer(Transfer("current", "bank01", "bank02", 1, "EUR", now))
+    assert current.receipt.index < postdated.result().receipt.index
+
+
+def test_debits_use_the_submitter_of_their_postdated_funding(shared_cluster):
+    client, now = shared_cluster.connect_client("bank01"), get_current_time()
+
+    def select_submitter(debtor, creditor, lead_seconds):
+        created_at = now + timedelta(seconds=lead_seconds)
+        return client._select_submitter([Transfer("unsent", debtor, creditor, 1, "EUR", created_at)])
+
+    submitter = select_submitter("bank01/funded", "bank02", 0)
+    assert select_submitter("bank01", "bank02", 60) is not submitter
+    assert select_submitter("bank01", "bank01/funded", 90) is submitter
+    assert select_submitter("bank01/funded", "bank02", 60) is submitter
