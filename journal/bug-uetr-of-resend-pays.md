@@ -7,7 +7,7 @@ or under a new `MsgId`, wherever the state directory had not read that marker: o
 
 **Cause.** Markers are found by `MsgId`. The ledger had nothing under the UETR.
 
-**Fix.** Before a resend is answered with `ACSC` or AM05, an alias entry uses up its reference (`alias_entry.h`). The ledger then refuses it to every client, at any age.
+**Fix.** Before a resend is answered with `ACSC`, AM05 or DT01, an alias entry uses up its reference (`alias_entry.h`). The ledger then refuses it to every client, at any age.
 The payload holds the binding, so `lemark` and the gateway report the original on any host. The entry's outcome equals the answer, because the client libraries report the entry itself.
 
 **Rejected.**
@@ -16,10 +16,11 @@ The payload holds the binding, so `lemark` and the gateway report the original o
 - One kind of entry, written with the marker: the libraries would report a settled payment as rejected, or an unpaid one as settled.
 
 **Cost.** One entry and one commit per resend under another reference, and one payload read per status query of it. New payments cost nothing.
+If an expired resend later settles under its original's reference, the client libraries still report the rejected entry under its own, where they reported `unknown` or `expired`.
 
-**Remains.** A resend that has expired, or whose run was interrupted, has no final outcome to record, and so no alias entry.
+**Remains.** A resend whose run was interrupted has no outcome to record, and so no alias entry.
 `tests/known_issues/test_uetr_of_unanswered_resend.py` shows it.
 
-**Tests.** `test_uetr_of_a_resend_does_not_pay_as_a_transfer_from_another_host`, `test_uetr_of_an_answered_resend_has_that_answer_on_every_host` and
-`test_uetr_that_was_bound_only_in_memory_does_not_pay` in `tests/integration/test_resends_beyond_markers.py`, and the seeded
+**Tests.** `test_uetr_of_a_resend_does_not_pay_as_a_transfer_from_another_host`, `test_uetr_of_an_answered_resend_has_that_answer_on_every_host`,
+`test_uetr_of_an_expired_resend_and_its_original_pay_once`, `test_uetr_that_was_bound_only_in_memory_does_not_pay` in `tests/integration/test_resends_beyond_markers.py`, and the seeded
 `test_each_payment_settles_once_across_interfaces_and_a_reset_of_time`.

@@ -202,3 +202,16 @@ def test_archived_marker_is_read_or_else_nothing_is_sent(start_cluster, archives
     assert list_codes(other_sender.submit_path(path)[1]) == ["ACSC"]
     assert send_payment(sender, "M", uetr).is_replay
     assert sender.get_paid_minor() == paid_minor + 100
+
+
+def test_uetr_of_an_expired_resend_and_its_original_pay_once(sender, cluster):
+    uetrs = [generate_uetr(), generate_uetr()]
+    transactions = [sender.format_transaction(uetr, "T") for uetr in uetrs]
+    expired_time = get_current_time() - timedelta(days=30)
+    for transaction in transactions:
+        sender.send_text(format_message("M", [transaction], created_at=expired_time))
+    run_transfer(create_other_host(cluster), "bank01", "bank02", "--reference", uetrs[1])
+    statuses = create_other_sender(sender).send_text(format_message("M", transactions[1:]))
+    statuses += sender.send_text(format_message("M", transactions[:1]))
+    assert list_codes(statuses) == ["ACSC", "ACSC replay"]
+    assert sender.get_paid_minor() == 100

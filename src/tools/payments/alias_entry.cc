@@ -11,9 +11,9 @@ namespace {
 constexpr std::string_view payload_header = "lemark-alias/1\n";
 constexpr int max_attempt_count = 10;
 
-auto tie_stored_fields(Binding& binding) {
-  return std::tie(binding.ledger_reference, binding.is_certain, binding.payload_key, binding.value_key,
-                  binding.date_key, binding.creditor_key, binding.instructed_agent_key);
+auto tie_stored_fields(Binding& binding, bool& is_expired) {
+  return std::tie(is_expired, binding.ledger_reference, binding.is_certain, binding.payload_key,
+                  binding.value_key, binding.date_key, binding.creditor_key, binding.instructed_agent_key);
 }
 
 struct AliasCall {
@@ -63,21 +63,24 @@ bool may_be_alias_entry(const Receipt& receipt) {
   return fields.amount_minor == 0 && fields.payload_digest != empty_payload_digest;
 }
 
-std::optional<Binding> parse_alias_entry(const SignedTransfer& entry) {
+std::optional<Binding> parse_alias_entry(const SignedTransfer& entry,
+                                         const std::optional<Binding>& stored_binding) {
   if (!may_be_alias_entry(entry.receipt) || !to_string_view(entry.payload).starts_with(payload_header))
     return std::nullopt;
   Binding binding{.may_execute = false};
+  bool is_expired = false;
   ByteReader reader(ByteView(entry.payload).subspan(payload_header.size()));
   const auto read_fields = [&reader](auto&... fields) { reader.read_fields(fields...); };
-  if (!describe_failure([&] { std::apply(read_fields, tie_stored_fields(binding)); }).empty())
+  if (!describe_failure([&] { std::apply(read_fields, tie_stored_fields(binding, is_expired)); }).empty())
     return std::nullopt;
-  return binding;
+  return is_expired && stored_binding ? stored_binding : binding;
 }
 
 std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& resend,
                                                   const InstructionAnswer& answer) {
   const bool is_settled = answer.receipt && answer.receipt->get_transfer().result.outcome == Outcome::settled;
-  if (!is_settled && answer.reason_code != "AM05") return std::nullopt;
+  bool is_expired = answer.is_expired;
+  if (!is_settled && !is_expired && answer.reason_code != "AM05") return std::nullopt;
   TransferRequest alias = resend.transfer;
   const PaymentIdentity identity = compute_payment_identity(alias);
   Binding binding{.ledger_reference = resend.binding.ledger_reference,
@@ -94,11 +97,12 @@ std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& rese
   }
   alias.reference = normalize_reference(alias.reference);
   // The time of the message is executable whenever its payments are, also if this host's clock is ahead.
-  alias.created_at = std::min(alias.created_at, get_current_timestamp());
+  alias.created_at =
+      is_expired ? get_current_timestamp() : std::min(alias.created_at, get_current_timestamp());
   alias.amount_minor = 0;
   const auto encode_binding = [](const auto&... fields) { return encode_fields(fields...); };
   alias.payload = payload_header;
-  alias.payload += to_string_view(std::apply(encode_binding, tie_stored_fields(binding)));
+  alias.payload += to_string_view(std::apply(encode_binding, tie_stored_fields(binding, is_expired)));
   return alias;
 }
 

@@ -12,10 +12,14 @@ namespace lemark {
 // False if the fields exclude an alias entry. Otherwise parse_alias_entry decides.
 bool may_be_alias_entry(const Receipt& receipt);
 
-// Returns nothing for any other entry. The binding never has may_execute.
-std::optional<Binding> parse_alias_entry(const SignedTransfer& entry);
+// Returns nothing for any other entry. Otherwise it returns the entry's binding, without may_execute. But a
+// resend that has only expired can still be sent under its original's reference, so it keeps
+// `stored_binding`.
+std::optional<Binding> parse_alias_entry(const SignedTransfer& entry,
+                                         const std::optional<Binding>& stored_binding = std::nullopt);
 
-// Returns nothing unless `answer` is a settlement or AM05. `resend` must be an ISO 20022 transaction.
+// Returns nothing unless `answer` is a settlement, AM05 or an expiry. `resend` must be an ISO 20022
+// transaction.
 std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& resend,
                                                   const InstructionAnswer& answer);
 

@@ -63,7 +63,7 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
   }
 
   void handle_own_entry(const SignedTransfer& entry) {
-    const std::optional<Binding> binding = parse_alias_entry(entry);
+    const std::optional<Binding> binding = parse_alias_entry(entry, binding_);
     if (!binding) return callback_(own_answer_);
     own_answer_ = {.commit_index = own_answer_.commit_index};
     read_payment_status(*binding);

@@ -133,7 +133,10 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   }
 
   void compare_payloads(const SharedCall& call, const SignedTransfer& original) {
-    if (const std::optional<Binding> binding = parse_alias_entry(original)) {
+    const Binding& stored_binding = call->instruction->binding;
+    const bool is_bound = !has_own_reference(*call->instruction) && !stored_binding.ledger_reference.empty();
+    if (const auto binding =
+            parse_alias_entry(original, is_bound ? std::optional(stored_binding) : std::nullopt)) {
       replace_binding(*call, *binding);
       return follow_binding(call);
     }
