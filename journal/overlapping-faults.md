@@ -14,7 +14,8 @@ The library first treated the trace's anchor as never synced, because that file 
 
 ## Results
 
-The new tests found [a fault of the fake clock](bug-fake-clock-stops-timers.md).
+The new tests found [a fault of the fake clock](bug-fake-clock-stops-timers.md), and [a failed start](bug-damage-in-two-log-files.md).
+A build that skips the log's sync, and one that skips the signer's, each failed the first `quorum_power_loss`.
 
 ## ThreadSanitizer
 

@@ -435,14 +435,23 @@ LogIndex LogStore::get_synced_index() const { return std::max<LogIndex>(state_->
 void LogStore::restart_at(LogIndex next_index) {
   State& state = *state_;
   state.run_mutation([&] {
-    if (!state.active_file) {
+    const auto replay_last_file = [&] {
       state.replay_log(state.log_files.empty() ? next_index : *state.log_files.rbegin(),
                        [](const LogRecord&) { return true; });
-    }
+    };
+    if (!state.active_file) replay_last_file();
     // Without a certificate, what precedes the active file may still be committed history.
     const auto& certificate = state.highest_certificate;
-    state.truncate_from(
-        std::min(next_index, certificate ? certificate->checkpoint.get_tree_size() : state.active_log_file));
+    const LogIndex end_index =
+        std::min(next_index, certificate ? certificate->checkpoint.get_tree_size() : state.active_log_file);
+    try {
+      state.truncate_from(end_index);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::corrupt_data) throw;
+      // The cut is in an older file, which no replay has checked. This one quarantines its damage.
+      replay_last_file();
+      state.truncate_from(end_index);
+    }
     if (state.next_index == next_index) return state.sync_active_file();
     state.start_file(next_index);
     state.synced_end_index = next_index;

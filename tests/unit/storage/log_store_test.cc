@@ -75,6 +75,21 @@ TEST_F(LogStoreTest, KeepsTheRecordsOfAnInterruptedQuarantine) {
   EXPECT_FALSE(file_system_.has_path(get_file_path(1) + ".tmp"));
 }
 
+TEST_F(LogStoreTest, RestartQuarantinesDamageInTheFileThatItTruncates) {
+  append_frames(1, 1, 4);
+  log_->append_record(make_certificate(4));
+  append_frames(1, 5, 10);
+  const auto file = file_system_.open_file(get_file_path(1), OpenMode::read_write);
+  file->write_at(file->get_size() / 2, Bytes(file->get_size() / 4, 0xFF));
+  log_.emplace(file_system_, "/log", small_files);
+  log_->restart_at(15);
+  append_frames(2, 15, 16);
+  EXPECT_THAT(reopen_log(15).frames, ElementsAre(EntryId{2, 15}));
+  EXPECT_EQ(read_first_index(1), 1);
+  EXPECT_ERROR(read_first_index(5), not_found, "5");
+  EXPECT_EQ(file_system_.list_directory("/log/damaged").size(), 1);
+}
+
 TEST_F(LogStoreTest, ReadsEveryIndexBeforeAndAfterRestart) {
   append_frames(1, 1, 40);
   ASSERT_GT(list_log_files(file_system_, "/log").size(), 5);
