@@ -9,6 +9,8 @@ TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query
   TransferPage page{.next_cursor = cursor_codec.encode_index(answer.next_cursor),
                     .is_at_end = answer.next_cursor == answer.commit_index,
                     .cursor_codec = cursor_codec};
+  if (!query.cursor && !answer.ranges.empty())
+    throw_error(ErrorCode::invalid_argument, "a page that starts at the end of the feed has entries");
   LogIndex previous_index = cursor_codec.decode_cursor(query.cursor.value_or(0));
   for (ReceiptRange& unverified : answer.ranges) {
     const auto range = context.verify_receipts(std::move(unverified));

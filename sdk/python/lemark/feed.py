@@ -98,6 +98,8 @@ def read_page(
         receipts = [
             receipt for message in response.receipts for receipt in connections.verify_range(replica, message)
         ]
+        if request.start_at_end and receipts:
+            raise VerificationError("a page that starts at the end of the feed has entries")
         previous_index = request.cursor
         for receipt in receipts:
             transfer = receipt.leaf.body

@@ -48,6 +48,13 @@ TEST_F(TransferPageTest, ForgedProofAndBackwardCursorAreRejected) {
   EXPECT_ERROR(verify_answer(answer), bad_signature, "Merkle proof");
 }
 
+// They would make the pages of correct replicas look incomplete.
+TEST_F(TransferPageTest, EntriesOfAPageWithoutCursorAreRejected) {
+  query_.cursor.reset();
+  EXPECT_TRUE(verify_answer(make_answer({})).is_at_end);
+  EXPECT_ERROR(verify_answer(make_answer({0})), invalid_argument, "starts at the end");
+}
+
 TEST_F(TransferPageTest, PageBeyondLastIndexIsRejected) {
   query_.last_index = receipts_[1].get_index();
   EXPECT_ERROR(verify_answer(make_answer({0, 1})), invalid_argument, "next_cursor");
