@@ -13,13 +13,17 @@ A rebuild runs from the newest segment to the oldest and lacks the term's electi
 Whether a transfer was too old, and which index a retry names, depends on a state that a backfilling replica lacks. So `ResultConfirmation` compares each frame that has a skipped transfer with the peers' copies.
 Two replicas with equal copies accept it. Two copies that agree on other results reject the source. Requiring a majority would stop a backfill while only one replica has the range.
 
-**What remains.** If at most one other peer answers, as among three replicas, an edited retry or `too_old` passes with a warning: each of the two copies is a possible execution, and refusing both would let one host stop every backfill.
-A signature over the results would decide it for new frames only, and changes the checkpoint or the leaves that every verifier reads. That was not built.
+**Among three replicas** one other copy cannot outvote the source, and refusing both would let one host stop every backfill. The first version accepted the source with a warning, on the belief that both copies are possible executions.
+They are not. A retry names an entry that must be the same transfer, and a replica serves only leaves that it has checked against a root. So `RetryClaims` fetches that entry, from the source first, and rejects a source that contradicts itself.
+The retention horizon is the frame's time less a duplicate window, which separates `retry` from `too_old`.
+
+**What remains.** After a change of the window the horizon lies between the shortest and the longest one, and after a reset of ledger time or a recovery it can be closer still. Within that band, and without a third copy, either result passes.
+So does a false original from a replica that forges leaves with its process. A signature over the results would decide both for new frames only, and changes the checkpoint or the leaves that every verifier reads. That was not built.
 A frame's version is not checked either: 1 and 2 differ in their leaves, and execution does not read the difference between 2 and 3. Receipts and balances depend on none of these fields.
 
 **Cost.** One signature check per checkpoint of a rebuilt segment. Chunks with a skipped transfer are fetched twice, and a peer that is down adds up to a tenth to the time of such a backfill.
 
-**Tests.** `tests/adversary/test_backfill.py`. `tests/known_issues/test_altered_skipped_result.py` shows what remains.
+**Tests.** `tests/adversary/test_backfill.py`.
 Their shared setup first waited for the rebuild of entry 1, and timed out in about 1 of 80 runs: the wiped replica had received its first segments by replication, and backfilled the rest.
 It waits for health instead, audits after every wipe, and wipes again until the first segment was requested from the edited replica.
 In 1 of 32 runs the expected failure then passed, since the audit reads a frame from the log if that has it. So a second audit runs without the log's first files.

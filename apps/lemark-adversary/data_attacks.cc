@@ -127,6 +127,12 @@ void edit_retry_index(FrameContent& content) {
   content.results = SharedBytes(encode_results(results));
 }
 
+void edit_retry_to_too_old(FrameContent& content) {
+  std::vector<TransferResult> results = decode_results(content.results.get_view());
+  results.back() = {Disposition::too_old};
+  content.results = SharedBytes(encode_results(results));
+}
+
 void swap_frames(std::vector<LogRecord>& records, ptrdiff_t position) {
   const auto next = std::find_if(records.begin() + position + 1, records.end(), [](const LogRecord& record) {
     return std::holds_alternative<SharedFrame>(record);
@@ -312,6 +318,7 @@ DiskAttacks list_data_attacks() {
           {"edit_skipped_amount", make_skipped_transfer_attack(edit_amount)},
           {"edit_skipped_result", make_skipped_transfer_attack(edit_skipped_result)},
           {"edit_retry_index", make_skipped_transfer_attack(edit_retry_index)},
+          {"edit_retry_to_too_old", make_skipped_transfer_attack(edit_retry_to_too_old)},
           {"drop_frame", make_log_attack([](auto& records, ptrdiff_t position) {
              records.erase(records.begin() + position);
            })},

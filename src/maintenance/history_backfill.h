@@ -30,7 +30,7 @@ class HistoryBackfill : public Component {
         history_indexer_(history_indexer),
         history_exchange_(history_exchange),
         catalog_adopter_(catalog_adopter),
-        result_confirmation_(runtime, history_exchange) {}
+        result_confirmation_(runtime, configurations, history_exchange) {}
 
   // True if every source has failed twice for every range since the last installed segment.
   bool has_exhausted_sources() const { return failed_round_count_ >= 2 * range_count_; }

@@ -16,6 +16,11 @@ def test_edited_index_of_a_retry_is_outvoted(start_cluster):
     assert audit_backfill_after_edit(start_cluster, "edit_retry_index", replica_count=5) == []
 
 
+@pytest.mark.parametrize("attack", ["edit_retry_index", "edit_retry_to_too_old"])
+def test_edited_result_of_a_retry_does_not_spread_among_three_replicas(start_cluster, attack):
+    assert audit_backfill_after_edit(start_cluster, attack) == []
+
+
 def test_host_does_not_confirm_the_edited_segment_that_it_has_uploaded(start_cluster, archives):
     cluster = start_cluster(replicas=5, settings=SMALL_HISTORY | {"snapshot_interval_entry_count": 1000})
     submit_and_edit_history(cluster, "edit_retry_index")

@@ -19,7 +19,12 @@ ATTACKS = json.loads(run_program("lemark-adversary", "list").stdout)["disk"]
 TAIL_ATTACKS = ["edit_trace_tail", "drop_trace_tail"]
 TRACE_ATTACKS = [name for name in ATTACKS if "trace" in name and name not in TAIL_ATTACKS]
 # These need a skipped transfer, which the load of this module lacks.
-SKIPPED_TRANSFER_ATTACKS = ["edit_retry_index", "edit_skipped_amount", "edit_skipped_result"]
+SKIPPED_TRANSFER_ATTACKS = [
+    "edit_retry_index",
+    "edit_retry_to_too_old",
+    "edit_skipped_amount",
+    "edit_skipped_result",
+]
 DATA_ATTACKS = sorted(
     set(ATTACKS) - {*TRACE_ATTACKS, *TAIL_ATTACKS, *SKIPPED_TRANSFER_ATTACKS, "assemble_receipts"}
 )

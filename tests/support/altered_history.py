@@ -29,7 +29,7 @@ def submit_and_edit_history(cluster, attack):
     """Leaves r0 stopped, with an edited log and without segments."""
     client = cluster.connect_client("bank01")
     submit_history(client, "first", batch_count=1)
-    submit_skipped_transfer(cluster, is_retry=attack == "edit_retry_index")
+    submit_skipped_transfer(cluster, is_retry=attack.startswith("edit_retry"))
     for number in range(8):
         client.submit_transfer(Transfer(f"single-{number}", "bank01", "bank02", 1, "EUR"))
     submit_history(client, "old", batch_count=30)
