@@ -44,6 +44,28 @@ Snapshotter::Snapshotter(Runtime& runtime, Ledger& ledger, const Consensus& cons
 
 bool Snapshotter::has_capacity() const { return build_queue_.size() < max_queued_build_count; }
 
+// No leader can attest a snapshot of an earlier configuration.
+uint64_t Snapshotter::count_overdue_snapshots() const {
+  const SnapshotOptions& options = runtime_.options.snapshots;
+  const uint64_t configuration_number = ledger_.get_configuration_state()->configuration.number;
+  uint64_t count = 0;
+  for (const auto& [index, candidate] : candidates_) {
+    const bool is_overdue = !candidate.proof && index > get_certified_index() &&
+                            candidate.configuration_number == configuration_number;
+    count = is_overdue ? count + 1 : 0;
+  }
+  return count + std::max(weighted_entry_count_ / std::max<uint64_t>(options.interval_entry_count, 1),
+                          frame_bytes_ / std::max<uint64_t>(options.interval_bytes, 1));
+}
+
+bool Snapshotter::is_build_behind_majority() const {
+  return std::ranges::any_of(candidates_, [this](const auto& entry) {
+    ReplicaSet signers = 0;
+    for (const auto& [replica, signature] : entry.second.signatures) signers |= to_replica_set(replica);
+    return !entry.second.snapshot && (entry.second.proof || consensus_.has_quorum(signers));
+  });
+}
+
 void Snapshotter::handle_commit(LogIndex first_index) {
   std::vector<LedgerDelta> deltas = ledger_.take_deltas();
   auto next_delta = deltas.begin();
@@ -74,6 +96,7 @@ void Snapshotter::add_candidate(LedgerDelta delta) {
   const Duration delay = runtime_.draw_stagger_delay(now - std::exchange(last_point_time_, now));
   next_build_time_ = build_queue_.empty() ? now + delay : now;
   build_queue_.push_back(std::make_shared<const BuildInput>(BuildInput{std::move(log), std::move(delta)}));
+  candidates_[index].configuration_number = entry.frame->proposal->checkpoint.configuration_number;
   candidates_[index].proposal_signature = entry.frame->proposal->signature;
   if (candidates_.size() > max_candidate_count) candidates_.erase(candidates_.begin());
   weighted_entry_count_ = 0;

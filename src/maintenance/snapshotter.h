@@ -48,6 +48,12 @@ class Snapshotter : public Component, public LogObserver {
   // How long the current repair has lasted, or zero.
   Duration get_repair_duration() const;
 
+  bool has_pending_build() const { return !build_queue_.empty(); }
+  // The snapshots since the last attested one that lack an attestation, or even a marker.
+  uint64_t count_overdue_snapshots() const;
+  // True if a majority has signed a snapshot that this replica has not built.
+  bool is_build_behind_majority() const;
+
   // Starts from the stored snapshot if there is a valid one. Call it before the log is replayed.
   void restore_snapshot(const ConfigurationHistory& known);
   // True if restore_snapshot has found files of a snapshot, but none that it could load.
@@ -67,6 +73,7 @@ class Snapshotter : public Component, public LogObserver {
  private:
   // A committed snapshot point that is not yet certified.
   struct Candidate {
+    uint64_t configuration_number = 0;
     Signature proposal_signature{};
     SharedSnapshot snapshot;  // Set once built.
     std::map<ReplicaId, SnapshotSignature> signatures;

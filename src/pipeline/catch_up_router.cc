@@ -45,6 +45,12 @@ void CatchUpRouter::handle_tick() {
   const ReplicaSet lagging_replicas = get_lagging_replicas();
   // The leader's uplink may be full while another replica lags, or with the frames of earlier subscriptions.
   if (lagging_replicas != 0) return_time_ = now + election_timeout * min_check_interval;
+  // A source that lags has no new frames, and must not keep its subscriber from returning.
+  if (source_ != no_replica && contains_replica(lagging_replicas, source_)) {
+    source_ = no_replica;
+    checked_lag_entry_count_.reset();
+    next_check_time_ = now;
+  }
   if (now >= return_time_) source_ = no_replica;
   if (!contains_replica(lagging_replicas, runtime_.get_self())) {
     failure_count_ = 0;

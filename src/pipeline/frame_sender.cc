@@ -11,6 +11,11 @@ constexpr int subscription_timeout = 3;
 constexpr int inline_duration = 10;
 constexpr int corruption_handover_interval = 10;
 
+// As opposed to a frame that the log does not have.
+bool is_read_failure(const Error& error) {
+  return error.get_code() == ErrorCode::corrupt_data || error.get_code() == ErrorCode::io_failure;
+}
+
 // The log can be archived past a snapshot while a peer still fetches that snapshot. Without the history,
 // such a peer would need a later snapshot, again and again.
 Result<std::vector<SharedFrame>> read_committed_frames(const LogStore& store, const History& history,
@@ -18,8 +23,14 @@ Result<std::vector<SharedFrame>> read_committed_frames(const LogStore& store, co
   auto frames = capture_error([&] { return store.read_frames(index, stored_read_bytes); });
   if (!std::holds_alternative<Error>(frames)) return frames;
   auto archived_frames = capture_error([&] { return history.read_frames(index); });
-  const bool is_log_corrupt = std::get<Error>(frames).get_code() == ErrorCode::corrupt_data;
-  return is_log_corrupt && std::holds_alternative<Error>(archived_frames) ? frames : archived_frames;
+  const bool is_log_corrupt = is_read_failure(std::get<Error>(frames));
+  const auto* archive_error = std::get_if<Error>(&archived_frames);
+  if (archive_error == nullptr) return archived_frames;
+  if (is_log_corrupt) return frames;
+  // An archive's outage is not this leader's fault.
+  if (archive_error->get_code() == ErrorCode::io_failure)
+    return Error(ErrorCode::unavailable, archive_error->what());
+  return archived_frames;
 }
 
 }  // namespace
@@ -200,7 +211,7 @@ void FrameSender::send_stored_frames(ReplicaId peer, Subscription& subscription,
                  error->what());
     messenger_.send_message(peer, SubscriptionEnd{subscription.id});
     subscriptions_.erase(peer);
-    if (error->get_code() == ErrorCode::corrupt_data) hand_over_for_corruption();
+    if (is_read_failure(*error)) hand_over_for_corruption();
     return;
   }
   runtime_.environment.increment_counter("frames_sent_from_disk");

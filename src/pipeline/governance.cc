@@ -32,9 +32,34 @@ void Governance::check_readiness(const Configuration& next) const {
   }
 }
 
+void Governance::validate_change(const SignedProposal& signed_proposal) const {
+  const ConfigurationState& state = *ledger_.get_configuration_state();
+  validate_governance(state, signed_proposal);
+  reject_weak_keys(signed_proposal.proposal.configuration, state.configuration);
+  reject_frozen_keys(state.history, signed_proposal.proposal.configuration);
+}
+
+bool Governance::is_proposal_valid(const SignedProposal& signed_proposal) const {
+  const SharedConfigurationState& state = ledger_.get_configuration_state();
+  if (state->pending || state != ledger_.get_committed_configuration_state()) return false;
+  try {
+    if (const MemberRecord* member = verify_suspended_freeze(state->configuration, signed_proposal))
+      return !state->has_frozen_key(member->public_key);
+    validate_change(signed_proposal);
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback) {
   const Configuration& next = signed_proposal.proposal.configuration;
   try {
+    // No link proves this freeze, so its client needs the word of a second replica.
+    const ConfigurationState& committed = *ledger_.get_committed_configuration_state();
+    if (const MemberRecord* member = verify_suspended_freeze(committed.configuration, signed_proposal);
+        member != nullptr && committed.has_frozen_key(member->public_key))
+      return callback(std::string());
     if (!consensus_.is_leader() || !consensus_.is_voter(runtime_.get_self()) ||
         leadership_.get_successor() != no_replica) {
       throw_error(ErrorCode::not_leader, "r{} does not lead", runtime_.get_self());
@@ -48,9 +73,7 @@ void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback
     }
     if (const MemberRecord* member = verify_suspended_freeze(state->configuration, signed_proposal))
       return record_frozen_key(*member, signed_proposal, callback);
-    validate_governance(*state, signed_proposal);
-    reject_weak_keys(next, state->configuration);
-    reject_frozen_keys(state->history, next);
+    validate_change(signed_proposal);
     check_readiness(next);
   } catch (const Error& error) {
     return callback(error);

@@ -28,6 +28,9 @@ class Governance : public Component {
   // The callback gets the link once the new configuration is committed, or an empty one once a suspended
   // member's freeze is. `overloaded` means that the change must wait, and says for what.
   void submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback);
+  // Whether the proposal has an effect on this replica's state, and passes the checks that depend on that
+  // alone.
+  bool is_proposal_valid(const SignedProposal& signed_proposal) const;
 
   void make_progress() override;
 
@@ -38,6 +41,7 @@ class Governance : public Component {
     std::optional<PublicKey> frozen_key;  // Of a suspended member's freeze.
   };
 
+  void validate_change(const SignedProposal& signed_proposal) const;
   void check_readiness(const Configuration& next) const;
   void record_frozen_key(const MemberRecord& member, const SignedProposal& signed_proposal,
                          const Callback<std::string>& callback);

@@ -86,7 +86,17 @@ bool GroupInbox::may_start_verification(ReplicaId origin, Stream& stream) {
   return !is_throttled && proposer_.get_queued_bytes(origin) < max_origin_bytes;
 }
 
+Duration GroupInbox::get_verification_duration() const {
+  Duration start_time = runtime_.get_time();
+  for (const auto& [origin, stream] : streams_) {
+    if (stream.groups.empty()) continue;
+    start_time = std::min(start_time, stream.groups.front()->verification_start_time.value_or(start_time));
+  }
+  return runtime_.get_time() - start_time;
+}
+
 void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group) {
+  group->verification_start_time = runtime_.get_time();
   runtime_.submit_job(
       JobQueue::pool, [this, group, configuration = ledger_.get_configuration()]() -> Completion {
         auto result = capture_error([&] {

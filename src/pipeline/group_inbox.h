@@ -29,6 +29,8 @@ class GroupInbox : public Component {
         proposer_(proposer) {}
 
   void handle_message(const Cause& cause, const BatchGroup& message);
+  // How long the oldest unverified group has been on the pool, or zero.
+  Duration get_verification_duration() const;
   void make_progress() override;
 
  private:
@@ -36,6 +38,7 @@ class GroupInbox : public Component {
     Cause cause;
     BatchGroup message;
     Duration arrival_time{};
+    std::optional<Duration> verification_start_time;
     std::optional<Result<QueuedGroup>> verified;
   };
   struct Stream {

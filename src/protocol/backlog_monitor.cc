@@ -5,6 +5,8 @@ namespace {
 
 // In election timeouts.
 constexpr int notice_lifetime = 3;
+// Entries that wait longer for a checkpoint are left to the commit timeouts.
+constexpr int max_checkpoint_delay = 8;
 // commit_wait_duration_ falls this many times more slowly than it rises, so that a leader which interrupts
 // its delays with single commits still reaches the limit.
 constexpr int wait_decay_divisor = 4;
@@ -71,16 +73,44 @@ void BacklogMonitor::update_commit_wait() {
 
   const bool is_waiting = now - certified_time_ > election_timeout && does_majority_need_slow_link();
   const Duration max_duration = election_timeout * max_slow_link_duration;
+  // An origin's blocks can arrive slowly at every replica while the leader has nothing to commit.
+  const bool is_charged = is_waiting && (log_.count_uncommitted_entries() > 0 ||
+                                         leader_monitor_.get_leader_last_id() > consensus_.get_commit_id() ||
+                                         contains_replica(own_notice_.slow_senders, leader));
   commit_wait_duration_ =
-      std::clamp(commit_wait_duration_ + (is_waiting ? elapsed_time : -elapsed_time / wait_decay_divisor), {},
+      std::clamp(commit_wait_duration_ + (is_charged ? elapsed_time : -elapsed_time / wait_decay_divisor), {},
                  max_duration);
   is_commit_waiting_ = is_waiting && commit_wait_duration_ < max_duration;
-  if (is_waiting && !is_commit_waiting_) leader_monitor_.send_complaint();
+  if (is_charged && !is_commit_waiting_) leader_monitor_.send_complaint();
+}
+
+// On a full link, each small frame arrives quickly, and only the leader's heartbeats show the queue.
+bool BacklogMonitor::are_announced_frames_arriving() {
+  const Duration now = runtime_.get_time();
+  const Duration election_timeout = runtime_.options.election_timeout;
+  appended_flow_.record_total(conditions_.get_appended_bytes(), now, election_timeout);
+  if (leader_monitor_.get_leader_last_id() <= consensus_.get_last_id()) caught_up_time_ = now;
+  return now - caught_up_time_ > election_timeout / 2 && appended_flow_.is_flowing(now);
+}
+
+void BacklogMonitor::update_busy_state() {
+  const ReplicaOptions& options = runtime_.options;
+  // Followers exchange their co-signatures, so a checkpoint that a majority has waits only for that majority.
+  const bool has_uncommitted_checkpoint =
+      std::max(consensus_.get_last_checkpoint().id, log_.get_highest_certified_id()) >
+      consensus_.get_commit_id();
+  const bool is_commit_slow = commit_lag_.get_duration() >
+                              (has_uncommitted_checkpoint ? options.election_timeout / 2
+                                                          : options.election_timeout * max_checkpoint_delay);
+  const Duration timer_delay(link_monitor_.find_report(runtime_.get_self())->timer_delay_microseconds);
+  is_replication_busy_ = are_announced_frames_arriving() || is_commit_slow || has_slow_input() ||
+                         conditions_.is_backlogged() || timer_delay > options.heartbeat_interval / 4;
 }
 
 void BacklogMonitor::handle_tick() {
   update_own_notice();
   update_commit_wait();
+  update_busy_state();
 }
 
 }  // namespace lemark

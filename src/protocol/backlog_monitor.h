@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/commit_lag.h"
+#include "protocol/flow_meter.h"
 #include "protocol/input_monitor.h"
 #include "protocol/link_monitor.h"
 
@@ -36,6 +37,9 @@ class BacklogMonitor : public Component {
   bool has_slow_input() const { return own_notice_.slow_senders != 0; }
   // True while this replica's groups reach the leader slowly, or frames reach this replica slowly.
   bool has_slow_origin_link() const;
+  // True while this replica sees a cause of delay that another leader would not remove, or a slow link of the
+  // leader. Entries that merely commit are none, since a leader can append them at will.
+  bool is_replication_busy() const { return is_replication_busy_; }
   // Whether a majority commits while `replica`, which may be this one, lacks committed entries.
   bool is_lagging(ReplicaId replica) const { return get_notice(replica).is_lagging; }
   // Whether origins may recently have sent this replica no blocks, because it lagged.
@@ -51,6 +55,8 @@ class BacklogMonitor : public Component {
   void update_own_notice();
   bool does_majority_need_slow_link() const;
   void update_commit_wait();
+  bool are_announced_frames_arriving();
+  void update_busy_state();
 
   const LocalConditions& conditions_;
   const Consensus& consensus_;
@@ -72,6 +78,10 @@ class BacklogMonitor : public Component {
   ReplicaId timed_leader_ = no_replica;
   Duration commit_wait_duration_{};  // Under timed_leader_.
   bool is_commit_waiting_ = false;
+
+  Duration caught_up_time_{};  // When the log last had every entry that the leader had announced.
+  FlowMeter appended_flow_;
+  bool is_replication_busy_ = false;
 };
 
 }  // namespace lemark

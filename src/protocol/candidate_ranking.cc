@@ -40,6 +40,11 @@ bool CandidateRanking::is_slow_to_respond(const LatencyModel& model, ReplicaId r
              model.get_median_reported_delay(&LinkReport::timer_delay_microseconds, replica) * outlier_factor;
 }
 
+bool CandidateRanking::is_able_to_lead(ReplicaId replica) const {
+  const LinkReport* report = link_monitor_.find_report(replica);
+  return report != nullptr && report->can_lead && !leader_monitor_.is_distrusted_candidate(replica);
+}
+
 bool CandidateRanking::is_candidate(const LatencyModel& model, ReplicaId replica) const {
   const LinkReport& report = *model.get_reports().at(replica);
   const Duration sync_delay(report.sync_delay_microseconds);

@@ -27,6 +27,9 @@ class CandidateRanking : public Component {
   // Excludes `replica` from the candidates for a while, and twice as long each further time.
   void start_backoff(ReplicaId replica);
 
+  // Unlike list_candidates, this disregards speed and backoffs.
+  bool is_able_to_lead(ReplicaId replica) const;
+
   void handle_tick() override;
 
  private:

@@ -12,6 +12,7 @@ namespace {
 // In election timeouts.
 constexpr int check_quorum_timeout = 2;
 constexpr int disk_stall_timeout = 2;
+constexpr int pool_stall_timeout = 8;
 constexpr int commit_timeout = 20;
 constexpr int reelection_interval = 20;
 constexpr int min_term_duration = 2;
@@ -217,6 +218,14 @@ void Leadership::check_health() {
                  consensus_.get_term());
     runtime_.environment.increment_counter("leader_resigned_for_hung_read");
     return resign_leadership(select_successor());
+  }
+
+  // No candidate is backlogged, and a former leader's backoff limits the elections if every pool is slow.
+  if (conditions_.get_pool_wait_duration() > election_timeout * pool_stall_timeout &&
+      !conditions_.is_replication_busy() && find_best_candidate() != no_replica) {
+    spdlog::warn("stepping down in term {}: the thread pool does not run its jobs", consensus_.get_term());
+    runtime_.environment.increment_counter("leader_resigned_for_stalled_pool");
+    return resign_leadership(find_best_candidate());
   }
 
   // Hand over only to a follower that is better off, since a shared disk stalls or fills for all.

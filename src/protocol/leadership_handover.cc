@@ -24,9 +24,11 @@ ReplicaId Leadership::find_best_candidate() const {
 ReplicaId Leadership::select_successor() const {
   if (const ReplicaId candidate = find_best_candidate(); candidate != no_replica) return candidate;
   const ReplicaSet followers = get_responsive_followers(runtime_.options.election_timeout);
-  const auto get_rank = [this](ReplicaId peer) {
+  const ReplicaSet caught_up_followers = get_caught_up_followers();
+  const auto get_rank = [&](ReplicaId peer) {
     const HeartbeatReply& reply = followers_.at(peer).reply;
-    return std::tuple(reply.has_disk_space, reply.last_id.term, reply.durable_index);
+    return std::tuple(contains_replica(caught_up_followers, peer) && ranking_.is_able_to_lead(peer),
+                      reply.has_disk_space, reply.last_id.term, reply.durable_index);
   };
   ReplicaId successor = no_replica;
   for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {

@@ -24,6 +24,9 @@ class LocalConditions {
   // See BacklogMonitor.
   virtual bool is_commit_waiting_for_links() const = 0;
   virtual bool has_slow_origin_link() const = 0;
+  virtual bool is_replication_busy() const = 0;
+  // How long the oldest job of the leader's write path has been on the pool, or zero.
+  virtual Duration get_pool_wait_duration() const = 0;
   // True while this replica's clients keep offering more than the ledger commits for them.
   virtual bool has_write_backlog() const = 0;
   // True if a read of the local disk that has not returned delays the queries of history, or the next frame.

@@ -17,7 +17,8 @@ bool holds_any(const PeerMessage& message) {
 // Messages that concern the position in a frame stream travel in order with its frames.
 Channel select_channel(const PeerMessage& message) {
   if (holds_any<SnapshotChunk, HistoryReply, ConfigurationReply, CatalogOffer, ForwardedBatch,
-                ConditionalBatch, AddressedBatch, BandwidthProbe, BandwidthProbeReply>(message))
+                ConditionalBatch, AddressedBatch, BandwidthProbe, BandwidthProbeReply, ForwardedProposal>(
+          message))
     return Channel::bulk;
   return holds_any<FrameDelivery, Divergence, SubscriptionEnd, BatchGroup, BlockDelivery, CompactFrame>(
              message)

@@ -16,6 +16,7 @@
 #include "maintenance/removal_notifier.h"
 #include "maintenance/replay_check.h"
 #include "maintenance/snapshot_fetcher.h"
+#include "maintenance/snapshot_monitor.h"
 #include "maintenance/snapshot_sender.h"
 #include "maintenance/snapshotter.h"
 #include "pipeline/frame_assembler.h"
@@ -55,6 +56,7 @@
 #include "service/ledger_time_monitor.h"
 #include "service/member_reads.h"
 #include "service/open_batches.h"
+#include "service/proposal_forwarder.h"
 #include "service/proposal_intake.h"
 #include "service/queries.h"
 #include "service/receipt_lookup.h"
@@ -75,6 +77,10 @@ struct ReplicaComponents final : LocalConditions {
   bool is_backlogged() const override { return frame_receiver.is_backlogged(); }
   bool is_commit_waiting_for_links() const override { return backlog_monitor.is_commit_waiting_for_links(); }
   bool has_slow_origin_link() const override { return backlog_monitor.has_slow_origin_link(); }
+  bool is_replication_busy() const override { return backlog_monitor.is_replication_busy(); }
+  Duration get_pool_wait_duration() const override {
+    return std::max(proposer.get_preparation_duration(), group_inbox.get_verification_duration());
+  }
   bool has_write_backlog() const override { return open_batches.get_congestion_window().is_saturated(); }
   bool has_hung_query() const override { return history_queries.is_blocked_by_hung_read(); }
   bool has_hung_frame() const override {
@@ -154,6 +160,7 @@ struct ReplicaComponents final : LocalConditions {
   MemoryScrub memory_scrub{runtime, ledger, consensus};
   Snapshotter snapshotter{runtime,    ledger,    consensus,  messenger, leader_monitor, signer,      log,
                           leadership, certifier, log_writer, frame_log, proposer,       replay_check};
+  SnapshotMonitor snapshot_monitor{runtime, *this, consensus, leader_monitor, leadership, snapshotter};
   PieceScrub piece_scrub{runtime, ledger, snapshotter};
   SnapshotSender snapshot_sender{runtime, messenger, snapshotter};
   SnapshotFetcher snapshot_fetcher{
@@ -184,6 +191,8 @@ struct ReplicaComponents final : LocalConditions {
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, ledger_clock, consensus, answer_gate, receipt_lookup};
   ProposalIntake proposal_intake{runtime, *this, ledger, consensus, governance, history_queries};
+  ProposalForwarder proposal_forwarder{runtime,   *this,          ledger,     consensus,
+                                       messenger, leader_monitor, governance, proposal_intake};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
   Intake intake{runtime,        *this,         ledger,       consensus,    messenger,
                 leader_monitor, log,           commit_lag,   leadership,   proposer,

@@ -82,7 +82,8 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
                            components.proposer, components.group_inbox, components.configuration_exchange,
                            components.snapshotter, components.snapshot_sender, components.snapshot_fetcher,
                            components.history_exchange, components.catalog_adopter,
-                           components.catalog_certifier, components.intake, components.forwarding_inbox);
+                           components.catalog_certifier, components.intake, components.forwarding_inbox,
+                           components.proposal_forwarder);
         },
         decoded);
   });
@@ -150,8 +151,8 @@ void Replica::read_signed_transfer(SignedTransferQuery query, Callback<SignedTra
 }
 
 void Replica::submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback) {
-  components_->proposal_intake.submit_proposal(signed_proposal,
-                                               components_->answer_gate.guard_callback(callback));
+  components_->proposal_forwarder.submit_proposal(signed_proposal,
+                                                  components_->answer_gate.guard_callback(callback));
   components_->runtime.make_progress();
 }
 

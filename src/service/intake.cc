@@ -359,6 +359,13 @@ bool Intake::is_waiting_for_links() const {
           open_batches_.get_totals().sent_bytes >= min_slow_link_bytes && conditions_.has_slow_origin_link());
 }
 
+// Small groups that queue on this replica's own uplink cause no notice of a slow link.
+bool Intake::is_delay_explained() const {
+  return was_log_full_ || conditions_.is_replication_busy() ||
+         (open_batches_.get_totals().sent_bytes >= min_slow_link_bytes &&
+          ordered_flow_.is_flowing(runtime_.get_time()));
+}
+
 void Intake::bypass_slow_link() {
   const OpenBatch& oldest = *window_.front();
   const Duration now = runtime_.get_time();
@@ -385,6 +392,7 @@ void Intake::handle_tick() {
   const Duration elapsed_time = now - std::exchange(last_tick_time_, now);
   const LogIndex commit_index = consensus_.get_commit_id().index;
   const bool has_slow_link = is_waiting_for_links();
+  ordered_flow_.record_total(open_batches_.get_committed_bytes(), now, options.election_timeout);
   if (std::exchange(observed_commit_index_, commit_index) != commit_index ||
       log_.count_uncommitted_entries() > 0 || has_slow_link) {
     busy_deadline_ = now + options.election_timeout * resend_interval;
@@ -412,7 +420,8 @@ void Intake::handle_tick() {
   // also orders nothing until the first entry of a configuration change has committed.
   const bool is_changing = ledger_.get_configuration_state() != ledger_.get_committed_configuration_state();
   if (!conditions_.has_space_for_writes() || is_changing) return;
-  const Duration waited_time = has_slow_link ? elapsed_time / slow_link_timeout_factor : counted_time;
+  Duration waited_time = is_delay_explained() ? counted_time : elapsed_time;
+  if (has_slow_link) waited_time = elapsed_time / slow_link_timeout_factor;
   service_time_ += waited_time;
   wait_time_ += waited_time;
   if (wait_time_ > options.election_timeout * complaint_timeout) leader_monitor_.send_complaint();

@@ -8,11 +8,13 @@
 #include "pipeline/proposer.h"
 #include "protocol/bandwidth_monitor.h"
 #include "protocol/commit_lag.h"
+#include "protocol/flow_meter.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/leadership.h"
 #include "protocol/link_monitor.h"
 #include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
+#include "protocol/omission_timer.h"
 #include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
 #include "service/batch_answers.h"
@@ -25,8 +27,6 @@ namespace lemark {
 // A replica of format version 1 forwards at most this much at a time, plus one batch.
 constexpr size_t forwarding_window_bytes = size_t{2} << 20;
 constexpr size_t forwarding_window_batch_count = 64;
-// A leader that commits other entries may only be overloaded, so it gets this many times as long.
-constexpr int busy_timeout_factor = 4;
 
 // Admits the batches of this replica's clients, and gets them ordered by whichever replica leads. Members get
 // equal shares, and one stream's batches reach each leader in order.
@@ -100,6 +100,8 @@ class Intake : public Component {
   void refuse_unrepeatable_batches();
   void send_single_batch(ReplicaId peer, const OpenBatch& open);
   bool is_waiting_for_links() const;
+  // Whether a correct leader could need long for the oldest batch.
+  bool is_delay_explained() const;
   // Passes the oldest batch to one follower, if this replica's link to that follower is fast.
   void bypass_slow_link();
   void resend_batches();
@@ -130,10 +132,12 @@ class Intake : public Component {
   Duration full_disk_deadline_{};
   std::array<Duration, max_replica_count> next_forward_times_{};  // Of a follower, per peer.
 
-  Duration age_time_{};      // Always runs, and slower while the ledger is busy.
-  Duration service_time_{};  // Runs while a leader has batches to order, and slower while the ledger is busy.
-  Duration wait_time_{};     // The part of it in which the current leader has had the oldest batch.
+  Duration age_time_{};  // Always runs, and slower while the ledger is busy.
+  Duration
+      service_time_{};    // Runs while a leader has batches to order, and slower while replication is busy.
+  Duration wait_time_{};  // The part of it in which the current leader has had the oldest batch.
   bool was_log_full_ = false;  // Since the previous batch has finished.
+  FlowMeter ordered_flow_;
   Duration last_tick_time_{};
   Duration next_resend_time_{};
   Duration next_bypass_time_{};

@@ -93,6 +93,7 @@ class OpenBatches : public Component, public FrameObserver {
 
   size_t get_waiting_bytes(std::string_view member) const;
   const OpenBytes& get_totals() const { return totals_; }
+  uint64_t get_committed_bytes() const { return committed_bytes_; }
   const CongestionWindow& get_congestion_window() const { return congestion_window_; }
   // Whether the log has lately had batches that this replica does not answer.
   bool has_other_origins() const { return runtime_.get_time() < other_origin_deadline_; }

@@ -461,6 +461,14 @@ struct UnconfirmedCoSignature {
   static auto tie_fields(auto& self) { return std::tie(self.cosignature); }
 };
 
+// A client's encoded SignedProposal, from a follower to the leader. It needs format version 3.
+struct ForwardedProposal {
+  static constexpr std::string_view name = "forwarded_proposal";
+  SharedBytes tail;
+
+  static auto tie_fields(auto& self) { return std::tie(self.tail); }
+};
+
 // The position of an alternative is its type tag on the wire, so new ones go last.
 using PeerMessage =
     std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
@@ -472,7 +480,7 @@ using PeerMessage =
                  BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
                  CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
                  AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
-                 UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply>;
+                 UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal>;
 
 struct Envelope {
   Stamp stamp;

@@ -76,8 +76,8 @@ TEST(SharedCoSignaturesTest, AttacksThatHideCommitsDoNoHarm) {
     for (uint64_t seed = 1; seed <= get_seed_count(2); ++seed) {
       try {
         AttackRun run(seed);
-        // These two count an attempt only for a CertificateNotice, which is rare here.
-        if (attack.name != "withhold_certificates" && attack.name != "flood_uncommitted_frames")
+        // It counts an attempt only for a CertificateNotice, which is rare here.
+        if (attack.name != "withhold_certificates")
           run.provoke_refusal(attack, attack.role, {.counter = "attempted_" + refusal.attack_name});
         run.run_random_roles(attack, 5s);
         run.verify_outcome();

@@ -183,6 +183,44 @@ def test_the_ledger_resumes_after_a_leader_has_split_the_others_into_pairs(start
     verify_traces(cluster)
 
 
+def test_the_ledger_resumes_when_the_replica_that_was_down_during_a_split_returns(start_cluster):
+    cluster = start_cluster(replicas=7)
+    cluster.stop_replica("r6")
+    with replace_by_adversary(cluster, ["split_into_pairs"]), Load(cluster) as load:
+
+        def has_split():
+            transfer_leadership(cluster, "r3")
+            return count_events(cluster, ["r3"], "attempted_split_into_pairs")
+
+        wait_until(has_split, "r3 has sent several logs")
+        cluster.start_replica("r6")
+        load.wait_for_batches()
+    load.verify_ledger(CORRECT_NAMES)
+    verify_traces(cluster)
+
+
+@pytest.mark.parametrize(
+    "attack", ["flood_uncommitted_frames", "extend_relayed_tail", "deny_certified_branch"]
+)
+def test_an_attack_on_frames_is_attempted_although_blocks_are_shared(start_cluster, attack):
+    settings = {"min_sharing_bytes_per_second": 0, "max_direct_bytes_per_second": 0}
+    cluster = start_cluster(replicas=7, settings=settings)
+    with replace_by_adversary(cluster, [attack]), Load(cluster) as load:
+
+        def is_attempted():
+            if attack == "extend_relayed_tail":
+                alternate_leader(cluster)
+            else:
+                transfer_leadership(cluster, "r3")
+            load.wait_for_batches()
+            return count_events(cluster, ["r3"], f"attempted_{attack}")
+
+        wait_until(is_attempted, f"r3 has attempted {attack}")
+        load.wait_for_batches()
+    load.verify_ledger(CORRECT_NAMES)
+    verify_traces(cluster)
+
+
 def test_a_key_holder_cannot_fork_eight_voters(start_cluster):
     cluster = start_cluster(replicas=8)
     correct_names = [*CORRECT_NAMES, "r7"]

@@ -3,6 +3,7 @@
 #include <future>
 #include <thread>
 
+#include "api/proposal_forwarding.h"
 #include "client/errors.h"
 #include "common/codec.h"
 #include "receipt/shortcut.h"
@@ -78,27 +79,41 @@ bool GovernanceClient::is_applied(const SignedProposal& step) const {
   return false;
 }
 
+// Every replica gets every attempt, so that the followers can replace a leader that omits the proposal, and
+// no replica can end the submission with a false answer.
 void GovernanceClient::submit_proposal(const SignedProposal& step,
                                        const std::function<void(std::string_view)>& report_delay) {
   std::string last_failure = "no leader answered";
+  ReplicaSet confirming_replicas = 0;  // Of a suspended member's freeze, which no link proves.
   for (const TimePoint deadline = Clock::now() + timeout_; Clock::now() < deadline;
        std::this_thread::sleep_for(retry_delay)) {
     const ConfigurationHistory history = fetch_configurations();
+    const Configuration& configuration = history.get_latest();
     if (is_applied(step)) return;
-    for (const ReplicaRecord& replica : history.get_latest().replicas) {
+    std::optional<Error> refusal;
+    ReplicaSet refusing_replicas = 0;
+    bool is_forwarded = false;
+    for (const ReplicaRecord& replica : configuration.replicas) {
       try {
-        if (!call_submit(replica.id, step) && verify_suspended_freeze(history.get_latest(), step) != nullptr)
-          return;
-        if (is_applied(step)) return;
+        if (!call_submit(replica.id, step) && verify_suspended_freeze(configuration, step) != nullptr)
+          confirming_replicas |= to_replica_set(replica.id);
       } catch (const Error& error) {
-        if (!is_retryable(error)) throw;
-        // Only the leader answers `overloaded`, with the reason why the change must wait.
-        if (error.get_code() != ErrorCode::overloaded) continue;
-        if (std::exchange(last_failure, error.what()) != error.what() && report_delay)
-          report_delay(last_failure);
-        break;
+        is_forwarded |= std::string_view(error.what()).ends_with(proposal_forwarding_notice);
+        if (!is_retryable(error)) {
+          last_failure = refusal.emplace(error).what();
+          if (std::popcount(refusing_replicas |= to_replica_set(replica.id)) > 1) break;
+        } else if (error.get_code() == ErrorCode::overloaded &&
+                   std::exchange(last_failure, error.what()) != error.what() && report_delay) {
+          report_delay(last_failure);  // It has the reason why the change must wait.
+        }
       }
+      if (is_applied(step) ||
+          std::popcount(confirming_replicas) >= std::min(2, std::popcount(configuration.get_voters())))
+        return;
     }
+    if (!refusal || (is_forwarded && std::popcount(refusing_replicas) == 1)) continue;
+    // The refusal may be that of a replica which has seen the proposal execute.
+    if (fetch_configurations().get_latest().number == configuration.number) throw Error(*refusal);
   }
   throw create_timeout_error(timeout_, last_failure);
 }

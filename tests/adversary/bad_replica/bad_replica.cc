@@ -91,6 +91,13 @@ const Attack& get_attack(std::string_view name) {
   return *attack;
 }
 
+void send_whole_frames(Interception& interception) {
+  for (auto& [peer, subscription] : interception.components.frame_sender.subscriptions_) {
+    for (const ReplicaRecord& origin : interception.components.configurations.get_latest()->replicas)
+      subscription.inline_deadlines[origin.id] = Duration::max();
+  }
+}
+
 bool withhold_certificates(Interception& interception) {
   if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->certificate.reset();
   if (auto* request = interception.find_outgoing<VoteRequest>()) request->evidence.certificate.reset();
@@ -178,6 +185,16 @@ bool BadReplica::intercept_batch(ReplicaComponents& components, const SubmitCall
   components.runtime.environment.increment_counter(fmt::format("attempted_{}", attack->name));
   attack->answer_batch(callback);
   return true;
+}
+
+bool BadReplica::intercept_proposal(ReplicaComponents& components, const Callback<std::string>& callback) {
+  for (const Attack& attack : attacks_) {
+    if (!attack.proposal_answer) continue;
+    components.runtime.environment.increment_counter(fmt::format("attempted_{}", attack.name));
+    callback(*attack.proposal_answer);
+    return true;
+  }
+  return false;
 }
 
 void BadReplica::forge_answer(ReplicaComponents& components, ReadResult result) {

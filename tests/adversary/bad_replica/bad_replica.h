@@ -81,6 +81,8 @@ struct Attack {
   std::function<void(const SubmitCallback&)> answer_batch;
   // If set, it gets the result of each read before the client does. Returns whether it has made an attempt.
   std::function<bool(ReadResult)> forge_answer;
+  // If set, the answer to each SubmitProposal, and the proposal is lost.
+  std::optional<Result<std::string>> proposal_answer;
 };
 
 std::vector<Attack> list_equivocation_attacks();
@@ -96,6 +98,8 @@ const Attack& get_attack(std::string_view name);
 
 // Appends the leaves of `content` to `tree`, and makes its header and its proposal agree with them.
 SharedFrame seal_forged_frame(Interception& interception, FrameContent content, MerkleTree& tree);
+// Under load, frames go out without their shared blocks, which an attack on a FrameDelivery would not see.
+void send_whole_frames(Interception& interception);
 // Removes the commit certificates from an outgoing message.
 bool withhold_certificates(Interception& interception);
 // Whether the message's peer is among the `count` other voters with the highest IDs.
@@ -122,6 +126,7 @@ class BadReplica {
   bool intercept_message(ReplicaComponents& components, ReplicaId peer, bool is_outgoing,
                          const PeerMessage& message);
   bool intercept_batch(ReplicaComponents& components, const SubmitCallback& callback);
+  bool intercept_proposal(ReplicaComponents& components, const Callback<std::string>& callback);
   void forge_answer(ReplicaComponents& components, ReadResult result);
 
  private:

@@ -37,6 +37,7 @@ bool send_branches(Interception& interception, std::initializer_list<int> group_
   AttackState& state = interception.state;
   if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->relay = no_replica;
   if (!consensus.is_leader()) return false;
+  send_whole_frames(interception);
   if (std::exchange(state.branch_term, consensus.get_term()) != consensus.get_term()) {
     state.branches.clear();
     state.starved_peers = 0;

@@ -46,6 +46,12 @@ bool intercept_batch(const ReplicaComponents& components, const SubmitCallback& 
          installation.bad_replica->intercept_batch(*installation.components, callback);
 }
 
+bool intercept_proposal(const ReplicaComponents& components, const Callback<std::string>& callback) {
+  const Installation& installation = get_installation();
+  return installation.components == &components &&
+         installation.bad_replica->intercept_proposal(*installation.components, callback);
+}
+
 void forge_answer(const ReplicaComponents& components, ReadResult result) {
   const Installation& installation = get_installation();
   if (installation.components == &components)

@@ -18,6 +18,7 @@ void record_start(ReplicaComponents& components, bool is_finished);
 bool intercept_message(const Messenger& messenger, ReplicaId peer, bool is_outgoing,
                        const PeerMessage& message);
 bool intercept_batch(const ReplicaComponents& components, const SubmitCallback& callback);
+bool intercept_proposal(const ReplicaComponents& components, const Callback<std::string>& callback);
 
 using ReadResult = std::variant<Result<BalanceAnswer>*, Result<StatusAnswer>*, Result<WatchAnswer>*>;
 void forge_answer(const ReplicaComponents& components, ReadResult result);

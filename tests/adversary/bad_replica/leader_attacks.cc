@@ -30,6 +30,7 @@ SharedFrame make_padded_frame(const Interception& interception, const FrameHeade
 
 // Replaces each subscriber's stream by valid frames that no checkpoint ever follows.
 bool extend_unsigned_tail(Interception& interception) {
+  send_whole_frames(interception);
   AttackState::UnsignedTail& tail = interception.state.tails[interception.peer];
   if (const auto* delivery = interception.find_outgoing<FrameDelivery>()) {
     const FrameHeader header = parse_frame(delivery->tail)->header;
@@ -49,7 +50,9 @@ bool extend_unsigned_tail(Interception& interception) {
 
 // Pads the signed frames, and never lets a certificate follow them.
 bool flood_uncommitted_frames(Interception& interception) {
-  if (auto* delivery = interception.find_outgoing<FrameDelivery>()) {
+  send_whole_frames(interception);
+  auto* delivery = interception.find_outgoing<FrameDelivery>();
+  if (delivery != nullptr) {
     FrameContent content = *parse_frame(delivery->tail);
     const SharedFrame padded = make_padded_frame(interception, content.header);
     std::vector<SharedBatch> batches = decompress_batches(content.batches);
@@ -60,7 +63,7 @@ bool flood_uncommitted_frames(Interception& interception) {
     content.results = SharedBytes(encode_results(results));
     delivery->tail = encode_frame(content)->encoded;
   }
-  return withhold_certificates(interception);
+  return withhold_certificates(interception) || delivery != nullptr;
 }
 
 // Stands with a checkpoint that it signs as the former leader, but that does not extend the voters' logs.

@@ -6,6 +6,7 @@ namespace lemark::adversary {
 namespace {
 
 constexpr int forged_message_count = 100;
+constexpr int batch_delay = 60;  // In election timeouts.
 constexpr int request_count = 10'000;
 
 void ignore_batch(const SubmitCallback& /*callback*/) {}
@@ -21,8 +22,7 @@ bool ignore_forwarded_batches(Interception& interception) {
                                      interception.find_incoming<BatchGroup>() != nullptr);
 }
 
-// Commits entries of its own, so that it looks overloaded.
-bool feign_overload(Interception& interception) {
+void append_periodic_nonce(Interception& interception) {
   ReplicaComponents& components = interception.components;
   if (interception.find_outgoing<Heartbeat>() != nullptr && ++interception.state.heartbeat_count % 60 == 0) {
     components.runtime.schedule_callback({}, [&components] {
@@ -31,7 +31,48 @@ bool feign_overload(Interception& interception) {
           {EntryKind::nonce, encode_nonce_entry(components.runtime.get_self(), 0)});
     });
   }
+}
+
+// Commits entries of its own, so that it looks overloaded.
+bool feign_overload(Interception& interception) {
+  append_periodic_nonce(interception);
   return ignore_forwarded_batches(interception);
+}
+
+// Commits entries of its own, and orders each group just before the timeout of a busy leader.
+bool delay_batches(Interception& interception) {
+  ReplicaComponents& components = interception.components;
+  append_periodic_nonce(interception);
+  if (!ignore_forwarded_batches(interception)) return false;
+  if (const auto* group = interception.find_incoming<BatchGroup>()) {
+    components.runtime.schedule_callback(components.runtime.options.election_timeout * batch_delay,
+                                         [&components, peer = interception.peer, delayed = *group] {
+                                           components.group_inbox.handle_message({.sender = peer}, delayed);
+                                         });
+  }
+  return true;
+}
+
+bool omit_snapshot_markers(Interception& interception) {
+  ReplicaComponents& components = interception.components;
+  if (!components.consensus.is_leader()) return false;
+  components.snapshotter.marker_term_ = components.consensus.get_term();
+  return true;
+}
+
+bool omit_snapshot_attestations(Interception& interception) {
+  return interception.is_withheld = interception.find_incoming<SnapshotSignature>() != nullptr;
+}
+
+// `answer` is what a client gets, in any role of the replica.
+Attack make_proposal_attack(std::string_view name, Result<std::string> answer) {
+  return {.name = name,
+          .role = AttackRole::server,
+          .intercept_message =
+              [](Interception& interception) {
+                return interception.is_withheld = interception.find_incoming<ForwardedProposal>() != nullptr;
+              },
+          .proposal_answer = std::move(answer)};
 }
 
 // Resigns and wins again about once a second.
@@ -104,6 +145,14 @@ std::vector<Attack> list_liveness_attacks() {
            ignore_batch},
           {"feign_overload", leader, feign_overload, ignore_batch},
           {"ignore_clients_across_terms", leader, ignore_clients_across_terms, ignore_batch},
+          {"delay_batches", leader, delay_batches, ignore_batch},
+          {"omit_snapshot_markers", leader, omit_snapshot_markers},
+          {"omit_snapshot_attestations", leader, omit_snapshot_attestations},
+          make_proposal_attack("postpone_proposals",
+                               Error(ErrorCode::overloaded, "an earlier change has not committed")),
+          make_proposal_attack("refuse_proposals",
+                               Error(ErrorCode::permission_denied, "the proposal is not signed")),
+          make_proposal_attack("feign_proposals", std::string()),
           {"freeze_ledger_time", leader, freeze_ledger_time},
           {"withhold_checkpoints", leader, withhold_checkpoints, ignore_batch},
           {"flood_with_forgeries", leader, flood_with_forgeries},

@@ -116,6 +116,21 @@ LEMARK_SCENARIO(origin_sends_large_batch_once_over_slow_links, 2) {
   LEMARK_REQUIRE(origin_uplink.get_enqueued_bytes() < 1'100'000);
 }
 
+// Each group is small and arrives quickly, but waits for seconds behind the earlier ones.
+LEMARK_SCENARIO(long_queues_on_the_uplinks_of_all_origins_depose_no_leader, 2) {
+  start_direct_cluster(script, 3);
+  Bottleneck& first_uplink = script.get_network().add_bottleneck(make_set({1}), all_replicas, 40'000);
+  Bottleneck& second_uplink = script.get_network().add_bottleneck(make_set({2}), all_replicas, 40'000);
+  for (int count = 0; count < 700; ++count) {
+    for (const ReplicaId origin : {1, 2})
+      script.submit_batch(origin, make_random_batch(script, 1, 400), /*may_forward=*/true);
+    script.run_for(5ms);
+  }
+  script.run_for(20s);
+  LEMARK_REQUIRE(script.get_counter("leader_ignored_clients") == 0);
+  for (Bottleneck* uplink : {&first_uplink, &second_uplink}) uplink->set_rate(1'000'000'000);
+}
+
 LEMARK_SCENARIO(shared_block_commits_over_slow_links, 2) {
   start_sharing_cluster(script);
   for (const ReplicaId replica : {0, 1})
@@ -158,6 +173,40 @@ LEMARK_SCENARIO(leader_that_trickles_one_frame_after_another_is_replaced, 2) {
   uplink.set_rate(1'000'000'000);
 }
 
+// The ledger is idle, and r1 sends every peer one frame after another, each for 5 s.
+LEMARK_SCENARIO(follower_that_trickles_to_all_peers_deposes_no_leader, 2) {
+  start_direct_cluster(script, 5);
+  Bottleneck& uplink = script.get_network().add_bottleneck(make_set({1}), all_replicas, 200'000);
+  const Stamp stamp = script.get_cluster().get_trace_monitor().get_last_stamp(1);
+  auto [message, tail] = encode_envelope({stamp, FrameDelivery{.tail = SharedBytes(Bytes(250'000))}});
+  message.insert(message.end(), tail.data(), tail.data() + tail.size());
+  for (int count = 0; count < 12; ++count) {
+    for (const ReplicaId peer : {0, 2, 3, 4})
+      uplink.enqueue_packet({1, peer, Channel::frames, SharedBytes(Bytes(message))});
+  }
+  script.run_for(55s);
+  LEMARK_REQUIRE(script.get_counter("complaint_sent") == 0 && script.get_status(0).role == "leader");
+  uplink.set_rate(1'000'000'000);
+}
+
+// After each slow frame, small ones commit promptly for 10 s.
+LEMARK_SCENARIO(leader_that_alternates_trickling_and_commits_is_replaced, 2) {
+  start_direct_cluster(script, 3);
+  const Term term = script.get_status(0).term;
+  Bottleneck& uplink = script.get_network().add_bottleneck(make_set({0}), all_replicas, 50'000);
+  const auto has_term_ended = [&] { return script.get_status(1).term != term; };
+  for (int round = 0; !has_term_ended(); ++round) {
+    LEMARK_REQUIRE(round < 4);
+    const auto record = script.submit_batch(0, make_random_batch(script, 8));
+    run_until(script, 20s, [&] { return record->final_update || has_term_ended(); });
+    for (int count = 0; count < 20 && !has_term_ended(); ++count) {
+      script.submit_batch(0, script.make_batch());
+      script.run_for(500ms);
+    }
+  }
+  uplink.set_rate(1'000'000'000);
+}
+
 LEMARK_SCENARIO(false_backlog_notice_does_not_delay_complaints_about_a_small_batch, 2) {
   start_direct_cluster(script, 3);
   require_receipts_despite_false_notices(script, script.make_batch(), 8s);
@@ -192,6 +241,24 @@ LEMARK_SCENARIO(site_catches_up_under_load_although_the_leader_has_a_slow_uplink
   start_sharing_cluster(script);
   script.get_network().add_bottleneck(make_set({0}), all_replicas, load_bytes_per_second * 5 / 2);
   require_catch_up_under_load(script, make_set({4, 5, 6}));
+}
+
+// r1 is the first source of r6. It then sends its frames slowly, and claims to lag.
+LEMARK_SCENARIO(follower_leaves_a_source_that_claims_to_lag, 2) {
+  start_sharing_cluster(script);
+  script.crash_replicas(make_set({5, 6}), CrashKind::kill);
+  run_load(script, 2s);
+  script.get_network().add_bottleneck(make_set({0}), make_set({5, 6}), load_bytes_per_second * 2);
+  Bottleneck& link =
+      script.get_network().add_bottleneck(make_set({1}), make_set({6}), load_bytes_per_second / 4);
+  script.start_processes(make_set({5, 6}));
+  run_load(script, 1s);
+  for (int count = 0; count < 35; ++count) {
+    script.forge_message(1, 6, BacklogNotice{.is_lagging = true});
+    run_load(script, 100ms);
+  }
+  LEMARK_REQUIRE(script.get_status(6).commit_index + 30 > script.get_status(0).commit_index);
+  link.set_rate(1'000'000'000);
 }
 
 // The first source of r5 is the leader, and that of r6 is r1.
@@ -300,6 +367,36 @@ LEMARK_SCENARIO(backfill_leaves_a_slow_peer_for_a_fast_one, 2) {
   script.clear_message_rules();
   LEMARK_REQUIRE(
       run_until(script, 8s, [&] { return script.get_status(2).history.missing_entry_count == 0; }));
+}
+
+// Each frame has a retry. r0 is the source of r3, and r1, which replies every 700 ms, is its next peer.
+LEMARK_SCENARIO(backfill_asks_a_slow_peer_last_for_confirmations, 2) {
+  script.get_options().replica.history.segment_entry_count = 16;
+  script.get_options().replica.snapshots = {.interval_entry_count = 4000, .catch_up_entry_count = 100};
+  start_direct_cluster(script, 4);
+  script.crash_replicas(make_set({3}));
+  for (int count = 0; count < 200; ++count) {
+    const TestTransfer transfer{.reference = std::to_string(count),
+                                .created_at = script.get_cluster().get_context().get_wall_time()};
+    script.commit_batch(make_test_batch("bank01", {transfer, transfer}));
+  }
+  wait_for_certified_snapshot(script);
+  script.drop_messages<Subscribe>(make_set({3}));
+  script.start_processes(make_set({3}));
+  script.wait_until([&] { return script.get_status(3).history.missing_entry_count > 0; });
+  script.clear_message_rules();
+  script.hold_messages<HistoryReply>(make_set({1}));
+  size_t slow_reply_count = 0;
+  for (int round = 0; script.get_status(3).history.missing_entry_count > 0; ++round) {
+    LEMARK_REQUIRE(round < 30);
+    script.run_for(700ms);
+    for (const Packet& packet : script.get_network().take_held_packets()) {
+      ++slow_reply_count;
+      script.forge_message(1, 3, decode_envelope(packet.bytes).message);
+    }
+  }
+  require_condition(slow_reply_count > 0 && slow_reply_count <= 10, "r1 was asked {} times",
+                    slow_reply_count);
 }
 
 // As under heavy packet loss, no connection lasts long enough for a message of over 20 KB.

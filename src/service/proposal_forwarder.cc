@@ -1,0 +1,105 @@
+#include "service/proposal_forwarder.h"
+
+#include "api/proposal_forwarding.h"
+#include "common/codec.h"
+#include "protocol/input_monitor.h"
+
+namespace lemark {
+namespace {
+
+// In election timeouts.
+constexpr int send_interval = 3;
+constexpr int min_receive_interval = send_interval - 1;
+constexpr int complaint_timeout = 16;
+constexpr int proposal_lifetime = 64;  // After the last submission.
+// A message can be lost, or arrive during a handover.
+constexpr int min_send_count = 3;
+
+}  // namespace
+
+// Only the leader knows whether a new voter has caught up, and whether a reset of time is safe. If the voters
+// only become fewer, a majority of complaints from those that remain shows that they have caught up.
+bool ProposalForwarder::is_executable(const SignedProposal& signed_proposal) const {
+  const ReplicaSet voters = signed_proposal.proposal.configuration.get_voters();
+  return !std::holds_alternative<TimeReset>(signed_proposal.proposal.recovery) &&
+         (voters & ~ledger_.get_configuration_state()->configuration.get_voters()) == 0 &&
+         contains_replica(voters, runtime_.get_self()) && governance_.is_proposal_valid(signed_proposal);
+}
+
+void ProposalForwarder::submit_proposal(const SignedProposal& signed_proposal,
+                                        const Callback<std::string>& callback) {
+  if (consensus_.is_leader() || conditions_.get_log_format_version() < guarded_format_version ||
+      conditions_.get_format_version() < guarded_format_version || !is_executable(signed_proposal))
+    return proposal_intake_.submit_proposal(signed_proposal, callback);
+  const Duration now = runtime_.get_time();
+  const Duration election_timeout = runtime_.options.election_timeout;
+  const SharedConfigurationState& state = ledger_.get_configuration_state();
+  SharedBytes encoded(encode_fields(signed_proposal));
+  if (!proposal_ || proposal_->state != state) {
+    timer_.reset_timer();
+    proposal_ = {.encoded = encoded,
+                 .state = state,
+                 .changes_voters =
+                     signed_proposal.proposal.configuration.get_voters() != state->configuration.get_voters(),
+                 .next_send_time = now + election_timeout * send_interval};
+  }
+  if (std::ranges::equal(proposal_->encoded.get_view(), encoded.get_view())) {
+    proposal_->expiry_time = now + election_timeout * proposal_lifetime;
+    if (now >= proposal_->next_send_time) forward_proposal();
+  }
+  callback(Error(ErrorCode::not_leader,
+                 fmt::format("r{} does not lead; {}", runtime_.get_self(), proposal_forwarding_notice)));
+}
+
+void ProposalForwarder::forward_proposal() {
+  const ReplicaId leader = leader_monitor_.get_leader();
+  if (leader == no_replica) return;
+  if (std::exchange(proposal_->leader, leader) != leader) proposal_->send_count = 0;
+  ++proposal_->send_count;
+  // A copy must not queue behind the previous one on the slowest link that the protocol tolerates.
+  const auto transfer_duration = static_cast<int>(proposal_->encoded.size() / min_progress_bytes);
+  proposal_->next_send_time =
+      runtime_.get_time() + runtime_.options.election_timeout * (send_interval + transfer_duration);
+  runtime_.environment.increment_counter("proposal_forwarded");
+  messenger_.send_message(leader, ForwardedProposal{proposal_->encoded});
+}
+
+void ProposalForwarder::handle_message(const Cause& cause, const ForwardedProposal& message) {
+  Duration& next_receive_time = next_receive_times_.at(cause.sender);
+  if (!consensus_.is_leader() || contains_replica(verifying_peers_, cause.sender) ||
+      runtime_.get_time() < next_receive_time)
+    return;
+  next_receive_time = runtime_.get_time() + runtime_.options.election_timeout * min_receive_interval;
+  verifying_peers_ |= to_replica_set(cause.sender);
+  runtime_.submit_job(JobQueue::pool,
+                      [this, peer = cause.sender, encoded = message.tail,
+                       state = ledger_.get_configuration_state()]() -> Completion {
+                        auto result = capture_error([&] {
+                          auto signed_proposal = decode_value<SignedProposal>(encoded.get_view());
+                          if (verify_suspended_freeze(state->configuration, signed_proposal) == nullptr)
+                            validate_governance(*state, signed_proposal);
+                          return signed_proposal;
+                        });
+                        return [this, peer, result = std::move(result)] {
+                          verifying_peers_ &= ~to_replica_set(peer);
+                          // A correct peer can send a proposal that has become outdated.
+                          if (const auto* signed_proposal = std::get_if<SignedProposal>(&result))
+                            proposal_intake_.submit_proposal(*signed_proposal,
+                                                             [](const Result<std::string>& /*link*/) {});
+                        };
+                      });
+}
+
+void ProposalForwarder::handle_tick() {
+  if (proposal_ && (consensus_.is_leader() || proposal_->state != ledger_.get_configuration_state() ||
+                    runtime_.get_time() >= proposal_->expiry_time))
+    proposal_.reset();
+  const bool is_sent = proposal_ && proposal_->leader == leader_monitor_.get_leader();
+  timer_.advance_timer(is_sent && !consensus_.is_recovering() &&
+                       !(proposal_->changes_voters && conditions_.is_replication_busy()));
+  if (is_sent && proposal_->send_count >= min_send_count &&
+      timer_.get_duration() > runtime_.options.election_timeout * complaint_timeout)
+    leader_monitor_.send_complaint();
+}
+
+}  // namespace lemark

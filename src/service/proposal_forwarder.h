@@ -1,0 +1,63 @@
+#pragma once
+
+#include "protocol/omission_timer.h"
+#include "service/proposal_intake.h"
+
+namespace lemark {
+
+// Replaces a leader that omits a governance proposal, such as the freeze of a stolen key.
+//
+// A client submits its proposal to every replica, again and again. A follower that finds it executable passes
+// the repetitions on, so that no party can depose a correct leader by withholding a proposal from it. It
+// complains if the leader appends nothing. It never sends a proposal at another time, so an abandoned one
+// does not execute later.
+class ProposalForwarder : public Component {
+ public:
+  ProposalForwarder(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+                    const Consensus& consensus, Messenger& messenger, LeaderMonitor& leader_monitor,
+                    const Governance& governance, ProposalIntake& proposal_intake)
+      : Component(runtime),
+        conditions_(conditions),
+        ledger_(ledger),
+        consensus_(consensus),
+        messenger_(messenger),
+        leader_monitor_(leader_monitor),
+        governance_(governance),
+        proposal_intake_(proposal_intake),
+        timer_(runtime, conditions, leader_monitor) {}
+
+  void submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback);
+  void handle_message(const Cause& cause, const ForwardedProposal& message);
+  void handle_tick() override;
+
+ private:
+  // Only one at a time, since a change of the configuration outdates all others.
+  struct TimedProposal {
+    SharedBytes encoded;
+    SharedConfigurationState state;  // On which it is executable.
+    bool changes_voters = false;
+    Duration expiry_time{};
+    Duration next_send_time{};
+    ReplicaId leader = no_replica;
+    int send_count = 0;  // To that leader.
+  };
+
+  // Whether a correct leader would append it, as far as this replica's state shows.
+  bool is_executable(const SignedProposal& signed_proposal) const;
+  void forward_proposal();
+
+  const LocalConditions& conditions_;
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+  Messenger& messenger_;
+  LeaderMonitor& leader_monitor_;
+  const Governance& governance_;
+  ProposalIntake& proposal_intake_;
+
+  std::optional<TimedProposal> proposal_;
+  OmissionTimer timer_;
+  ReplicaSet verifying_peers_ = 0;
+  std::array<Duration, max_replica_count> next_receive_times_{};
+};
+
+}  // namespace lemark
