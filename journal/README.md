@@ -27,6 +27,8 @@ time. [docs/](../docs/architecture.md) describes the current product.
 |---|---|
 | [leader-placement](leader-placement.md) | Where the leader runs, and how soon it is replaced |
 | [leader-replacement](leader-replacement.md) | Replacing a leader that does not serve clients |
+| [limits-of-seven-voters](limits-of-seven-voters.md) | Why one key holder can fork seven voters, make a read stale, or stop them while one is down |
+| [leads-on-bad-replicas](leads-on-bad-replicas.md) | Suspected faults of handovers, catch-up and the adversary |
 | [overload-elections](overload-elections.md) | Timeouts under overload |
 | [truncation-and-votes](truncation-and-votes.md) | Proving that a truncation or a vote is safe |
 | [equivocation-recovery](equivocation-recovery.md) | Recovering from a leader that sends several logs |
