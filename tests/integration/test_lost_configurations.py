@@ -1,5 +1,7 @@
 """A recovery proposal revives no key that either its sources or its history file have revoked."""
 
+import shutil
+
 import pytest
 
 from lemark import Transfer
@@ -39,6 +41,46 @@ def test_recovery_from_a_disk_that_is_found_later_keeps_the_changes_of_both(clus
     recover_ledger(cluster, [found_disk], ["r6", "r7", "r8"])
     members = ("bank01", "bank02", "bank03")
     assert [run_transfer(cluster, name, "bank04").returncode == 0 for name in members] == [False, False, True]
+
+
+def recover_without_change(cluster, tmp_path, *change):
+    """Returns the only disk that has `change`, which the recovery has repeated from the history file."""
+    old_backup = back_up_ledger(cluster, tmp_path / "old")
+    apply_change(cluster, *change)
+    found_disk = back_up_ledger(cluster, tmp_path / "found")
+    cluster.stop_all()
+    recover_ledger(cluster, [old_backup], ["r3", "r4", "r5"])
+    return found_disk
+
+
+@pytest.mark.parametrize("revocation", ["freeze", "rotation", "suspension"])
+def test_second_recovery_revives_no_key_that_the_first_has_repeated(cluster, tmp_path, revocation):
+    key_path, public_path = generate_party_key(tmp_path, "member", "bank01", "second")
+    found_disk = recover_without_change(cluster, tmp_path, "--rotate-key", public_path)
+    shutil.copy(key_path, cluster.directory / "keys/bank01.pem")
+    run_transfer(cluster, "bank01", "bank04", check=True)
+    if revocation == "freeze":
+        cluster.run_command("governance", "freeze", "--as", "bank01")
+    elif revocation == "rotation":
+        apply_change(cluster, "--rotate-key", generate_party_key(tmp_path, "member", "bank01", "third")[1])
+    else:
+        apply_change(cluster, "--suspend-member", "bank01")
+    cluster.stop_all()
+    recover_ledger(cluster, [found_disk], ["r6", "r7", "r8"])
+    run_transfer(cluster, "bank03", "bank04", check=True)
+    assert run_transfer(cluster, "bank01", "bank04").returncode != 0
+
+
+def test_second_recovery_merges_the_parties_of_both_histories(cluster, tmp_path):
+    key_path, public_path = generate_party_key(tmp_path, "auditor", "auditor2")
+    shutil.copy(key_path, cluster.directory / "keys/auditor2.pem")
+    found_disk = recover_without_change(cluster, tmp_path, "--add", public_path)
+    apply_change(cluster, "--remove-party", "auditor")
+    cluster.stop_all()
+    recover_ledger(cluster, [found_disk], ["r6", "r7", "r8"])
+    arguments = ("balance", "--account", "bank04", "--currency", "EUR", "--as")
+    cluster.run_command(*arguments, "auditor2")
+    assert cluster.run_command(*arguments, "auditor", check=False).returncode != 0
 
 
 def test_proposal_lists_a_lost_reset_of_ledger_time(cluster, tmp_path):

@@ -6,39 +6,83 @@
 namespace lemark {
 namespace {
 
-// A suspension ends only with a new key, since the salvaged ledger may have frozen the old one.
-void merge_member(const MemberRecord* ancestor, const MemberRecord& lost, MemberRecord& kept) {
-  const bool is_suspended = lost.is_suspended || (kept.is_suspended && kept.public_key == lost.public_key);
-  if (ancestor != nullptr && kept == *ancestor) {
-    kept = lost;
-    kept.is_suspended = is_suspended;
-  } else if (ancestor != nullptr && kept.public_key == ancestor->public_key) {
-    kept.public_key = lost.public_key;
-    kept.is_suspended |= lost.is_suspended && !ancestor->is_suspended;
-  }
+// The configurations of one history, from the last one that it has in common with the other.
+using Branch = std::vector<const Configuration*>;
+
+Branch list_branch(const ConfigurationHistory& history, uint64_t first_number) {
+  Branch branch = history.list_configurations();
+  std::erase_if(branch, [&](const Configuration* entry) { return entry->number < first_number; });
+  return branch;
 }
 
-void merge_changes(const Configuration& ancestor, const Configuration& lost, Configuration& kept) {
-  kept.rules_version = std::max(kept.rules_version, lost.rules_version);
-  for (const CurrencyRecord& currency : lost.currencies) {
-    if (kept.find_currency(currency.code) == nullptr) kept.currencies.push_back(currency);
-  }
-  for (const MemberRecord& member : lost.members) {
-    const auto record = std::ranges::find(kept.members, member.name, &MemberRecord::name);
-    if (record == kept.members.end()) {
-      kept.members.push_back(member);
-    } else {
-      merge_member(ancestor.find_member(member.name), member, *record);
+// True if `records` has `key` somewhere on `branch`, but not at its end.
+template <typename Record>
+bool is_key_revoked(const Branch& branch, std::vector<Record> Configuration::*records, const PublicKey& key) {
+  const auto has_key = [&](const Configuration* configuration) {
+    return std::ranges::count(configuration->*records, key, &Record::public_key) > 0;
+  };
+  return !has_key(branch.back()) && std::ranges::any_of(branch, has_key);
+}
+
+std::vector<PartyRecord> merge_parties(const Branch& kept, const Branch& lost,
+                                       std::vector<PartyRecord> Configuration::*parties) {
+  std::vector<PartyRecord> merged;
+  for (const Configuration* configuration : {kept.back(), lost.back()}) {
+    for (const PartyRecord& party : configuration->*parties) {
+      const auto is_same_party = [&](const PartyRecord& other) {
+        return other.name == party.name || other.public_key == party.public_key;
+      };
+      if (!is_key_revoked(kept, parties, party.public_key) &&
+          !is_key_revoked(lost, parties, party.public_key) && std::ranges::none_of(merged, is_same_party))
+        merged.push_back(party);
     }
   }
-  if (kept.governors == ancestor.governors && kept.governor_threshold == ancestor.governor_threshold) {
-    kept.governors = lost.governors;
-    kept.governor_threshold = lost.governor_threshold;
+  return merged;
+}
+
+void merge_member(const Branch& kept, const Branch& lost, const MemberRecord& latest, MemberRecord& member) {
+  const MemberRecord salvaged = member;
+  const auto count_lost_records = [&](const auto& is_counted) {
+    return std::ranges::count_if(lost, [&](const Configuration* configuration) {
+      const MemberRecord* record = configuration->find_member(member.name);
+      return record != nullptr && is_counted(*record);
+    });
+  };
+  if (count_lost_records([&](const MemberRecord& record) { return record == salvaged; }) > 0) member = latest;
+  if (is_key_revoked(lost, &Configuration::members, member.public_key)) member.public_key = latest.public_key;
+  if (is_key_revoked(kept, &Configuration::members, member.public_key)) {
+    member.public_key = is_key_revoked(lost, &Configuration::members, salvaged.public_key)
+                            ? SigningKey::generate_key().get_public_key()
+                            : salvaged.public_key;
   }
-  for (const auto parties :
-       {&Configuration::auditors, &Configuration::operators, &Configuration::validators}) {
-    if (kept.*parties == ancestor.*parties) kept.*parties = lost.*parties;
+  // A suspension ends only with a new key, since the salvaged ledger may have frozen the old one.
+  member.is_suspended |= salvaged.is_suspended && salvaged.public_key == member.public_key;
+  member.is_suspended |=
+      latest.is_suspended && count_lost_records(std::mem_fn(&MemberRecord::is_suspended)) < std::ssize(lost);
+}
+
+void merge_branches(const Branch& kept, const Branch& lost, Configuration& next) {
+  const Configuration& latest = *lost.back();
+  next.rules_version = std::max(next.rules_version, latest.rules_version);
+  for (const CurrencyRecord& currency : latest.currencies) {
+    if (next.find_currency(currency.code) == nullptr) next.currencies.push_back(currency);
   }
+  for (const MemberRecord& member : latest.members) {
+    const auto record = std::ranges::find(next.members, member.name, &MemberRecord::name);
+    if (record == next.members.end()) {
+      next.members.push_back(member);
+    } else {
+      merge_member(kept, lost, member, *record);
+    }
+  }
+  for (const auto parties : {&Configuration::governors, &Configuration::auditors, &Configuration::operators,
+                             &Configuration::validators})
+    next.*parties = merge_parties(kept, lost, parties);
+  if (next.governor_threshold == kept.front()->governor_threshold)
+    next.governor_threshold = latest.governor_threshold;
+  // Each history may have removed the other's last governors. The salvaged ones sign this proposal.
+  if (next.governors.empty()) next.governors = kept.back()->governors;
+  next.governor_threshold = std::min<uint32_t>(next.governor_threshold, next.governors.size());
 }
 
 }  // namespace
@@ -61,7 +105,9 @@ Proposal repeat_lost_changes(const ConfigurationHistory& known_configurations,
   const std::vector<const Configuration*> lost = list_lost_configurations(known_configurations, salvaged);
   if (lost.empty()) return proposal;
   Configuration& next = proposal.configuration;
-  merge_changes(*salvaged.find_configuration(lost.front()->number - 1), *lost.back(), next);
+  const uint64_t common_number = lost.front()->number - 1;
+  merge_branches(list_branch(salvaged, common_number), list_branch(known_configurations, common_number),
+                 next);
   // A longer window would revive the transfers that had expired.
   for (const Configuration* configuration : lost)
     next.duplicate_window_seconds =

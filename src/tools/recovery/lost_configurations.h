@@ -10,8 +10,8 @@ namespace lemark {
 std::vector<const Configuration*> list_lost_configurations(const ConfigurationHistory& known_configurations,
                                                            const ConfigurationHistory& salvaged);
 
-// Returns a proposal on `salvaged` that repeats those changes, or a revoked key would pay again. Where
-// `salvaged` has changed the same record, it takes precedence.
+// Returns a proposal on `salvaged` that repeats those changes, or a revoked key would pay again. It has
+// no key that either history has revoked. Otherwise `salvaged` takes precedence where both changed a record.
 Proposal repeat_lost_changes(const ConfigurationHistory& known_configurations,
                              const ConfigurationHistory& salvaged);
 
