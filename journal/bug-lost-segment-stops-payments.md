@@ -8,6 +8,9 @@
 
 **Fix.** Such a replica keeps the catalog, and adopts it once every source of its backfill has failed twice. It does not adopt at once, since its disk should become the second copy.
 
+**A regression of that fix.** Another tester (a model) made the archive unreachable for 3 s, which also failed every source. The replicas adopted the whole history, and so never made its second copy.
+Now only an archive that shows its marker, and lacks an intact object, counts: `test_outage_of_the_only_archive_does_not_end_the_backfill`.
+
 **Cost.** The adopted segments have one copy until a second archive is added and filled. Payments still wait for the backfill down to the lost segment.
 
 **What remains.** A lost segment that no certified catalog covers stays a gap: `test_lost_uncertified_segment.py`.

@@ -111,6 +111,31 @@ class ArchiveSource final : public HistorySource {
             log_, history.get_options()) {}
 
   MerkleFrontier find_segment_start(IndexRange candidates) override {
+    return check_absence([&] { return read_segment_start(candidates); });
+  }
+
+  std::vector<SharedFrame> read_frames(LogIndex index) override {
+    if (index >= log_start_index_) return log_.read_frames(index, read_target_bytes);
+    return check_absence([&] { return read_several_chunks(*store_.open_reader(find_record(index)), index); });
+  }
+
+ private:
+  static constexpr size_t max_recent_record_count = 16;
+
+  // A bare mount point lacks every object, which is an outage and no loss.
+  template <typename Read>
+  std::invoke_result_t<Read> check_absence(const Read& read) {
+    try {
+      return read();
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::not_found && dynamic_cast<const LostObjectError*>(&error) == nullptr)
+        throw;
+      const bool has_marker = !archive_.list_objects(archive_marker_directory).empty();
+      throw Error(has_marker ? ErrorCode::not_found : ErrorCode::unavailable, error.what());
+    }
+  }
+
+  MerkleFrontier read_segment_start(IndexRange candidates) {
     if (candidates.last_index < log_start_index_) {
       log_start_index_ = find_unarchived_start(candidates).value_or(log_start_index_);
     }
@@ -121,14 +146,6 @@ class ArchiveSource final : public HistorySource {
     return build_frontier(segment->get_node_reader(),
                           std::max(candidates.first_index, segment->get_range().first_index));
   }
-
-  std::vector<SharedFrame> read_frames(LogIndex index) override {
-    if (index >= log_start_index_) return log_.read_frames(index, read_target_bytes);
-    return read_several_chunks(*store_.open_reader(find_record(index)), index);
-  }
-
- private:
-  static constexpr size_t max_recent_record_count = 16;
 
   // The newest entries may be in the log alone, which lacks the frontier at their start. Returns the index
   // after the last archived segment of the log's branch, if that is among `candidates` and the log has it.

@@ -321,7 +321,10 @@ std::vector<SharedFrame> SegmentStore::read_chunk(const SegmentRecord& record,
 void SegmentStore::read_any_copy(const SegmentRecord& record, ObjectKind kind, const Digest& object_digest,
                                  const Extent& extent, const ExtentConsumer& consume_bytes) {
   std::string causes;
+  bool has_read_failed = false;
   const auto handle_failure = [&](const std::string& location, const Error& error) {
+    has_read_failed |=
+        error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::io_failure;
     causes += fmt::format("; {}: {}", location, error.what());
     const std::lock_guard lock(mutex_);
     // Checking a damaged segment again would starve its successor, which its repair may need first.
@@ -340,8 +343,10 @@ void SegmentStore::read_any_copy(const SegmentRecord& record, ObjectKind kind, c
   }
   const std::string name = format_object_name(record.range, kind, object_digest);
   if (archive_reader_.read_extent(name, extent, consume_bytes, handle_failure)) return;
-  throw_error(ErrorCode::unavailable, "no copy of {} is readable{}",
-              get_local_path(record.range, kind).filename().string(), causes);
+  const std::string message = fmt::format("no copy of {} is readable{}",
+                                          get_local_path(record.range, kind).filename().string(), causes);
+  if (has_read_failed) throw Error(ErrorCode::unavailable, message);
+  throw LostObjectError(ErrorCode::unavailable, message);
 }
 
 LocalObject SegmentStore::read_local_object(const SegmentRecord& record, const SegmentManifest* manifest,

@@ -6,6 +6,12 @@
 
 namespace lemark {
 
+// Every copy of an object is absent or wrong, which no outage explains.
+class LostObjectError : public Error {
+ public:
+  using Error::Error;
+};
+
 struct LocalObject {
   Bytes content;
   bool is_verified = false;  // Frames from the log are, because finding them checks their digests.

@@ -135,6 +135,11 @@ void HistoryBackfill::fail_attempt(const Error& error) {
   spdlog::log(is_wrong_data ? spdlog::level::warn : spdlog::level::debug,
               "cannot rebuild history from {}: {}", attempt_->source_name, error.what());
   if (is_wrong_data) runtime_.environment.increment_counter("history_source_rejected");
+  if (attempt_->local_source && !attempt_->is_log) {
+    const bool is_miss = is_wrong_data || error.get_code() == ErrorCode::not_found ||
+                         error.get_code() == ErrorCode::corrupt_data;
+    archive_miss_count_ = is_miss ? archive_miss_count_ + 1 : 0;
+  }
   attempt_.reset();
   ++source_position_;
 }
@@ -251,7 +256,7 @@ void HistoryBackfill::install_segment() {
                                                                    : "segment_backfilled");
         attempt_->tasks.pop_front();
         attempt_->is_installing = false;
-        failed_round_count_ = 0;
+        failed_round_count_ = archive_miss_count_ = 0;
       }));
 }
 

@@ -34,6 +34,8 @@ class HistoryBackfill : public Component {
 
   // True if every source has failed twice for every range since the last installed segment.
   bool has_exhausted_sources() const { return failed_round_count_ >= 2 * range_count_; }
+  // The same, and the archives have answered each time, so the failures are no outage.
+  bool is_history_lost() const { return has_exhausted_sources() && archive_miss_count_ >= 2 * range_count_; }
 
   void handle_tick() override;
 
@@ -94,6 +96,7 @@ class HistoryBackfill : public Component {
   size_t running_job_count_ = 0;
   size_t source_position_ = 0;
   uint64_t failed_round_count_ = 0;  // Passes over all sources since the last installed segment.
+  uint64_t archive_miss_count_ = 0;  // Consecutive attempts that found an object absent or wrong.
   size_t range_count_ = 1;           // The ranges that take turns.
   Duration next_attempt_time_{};
 };

@@ -25,7 +25,7 @@ ReplicaComponents::ReplicaComponents(ReplicaOptions options, Environment& enviro
                 runtime),
       configurations(load_configurations(runtime), consensus) {
   history_indexer.set_root_provider([this] { return catalog_adopter.get_latest_root(); });
-  catalog_adopter.set_backfill_failure_predicate([this] { return history_backfill.has_exhausted_sources(); });
+  catalog_adopter.set_backfill_failure_predicate([this] { return history_backfill.is_history_lost(); });
 }
 
 // A leader that lacks one announcement would drop this replica's groups, and its clients' salted batches.

@@ -3,10 +3,40 @@
 import uuid
 
 from support.governance import run_transfer
-from support.lost_segment import recover_without_segment
+from support.history import get_history_metric
+from support.lost_segment import (
+    NAMES,
+    list_old_frames,
+    prepare_from_archive,
+    recover_without_segment,
+    start_archived_ledger,
+    start_with_archive,
+)
+from support.programs import wait_until
 
 
 def test_new_uuid_settles_after_a_recovery_without_an_old_segment(start_cluster, archives):
     cluster = recover_without_segment(start_cluster, archives, keeps_catalog=True)
     result = run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), "--timeout", 40)
     assert result.returncode == 0, result.stderr
+
+
+def test_outage_of_the_only_archive_does_not_end_the_backfill(start_cluster, archives):
+    cluster = start_archived_ledger(start_cluster, archives)
+    prepare_from_archive(cluster, archives[0])
+    paths = list_old_frames(archives[0])
+    for path in paths:
+        path.rename(path.with_suffix(".hidden"))
+        path.symlink_to(path)  # Each read fails with ELOOP.
+    start_with_archive(cluster, archives[0])
+
+    def has_waited(name):
+        """The warning follows rounds 1, 2, 4, 8 and 16."""
+        log = cluster.read_log(name)
+        return "adopted" in log or log.count("no source has entries") >= 5
+
+    wait_until(lambda: all(map(has_waited, NAMES)), "each backfill has failed 16 times")
+    for path in paths:
+        path.with_suffix(".hidden").replace(path)
+    cluster.wait_until_healthy(*NAMES)
+    assert [get_history_metric(cluster, name, "evicted_segments") for name in NAMES] == [0] * 3

@@ -10,7 +10,8 @@ from support.recovery import finish_recovery, prepare_recovery
 NAMES = ["r3", "r4", "r5"]
 
 
-def recover_without_segment(start_cluster, archives, keeps_catalog):
+def start_archived_ledger(start_cluster, archives):
+    """Returns a stopped cluster, whose first entries are only in the archives."""
     cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
     # The second catalog covers at least two segments.
     for catalog_count in (1, 2):
@@ -23,17 +24,34 @@ def recover_without_segment(start_cluster, archives, keeps_catalog):
     disk = cluster.directory / "data/r0"
     wait_until(lambda: min(int(path.stem) for path in disk.glob("log/*.log")) > 400, "it is trimmed")
     cluster.stop_all()
-    if not keeps_catalog:
-        (disk / "history/certified-catalog").unlink()
-    for path in archives[0].glob("0*/*.frames"):
-        if int(path.name[:20]) <= 100 <= int(path.name[21:41]):
-            path.unlink()
+    return cluster
+
+
+def list_old_frames(archive):
+    """The objects with entry 100."""
+    return [path for path in archive.glob("0*/*.frames") if int(path.name[:20]) <= 100 <= int(path.name[21:41])]
+
+
+def prepare_from_archive(cluster, archive, *options):
     shutil.rmtree(cluster.directory / "traces")
     (cluster.directory / "traces").mkdir()
-    prepare_recovery(cluster, [disk, archives[0]], NAMES, "--allow-damage").check_returncode()
+    prepare_recovery(cluster, [cluster.directory / "data/r0", archive], NAMES, *options).check_returncode()
     sign_proposal(cluster, cluster.directory / "recovery-r3.toml")
     finish_recovery(cluster, "r3").check_returncode()
+
+
+def start_with_archive(cluster, archive):
     cluster.start_replica("validator")
     for name in NAMES:
-        cluster.run_command("cluster", "start", "--replica", name, format_directories_option(archives[:1]))
+        cluster.run_command("cluster", "start", "--replica", name, format_directories_option([archive]))
+
+
+def recover_without_segment(start_cluster, archives, keeps_catalog):
+    cluster = start_archived_ledger(start_cluster, archives)
+    if not keeps_catalog:
+        (cluster.directory / "data/r0/history/certified-catalog").unlink()
+    for path in list_old_frames(archives[0]):
+        path.unlink()
+    prepare_from_archive(cluster, archives[0], "--allow-damage")
+    start_with_archive(cluster, archives[0])
     return cluster
