@@ -202,8 +202,8 @@ void Snapshotter::append_marker() {
     return;
   }
   marker_term_ = term;
-  const bool is_upgraded = frame_log_.get_format_version() > initial_format_version;
-  proposer_.append_control_entry({EntryKind::snapshot, is_upgraded ? to_bytes(version_2_marker) : Bytes()});
+  proposer_.append_control_entry(
+      {EntryKind::snapshot, encode_snapshot_marker(frame_log_.get_log_format_version())});
 }
 
 void Snapshotter::append_attestation(Candidate& candidate) {

@@ -126,7 +126,7 @@ void Snapshotter::adopt_snapshot(const CertifiedSnapshot& certified, Ledger ledg
   log_.install_snapshot({{log.checkpoint, certified.proof.proposal_signature},
                          std::make_shared<const ElectionCertificate>(log.election)},
                         log.terms, cause);
-  frame_log_.forget_frames();
+  frame_log_.forget_frames(certified.snapshot->manifest.summary.manifest_version);
 
   certified_ = certified;
   built_ = certified.snapshot;

@@ -49,7 +49,7 @@ uint64_t FrameLog::count_bytes_after(LogIndex index) const {
 }
 
 FormatVersion FrameLog::get_log_format_version() const {
-  return frames_.empty() ? initial_format_version : frames_.back().frame->get_version();
+  return frames_.empty() ? snapshot_version_ : frames_.back().frame->get_version();
 }
 
 FormatVersion FrameLog::get_format_version() const {
@@ -243,7 +243,8 @@ void FrameLog::handle_truncation(LogIndex last_index) {
   for (FrameObserver* observer : observers_) observer->handle_rollback(last_index);
 }
 
-void FrameLog::forget_frames() {
+void FrameLog::forget_frames(FormatVersion snapshot_version) {
+  snapshot_version_ = snapshot_version;
   executed_frames_.clear();
   frames_.clear();
   frame_bytes_ = 0;

@@ -75,7 +75,7 @@ class FrameLog : public LogObserver {
   void accept_frame(const SharedFrame& frame, const FramePreparation& preparation, const Cause& cause);
 
   // Call it once a snapshot has replaced the ledger.
-  void forget_frames();
+  void forget_frames(FormatVersion snapshot_version);
 
   void handle_commit(LogIndex first_index) override;
   void handle_truncation(LogIndex last_index) override;
@@ -141,6 +141,7 @@ class FrameLog : public LogObserver {
   uint64_t appended_bytes_ = 0;
   std::vector<FrameObserver*> observers_;
   LogIndex embedded_certificate_index_ = 0;
+  FormatVersion snapshot_version_ = initial_format_version;  // Of the entries before frames_.
   FormatActivation format_activation_;
   Sampler signature_sampler_{/*burst_count=*/4};
   size_t rechecked_signature_count_ = 0;

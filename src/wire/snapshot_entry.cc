@@ -1,6 +1,7 @@
 #include "wire/snapshot_entry.h"
 
 #include "common/codec.h"
+#include "receipt/format_version.h"
 #include "receipt/leaf.h"
 
 namespace lemark {
@@ -9,8 +10,14 @@ Bytes encode_snapshot_statement(std::string_view origin, const SnapshotId& snaps
   return encode_fields(std::string_view("lemark/snapshot/v1"), origin, snapshot);
 }
 
+Bytes encode_snapshot_marker(uint8_t format_version) {
+  return format_version == initial_format_version ? Bytes() : Bytes{format_version};
+}
+
 std::optional<SnapshotAttestation> parse_snapshot_entry(ByteView body) {
-  if (body.empty() || std::ranges::equal(body, version_2_marker)) return std::nullopt;
+  if (body.empty()) return std::nullopt;
+  if (body.size() == 1 && (body[0] == salted_format_version || body[0] == guarded_format_version))
+    return std::nullopt;
   return decode_value<SnapshotAttestation>(body);
 }
 

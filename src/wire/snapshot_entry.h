@@ -55,8 +55,8 @@ struct SnapshotProof {
 
 Bytes encode_snapshot_statement(std::string_view origin, const SnapshotId& snapshot);
 
-// The body of a marker that asks for a manifest of version 2. An empty body asks for version 1.
-constexpr std::array<uint8_t, 1> version_2_marker = {2};
+// A marker asks for a manifest of the active format version: by that byte, or by an empty body for version 1.
+Bytes encode_snapshot_marker(uint8_t format_version);
 
 // Returns nullopt for a marker. Throws Error(invalid_argument).
 std::optional<SnapshotAttestation> parse_snapshot_entry(ByteView body);

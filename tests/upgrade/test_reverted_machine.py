@@ -2,8 +2,10 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import pytest
 
+from support.governance import run_transfer
 from support.history import check_receipts, submit_history
 from support.previous_release import (
     REPLICA_NAMES,
@@ -11,7 +13,8 @@ from support.previous_release import (
     restart_processes,
     start_release_cluster,
 )
-from support.programs import wait_until
+from support.programs import find_free_ports, wait_until
+from support.raw_client import RawClient
 from support.rollback import (
     find_volatile_record,
     read_balance,
@@ -69,3 +72,46 @@ def test_record_from_before_a_downgrade_confirms_no_later_state(tmp_path):
         restart_processes(cluster, "r2")
         roll_back_after_transfers(cluster, should_reboot=False)
         assert read_balance(cluster, "r2") is None
+
+
+def test_replica_with_only_a_snapshot_does_not_count_a_reverted_machine(tmp_path):
+    with start_release_cluster(tmp_path, 2, settings={"snapshot_interval_entry_count": 300}) as cluster:
+        cluster.expect_violation = True
+        restart_processes(cluster, "r1", "r2")
+        cluster.stop_replica("r0")
+        disk_snapshot = take_snapshot(cluster, "r0")
+        cluster.start_replica("r0")
+        wait_until(lambda: cluster.get_metric("r1", "lemark_format_version") == 3, "version 3 is active")
+
+        # r2 cannot reach the leader r1, so it gets a snapshot from r0, and no frame.
+        closed_address = f"127.0.0.1:{find_free_ports(1)[0]}"
+        cluster.stop_replica("r1")
+        cluster.start_replica("r1", {"peer_addresses.r2": closed_address})
+        cluster.wait_until_healthy("r0", "r2")
+        run_transfer(cluster, "bank01", "bank02", check=True)
+        cluster.stop_replica("r2")
+        cluster.wait_until_healthy("r0", "r1")
+        cluster.run_command("replica", "transfer-leadership", "--to", "r1")
+        submit_history(cluster.connect_client("bank01"), "missed", batch_count=9)
+        cluster.start_replica("r2", {"peer_addresses.r1": closed_address})
+        wait_until(lambda: "installed the snapshot" in cluster.read_log("r2"), "r2 has a snapshot")
+        cluster.stop_replica("r2")
+        run_transfer(cluster, "bank01", "bank02", check=True)
+
+        record_paths = find_volatile_record(cluster, "r0")
+        cluster.kill_replicas("r0", "r1")
+        revert_to_snapshot(cluster, "r0", disk_snapshot)
+        for path in record_paths:
+            path.unlink()
+        cluster.start_replica("r2")
+        reader = RawClient(cluster, "r2", "bank02")
+        codes = set()
+
+        def has_refused_r0():
+            codes.add(reader.start_call("GetBalance", account="bank02", currency="EUR").code())
+            return grpc.StatusCode.OK in codes or "r0 runs a build before" in cluster.read_log("r2")
+
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(cluster.start_replica, "r0", program=get_release_program(2))
+            wait_until(has_refused_r0, "r0 has answered a barrier")
+        assert codes == {grpc.StatusCode.UNAVAILABLE}
