@@ -16,6 +16,9 @@ The tester's script now ends in its setup: its first attempt is answered only af
 and uses the earlier of the two. Committed time raises it until the clock's first step, since a tester stepped it twice, so that a start in 1970 does not withhold `expired` for good.
 It costs a restart after a right step of more than the window. `test_transfer_that_only_a_stepped_clock_has_passed_is_not_expired` shows it.
 
+**A clock that steps last.** A third tester (a model) stepped one clock after ledger time had followed the others. Committed time had already raised that replica's unstepped clock, so it saw no step.
+Committed time now raises it only while the clock has never been level with that time: `test_clock_that_steps_after_ledger_time_has_followed_expires_nothing`. A replica that restarts between the two steps cannot tell them from a corrected slow clock.
+
 **What remains.** Replicas that *start* with wrong clocks cannot tell that from an outage, after which `expired` is right. They can give the answer to a member whose clock is ahead by more than the time until the reset. A horizon per member, raised by each
 expiry, would close that, but it would stop that member until the date arrives, and a status query would have to write. Refusing the reset instead would let one member block it.
 tests/known_issues/test_confirmed_clock_steps.py shows it.

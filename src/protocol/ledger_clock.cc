@@ -41,16 +41,18 @@ void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, D
   const bool is_pause = gap <= max_counted_pause && std::chrono::abs(wall_gap - gap) <= max_regular_gap;
   elapsed_time_ = is_pause ? elapsed_time_ + gap : get_elapsed_time(now);
   last_observation_time_ = now;
-  // Committed time raises it, or a start with a slow clock would hold it back for good.
+  // Committed time raises it, or a start with a slow clock would hold it back for good. Once the clock has
+  // been level with committed time, a later lead of that time comes from a step of other clocks.
   const Timestamp unstepped_time = unstepped_clock_.extrapolate_to(now);
   if (committed_time_ == 0 || committed_time < committed_time_) {
     unstepped_clock_ = {wall_time, now};
-    has_stepped_ = false;
+    is_clock_slow_ = true;
   } else if (wall_time <= unstepped_time + max_clock_skew.count()) {
-    unstepped_clock_ = {std::max({unstepped_time, wall_time, has_stepped_ ? 0 : committed_time}), now};
+    unstepped_clock_ = {std::max({unstepped_time, wall_time, is_clock_slow_ ? committed_time : 0}), now};
   } else {
-    has_stepped_ = true;
+    is_clock_slow_ = false;
   }
+  if (committed_time != 0 && committed_time <= wall_time + max_clock_skew.count()) is_clock_slow_ = false;
   if (committed_time < committed_time_) {
     // Governors have reset ledger time, to a time that the corrected clocks have yet to reach.
     ledger_ = {std::min(committed_time, wall_time), elapsed_time_};

@@ -71,7 +71,7 @@ class LedgerClock {
   Timestamp committed_time_ = 0;
   Observation own_clock_;
   Observation unstepped_clock_;  // Its elapsed_time is of the monotonic clock, with every pause.
-  bool has_stepped_ = false;     // Forward, so committed time may have followed.
+  bool is_clock_slow_ = true;    // It has always been behind committed time, and has not stepped forward.
   Observation ledger_;           // The committed time that extrapolates to the latest time.
   std::unordered_map<std::string, Observation> members_;  // The last MemberTime of each.
 };

@@ -7,6 +7,7 @@ import pytest
 from support.clock_steps import get_statuses_around_reset, restart_with_fake_clock, send_future_transfer
 from support.fake_clock import FakeClock
 from support.governance import run_transfer
+from support.programs import wait_until
 
 
 @pytest.mark.parametrize("steps_again", [False, True])
@@ -20,6 +21,22 @@ def test_transfer_that_only_a_stepped_clock_has_passed_is_not_expired(start_clus
         clock.set_offset("+0")
         clock.set_offset("+10d")
     assert get_statuses_around_reset(cluster, clock) == ("UNAVAILABLE", "UNKNOWN")
+
+
+def test_clock_that_steps_after_ledger_time_has_followed_expires_nothing(cluster):
+    late_clock = FakeClock(cluster.directory / "late_offset")
+    cluster.stop_replica("r0")
+    late_clock.start_replica(cluster, "r0")
+    early_clock = restart_with_fake_clock(cluster, ["r1", "r2"])
+    cluster.run_command("replica", "transfer-leadership", "--to", "r1")
+    early_clock.set_offset("+10d")
+    assert not list(send_future_transfer(cluster, timedelta(days=10), "r1"))[-1].HasField("error")
+    commit_index = cluster.get_metric("r1", "lemark_commit_index")
+    wait_until(lambda: cluster.get_metric("r0", "lemark_commit_index") >= commit_index, "r0 has followed")
+    cluster.wait_until_healthy()
+    late_clock.set_offset("+10d")
+    cluster.run_command("replica", "transfer-leadership", "--to", "r0")
+    assert get_statuses_around_reset(cluster, early_clock, late_clock) == ("UNAVAILABLE", "UNKNOWN")
 
 
 def test_payments_continue_after_a_confirmed_clock_step_and_a_failure(start_cluster):

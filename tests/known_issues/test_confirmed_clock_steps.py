@@ -27,3 +27,19 @@ def test_one_stepped_member_of_an_idle_ledger_expires_no_other_transfer(cluster)
     time.sleep(11)
     list(send_future_transfer(cluster, timedelta(days=10)))
     assert run_transfer(cluster, "bank01", "bank02", "--timeout", 10).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start forgets the time that has elapsed")
+def test_payments_continue_after_a_majority_of_an_idle_ledger_restarts_with_slow_clocks(cluster):
+    clock = restart_with_fake_clock(cluster, ["r0", "r1"])
+    cluster.run_command("replica", "transfer-leadership", "--to", "r0")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    clock.set_offset("-1h")
+    time.sleep(15)
+    for name in ("r1", "r0"):
+        cluster.stop_replica(name)
+    for name in ("r0", "r1"):
+        clock.start_replica(cluster, name)
+    cluster.wait_until_healthy()
+    cluster.run_command("replica", "transfer-leadership", "--to", "r0")
+    assert run_transfer(cluster, "bank01", "bank02", "--timeout", 3).returncode == 0

@@ -21,16 +21,16 @@ def restart_with_fake_clock(cluster, names, offset="+0"):
     return clock
 
 
-def send_future_transfer(cluster, offset):
-    """Returns the responses of r0. The client libraries would refuse the date."""
-    client = RawClient(cluster, "r0", "bank03")
+def send_future_transfer(cluster, offset, name="r0"):
+    """Returns the responses of `name`. The client libraries would refuse the date."""
+    client = RawClient(cluster, name, "bank03")
     transfer = Transfer("future", "bank03", "bank04", 1, "EUR")
     encoded = encode_transfer("bank03", transfer, datetime.now(timezone.utc) + offset)
     return client.open_stream([sign_batch(client.configuration.origin, "bank03", client.key, [encoded], 1)])
 
 
-def get_statuses_around_reset(cluster, clock):
-    """Returns a transfer's statuses while r0's `clock` is 10 days ahead, and after a reset to its date."""
+def get_statuses_around_reset(cluster, *clocks):
+    """Returns a transfer's statuses at r0 while `clocks` are 10 days ahead, and after a reset to its date."""
     cluster.wait_for_leader()
     assert not list(send_future_transfer(cluster, timedelta(days=10)))[-1].HasField("error")
     created_at = datetime.now(timezone.utc).replace(microsecond=0) + timedelta(hours=1)
@@ -48,6 +48,7 @@ def get_statuses_around_reset(cluster, clock):
     batch = sign_batch(client.configuration.origin, "bank01", client.key, [encoded], 1)
     (response,) = client.submit_batches(batch)
     assert bool(response.expired_offsets) == (first_status == "EXPIRED"), response
-    clock.set_offset("+0")
+    for clock in clocks:
+        clock.set_offset("+0")
     apply_change(cluster, "--reset-ledger-time", created_at.isoformat())
     return first_status, get_status()
