@@ -20,8 +20,10 @@ The last three rows come from reading the code.
 
 **Packet loss.** A simulator seed had shown a learner that fetched snapshot after snapshot at 30% loss. On real processes with 30% loss in both directions and 400 entries/s, a follower failed three transfers
 and installed none in 40 s, because connections close before a chunk is complete. With chunks of 16 KiB it installed two. So a transfer that fails with a partial chunk divides the chunk size by 8
-(scenario `snapshot_arrives_although_large_chunks_are_always_cut_off`). That did not fix the case: in one more run, five transfers failed and none was installed in 40 s. The reason was not examined.
-In every run the follower caught up within 8 s after the loss had ended. This stays open, without an expected failure, because random loss gives no result that repeats.
+(scenario `snapshot_arrives_although_large_chunks_are_always_cut_off`). That did not fix the case.
+Such a link is often silent for longer than the 2.4 s after which a source was given up, and each failure discarded the incomplete pieces. So that time doubles with each failure, up to 29 s, until a download finishes.
+With 30% loss, 160,000 entries of lag and 340 entries/s, one of two runs before this change installed no snapshot in 60 s. After it, three of three did, in 16 to 38 s. One of them was still a snapshot behind at the end, as
+the link then carries little more than the load. The scenario `snapshot_arrives_over_a_link_that_is_often_silent` fails without it. A second source that dies during a download is given up after 4.2 s instead of 2.4 s.
 
 **Cost.** A sender that trickles on purpose holds one chunk for up to 154 s.
 

@@ -14,7 +14,10 @@ constexpr int request_timeout = 2;
 constexpr int startup_duration = 4;
 constexpr int lease_renewal_interval = 10;
 
-constexpr int max_retry_count = 3;
+// A failure discards the incomplete pieces, and a lossy link is often silent for seconds. So the limit
+// doubles with each source that has timed out.
+constexpr int initial_max_retry_count = 3;
+constexpr int max_retry_doubling_count = 4;
 constexpr size_t min_reduced_chunk_bytes = size_t{16} << 10;
 // One connection between machines carries about 230 MB/s, so more senders would exceed a disk's rate.
 constexpr size_t max_sender_count = 4;
@@ -280,6 +283,7 @@ void SnapshotFetcher::finish_download() {
   download_.reset();
   chunk_bytes_ = runtime_.options.snapshots.chunk_bytes;
   slow_source_count_ = 0;
+  retry_doubling_count_ = 0;
   partial_snapshot_ = nullptr;
   startup_deadline_ = {};
   last_commit_time_ = runtime_.get_time();
@@ -353,7 +357,8 @@ void SnapshotFetcher::retry_requests() {
   const ReplicaId source = download.cause.sender;
   if (has_timed_out(source)) {
     Sender& sender = download.senders.at(source);
-    if (++sender.retry_count > max_retry_count) {
+    if (++sender.retry_count > initial_max_retry_count << retry_doubling_count_) {
+      retry_doubling_count_ = std::min(retry_doubling_count_ + 1, max_retry_doubling_count);
       // A lossy link closes its connections before a large chunk is complete.
       if (sender.has_partial_chunk)
         chunk_bytes_ = std::max(chunk_bytes_ / 8, std::min(chunk_bytes_, min_reduced_chunk_bytes));

@@ -127,6 +127,7 @@ class SnapshotFetcher : public Component {
   Duration next_download_time_{};
   size_t chunk_bytes_ = runtime_.options.snapshots.chunk_bytes;
   size_t slow_source_count_ = 0;  // Replaced since the last finished download.
+  int retry_doubling_count_ = 0;
   bool lacked_space_ = false;
   LogIndex observed_commit_index_ = 0;
   Duration last_commit_time_{};

@@ -416,6 +416,28 @@ LEMARK_SCENARIO(snapshot_arrives_although_large_chunks_are_always_cut_off, 2) {
   script.get_network().set_filter(nullptr);
 }
 
+// As under heavy packet loss, the link is silent for 3 s after every 8 chunks, which are less than a piece.
+LEMARK_SCENARIO(snapshot_arrives_over_a_link_that_is_often_silent, 3) {
+  script.get_options().replica.snapshots = {.interval_entry_count = 4000, .catch_up_entry_count = 100};
+  script.get_options().replica.snapshots.chunk_bytes = 4 << 10;
+  start_direct_cluster(script, 3);
+  script.crash_replicas(make_set({2}));
+  for (int count = 0; count < 5; ++count) script.commit_batch(script.make_batch(1000));
+  wait_for_certified_snapshot(script);
+  SimulationContext& context = script.get_cluster().get_context();
+  script.get_network().set_filter(
+      [&context, chunk_count = 0, end_time = Duration()](const Packet& packet) mutable {
+        if (is_message<Subscribe>(packet) && packet.sender == 2) return FilterAction::drop;
+        if (!is_message<SnapshotChunk>(packet)) return FilterAction::deliver;
+        if (context.get_time() < end_time) return FilterAction::drop;
+        if (++chunk_count % 8 == 0) end_time = context.get_time() + 3s;
+        return FilterAction::deliver;
+      });
+  script.start_processes(make_set({2}));
+  LEMARK_REQUIRE(run_until(script, 120s, [&] { return script.get_counter("snapshot_installed") > 0; }));
+  script.get_network().set_filter(nullptr);
+}
+
 LEMARK_SCENARIO(follower_fetches_no_snapshot_while_its_next_frame_arrives, 2) {
   start_snapshot_cluster(script, /*catch_up_entry_count=*/1'000'000);
   script.get_network().add_bottleneck(all_replicas, make_set({2}), 100'000);
