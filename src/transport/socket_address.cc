@@ -53,7 +53,7 @@ SocketAddress parse_socket_address(std::string_view text) {
   return {std::string(host), port};
 }
 
-std::vector<uint16_t> find_free_ports(size_t port_count) {
+std::vector<uint16_t> find_free_ports(size_t port_count, std::set<uint16_t> excluded_ports) {
   constexpr size_t max_attempt_count = 10'000;
   std::random_device random_device;
   std::uniform_int_distribution<uint16_t> draw_port(min_drawn_port, get_max_drawn_port());
@@ -61,7 +61,7 @@ std::vector<uint16_t> find_free_ports(size_t port_count) {
   std::vector<uint16_t> ports;
   for (size_t attempt = 0; attempt < max_attempt_count && ports.size() < port_count; ++attempt) {
     const uint16_t port = draw_port(random_device);
-    if (try_reserve_port(context, port)) ports.push_back(port);
+    if (excluded_ports.insert(port).second && try_reserve_port(context, port)) ports.push_back(port);
   }
   if (ports.size() < port_count) {
     throw_error(ErrorCode::unavailable, "found {} free ports, expected {}", ports.size(), port_count);

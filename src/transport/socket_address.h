@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,6 @@ SocketAddress parse_socket_address(std::string_view text);
 
 // Returns distinct random loopback ports that are free now, below the kernel's ephemeral range.
 // No other call, in any process, returns them during the next minute.
-std::vector<uint16_t> find_free_ports(size_t port_count);
+std::vector<uint16_t> find_free_ports(size_t port_count, std::set<uint16_t> excluded_ports = {});
 
 }  // namespace lemark

@@ -23,6 +23,13 @@ constexpr size_t validator_port_count = 2;
 constexpr size_t governor_count = 3;
 constexpr uint64_t settlement_cap_minor = 1'000'000'000'000;
 
+std::vector<std::string> format_addresses(const std::vector<uint16_t>& ports) {
+  std::vector<std::string> addresses(ports.size());
+  std::ranges::transform(ports, addresses.begin(),
+                         [](uint16_t port) { return fmt::format("127.0.0.1:{}", port); });
+  return addresses;
+}
+
 std::vector<std::string> assign_addresses(const ClusterLayout& layout) {
   const size_t port_count = layout.replica_count * ports_per_replica + validator_port_count;
   if (layout.base_port + port_count > size_t{UINT16_MAX} + 1) {
@@ -31,11 +38,7 @@ std::vector<std::string> assign_addresses(const ClusterLayout& layout) {
   }
   std::vector<uint16_t> ports(port_count);
   std::iota(ports.begin(), ports.end(), layout.base_port);
-  if (layout.base_port == 0) ports = find_free_ports(port_count);
-  std::vector<std::string> addresses(port_count);
-  std::ranges::transform(ports, addresses.begin(),
-                         [](uint16_t port) { return fmt::format("127.0.0.1:{}", port); });
-  return addresses;
+  return format_addresses(layout.base_port == 0 ? find_free_ports(port_count) : ports);
 }
 
 // Each cluster has its own origin, so that its signatures are valid in no other.
@@ -196,9 +199,29 @@ std::filesystem::path ClusterDirectory::write_first_release_config(const std::st
   return path;
 }
 
-ReplicaRecord ClusterDirectory::create_successor(const ReplicaRecord& predecessor, ReplicaId id) const {
+std::set<uint16_t> ClusterDirectory::list_assigned_ports(const Configuration& configuration) const {
+  std::set<uint16_t> ports;
+  for (const ReplicaRecord& replica : configuration.replicas) {
+    ports.insert(parse_socket_address(replica.peer_address).port);
+    ports.insert(parse_socket_address(replica.client_address).port);
+  }
+  for (const auto& entry : std::filesystem::directory_iterator(path_ / "config")) {
+    if (entry.path().extension() != ".toml") continue;
+    const toml::table table = toml::parse_file(entry.path().string());
+    for (const char* key : {"peer_listen_address", "client_listen_address", "monitoring_listen_address",
+                            "listen_address", "metrics_address"}) {
+      if (const auto address = table[key].value<std::string>())
+        ports.insert(parse_socket_address(*address).port);
+    }
+  }
+  return ports;
+}
+
+ReplicaRecord ClusterDirectory::create_successor(const Configuration& configuration,
+                                                 const ReplicaRecord& predecessor, ReplicaId id) const {
   const std::string name = format_replica_name(id);
-  const std::vector<std::string> addresses = assign_addresses({.replica_count = 1});
+  const std::vector<std::string> addresses =
+      format_addresses(find_free_ports(ports_per_replica, list_assigned_ports(configuration)));
   const SigningKey key = SigningKey::generate_key();
   Signer::initialize_directory(get_posix_file_system(), path_ / "signers" / name, key);
   record_new_signer(path_ / "signers" / name, key);

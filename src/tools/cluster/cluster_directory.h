@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,7 +40,8 @@ class ClusterDirectory {
 
   // Writes the signer directory and the config of a new replica `id`, which takes the site and the settings
   // of `predecessor`. Returns its record.
-  ReplicaRecord create_successor(const ReplicaRecord& predecessor, ReplicaId id) const;
+  ReplicaRecord create_successor(const Configuration& configuration, const ReplicaRecord& predecessor,
+                                 ReplicaId id) const;
 
   // Returns the path of the replica's config without the key that apply_settings adds and 1.0.0 refuses.
   std::filesystem::path write_first_release_config(const std::string& name) const;
@@ -60,6 +62,8 @@ class ClusterDirectory {
   }
 
  private:
+  // Includes those of stopped processes, which appear free.
+  std::set<uint16_t> list_assigned_ports(const Configuration& configuration) const;
   void write_files(const ClusterLayout& layout, const std::vector<std::string>& settings) const;
   PartyRecord create_party(const std::string& name) const;
   void create_parties(const ClusterLayout& layout, Configuration& genesis) const;

@@ -60,7 +60,7 @@ ProposalFile propose_replacement(const ClusterDirectory& directory, const Config
   Configuration target = base;
   const ReplicaRecord predecessor = get_replica_record(target, id);
   remove_replica(target, id);
-  target.replicas.push_back(directory.create_successor(predecessor, allocate_id(directory, history)));
+  target.replicas.push_back(directory.create_successor(base, predecessor, allocate_id(directory, history)));
   ProposalFile file = make_proposal_file(history, plan_proposals(base, target));
   for (const PartyRecord& governor : base.governors) {
     if (!std::filesystem::exists(directory.get_key_path(governor.name))) continue;
