@@ -18,10 +18,9 @@ constexpr std::array<uint8_t, 3> alpn_protocols = {2, 'h', '2'};
 TlsContext create_context(const TlsIdentity& identity) {
   TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   install_identity(*context, identity);
-  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context.get(),
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM");
   SSL_CTX_set_options(context.get(),
                       SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);

@@ -1,6 +1,7 @@
 """The client port bounds each party's work, drops abandoned work, and reports whether it can serve."""
 
 import resource
+import ssl
 import threading
 import time
 import tomllib
@@ -10,6 +11,7 @@ import grpc
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from lemark.keys import create_party_certificate, format_signing_key
 from lemark.v1.ledger_pb2 import GetStatusResponse, SubmitError, SubmitRequest
 from support.programs import TIMEOUT_SECONDS, wait_until
 from support.raw_client import RawClient
@@ -159,3 +161,19 @@ def test_health_fails_while_the_port_cannot_accept_and_both_ports_recover(start_
         wait_until(is_port_failure_reported, "/healthz fails")
     wait_until(lambda: cluster.fetch_page("r0", "/healthz")[0] == 200, "r0 is healthy again")
     assert_new_clients_are_served(cluster)
+
+
+def test_client_port_requires_tls_1_3(shared_cluster, tmp_path):
+    client = RawClient(shared_cluster, "r0", "bank01")
+    identity_path = tmp_path / "identity.pem"
+    identity_path.write_bytes(format_signing_key(client.key) + create_party_certificate(client.key))
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(identity_path)
+    context.set_alpn_protocols(["h2"])
+    with ExitStack() as stack:
+        connections = open_connections(stack, client.configuration.replicas[0].client_address, 2)
+        assert stack.enter_context(context.wrap_socket(connections[0])).version() == "TLSv1.3"
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        with pytest.raises((ssl.SSLError, ConnectionError)):
+            stack.enter_context(context.wrap_socket(connections[1]))
