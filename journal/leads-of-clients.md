@@ -14,5 +14,5 @@ Independent testers (models) of the clients and of recorded runs read these in t
 | A status query halts a replica during a reset of ledger time | By reading, `Queries::search_history` fails the query if the horizon has fallen |
 | An error skips the second check of a replaced key | Reproduced, and fixed with [bug-lagging-replica-refusals](bug-lagging-replica-refusals.md) |
 | `~Client` does not return if a callback resubmits without end; each stage of a call gets a new `timeout` | True by reading, and unchanged. Neither gives a wrong answer |
-| A lookup is queued under the member that it names; all parties share the limit on waiting reads | True by reading, not reproduced, and unchanged. The result would be a retryable refusal |
-| The client port accepts TLS 1.2 | True, with ECDHE and AES-GCM only, and unchanged |
+| A lookup is queued under the member that it names; all parties share the limit on waiting reads | Reproduced, and fixed with [bug-one-party-displaces-reads](bug-one-party-displaces-reads.md) |
+| The client port accepts TLS 1.2 | Fixed with [bug-client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) |

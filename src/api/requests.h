@@ -106,6 +106,7 @@ struct StatusQuery {
   // An unused reference may be reported without a barrier, as of the answer's commit_index.
   bool allow_stale_absence = false;
   bool any_spelling = false;  // A reference also matches the others with the same normalize_reference.
+  std::string caller_name;    // Set by the server. Callers take turns in reads of the history.
 };
 
 struct StatusAnswer {
@@ -120,6 +121,7 @@ struct ConsistencyQuery {
   std::optional<Checkpoint> old_checkpoint;
   std::optional<Checkpoint> new_checkpoint;
   LogIndex min_commit_index = 0;
+  std::string caller_name;  // As in StatusQuery.
 };
 
 struct ConsistencyAnswer {

@@ -9,6 +9,7 @@ namespace lemark {
 struct SignedTransferQuery {
   LogIndex index = 0;
   LogIndex min_commit_index = 0;
+  std::string caller_name;  // As in StatusQuery.
 };
 
 struct SignedTransferAnswer {

@@ -25,6 +25,7 @@ struct WatchQuery {
   // How long the replica holds the query while it has no transfer, up to max_watch_wait.
   Duration wait{};
   LogIndex min_commit_index = 0;
+  std::string caller_name;  // As in StatusQuery.
 };
 
 // Holds every entry of the feed after the query's cursor and through next_cursor, in ledger order.

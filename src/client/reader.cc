@@ -353,7 +353,7 @@ void Reader::advance_comparison(const std::shared_ptr<BalanceRead>& read, size_t
 void Reader::accept_answer(const std::shared_ptr<ConsistencyRead>& read, ReplicaId /*replica*/,
                            ConsistencyAnswer answer) {
   answer.certificate = *connections_.get_context().verify_certificate(answer.certificate);
-  if (const auto& [older, newer, min_commit_index] = read->query; older && newer) {
+  if (const auto& [older, newer, min_commit_index, caller_name] = read->query; older && newer) {
     verify_consistency(older->get_tree_size(), older->root, newer->get_tree_size(), newer->root,
                        answer.proof);
   }

@@ -19,7 +19,7 @@ enum class QueryKind : uint8_t { lookup, live_feed, feed_backlog };
 // take turns.
 class HistoryQueries : public Component {
  public:
-  // The party of the reads whose request names no member.
+  // The party of the reads that governance needs.
   static constexpr std::string_view unnamed_party{};
 
   HistoryQueries(Runtime& runtime, const History& history, HistoryIndexer& history_indexer)

@@ -22,13 +22,52 @@ constexpr LogIndex deferral_entry_count = 768;
 }  // namespace
 
 void ReadBarrier::wait_for_barrier(LogIndex min_commit_index, ReadAction action) {
+  const Duration deadline = runtime_.get_time() + runtime_.options.read_timeout;
+  if (min_commit_index > consensus_.get_commit_id().index)
+    return defer_read({min_commit_index, deadline, std::move(action)});
   size_t read_count = waiting_reads_.size();
   for (const Barrier& barrier : barriers_) read_count += barrier.reads.size();
   if (read_count >= max_waiting_read_count) {
     return action(Error(ErrorCode::overloaded, fmt::format("{} reads are waiting", read_count)));
   }
-  waiting_reads_.push_back(
-      {min_commit_index, runtime_.get_time() + runtime_.options.read_timeout, std::move(action)});
+  waiting_reads_.push_back({min_commit_index, deadline, std::move(action)});
+}
+
+// Any party can name an index that never commits, so the highest one makes room.
+void ReadBarrier::defer_read(Read read) {
+  deferred_indexes_.emplace(read.min_commit_index, ++deferred_read_count_);
+  deferred_reads_.emplace(deferred_read_count_, std::move(read));
+  if (deferred_reads_.size() <= max_waiting_read_count) return;
+  take_deferred_read(deferred_indexes_.rbegin()->second)
+      .action(Error(ErrorCode::overloaded,
+                    fmt::format("{} reads wait for a lower min_commit_index", max_waiting_read_count)));
+}
+
+ReadBarrier::Read ReadBarrier::take_deferred_read(uint64_t number) {
+  Read read = std::move(deferred_reads_.extract(number).mapped());
+  deferred_indexes_.erase({read.min_commit_index, number});
+  return read;
+}
+
+std::vector<ReadBarrier::Read> ReadBarrier::take_deferred_reads(Duration max_deadline) {
+  std::vector<Read> reads;
+  while (!deferred_reads_.empty() && deferred_reads_.begin()->second.deadline <= max_deadline)
+    reads.push_back(take_deferred_read(deferred_reads_.begin()->first));
+  return reads;
+}
+
+void ReadBarrier::release_deferred_reads() {
+  // A read that has waited this long may name an index that a disaster recovery revoked. A barrier decides.
+  std::vector<Read> reads;
+  if (consensus_.get_resume_index() > 0) {
+    reads = take_deferred_reads(runtime_.get_time() + runtime_.options.read_timeout -
+                                runtime_.options.election_timeout / 2);
+  }
+  while (!deferred_indexes_.empty() && deferred_indexes_.begin()->first <= consensus_.get_commit_id().index)
+    reads.push_back(take_deferred_read(deferred_indexes_.begin()->second));
+  if (reads.empty()) return;
+  std::ranges::move(reads, std::back_inserter(waiting_reads_));
+  std::ranges::stable_sort(waiting_reads_, {}, &Read::deadline);
 }
 
 uint64_t ReadBarrier::count_proposed_entries() const {
@@ -57,7 +96,7 @@ void ReadBarrier::handle_message(const Cause& cause, const BarrierReply& message
 
 // Fails the reads that expire by `deadline`.
 void ReadBarrier::fail_reads(Duration deadline, const std::string& reason) {
-  std::vector<Read> failed_reads;
+  std::vector<Read> failed_reads = take_deferred_reads(deadline);
   const auto take_expired_reads = [&](std::vector<Read>& reads) {
     const auto end = std::ranges::find_if(reads, [&](const Read& read) { return read.deadline > deadline; });
     std::move(reads.begin(), end, std::back_inserter(failed_reads));
@@ -83,7 +122,7 @@ void ReadBarrier::handle_tick() {
 }
 
 void ReadBarrier::make_progress() {
-  if (barriers_.empty() && waiting_reads_.empty()) return;
+  if (barriers_.empty() && waiting_reads_.empty() && deferred_reads_.empty()) return;
   if (!consensus_.can_answer()) {
     fail_reads(Duration::max(), format_replica_name(runtime_.get_self()) + " is recovering");
     return barriers_.clear();
@@ -99,6 +138,7 @@ void ReadBarrier::make_progress() {
       break;
     }
   }
+  release_deferred_reads();
   if (!waiting_reads_.empty()) start_barrier();
 }
 
@@ -119,15 +159,6 @@ void ReadBarrier::start_barrier() {
         std::max(start_time, last_start_time_ + std::min(interval, runtime_.options.heartbeat_interval / 2));
   }
   if (now < start_time) return start_timer_.schedule_wakeup(runtime_, start_time);
-  const LogIndex commit_index = consensus_.get_commit_id().index;
-  // A read that has waited this long may name an index that a disaster recovery revoked. A barrier decides.
-  const Duration overdue_deadline =
-      now + runtime_.options.read_timeout - runtime_.options.election_timeout / 2;
-  const auto is_ready = [&](const Read& read) {
-    if (consensus_.get_resume_index() > 0 && read.deadline < overdue_deadline) return true;
-    return read.min_commit_index <= commit_index;
-  };
-  if (std::ranges::none_of(waiting_reads_, is_ready)) return;
   if (now - std::exchange(last_start_time_, now) >
       runtime_.options.election_timeout * silence_expiry_duration)
     silence_start_times_ = {};
@@ -136,10 +167,7 @@ void ReadBarrier::start_barrier() {
       runtime_.scale_interval(count_proposed_entries() >= busy_entry_count ? busy_start_interval
                                                                            : min_start_interval);
   suspend_newest_barrier();
-  Barrier& barrier = barriers_.emplace_back(Barrier{++last_nonce_, now});
-  for (Read& read : std::exchange(waiting_reads_, {})) {
-    (is_ready(read) ? barrier.reads : waiting_reads_).push_back(std::move(read));
-  }
+  Barrier& barrier = barriers_.emplace_back(Barrier{++last_nonce_, now, std::exchange(waiting_reads_, {})});
   consensus_.start_barrier(barrier.nonce);
   barrier.replies[runtime_.get_self()] = {consensus_.answer_barrier(runtime_.get_self(), barrier.nonce, {})};
   send_requests(barrier);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
@@ -61,6 +62,11 @@ class ReadBarrier : public Component {
     bool needs_check = true;  // It has gained a reply since the last can_finish.
   };
 
+  void defer_read(Read read);
+  Read take_deferred_read(uint64_t number);
+  std::vector<Read> take_deferred_reads(Duration max_deadline);
+  // Moves the deferred reads that may join a barrier to waiting_reads_.
+  void release_deferred_reads();
   void fail_reads(Duration deadline, const std::string& reason);
   uint64_t count_proposed_entries() const;
   Duration get_max_send_delay() const;
@@ -89,7 +95,12 @@ class ReadBarrier : public Component {
 
   // Starts at a random value, so that no reply to an earlier process matches.
   uint64_t last_nonce_;
-  std::vector<Read> waiting_reads_;
+  std::vector<Read> waiting_reads_;  // For the next barrier, by deadline.
+  // The reads whose min_commit_index has not committed, by number of arrival, and those numbers by that
+  // index.
+  std::map<uint64_t, Read> deferred_reads_;
+  std::set<std::pair<LogIndex, uint64_t>> deferred_indexes_;
+  uint64_t deferred_read_count_ = 0;
   std::deque<Barrier> barriers_;  // Oldest first. All but the newest are suspended.
   // A new commit or a tick makes every barrier need a check.
   std::optional<EntryId> checked_commit_id_;

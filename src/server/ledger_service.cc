@@ -11,7 +11,8 @@ void handle_get_consistency_proof(
     ServiceContext& /*context*/,
     UnaryCall<v1::GetConsistencyProofRequest, v1::GetConsistencyProofResponse>& call) {
   call.begin_client_request();
-  const ConsistencyQuery query = from_proto(call.get_request());
+  ConsistencyQuery query = from_proto(call.get_request());
+  query.caller_name = call.get_caller().name;
   auto callback = call.create_callback<ConsistencyAnswer>(
       [](const ConsistencyAnswer& answer) { return to_proto(answer); });
   call.post_request([query, callback = std::move(callback)](Replica& replica) mutable {

@@ -26,6 +26,7 @@ void handle_watch(ServiceContext& context, UnaryCall<v1::WatchRequest, v1::Watch
   call.begin_client_request();
   WatchQuery query = from_proto(call.get_request());
   call.get_caller().require_account_access(query.member);
+  query.caller_name = call.get_caller().name;
   const auto require_member = [member = query.member](const Configuration& configuration) {
     if (configuration.find_member(member) == nullptr)
       throw_error(ErrorCode::not_found, "{} is not a member", member);
@@ -47,8 +48,9 @@ void handle_get_signed_transfer(
     ServiceContext& /*context*/,
     UnaryCall<v1::GetSignedTransferRequest, v1::GetSignedTransferResponse>& call) {
   call.begin_client_request();
-  const SignedTransferQuery query = from_proto(call.get_request());
+  SignedTransferQuery query = from_proto(call.get_request());
   const Caller& caller = call.get_caller();
+  query.caller_name = caller.name;
   const StatusQuery status_query{.key = EntryId{.index = query.index}, .include_receipt = true};
   caller.require_status_access(status_query);
   auto callback = call.create_read_callback<SignedTransferAnswer>(

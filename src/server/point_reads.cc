@@ -11,6 +11,7 @@ BalanceQuery authorize_query(const Caller& caller, const BalanceQuery& query) {
 
 StatusQuery authorize_query(const Caller& caller, StatusQuery query) {
   caller.require_status_access(query);
+  query.caller_name = caller.name;
   // Only the leaf shows whether the caller is party to another member's transfer.
   const auto* key = std::get_if<ReferenceKey>(&query.key);
   if (key != nullptr && !caller.can_read_member(key->member)) {

@@ -144,7 +144,8 @@ void BatchAnswers::answer_batch(const SharedTrackedBatch& tracked) {
 
 void BatchAnswers::resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run) {
   receipt_lookup_.read_receipts(
-      run.first_id.index, run.count, [this, tracked, run](Result<ReceiptRange> result) {
+      tracked->submission.batch->member, run.first_id.index, run.count,
+      [this, tracked, run](Result<ReceiptRange> result) {
         auto* receipts = std::get_if<ReceiptRange>(&result);
         if (receipts == nullptr) {
           tracked->final_update.error = std::get<Error>(result);
@@ -170,6 +171,7 @@ void BatchAnswers::resolve_old_transfer(const SharedTrackedBatch& tracked, uint3
     return finish_lookup(tracked);
   }
   receipt_lookup_.search_history(
+      fields.member,
       {std::string(fields.member),
        std::string(fields.reference),
        {fields.created_at, fields.created_at},

@@ -58,15 +58,15 @@ void MemberReads::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
 
 void MemberReads::read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback) {
   read_barrier_.wait_for_barrier(
-      query.min_commit_index,
-      [this, index = query.index, callback = std::move(callback)](const std::optional<Error>& error) {
+      query.min_commit_index, [this, index = query.index, party = query.caller_name,
+                               callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) return callback(*error);
         const LogIndex commit_index = consensus_.get_commit_id().index;
         if (index == 0 || index > commit_index) {
           return callback(
               Error(ErrorCode::not_found, fmt::format("no transfer has committed at index {}", index)));
         }
-        start_transfer_read({index, runtime_.get_time() + runtime_.options.read_timeout, callback});
+        start_transfer_read({index, runtime_.get_time() + runtime_.options.read_timeout, callback, party});
       });
 }
 
@@ -79,7 +79,7 @@ void MemberReads::start_transfer_read(TransferRead read) {
   };
   const bool may_wait = is_waiting_for_log(read);
   history_queries_.run_query<SignedTransferAnswer>(
-      HistoryQueries::unnamed_party, read.index, read_transfer,
+      read.caller_name, read.index, read_transfer,
       [this, read, may_wait](Result<SignedTransferAnswer> result) {
         const auto* error = std::get_if<Error>(&result);
         if (may_wait && error != nullptr && error->get_code() == ErrorCode::unavailable)
@@ -112,7 +112,9 @@ void MemberReads::advance_watch(Watch watch) {
   const bool is_live = commit_index - *watch.query.cursor <= max_live_lag_entry_count;
   // A member's feed does not wait behind its lookups of old references.
   history_queries_.run_query<WatchAnswer>(
-      (is_live ? "feed of " : "backlog of ") + watch.query.member, commit_index,
+      fmt::format("{} of {} for {}", is_live ? "feed" : "backlog", watch.query.member,
+                  watch.query.caller_name),
+      commit_index,
       [query = watch.query, configurations = configurations_.get_configurations(), commit_index](
           const History& history) { return read_feed_page(history, *configurations, query, commit_index); },
       [this, watch](Result<WatchAnswer> result) {

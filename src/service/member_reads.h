@@ -37,6 +37,7 @@ class MemberReads : public Component {
     LogIndex index = 0;
     Duration deadline{};
     Callback<SignedTransferAnswer> callback;
+    std::string caller_name;
   };
 
   // A majority can commit a frame before it is in this replica's log file. The read then waits for that.

@@ -110,7 +110,7 @@ void Queries::look_up_stored_reference(const SharedRead& read) {
   using Lookup = std::optional<BatchLookup>;
   const ReferenceKey& key = read->get_key();
   history_queries_.run_query<Lookup>(
-      key.member, 0,
+      read->query.caller_name, 0,
       [key, stored = ledger_.get_stored_references()](const History&) {
         return try_lookup([&] { return look_up_reference(stored, key.member, key.reference); });
       },
@@ -125,10 +125,9 @@ void Queries::look_up_stored_reference(const SharedRead& read) {
 
 void Queries::read_entry_status(StatusQuery query, Callback<StatusAnswer> callback) {
   const EntryId id = std::get<EntryId>(query.key);
-  auto answer_query = [this, id, include_receipt = query.include_receipt,
-                       callback = std::move(callback)](const std::optional<Error>& error) {
+  auto answer_query = [this, id, query, callback = std::move(callback)](const std::optional<Error>& error) {
     if (error) return callback(*error);
-    answer_entry_status(id, consensus_.get_commit_id().index, include_receipt, callback);
+    answer_entry_status(id, consensus_.get_commit_id().index, query, callback);
   };
   if (can_answer_final_status(query)) {
     const EntryStatus status = consensus_.get_entry_status(id);
@@ -243,7 +242,7 @@ void Queries::find_conflicting_use(const SharedRead& read, TimeRange range,
   range.max_time = std::min<Timestamp>(range.max_time, created_at + length + max_clock_skew.count());
   if (range.min_time > range.max_time) return handle_result(std::nullopt);
   receipt_lookup_.find_reference(
-      {key.member, key.reference, range},
+      read->query.caller_name, {key.member, key.reference, range},
       [this, read, created_at, range, is_unique,
        handle_result = std::move(handle_result)](Result<std::optional<ReceiptRange>> result) {
         if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
@@ -264,13 +263,13 @@ void Queries::find_committed_match(const SharedRead& read, std::optional<EntryId
   const ReferenceKey& key = read->get_key();
   const bool is_committed = retained_id && retained_id->index <= read->commit_index;
   if (is_committed && !has_time(key))
-    return answer_entry_status(*retained_id, read->commit_index, read->query.include_receipt, read->callback);
+    return answer_entry_status(*retained_id, read->commit_index, read->query, read->callback);
   if (get_created_at_range(key).min_time < read->horizon)
     return search_history(read, std::move(handle_absence));
   // A transfer inside the duplicate window is retained, so its absence needs no search.
   if (!is_committed) return handle_absence();
   receipt_lookup_.read_receipts(
-      retained_id->index, 1,
+      read->query.caller_name, retained_id->index, 1,
       [this, read, handle_absence = std::move(handle_absence)](Result<ReceiptRange> result) {
         if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
         auto& receipt = std::get<ReceiptRange>(result);
@@ -295,8 +294,7 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
         if (!read->get_key().created_at && !read->has_passed_barrier) return handle_absence();
         // The status of a reference is that of its original.
         answer_entry_status(consensus_.get_terms().get_entry_id(execution.detail),
-                            std::max(read->commit_index, receipt->first_index), read->query.include_receipt,
-                            read->callback);
+                            std::max(read->commit_index, receipt->first_index), read->query, read->callback);
       };
   if (ledger_.get_committed_retention_horizon() < read->horizon) return read->callback(create_reset_error());
   const ReferenceKey& key = read->get_key();
@@ -304,9 +302,9 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
   // The caller has found no committed use inside the window.
   if (!has_time(key)) search.created_at.max_time = read->horizon - 1;
   if (search.created_at.max_time < read->horizon) {
-    receipt_lookup_.search_history(std::move(search), std::move(handle_result));
+    receipt_lookup_.search_history(read->query.caller_name, std::move(search), std::move(handle_result));
   } else {
-    receipt_lookup_.find_reference(std::move(search), std::move(handle_result));
+    receipt_lookup_.find_reference(read->query.caller_name, std::move(search), std::move(handle_result));
   }
 }
 
@@ -316,17 +314,20 @@ bool Queries::is_resume_id(EntryId id) const {
   return std::ranges::count(list_recoveries(history), id, &Recovery::resume_id) > 0;
 }
 
-void Queries::answer_entry_status(EntryId id, LogIndex commit_index, bool include_receipt,
+void Queries::answer_entry_status(EntryId id, LogIndex commit_index, const StatusQuery& query,
                                   const Callback<StatusAnswer>& callback) {
   StatusAnswer answer{
       .status = to_transfer_status(consensus_.get_entry_status(id)), .id = id, .commit_index = commit_index};
   if (is_resume_id(id)) answer.status = TransferStatus::invalid;
-  if (answer.status != TransferStatus::committed || !include_receipt) return callback(std::move(answer));
-  receipt_lookup_.read_receipts(id.index, 1, [answer, callback](Result<ReceiptRange> receipt) mutable {
-    if (const auto* error = std::get_if<Error>(&receipt)) return callback(*error);
-    answer.receipt = std::get<ReceiptRange>(std::move(receipt));
-    callback(std::move(answer));
-  });
+  if (answer.status != TransferStatus::committed || !query.include_receipt)
+    return callback(std::move(answer));
+  receipt_lookup_.read_receipts(query.caller_name, id.index, 1,
+                                [answer, callback](Result<ReceiptRange> receipt) mutable {
+                                  if (const auto* error = std::get_if<Error>(&receipt))
+                                    return callback(*error);
+                                  answer.receipt = std::get<ReceiptRange>(std::move(receipt));
+                                  callback(std::move(answer));
+                                });
 }
 
 }  // namespace lemark

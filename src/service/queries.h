@@ -66,7 +66,7 @@ class Queries {
 
   // True for the ID of a resume checkpoint, which the first entry that its recovery discarded may have had.
   bool is_resume_id(EntryId id) const;
-  void answer_entry_status(EntryId id, LogIndex commit_index, bool include_receipt,
+  void answer_entry_status(EntryId id, LogIndex commit_index, const StatusQuery& query,
                            const Callback<StatusAnswer>& callback);
 
   Runtime& runtime_;

@@ -48,7 +48,8 @@ std::optional<LeafList> ReceiptLookup::copy_recent_leaves(IndexRange range) cons
   return leaves;
 }
 
-void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback) {
+void ReceiptLookup::read_receipts(std::string_view party, LogIndex first_index, uint64_t max_count,
+                                  Callback<ReceiptRange> callback) {
   if (first_index == 0) return callback(Error(ErrorCode::not_found, "the genesis entry has no receipt"));
   const LogIndex last_index = first_index + max_count - 1;
   if (auto leaves = copy_recent_leaves({first_index, last_index})) {
@@ -58,18 +59,18 @@ void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t max_count, Call
     return callback(ReceiptRange{first_index, std::move(*leaves), std::move(proof), certificate});
   }
   history_queries_.run_query<ReceiptRange>(
-      HistoryQueries::unnamed_party, last_index,
+      party, last_index,
       [=](const History& history) { return history.read_receipts(first_index, max_count); },
       std::move(callback));
 }
 
-void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback,
+void ReceiptLookup::find_reference(std::string_view party, ReferenceSearch search,
+                                   Callback<std::optional<ReceiptRange>> callback,
                                    std::shared_ptr<std::atomic<Absence>> absence) {
   using Receipt = std::optional<ReceiptRange>;
-  const std::string member = search.member;
   const LogIndex commit_index = consensus_.get_commit_id().index;
   history_queries_.run_query<Receipt>(
-      member, commit_index,
+      party, commit_index,
       [search = std::move(search), absence = std::move(absence), commit_index](const History& history) {
         LogIndex covered_index = 0;
         Receipt receipt = history.find_reference(search, &covered_index);
@@ -94,13 +95,14 @@ void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optiona
 
 // The step depends on the search itself, and not on the result that the answer is built from. An incomplete
 // search establishes no horizon, so its step is illegal.
-void ReceiptLookup::search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
+void ReceiptLookup::search_history(std::string_view party, ReferenceSearch search,
+                                   Callback<std::optional<ReceiptRange>> callback) {
   const Timestamp created_at = search.created_at.max_time;
   const Timestamp horizon = ledger_.report_committed_horizon();
   const uint64_t reference = compute_trace_reference(search.member, search.reference, created_at);
   const auto absence = std::make_shared<std::atomic<Absence>>(Absence::none);
   find_reference(
-      std::move(search),
+      party, std::move(search),
       [=, this, callback = std::move(callback)](Result<std::optional<ReceiptRange>> result) {
         if (*absence != Absence::none)
           answer_steps_.confirm_absence(reference, created_at, *absence == Absence::complete ? horizon : 0);
@@ -132,7 +134,7 @@ void ReceiptLookup::answer_consistency(const ConsistencyQuery& query,
         fmt::format("new_tree_size {} exceeds the {} committed entries", new_size, answer.commit_index + 1)));
   }
   history_queries_.run_query<ConsistencyAnswer>(
-      HistoryQueries::unnamed_party, new_size - 1,
+      query.caller_name, new_size - 1,
       [=](const History& history) {
         return ConsistencyAnswer{build_consistency_proof(history.open_node_reader(), old_size, new_size),
                                  answer.certificate, answer.commit_index};

@@ -26,6 +26,7 @@ enum class Absence : uint8_t { none, incomplete, complete };
 
 // Builds receipts for committed entries, from the frames in memory or from the history.
 // A callback may run synchronously. Unreadable or edited data is Error(unavailable).
+// `party` selects the queue in HistoryQueries.
 class ReceiptLookup {
  public:
   ReceiptLookup(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, AnswerSteps& answer_steps,
@@ -42,15 +43,18 @@ class ReceiptLookup {
 
   // Returns the receipts of the first entries of the range: at least one, and all of them unless the
   // range is old and spans segments. Requires first_index + max_count - 1 <= the commit index.
-  void read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback);
+  void read_receipts(std::string_view party, LogIndex first_index, uint64_t max_count,
+                     Callback<ReceiptRange> callback);
   // Returns nothing if the frames of `range` are not in memory, or the replica may not issue its receipts.
   std::optional<RecentReceipts> open_recent_receipts(IndexRange range);
   // Searches every committed entry, as History::find_reference does. Its job sets `absence` if it finishes
   // without a match.
-  void find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback,
+  void find_reference(std::string_view party, ReferenceSearch search,
+                      Callback<std::optional<ReceiptRange>> callback,
                       std::shared_ptr<std::atomic<Absence>> absence = nullptr);
   // The same for times before the duplicate window. Without a match, it takes the confirm_absence step.
-  void search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
+  void search_history(std::string_view party, ReferenceSearch search,
+                      Callback<std::optional<ReceiptRange>> callback);
   // Waits for a read barrier first.
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
 

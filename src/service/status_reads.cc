@@ -50,7 +50,7 @@ bool StatusReads::knows_spellings(const Read& read) const {
 
 void StatusReads::wait_for_spellings(const SharedRead& read) {
   history_queries_.run_query<bool>(
-      read->get_key().member, read->own_answer.commit_index, [](const History&) { return true; },
+      read->query.caller_name, read->own_answer.commit_index, [](const History&) { return true; },
       [this, read](const Result<bool>& result) {
         if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
         if (knows_spellings(*read) || can_answer_without_spellings(*read)) return read_spellings(read);

@@ -5,6 +5,7 @@ import hashlib
 import itertools
 import re
 import threading
+import time
 import urllib.parse
 from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -56,6 +57,7 @@ class RequestHandler(BaseHTTPRequestHandler):
         if url.query:
             return 200, self.build_listing(dict(urllib.parse.parse_qsl(url.query)))
         self.server.read_keys.append(key)
+        time.sleep(self.server.read_delay_seconds)
         first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
         return (
             (206, objects[key][first : last + 1])
@@ -100,6 +102,7 @@ def s3_mock():
         # The next PUT whose key matches the pattern is applied, and answered with status 504.
         server.gateway_timeout_pattern, server.write_counts = None, Counter()
         server.expiring_suffix = None  # A lifecycle rule selects the keys that end with it.
+        server.read_delay_seconds = 0
         server.throttling_response = 503, "SlowDown"
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever).start()
