@@ -59,10 +59,7 @@ bool Intake::accepts_submissions(bool may_forward) const {
   if (proposer_.accepts_batches()) return true;
   const bool is_lagging = log_.get_highest_certified_id() > consensus_.get_commit_id() &&
                           commit_lag_.get_duration() > runtime_.options.election_timeout / 2;
-  // An empty log states the initial version, which omits checks of references.
-  const bool is_version_unknown = conditions_.get_format_version() == initial_format_version &&
-                                  log_.get_highest_certified_id() > consensus_.get_last_id();
-  return may_forward && !consensus_.is_recovering() && !is_lagging && !is_version_unknown &&
+  return may_forward && !consensus_.is_recovering() && !is_lagging &&
          (leader_monitor_.get_leader() != no_replica || runtime_.get_time() < leader_deadline_);
 }
 

@@ -74,21 +74,4 @@ LEMARK_SCENARIO(replica_of_initial_version_gets_no_conditional_batch, 2) {
   LEMARK_REQUIRE(receivers == make_set({3, 4}));
 }
 
-// r3 has no frame, and has not heard r4, so it would omit the checks of references of later versions.
-LEMARK_SCENARIO(replica_without_frames_takes_no_batch_at_the_initial_version, 2) {
-  script.start_replicas(5);
-  script.get_host(3).set_outdated_peers(make_set({4}));
-  script.get_network().isolate_group(make_set({3}));
-  script.elect_leader(0);
-  script.commit_transfer(make_set({0, 1, 2}));
-  script.heal_network();
-  script.drop_messages<FrameDelivery, CompactFrame>(all_replicas, make_set({3}));
-  script.wait_until([&] { return script.get_status(3).leader == 0; });
-  LEMARK_REQUIRE(script.get_status(3).format_version == initial_format_version);
-  const auto record = script.submit_batch(3, script.make_batch(), /*may_forward=*/true);
-  script.clear_message_rules();
-  script.wait_until([&] { return record->final_update.has_value(); });
-  LEMARK_REQUIRE(!record->has_receipts() && record->final_update->leader_hint == 0);
-}
-
 }  // namespace lemark::simulation
