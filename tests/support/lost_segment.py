@@ -29,7 +29,8 @@ def start_archived_ledger(start_cluster, archives):
 
 def list_old_frames(archive):
     """The objects with entry 100."""
-    return [path for path in archive.glob("0*/*.frames") if int(path.name[:20]) <= 100 <= int(path.name[21:41])]
+    paths = archive.glob("0*/*.frames")
+    return [path for path in paths if int(path.name[:20]) <= 100 <= int(path.name[21:41])]
 
 
 def prepare_from_archive(cluster, archive, *options):
