@@ -8,10 +8,10 @@
 
 **Fix.** A step in which an archiver has progressed defers the refill, at most 64 times in a row.
 
-**What remains.** After an upgrade each step also reads old segments for tables, the filter and spellings, and the backlog still reached 20. Deferring the tables did not help.
-Four uploads per step kept it at 17, but were undone: they shifted the schedule of `lagging_replica_adopts_only_a_certified_catalog`, which then failed. That scenario depends on a race:
-if the snapshot arrives before the next announcement of the catalog, the replica backfills instead of adopting until then. Nothing is lost by that.
+After an upgrade each step also reads old segments for tables, the filter and spellings, and one upload per step still fell behind. Such a step now uploads up to 32 segments, so the backlog is what one step's time seals.
 
-**Cost.** A refill gets little more than the bandwidth that uploads leave.
+**Attempts that failed.** Deferring the tables did not help. Four uploads in every step were undone at first, because they exposed a race in the scenario `lagging_replica_adopts_only_a_certified_catalog`.
 
-**Test.** `ArchiveChangeTest.UploadsPrecedeTheRefill`.
+**Cost.** A refill gets little more than the bandwidth that uploads leave, and so does the scan.
+
+**Tests.** `ArchiveChangeTest.UploadsPrecedeTheRefill` and `StepThatIndexesSegmentsAlsoUploadsTheBacklog`, which fails without the second change.

@@ -348,6 +348,14 @@ TEST_F(ArchiveChangeTest, UploadsPrecedeTheRefill) {
   EXPECT_EQ(maintenance.get_refill_count(), 0);
 }
 
+TEST_F(ArchiveChangeTest, StepThatIndexesSegmentsAlsoUploadsTheBacklog) {
+  configure_archives({0, 1});
+  replica_.seal_segments();
+  ASSERT_GT(replica_.get_totals().unarchived_count, 2);
+  HistoryMaintenance(*replica_.history, *replica_.registry, 0, 0).run_step(false);
+  EXPECT_EQ(replica_.get_totals().unarchived_count, 0);
+}
+
 TEST_F(ArchiveChangeTest, MarkerIsRenewedAfterTheSegmentCountHasFallen) {
   configure_archives({0, 1});
   replica_.seal_segments();
