@@ -35,9 +35,10 @@ class Connections {
   std::shared_ptr<http2::ClientConnection> find_shared_connection(ReplicaId replica) const;
   // `method` is such as "Ledger/Submit".
   http2::CallHeaders create_headers(std::string_view method, std::optional<TimePoint> deadline = {}) const;
-  // Makes one call, and passes its encoded response or its error to `callback`.
+  // Makes one call, and passes its encoded response or its error to `callback`. With `is_method_optional`, a
+  // replica of a release that lacks the method gives an empty response.
   void start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
-                          TimePoint deadline, Callback<ByteView> callback);
+                          TimePoint deadline, Callback<ByteView> callback, bool is_method_optional = false);
   // The same with a converted response.
   template <typename Answer, typename Response>
   void start_call(ReplicaId replica, std::string_view method, const google::protobuf::MessageLite& request,

@@ -12,14 +12,15 @@ namespace lemark {
 // stored under exactly the caller's spelling takes precedence within its duplicate window. A UUID names one
 // payment at any age.
 //
-// A first attempt lets the origin check the reference. Only if that finds a possible use is it looked up.
+// A first attempt lets replicas check the reference. Only if that finds a possible use is it looked up.
 class ReferenceResolver {
  public:
   ReferenceResolver(Connections& connections, Reader& reader, Submitter& submitter)
       : connections_(connections), reader_(reader), submitter_(submitter) {}
 
   void read_status(StatusQuery query, Reader::StatusOptions options, Callback<TransferAnswer> callback);
-  // Reads this member's latest use of `reference` with its receipt, and waits while it is pending.
+  // Reads this member's latest use of `reference` with its receipt, and waits while it is pending. A second
+  // replica confirms that there is none.
   void find_original(std::string reference, Callback<TransferAnswer> callback,
                      bool allow_stale_absence = false);
   void submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback);

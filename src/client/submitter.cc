@@ -76,6 +76,10 @@ bool has_unanswered_transfer(const std::vector<Callback<TransferAnswer>>& callba
   return !std::ranges::all_of(callbacks, std::logical_not{});
 }
 
+bool requires_check(const std::vector<SendCondition>& conditions) {
+  return std::ranges::any_of(conditions, &SendCondition::requires_unused_reference);
+}
+
 bool is_postdated(const SignedBatch& batch) {
   const Timestamp min_time = get_current_timestamp() + min_postdating.count();
   return std::ranges::all_of(batch.items,
@@ -143,6 +147,7 @@ void Submitter::advance_state() {
         std::ranges::none_of(batches_, [](const auto& entry) { return entry.second.retry_time.has_value(); });
     next_check_time_ = now + (is_relaxed ? relaxed_check_interval : check_interval);
   }
+  release_held_batches();
   if (stream_.accepts_batches() && now >= resume_time_) send_waiting_transfers(now);
   const TimePoint partial_time = get_next_partial_time();
   schedule_wakeup(partial_time > now && !queue_.is_empty() ? std::min(partial_time, next_check_time_)
@@ -168,7 +173,8 @@ void Submitter::fail_overdue_batches(TimePoint now) {
   for (auto next = batches_.begin(); next != batches_.end();) {
     const auto position = next++;
     if (now < position->second.deadline) continue;
-    const std::string& message = position->second.failure_message;
+    const Batch& batch = position->second;
+    const std::string message = batch.quorum ? batch.quorum->describe_failure() : batch.failure_message;
     fail_batch(position, create_timeout_error(options_.timeout,
                                               message.empty() ? stream_.describe_failure() : message));
   }
@@ -220,9 +226,18 @@ void Submitter::send_waiting_transfers(TimePoint now) {
 
 void Submitter::sign_queued_batch(Batch& batch, QueuedBatch queued) {
   batch.format_version = stream_.get_format_version();
-  batch.signed_batch = std::move(queued.builder)
-                           .sign_batch(connections_.get_context().get_configuration()->origin,
-                                       connections_.get_key(), batch.format_version);
+  const auto configuration = connections_.get_context().get_configuration();
+  const SigningKey& key = connections_.get_key();
+  if (batch.check_time && requires_check(queued.conditions)) {
+    BatchCondition condition{*batch.check_time};
+    for (const SendCondition& entry : queued.conditions)
+      condition.is_checked.push_back(entry.requires_unused_reference());
+    batch.signed_batch = std::move(queued.builder).sign_batch(configuration->origin, key, condition);
+  } else {
+    batch.signed_batch =
+        std::move(queued.builder).sign_batch(configuration->origin, key, batch.format_version);
+  }
+  batch.quorum = nullptr;
   batch.callbacks = std::move(queued.callbacks);
   batch.conditions = std::move(queued.conditions);
   batch.deadline = queued.deadline;
@@ -234,6 +249,7 @@ void Submitter::send_batch(BatchMap::iterator position) {
   Batch& batch = position->second;
   set_postdated(batch, false);
   bool has_changed = batch.format_version != stream_.get_format_version();
+  if (has_changed) batch.is_checked = false;
   // A replica of the initial format version ignores the checks.
   for (size_t offset = 0; !stream_.has_origins() && offset < batch.conditions.size(); ++offset) {
     if (batch.conditions[offset].check != ReferenceCheck::any_age) continue;
@@ -243,8 +259,16 @@ void Submitter::send_batch(BatchMap::iterator position) {
   has_changed |= return_transfers_of_other_recovery(batch);
   if (has_changed && !has_unanswered_transfer(batch.callbacks)) return erase_batch(position);
   if (has_changed) sign_unanswered_transfers(batch);
-  batch.attempts->add_attempt(batch.signed_batch->signature_commitment);
   batch.retry_time.reset();
+  if (!batch.is_checked && !batch.quorum && requires_check(batch.conditions)) start_quorum(position);
+  batch.is_held = batch.quorum || (!blocking_ids_.empty() && *blocking_ids_.begin() < position->first);
+  if (batch.is_held || has_old_check(batch)) {
+    blocking_ids_.insert(position->first);
+  } else {
+    blocking_ids_.erase(position->first);
+  }
+  if (batch.is_held) return;
+  batch.attempts->add_attempt(batch.signed_batch->signature_commitment);
   batch.send_time = Clock::now();
   window_.record_request(position->first, batch.send_time);
   SubmitStream::Request request{position->first, batch.signed_batch, std::nullopt, batch.deadline};
@@ -255,6 +279,57 @@ void Submitter::send_batch(BatchMap::iterator position) {
       request.lookup_index = std::min(request.lookup_index.value_or(*lookup_index), *lookup_index);
   }
   stream_.send_batch(std::move(request));
+}
+
+void Submitter::start_quorum(BatchMap::iterator position) {
+  Batch& batch = position->second;
+  ReferenceQuery query;
+  std::vector<uint32_t> offsets;
+  for (uint32_t offset = 0; offset < batch.conditions.size(); ++offset) {
+    if (!batch.conditions[offset].requires_unused_reference()) continue;
+    const BatchItem& item = batch.signed_batch->items[offset];
+    query.items.push_back({std::string(item.fields.reference), get_content_tag(item.transfer_digest),
+                           batch.conditions[offset].lookup_index});
+    offsets.push_back(offset);
+  }
+  // The batch owns the quorum, so `position` is valid in the callback.
+  batch.quorum = std::make_shared<ReferenceQuorum>(
+      connections_, query, batch.deadline,
+      [this, position, offsets = std::move(offsets)](const Result<ReferenceAnswer>& result) {
+        finish_quorum(position, offsets, result);
+        release_held_batches();
+      });
+  batch.quorum->start_calls(stream_.get_replica());
+}
+
+void Submitter::finish_quorum(BatchMap::iterator position, std::span<const uint32_t> offsets,
+                              const Result<ReferenceAnswer>& result) {
+  if (const auto* error = std::get_if<Error>(&result)) return fail_batch(position, *error);
+  Batch& batch = position->second;
+  const auto& answer = std::get<ReferenceAnswer>(result);
+  for (const auto& [offset, spelling] : answer.used_references)
+    return_transfer(batch, offsets[offset], spelling);
+  if (!has_unanswered_transfer(batch.callbacks)) return erase_batch(position);
+  batch.is_checked = true;
+  batch.check_time =
+      answer.format_version >= guarded_format_version ? std::optional(answer.check_time) : std::nullopt;
+  sign_unanswered_transfers(batch);
+}
+
+bool Submitter::has_old_check(const Batch& batch) const {
+  if (!batch.signed_batch->check_time) return false;
+  const Duration window =
+      std::chrono::seconds(connections_.get_context().get_configuration()->duplicate_window_seconds);
+  return *batch.signed_batch->check_time + window.count() / 2 < get_current_timestamp() &&
+         !is_postdated(*batch.signed_batch);
+}
+
+void Submitter::release_held_batches() {
+  while (!blocking_ids_.empty() && stream_.accepts_batches()) {
+    const auto position = batches_.find(*blocking_ids_.begin());
+    if (!position->second.is_held || position->second.quorum) return;
+    send_batch(position);
+  }
 }
 
 void Submitter::resend_batches() {
@@ -293,6 +368,10 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
   for (const uint32_t offset : update.expired_offsets) confirm_expiry(batch, offset);
   if (!update.is_final) return;
   const bool has_returned_transfer = return_refused_transfers(batch, update);
+  if (update.is_lookup_stale) {
+    batch.is_checked = false;
+    for (const uint64_t id : blocking_ids_) batches_.at(id).is_checked = false;
+  }
 
   if (!has_unanswered_transfer(batch.callbacks)) {
     const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - batch.send_time);
@@ -452,6 +531,7 @@ void Submitter::erase_batch(BatchMap::iterator position) {
   set_postdated(position->second, false);
   in_flight_bytes_ -= position->second.byte_count;
   queue_.release_bytes(position->second.byte_count);
+  if (blocking_ids_.erase(position->first) > 0 && !connections_.is_closed()) schedule_wakeup({});
   batches_.erase(position);
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/batch_attempts.h"
 #include "client/batch_pacer.h"
 #include "client/origin_stream.h"
 #include "client/reader.h"
+#include "client/reference_quorum.h"
 #include "client/send_window.h"
 #include "client/transfer_merger.h"
 #include "common/clock.h"
@@ -17,6 +19,9 @@ namespace lemark {
 //
 // A transfer leaves at once if no batch is in flight or its batch is large. Otherwise batches are paced, and
 // each takes whatever is waiting: batches grow with the load.
+//
+// Any replica can execute a batch that it has seen. So one that requires unused references leaves only after
+// a ReferenceQuorum, and with a signed BatchCondition. Later batches wait behind it.
 class Submitter {
  public:
   Submitter(Connections& connections, Reader& reader);
@@ -44,6 +49,10 @@ class Submitter {
     std::string failure_message;
     std::vector<SendCondition> conditions;  // One per transfer.
     std::shared_ptr<BatchAttempts> attempts = std::make_shared<BatchAttempts>();
+    std::shared_ptr<ReferenceQuorum> quorum;  // While it runs, for the transfers of signed_batch.
+    bool is_checked = false;
+    std::optional<Timestamp> check_time;  // From the quorum, unless the ledger has an earlier format version.
+    bool is_held = false;  // It waits for its quorum, or for an earlier batch in blocking_ids_.
   };
   using BatchMap = std::map<uint64_t, Batch>;
 
@@ -60,6 +69,12 @@ class Submitter {
   void sign_queued_batch(Batch& batch, QueuedBatch queued);
   void sign_unanswered_transfers(Batch& batch);
   void send_batch(BatchMap::iterator position);
+  void start_quorum(BatchMap::iterator position);
+  void finish_quorum(BatchMap::iterator position, std::span<const uint32_t> offsets,
+                     const Result<ReferenceAnswer>& result);
+  // True if the ledger was idle for so long that the batch's check may have expired.
+  bool has_old_check(const Batch& batch) const;
+  void release_held_batches();
 
   void resend_batches();
   void handle_stream_failure(const Error& error);
@@ -85,7 +100,8 @@ class Submitter {
   TransferMerger merger_;
   OriginStream stream_;
   SendWindow window_{options_.uses_congestion_control};
-  BatchMap batches_;  // By request ID.
+  BatchMap batches_;                 // By request ID.
+  std::set<uint64_t> blocking_ids_;  // The batches that are held, or sent with has_old_check.
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;
   size_t postdated_batch_count_ = 0;

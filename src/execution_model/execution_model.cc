@@ -57,7 +57,8 @@ ReferenceUse ExecutionModel::describe_use(const KeyedLeaf& leaf) const {
           .index = leaf.id.index,
           .original_index = is_duplicate(leaf) ? static_cast<LogIndex>(body.result.detail) : leaf.id.index,
           .created_at = body.fields.created_at,
-          .retention_horizon = compute_horizon(leaf.ledger_time)};
+          .retention_horizon = compute_horizon(leaf.ledger_time),
+          .ledger_time = leaf.ledger_time};
 }
 
 void ExecutionModel::prefetch_accounts(const KeyedLeaf& leaf) const {

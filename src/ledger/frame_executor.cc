@@ -154,7 +154,11 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
     if (original->content_tag == transfer.content_tag) return make_retry_result(original->index);
     return execute_duplicate(transfer, *original);
   }
-  const ReferenceRecord record{identity_key, transfer.content_tag, get_next_index(), transfer.created_at};
+  if (is_check_expired(transfer)) return {Disposition::check_expired};
+  // Another attempt that was checked before this entry has a check_time up to this ledger time.
+  const Timestamp retention_time =
+      transfer.is_checked ? std::max(transfer.created_at, input_.ledger_time) : transfer.created_at;
+  const ReferenceRecord record{identity_key, transfer.content_tag, get_next_index(), retention_time};
   if (original == nullptr) {
     state_.references.get_newest_table().insert_record(identity_hash, record);
   } else {
@@ -187,6 +191,12 @@ TransferResult FrameExecutor::append_transfer(const ExecutionResult& result) {
 
 bool FrameExecutor::is_retained(const ReferenceRecord* record) const {
   return record != nullptr && record->created_at >= changes_.end.retention_horizon;
+}
+
+// A check_time is a committed ledger time, so it is ahead only after a reset of that time.
+bool FrameExecutor::is_check_expired(const PreparedTransfer& transfer) const {
+  return transfer.check_time &&
+         (*transfer.check_time < changes_.end.retention_horizon || *transfer.check_time > input_.ledger_time);
 }
 
 void FrameExecutor::store_record(uint64_t hash, const ReferenceRecord& record) {

@@ -24,6 +24,7 @@ class FrameExecutor {
   TransferResult execute_duplicate(const PreparedTransfer& transfer, ReferenceRecord original);
   TransferResult append_transfer(const ExecutionResult& result);
   bool is_retained(const ReferenceRecord* record) const;
+  bool is_check_expired(const PreparedTransfer& transfer) const;
   void store_record(uint64_t hash, const ReferenceRecord& record);
   void append_leaves();
   LogIndex get_next_index() const { return output_.first_index + output_.entry_count; }

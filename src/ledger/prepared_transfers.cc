@@ -41,7 +41,9 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
            fields.created_at,
            get_content_tag(item.transfer_digest),
            &item,
-           is_authorized});
+           is_authorized,
+           item.is_checked,
+           batch->check_time});
     }
   }
   prepared->basis = std::move(basis);

@@ -19,6 +19,8 @@ struct PreparedTransfer {
   uint64_t content_tag = 0;
   const BatchItem* item = nullptr;
   bool is_authorized = false;
+  bool is_checked = false;
+  std::optional<Timestamp> check_time;  // Of its batch.
 };
 
 // What execution reads of a frame's transfers, in two arrays. In the batches, which another core has parsed,

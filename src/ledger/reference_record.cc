@@ -26,6 +26,4 @@ RecordKey compute_identity_key(std::string_view member, std::string_view referen
 
 RecordKey get_conflict_key(const Digest& transfer_digest) { return to_record_key(transfer_digest); }
 
-uint64_t get_content_tag(const Digest& transfer_digest) { return get_digest_word(transfer_digest, 2); }
-
 }  // namespace lemark

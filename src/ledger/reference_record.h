@@ -5,6 +5,7 @@
 
 #include "common/types.h"
 #include "crypto/hash.h"
+#include "receipt/batch.h"
 
 namespace lemark {
 
@@ -25,7 +26,8 @@ struct ReferenceRecord {
   uint64_t content_tag = 0;  // get_content_tag of the transfer at `index`.
   LogIndex index = 0;
   // The record is retained while this is at or after the ledger's retention horizon. For an
-  // identity record it is the latest created_at of the original and of its duplicates.
+  // identity record it is the latest created_at of the original and of its duplicates, and at least the
+  // ledger time of an original that was checked (BatchCondition).
   Timestamp created_at = 0;
 
   bool operator==(const ReferenceRecord&) const = default;
@@ -34,8 +36,5 @@ static_assert(sizeof(ReferenceRecord) == 40);
 
 RecordKey compute_identity_key(std::string_view member, std::string_view reference);
 RecordKey get_conflict_key(const Digest& transfer_digest);
-// Distinguishes the transfers of one identity. A member that constructs a collision between two of
-// its own transfers only gets the second treated as a retry, which moves no money.
-uint64_t get_content_tag(const Digest& transfer_digest);
 
 }  // namespace lemark

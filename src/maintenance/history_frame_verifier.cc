@@ -43,8 +43,10 @@ void visit_batches(
               frame.header.first_index);
 }
 
-// True if some state of the ledger gives `stated` for a transfer with `created_at`.
-bool is_possible_result(const FrameHeader& header, Timestamp created_at, const TransferResult& stated) {
+// True if some state of the ledger gives `stated` for the transfer at `offset` in `batch`.
+bool is_possible_result(const FrameHeader& header, const SignedBatch& batch, size_t offset,
+                        const TransferResult& stated) {
+  const Timestamp created_at = batch.items[offset].fields.created_at;
   const bool is_in_future = created_at > header.ledger_time &&
                             created_at - header.ledger_time > static_cast<Timestamp>(max_clock_skew.count());
   const int64_t detail = stated.result.detail;
@@ -58,6 +60,8 @@ bool is_possible_result(const FrameHeader& header, Timestamp created_at, const T
       return stated.result == ExecutionResult{} && created_at < header.ledger_time;
     case Disposition::in_future:
       return stated.result == ExecutionResult{} && is_in_future;
+    case Disposition::check_expired:
+      return stated.result == ExecutionResult{} && !is_in_future && batch.check_time;
     default:
       return stated.result == ExecutionResult{};
   }
@@ -69,8 +73,7 @@ void verify_skipped_transfers(std::string_view origin, const Frame& frame) {
   visit_batches(frame, [&](const SharedBatch& batch, std::span<const TransferResult> results) {
     if (std::ranges::none_of(results, is_appended)) skipped_batches.push_back(batch);
     for (size_t offset = 0; offset < results.size(); ++offset) {
-      if (!is_possible_result(frame.header, batch->items[offset].fields.created_at, results[offset]))
-        throw_impossible_result(frame);
+      if (!is_possible_result(frame.header, *batch, offset, results[offset])) throw_impossible_result(frame);
     }
   });
   verify_batch_signatures(origin, skipped_batches, run_serial_loop);

@@ -43,8 +43,10 @@ RetryClaims::RetryClaims(std::span<const SharedFrame> frames, const Configuratio
       for (size_t offset = 0; offset < batch->items.size() && result != results.end(); ++offset, ++result) {
         const Timestamp age = time - std::min(time, batch->items[offset].fields.created_at);
         const bool is_retry = result->disposition == Disposition::retry;
-        if (is_retry ? age > bounds.max_age
-                     : result->disposition == Disposition::too_old && age < bounds.min_age) {
+        const Timestamp check_age = time - std::min(time, batch->check_time.value_or(time));
+        if ((is_retry && age > bounds.max_age) ||
+            (result->disposition == Disposition::too_old && age < bounds.min_age) ||
+            (result->disposition == Disposition::check_expired && check_age < bounds.min_age)) {
           throw_error(ErrorCode::bad_signature,
                       "the frame at index {} states a result that the duplicate window contradicts",
                       frame->header.first_index);

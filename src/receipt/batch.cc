@@ -14,6 +14,7 @@ constexpr std::string_view transfer_tag = "lemark/transfer/v1";
 constexpr std::string_view batch_tag = "lemark/batch/v1";
 constexpr std::string_view signature_tag = "lemark/signature/v1";
 constexpr std::string_view salt_tag = "lemark/salt/v1";
+constexpr std::string_view conditional_salt_tag = "lemark/salt/v2";
 constexpr std::string_view salt_seed_tag = "lemark/salt-seed/v1";
 // Bounds the encoding of a transfer without its payload, since a string has at most 256 bytes.
 constexpr size_t max_encoded_fields_bytes = 1536;
@@ -42,9 +43,9 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   batch->encoded = std::move(encoded);
   ByteReader reader(batch->encoded.get_view());
   const auto version = reader.read_value<uint8_t>();
-  if (version != initial_format_version && version != salted_format_version) {
-    throw_error(ErrorCode::invalid_argument, "batch version is {}, expected {} or {}", version,
-                initial_format_version, salted_format_version);
+  if (version < initial_format_version || version > guarded_format_version) {
+    throw_error(ErrorCode::invalid_argument, "batch version is {}, expected {} to {}", version,
+                initial_format_version, guarded_format_version);
   }
   uint32_t transfer_count = 0;
   reader.read_fields(batch->member, batch->public_key, batch->signature, transfer_count);
@@ -57,7 +58,11 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
     validate_transfer(transfer);
     batch->items.push_back(make_batch_item(batch->member, transfer));
   }
-  if (version == salted_format_version) reader.read_fields(batch->salt_seed.emplace());
+  if (version >= salted_format_version) reader.read_fields(batch->salt_seed.emplace());
+  if (version == guarded_format_version) {
+    reader.read_fields(batch->check_time.emplace());
+    for (BatchItem& item : batch->items) reader.read_fields(item.is_checked);
+  }
   reader.expect_end();
   return batch;
 }
@@ -103,9 +108,11 @@ SaltSeed derive_salt_seed(const SigningKey& key, const SignedBatch& batch) {
   return ByteReader(digest).read_value<SaltSeed>();
 }
 
-Digest compute_salt(const SaltSeed& salt_seed, uint32_t offset) {
+Digest compute_salt(const SignedBatch& batch, const SaltSeed& salt_seed, uint32_t offset) {
   FixedBuffer<64> buffer;
-  BasicByteWriter(buffer).write_fields(salt_tag, salt_seed, offset);
+  BasicByteWriter writer(buffer);
+  writer.write_fields(batch.check_time ? conditional_salt_tag : salt_tag, salt_seed, offset);
+  if (batch.check_time) writer.write_fields(*batch.check_time, batch.items[offset].is_checked);
   return compute_sha256({buffer.get_view()});
 }
 
@@ -122,10 +129,17 @@ size_t write_unsigned_header(Bytes& encoded, std::string_view member) {
 }
 
 SharedBatch sign_encoded_batch(Bytes encoded, size_t key_offset, uint32_t transfer_count,
-                               std::string_view origin, const SigningKey& key, SaltSource salt_source) {
+                               std::string_view origin, const SigningKey& key, SaltSource salt_source,
+                               const BatchCondition* condition = nullptr) {
+  const size_t salt_offset = encoded.size();
   if (salt_source != SaltSource::none) {
     encoded.front() = salted_format_version;
     ByteWriter(encoded).write_fields(SaltSeed{});
+  }
+  if (condition != nullptr) {
+    encoded.front() = guarded_format_version;
+    ByteWriter(encoded).write_fields(condition->check_time);
+    for (const bool is_checked : condition->is_checked) ByteWriter(encoded).write_fields(is_checked);
   }
   const auto buffer = std::make_shared<Bytes>(std::move(encoded));
   const auto write_header = [&](const Signature& signature) {
@@ -141,7 +155,7 @@ SharedBatch sign_encoded_batch(Bytes encoded, size_t key_offset, uint32_t transf
     } else {
       batch->salt_seed = derive_salt_seed(key, *batch);
     }
-    std::ranges::copy_backward(*batch->salt_seed, buffer->end());
+    std::ranges::copy(*batch->salt_seed, &(*buffer)[salt_offset]);
   }
   set_tree_root(*batch);
   batch->signature =
@@ -199,12 +213,17 @@ Digest compute_transfer_digest(const TransferFields& fields) {
   return hash_leaf(buffer.get_view());
 }
 
+uint64_t get_content_tag(const Digest& transfer_digest) {
+  constexpr size_t tag_offset = 16;
+  return ByteReader(ByteView(transfer_digest).subspan(tag_offset)).read_value<uint64_t>();
+}
+
 std::vector<Digest> compute_tree_leaves(const SignedBatch& batch) {
   std::vector<Digest> leaves;
   leaves.reserve(2 * batch.items.size());
   for (uint32_t offset = 0; offset < batch.items.size(); ++offset) {
     leaves.push_back(batch.items[offset].transfer_digest);
-    if (batch.salt_seed) leaves.push_back(compute_salt(*batch.salt_seed, offset));
+    if (batch.salt_seed) leaves.push_back(compute_salt(batch, *batch.salt_seed, offset));
   }
   return leaves;
 }
@@ -238,6 +257,12 @@ SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& 
   // A random seed also distinguishes two callers' batches of the same transfers, so only one is the original.
   return sign_encoded_batch(std::move(encoded_), key_offset_, transfer_count_, origin, key,
                             format_version >= salted_format_version ? SaltSource::random : SaltSource::none);
+}
+
+SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& key,
+                                     const BatchCondition& condition) && {
+  return sign_encoded_batch(std::move(encoded_), key_offset_, transfer_count_, origin, key,
+                            SaltSource::random, &condition);
 }
 
 SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,

@@ -2,10 +2,11 @@
 
 // Member-signed batches of transfers.
 //
-// Encoding: u8 version, member, public key, signature, u32 count, each Transfer, and in version 2 a salt
-// seed. Transfer digest: hash_leaf of the fields "lemark/transfer/v1" and TransferFields. Tree: the transfer
-// digests. In version 2, a salt follows each, so that no proof allows guessing a transfer. Signed message:
-// the fields "lemark/batch/v1", origin, member, u32 tree size, root. Signature commitment: SHA-256 of
+// Encoding: u8 version, member, public key, signature, u32 count, each Transfer, from version 2 on a salt
+// seed, and in version 3 a BatchCondition. Transfer digest: hash_leaf of the fields "lemark/transfer/v1" and
+// TransferFields. Tree: the transfer digests. From version 2 on, a salt follows each, so that no proof allows
+// guessing a transfer. The salts of version 3 cover the condition. Signed message: the fields
+// "lemark/batch/v1", origin, member, u32 tree size, root. Signature commitment: SHA-256 of
 // "lemark/signature/v1", public key, u32 tree size, root, signature.
 
 #include <memory>
@@ -76,9 +77,18 @@ struct BatchItem {
   TransferFields fields;
   ByteView payload;
   Digest transfer_digest{};
+  bool is_checked = false;  // As in BatchCondition.
 };
 
 using SaltSeed = std::array<uint8_t, 16>;
+
+// The member states that no entry with a ledger time before `check_time` has used the reference of a checked
+// transfer. Execution retains a checked transfer's reference from the ledger time of its entry, and executes
+// the batch only while `check_time` is in the duplicate window. So it meets each later use that was checked.
+struct BatchCondition {
+  Timestamp check_time = 0;
+  std::vector<bool> is_checked;  // One per transfer.
+};
 
 // A parsed batch. Every view points into `encoded`.
 struct SignedBatch {
@@ -88,11 +98,15 @@ struct SignedBatch {
   Signature signature{};
   std::vector<BatchItem> items;
   std::optional<SaltSeed> salt_seed;
+  std::optional<Timestamp> check_time;  // As in BatchCondition.
   uint32_t tree_size = 0;
   Digest root{};
   Digest signature_commitment{};
 
-  FormatVersion get_version() const { return salt_seed ? salted_format_version : initial_format_version; }
+  FormatVersion get_version() const {
+    if (check_time) return guarded_format_version;
+    return salt_seed ? salted_format_version : initial_format_version;
+  }
 };
 using SharedBatch = std::shared_ptr<const SignedBatch>;
 
@@ -101,6 +115,9 @@ void validate_text_field(std::string_view field_name, std::string_view text, siz
 // Throws Error(invalid_argument) if a field breaks a syntax or size limit.
 void validate_transfer(const Transfer& transfer);
 Digest compute_transfer_digest(const TransferFields& fields);
+// Distinguishes the transfers of one identity. A member that constructs a collision between two of
+// its own transfers only gets the second treated as a retry, which moves no money.
+uint64_t get_content_tag(const Digest& transfer_digest);
 // The leaf hashes of the batch's tree.
 std::vector<Digest> compute_tree_leaves(const SignedBatch& batch);
 // The message that a member signs.
@@ -119,6 +136,8 @@ class BatchBuilder {
   void add_transfer(const Transfer& transfer);
   // `format_version` is the latest that the ledger accepts.
   SharedBatch sign_batch(std::string_view origin, const SigningKey& key, FormatVersion format_version) &&;
+  // Returns a batch of version 3.
+  SharedBatch sign_batch(std::string_view origin, const SigningKey& key, const BatchCondition& condition) &&;
 
  private:
   Bytes encoded_;

@@ -101,6 +101,11 @@ void Replica::submit_batches(std::span<Submission> submissions) {
   components_->runtime.make_progress();
 }
 
+void Replica::check_references(std::string member, ReferenceQuery query, Callback<ReferenceAnswer> callback) {
+  components_->reference_checker.check_references(std::move(member), std::move(query), std::move(callback));
+  components_->runtime.make_progress();
+}
+
 bool Replica::is_throttled(ReplicaId peer) const { return components_->peer_throttle.is_throttled(peer); }
 
 void Replica::handle_disconnect(ReplicaId peer) {

@@ -4,6 +4,7 @@
 
 #include "api/requests.h"
 #include "api/signed_transfer.h"
+#include "api/unused_references.h"
 #include "api/watch.h"
 #include "runtime/environment.h"
 #include "runtime/options.h"
@@ -42,6 +43,7 @@ class Replica {
   // Moves from `submissions`. One call with many costs less than many calls.
   void submit_batches(std::span<Submission> submissions);
   void submit_batch(Submission submission) { submit_batches({&submission, 1}); }
+  void check_references(std::string member, ReferenceQuery query, Callback<ReferenceAnswer> callback);
   // Reads are linearizable. The caller checks who may read what.
   void read_balance(BalanceQuery query, Callback<BalanceAnswer> callback);
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);

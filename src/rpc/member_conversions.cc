@@ -1,5 +1,6 @@
 #include "rpc/member_conversions.h"
 
+#include "common/codec.h"
 #include "common/text.h"
 
 namespace lemark {
@@ -96,6 +97,42 @@ SignedTransferAnswer from_proto(const v1::GetSignedTransferResponse& message) {
     authorization.proof.push_back(to_byte_array<Digest>("proof hash", to_byte_view(hash)));
   return {from_proto(message.receipt()), to_bytes(to_byte_view(message.payload())), std::move(authorization),
           message.commit_index()};
+}
+
+v1::CheckReferencesRequest to_proto(const ReferenceQuery& query) {
+  v1::CheckReferencesRequest message;
+  message.set_transfers(std::string(to_string_view(encode_fields(query.items))));
+  return message;
+}
+
+ReferenceQuery from_proto(const v1::CheckReferencesRequest& message) {
+  ReferenceQuery query{decode_value<std::vector<ReferenceQuery::Item>>(to_byte_view(message.transfers()))};
+  if (query.items.empty() || query.items.size() > max_batch_transfer_count) {
+    throw_error(ErrorCode::invalid_argument, "transfers has {} elements, expected 1 to {}",
+                query.items.size(), max_batch_transfer_count);
+  }
+  for (const ReferenceQuery::Item& item : query.items)
+    validate_text_field("reference", item.reference, max_reference_bytes);
+  return query;
+}
+
+v1::CheckReferencesResponse to_proto(const ReferenceAnswer& answer) {
+  v1::CheckReferencesResponse message;
+  message.set_format_version(answer.format_version);
+  message.set_check_time(answer.check_time);
+  for (const auto& [offset, spelling] : answer.used_references) {
+    auto* used = message.add_used_references();
+    used->set_offset(offset);
+    used->set_spelling(spelling);
+  }
+  return message;
+}
+
+ReferenceAnswer from_proto(const v1::CheckReferencesResponse& message) {
+  ReferenceAnswer answer{message.format_version(), message.check_time()};
+  for (const auto& used : message.used_references())
+    answer.used_references.push_back({used.offset(), used.spelling()});
+  return answer;
 }
 
 }  // namespace lemark

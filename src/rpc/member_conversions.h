@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/signed_transfer.h"
+#include "api/unused_references.h"
 #include "api/watch.h"
 #include "rpc/conversions.h"
 
@@ -16,5 +17,11 @@ v1::GetSignedTransferRequest to_proto(const SignedTransferQuery& query);
 SignedTransferQuery from_proto(const v1::GetSignedTransferRequest& message);
 v1::GetSignedTransferResponse to_proto(const SignedTransferAnswer& answer);
 SignedTransferAnswer from_proto(const v1::GetSignedTransferResponse& message);
+
+v1::CheckReferencesRequest to_proto(const ReferenceQuery& query);
+// Throws Error(invalid_argument) unless it has the valid references of one batch.
+ReferenceQuery from_proto(const v1::CheckReferencesRequest& message);
+v1::CheckReferencesResponse to_proto(const ReferenceAnswer& answer);
+ReferenceAnswer from_proto(const v1::CheckReferencesResponse& message);
 
 }  // namespace lemark

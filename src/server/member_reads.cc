@@ -6,6 +6,8 @@
 namespace lemark {
 namespace {
 
+constexpr size_t max_check_request_bytes = size_t{128} << 10;
+
 // A plain index does not show whether it was read before or after a recovery. During an upgrade from format
 // version 1, its clients get the same answer from every replica.
 std::optional<Error> find_unchecked_cursor_error(const Replica& replica, LogIndex cursor) {
@@ -63,11 +65,25 @@ void handle_get_signed_transfer(
   });
 }
 
+void handle_check_references(ServiceContext& /*context*/,
+                             UnaryCall<v1::CheckReferencesRequest, v1::CheckReferencesResponse>& call) {
+  call.begin_client_request();
+  call.get_caller().require_active_member();
+  auto callback = call.create_read_callback<ReferenceAnswer>(
+      [](const ReferenceAnswer& answer) { return to_proto(answer); });
+  call.post_request([member = call.get_caller().name, query = from_proto(call.get_request()),
+                     callback = std::move(callback)](Replica& replica) mutable {
+    replica.check_references(std::move(member), std::move(query), std::move(callback));
+  });
+}
+
 }  // namespace
 
 void add_member_read_methods(RpcServer& server) {
   server.add_unary_method("/lemark.v1.Ledger/Watch", handle_watch);
   server.add_unary_method("/lemark.v1.Ledger/GetSignedTransfer", handle_get_signed_transfer);
+  server.add_unary_method("/lemark.v1.Ledger/CheckReferences", handle_check_references,
+                          max_check_request_bytes);
 }
 
 }  // namespace lemark

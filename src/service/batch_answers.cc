@@ -111,6 +111,10 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
                   fmt::format("created_at of reference {} is ahead of ledger time; check the clock and retry",
                               fields.reference));
         break;
+      case Disposition::check_expired:
+        error = Error(ErrorCode::unavailable, "the check_time of the batch is outside the duplicate window");
+        tracked->final_update.is_lookup_stale = true;
+        break;
       case Disposition::unauthorized:
         error =
             Error(ErrorCode::permission_denied, fmt::format("the key of {} is not active", fields.member));

@@ -41,6 +41,13 @@ std::vector<std::string> find_stored_paddings(const StoredReferences& stored, st
   return stored_spellings;
 }
 
+// Stands for the batch of a ReferenceQuery. Its items have only a member and a reference.
+struct UnsignedBatch {
+  std::string member;
+  ReferenceQuery query;
+  SignedBatch batch;
+};
+
 }  // namespace
 
 struct ReferenceChecker::Check {
@@ -53,6 +60,17 @@ struct ReferenceChecker::Check {
   bool probes_all_paddings = false;  // The history that would show the member's spellings is lost.
   std::optional<SubmitUpdate> refusal;
   BatchLookup originals;
+  // Only for check_references, which has no queue.
+  const ReferenceQuery* query = nullptr;
+  Callback<ReferenceAnswer> query_callback;
+
+  uint64_t get_transfer_tag(uint32_t offset) const {
+    return query != nullptr ? query->items[offset].content_tag
+                            : get_content_tag(submission.batch->items[offset].transfer_digest);
+  }
+  bool has_lookup_through(uint32_t offset, LogIndex index) const {
+    return query != nullptr && query->items[offset].lookup_index >= index;
+  }
 };
 
 // Covers the entries through stored_index. Each of their references is in the stored references, or has a
@@ -212,6 +230,24 @@ void ReferenceChecker::submit_batch(Submission submission) {
   if (may_be_retry) unstarted_retries_.push_back(queue.back());
 }
 
+// A replica that takes no batches may lag, or may not know the format version yet.
+void ReferenceChecker::check_references(std::string member, ReferenceQuery query,
+                                        Callback<ReferenceAnswer> callback) {
+  if (!intake_.accepts_submissions(/*may_forward=*/true))
+    return callback(Error(ErrorCode::unavailable, "this replica lags, recovers or knows no leader"));
+  if (const FormatVersion version = conditions_.get_format_version(); version < guarded_format_version)
+    return callback(ReferenceAnswer{version});
+  const auto owner = std::make_shared<UnsignedBatch>(UnsignedBatch{std::move(member), std::move(query)});
+  owner->batch.member = owner->member;
+  for (const ReferenceQuery::Item& item : owner->query.items)
+    owner->batch.items.push_back({{.member = owner->member, .reference = item.reference}});
+  const std::vector checks(owner->batch.items.size(), ReferenceCheck::any_age);
+  unstarted_checks_.push_back(std::make_shared<Check>(
+      Check{.submission = {.batch = {owner, &owner->batch}, .reference_checks = checks},
+            .query = &owner->query,
+            .query_callback = std::move(callback)}));
+}
+
 void ReferenceChecker::make_progress() {
   while (!unstarted_checks_.empty() && !history_indexer_.is_awaiting_index(ledger_.get_stored_index()))
     start_job();
@@ -273,6 +309,10 @@ void ReferenceChecker::finish_job(const CheckJob& job) {
     return;
   }
   for (const SharedCheck& check : job.checks) {
+    if (check->query != nullptr) {
+      check->query_callback(answer_query(job, *check));
+      continue;
+    }
     if (check->probes_all_paddings ? should_redirect(check->known_index)
                                    : lacks_spellings(check->known_index)) {
       runtime_.environment.increment_counter("batch_redirected_for_unknown_spellings");
@@ -292,6 +332,15 @@ void ReferenceChecker::finish_job(const CheckJob& job) {
   }
 }
 
+Result<ReferenceAnswer> ReferenceChecker::answer_query(const CheckJob& job, const Check& check) const {
+  if (check.known_index < ledger_.get_variant_base_index())
+    return Error(ErrorCode::unavailable, "this replica is still reading the history");
+  if (ledger_.is_lookup_stale(*check.submission.batch, check.known_index | variants_only_flag))
+    return Error(ErrorCode::unavailable, "a reference of the batch was just sent in another spelling");
+  return ReferenceAnswer{conditions_.get_format_version(), ledger_.get_committed_time(),
+                         find_used_references(job, check)};
+}
+
 // The tables in memory hold every reference after stored_index, expired or not. The lookup of any spelling
 // finds all, but a client of format version 2 looks up only the reported one and the transfer's own. So a
 // certain use takes precedence over a possible one.
@@ -309,10 +358,10 @@ std::vector<UsedReference> ReferenceChecker::find_used_references(const CheckJob
                          (is_any_age || record->created_at >= std::min(job.horizon, item.fields.created_at));
     const bool may_have_use = may_be_in_history || !job.is_lookup_complete ||
                               (is_any_age && check.known_index < ledger_.get_variant_base_index());
-    if (!has_use && !may_have_use) continue;
+    if (!has_use && (!may_have_use || check.has_lookup_through(offset, job.stored_index))) continue;
     if (has_use) decided_offset = offset;
     // Execution recognises an exact retry, and any retained use of the transfer's own spelling.
-    const bool is_retry = has_use && record->content_tag == get_content_tag(item.transfer_digest);
+    const bool is_retry = has_use && record->content_tag == check.get_transfer_tag(offset);
     if (other_spelling.empty() && (is_retry || !is_any_age)) continue;
     if (used_references.empty() || used_references.back().offset != offset)
       used_references.push_back({offset});

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "api/unused_references.h"
 #include "history/history.h"
 #include "ledger/ledger.h"
 #include "maintenance/history_indexer.h"
@@ -34,6 +35,8 @@ class ReferenceChecker : public Component {
         intake_(intake) {}
 
   void submit_batch(Submission submission);
+  // Runs the check `any_age` for a batch that the member has yet to sign.
+  void check_references(std::string member, ReferenceQuery query, Callback<ReferenceAnswer> callback);
   void make_progress() override;
 
  private:
@@ -56,6 +59,7 @@ class ReferenceChecker : public Component {
   void start_retry_job();
   void start_job();
   void finish_job(const CheckJob& job);
+  Result<ReferenceAnswer> answer_query(const CheckJob& job, const Check& check) const;
   std::vector<UsedReference> find_used_references(const CheckJob& job, const Check& check) const;
   void release_submissions(std::deque<SharedCheck>& queue);
 

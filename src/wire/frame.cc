@@ -88,7 +88,7 @@ TransferResult read_result(ByteReader& reader) {
   const auto tag = reader.read_value<uint8_t>();
   TransferResult transfer{static_cast<Disposition>(tag & disposition_mask),
                           {static_cast<Outcome>((tag >> outcome_shift) & outcome_mask)}};
-  if (transfer.disposition > Disposition::unauthorized || transfer.result.outcome > max_outcome) {
+  if (transfer.disposition > Disposition::check_expired || transfer.result.outcome > max_outcome) {
     throw_error(ErrorCode::invalid_argument, "unknown result tag {:#04x}", tag);
   }
   transfer.result.debtor_sequence = read_varint(reader);

@@ -50,10 +50,11 @@ struct CheckpointProposal {
 // What execution did with one transfer of a stored batch. Only `appended` creates an entry.
 enum class Disposition : uint8_t {
   appended = 0,
-  retry = 1,         // The same transfer is at index result.detail.
-  too_old = 2,       // created_at precedes the duplicate window.
-  in_future = 3,     // created_at exceeds ledger time by more than the allowed clock skew.
-  unauthorized = 4,  // The batch's key is not the current key of an active member.
+  retry = 1,          // The same transfer is at index result.detail.
+  too_old = 2,        // created_at precedes the duplicate window.
+  in_future = 3,      // created_at exceeds ledger time by more than the allowed clock skew.
+  unauthorized = 4,   // The batch's key is not the current key of an active member.
+  check_expired = 5,  // The batch's check_time is outside the duplicate window.
 };
 
 struct TransferResult {

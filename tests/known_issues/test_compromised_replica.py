@@ -1,18 +1,12 @@
 """What one replica can do with its key, or its host with the trace. `lemark-adversary` is that replica."""
 
-import time
 from contextlib import contextmanager
-from dataclasses import replace
-from uuid import uuid4
 
 import pytest
 
 from adversary.attack_support import count_events, get_status, run_audit, start_adversary, transfer_leadership
-from lemark import Transfer
-from lemark.submit_stream import SubmitStream
 from support.governance import run_transfer
 from support.known_issues import is_true_within
-from support.payments import get_current_time
 from support.power_loss import drop_unsynced_trace
 from support.programs import run_lemark, wait_until
 from support.traces import fetch_status, record_read_events
@@ -38,26 +32,6 @@ def split_followers(cluster, name):
         return count_events(cluster, [name], "forged_checkpoint_certified") > 10
 
     wait_until(has_forked, "both logs have certificates")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reference_checks is outside the signed batch")
-def test_origin_that_ignores_reference_checks_cannot_pay_a_uuid_twice(start_cluster, monkeypatch):
-    """The fields are cleared after the client has signed, as the origin can do."""
-    cluster = start_cluster("--duplicate-window", 10)
-    transfer = Transfer(str(uuid4()), "bank01", "bank02", 1, "EUR")
-    receipt = cluster.connect_client("bank01").submit_transfer(transfer).receipt
-    time.sleep(max(0, receipt.transfer.created_at.timestamp() + 12 - time.time()))
-    run_transfer(cluster, "bank03", "bank04", check=True)
-
-    def open_stream(connections, replica, request, *arguments):
-        request.ClearField("reference_checks")
-        request.ClearField("lookup_index")
-        return SubmitStream(connections, replica, request, *arguments)
-
-    monkeypatch.setattr("lemark.submitter.SubmitStream", open_stream)
-    client = cluster.connect_client("bank01")
-    client.submit_transfer(replace(transfer, created_at=get_current_time()))
-    assert client.get_balance("bank01", "EUR").balance_minor == -1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="two majorities can overlap in one replica")

@@ -11,4 +11,11 @@ SharedBatch make_test_batch(std::string_view member, const std::vector<TestTrans
   return sign_batch(test_origin, member, make_test_key(member), views);
 }
 
+SharedBatch make_test_batch(std::string_view member, const std::vector<TestTransfer>& transfers,
+                            const BatchCondition& condition) {
+  BatchBuilder builder(member, 0);
+  for (const TestTransfer& transfer : transfers) builder.add_transfer(transfer.to_transfer());
+  return std::move(builder).sign_batch(test_origin, make_test_key(member), condition);
+}
+
 }  // namespace lemark

@@ -28,5 +28,8 @@ struct TestTransfer {
 
 // Signs `transfers` for test_origin with make_test_key(member).
 SharedBatch make_test_batch(std::string_view member, const std::vector<TestTransfer>& transfers);
+// The same in version 3.
+SharedBatch make_test_batch(std::string_view member, const std::vector<TestTransfer>& transfers,
+                            const BatchCondition& condition);
 
 }  // namespace lemark

@@ -4,7 +4,7 @@ New transfers are stored under normalize_reference. Replicas accept any spelling
 under exactly the caller's spelling takes precedence within its duplicate window. A UUID names one payment at
 any age.
 
-A first attempt lets the replica check the reference. Only if that finds a possible use is it looked up.
+A first attempt lets replicas check the reference. Only if that finds a possible use is it looked up.
 """
 
 from collections.abc import Iterable

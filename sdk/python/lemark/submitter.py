@@ -27,11 +27,13 @@ from .errors import (
 from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind, Outcome
 from .reader import read_status
 from .receipt import Receipt
+from .reference_quorum import ReferenceQuorum
 from .references import create_other_content_error, has_same_content
 from .submit_stream import SubmitStream
 from .transfer import (
     MAX_BATCH_BYTES,
     MAX_BATCH_TRANSFER_COUNT,
+    BatchCondition,
     decode_transfer,
     normalize_reference,
     sign_batch,
@@ -44,7 +46,7 @@ ResultCallback = Callable[[Any, Answer | Exception], object]
 
 _MAX_IN_FLIGHT_BATCH_COUNT = 4
 _MAX_QUEUE_BYTES = 16 << 20
-_BATCH_HEADER_BYTES = 256
+_BATCH_OVERHEAD_BYTES = 256 + MAX_BATCH_TRANSFER_COUNT
 # After this long without an answer, batches avoid the replica, and for that long.
 _STALL_SECONDS = 3.0
 _BYPASS_SECONDS = 10.0
@@ -123,11 +125,11 @@ class _SendTurn:
     """Keeps batches in order: each waits until the previous one is ordered, or has joined a stream."""
 
     def __init__(self, previous_end: threading.Event) -> None:
-        self._previous_end = previous_end
+        self.previous_end = previous_end
         self.end = threading.Event()
 
     def wait_for_turn(self) -> None:
-        self._previous_end.wait()
+        self.previous_end.wait()
 
     def end_turn(self) -> None:
         self.wait_for_turn()
@@ -189,7 +191,7 @@ class Submitter:
         with self._queue_lock:
             self._queue_changed.wait_for(lambda: self._queue or self._connections.is_closed.is_set())
             for _ in range(min(len(self._queue), MAX_BATCH_TRANSFER_COUNT)):
-                if record_bytes + len(self._queue[0].record) > MAX_BATCH_BYTES - _BATCH_HEADER_BYTES:
+                if record_bytes + len(self._queue[0].record) > MAX_BATCH_BYTES - _BATCH_OVERHEAD_BYTES:
                     break
                 record_bytes += len(self._queue[0].record)
                 batch.append(self._queue.popleft())
@@ -234,8 +236,16 @@ class Submitter:
         attempts = BatchAttempts()
         commitments: list[bytes] = []  # The signature commitment of each encoding.
         first_version = self._connections.format_version
+        check_time: int | None = None
+        checked_version: int | None = None  # The origin's format version at the latest check.
+        first_encoding = b""
         # Before the first response, the format version is not known.
-        first_encoding = self._sign_batch(batch, first_version, commitments) if self._stream else b""
+        if self._stream and first_version > 1:
+            batch, check_time = self._check_references(batch, deadline, attempts)
+            if not batch:
+                return
+            checked_version = first_version
+            first_encoding = self._sign_batch(batch, first_version, commitments, check_time)
         transfer_count = len(batch)
         turn.wait_for_turn()
         start_time = time.monotonic()
@@ -251,13 +261,26 @@ class Submitter:
             version = self._connections.format_version
             if version <= 1 and not (batch := _refuse_unchecked_submissions(batch, attempts)):
                 return
-            is_unchanged = first_encoding and (version, len(batch)) == (first_version, transfer_count)
-            encoded = first_encoding if is_unchanged else self._sign_batch(batch, version, commitments)
+            if checked_version != version:
+                batch, check_time = self._check_references(batch, deadline, attempts)
+                if not batch:
+                    return
+                checked_version, first_encoding = version, b""
+            is_unchanged = first_encoding and len(batch) == transfer_count
+            encoded = (
+                first_encoding if is_unchanged else self._sign_batch(batch, version, commitments, check_time)
+            )
             attempts.add_attempt(commitments[0 if is_unchanged else -1])
             timeout += self._connections.tracker.estimate_transfer_seconds(len(encoded))
             timeout = min(timeout, max(deadline - time.monotonic(), 0))
             try:
-                response = self._send_batch(target, batch, encoded, timeout, deadline, turn, should_forward)
+                # A later batch must not pass one whose check has expired.
+                send_turn = _SendTurn(turn.previous_end) if self._is_old_check(check_time) else turn
+                response = self._send_batch(
+                    target, batch, encoded, timeout, deadline, send_turn, should_forward
+                )
+                if response.is_lookup_stale:
+                    checked_version = None
                 self._deliver_answers(target, batch, response, deadline, attempts)
             except (grpc.RpcError, LemarkError) as error:
                 self._record_failure(target)
@@ -294,10 +317,36 @@ class Submitter:
         if self._connections.format_version > 1:
             self._connections.tracker.record_failure(replica)
 
-    def _sign_batch(self, batch: list[Submission], format_version: int, commitments: list[bytes]) -> bytes:
+    def _check_references(
+        self, batch: list[Submission], deadline: float, attempts: BatchAttempts
+    ) -> tuple[list[Submission], int | None]:
+        """Returns the submissions that may be signed, and the check_time of their condition.
+
+        Any replica can execute a batch that it has seen, so this precedes the first attempt.
+        """
+        checked = [item for item in batch if item.requires_unused_reference()]
+        if not checked:
+            return batch, None
+        items = [(item.reference, item.fields, item.lookup_index) for item in checked]
+        answer = ReferenceQuorum(self._connections, items, deadline).check_references()
+        for offset, spelling in sorted(answer.used_spellings.items()):
+            checked[offset].return_transfer(attempts, spelling)
+        return [item for item in batch if not item.is_answered], answer.check_time
+
+    def _is_old_check(self, check_time: int | None) -> bool:
+        """True if the ledger was idle for so long that the check may have expired."""
+        window_seconds = self._connections.verifier.configuration.duplicate_window_seconds
+        return check_time is not None and check_time / 1e6 + window_seconds / 2 < time.time()
+
+    def _sign_batch(
+        self, batch: list[Submission], format_version: int, commitments: list[bytes], check_time: int | None
+    ) -> bytes:
         origin = self._connections.verifier.configuration.origin
         transfers = [(item.record, item.fields) for item in batch]
-        return sign_batch(origin, self._member, self._key, transfers, format_version, commitments)
+        condition = None
+        if check_time is not None and any(flags := [item.requires_unused_reference() for item in batch]):
+            condition = BatchCondition(check_time, flags)
+        return sign_batch(origin, self._member, self._key, transfers, format_version, commitments, condition)
 
     def _send_batch(
         self,

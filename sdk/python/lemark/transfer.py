@@ -22,9 +22,11 @@ MAX_BATCH_BYTES = 2 << 20
 MAX_PAYLOAD_BYTES = 60 * 1024
 MAX_AMOUNT_MINOR = 10**18 - 1
 SALTED_FORMAT_VERSION = 2
+CONDITIONAL_FORMAT_VERSION = 3
 
 _SALT_SEED_BYTES = 16
 _SALT_TAG = encode_string("lemark/salt/v1")
+_CONDITIONAL_SALT_TAG = encode_string("lemark/salt/v2")
 _TRANSFER_TAG = encode_string("lemark/transfer/v1")
 _match_currency = re.compile("[A-Z]{3}").fullmatch
 _match_uuid = re.compile("[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}").fullmatch
@@ -62,6 +64,14 @@ class Transfer:
 # A transfer as a batch holds it, and its fields as the signature covers them and the leaf repeats them.
 # The garbage collector does not track a plain tuple of bytes.
 EncodedTransfer = tuple[bytes, bytes]
+
+
+@dataclass(slots=True)
+class BatchCondition:
+    """No entry with a ledger time before `check_time` has used the reference of a checked transfer."""
+
+    check_time: int  # In microseconds.
+    is_checked: list[bool]  # One per transfer.
 
 
 @lru_cache(maxsize=4096)
@@ -174,18 +184,26 @@ def sign_batch(
     transfers: Sequence[EncodedTransfer],
     format_version: int = SALTED_FORMAT_VERSION,
     commitments: list[bytes] | None = None,
+    condition: BatchCondition | None = None,
 ) -> bytes:
     """`format_version` is the latest that the ledger accepts. `commitments` gets the signature commitment."""
     # The seed also distinguishes two callers' batches of the same transfer, so only one is the original.
-    is_salted = format_version >= SALTED_FORMAT_VERSION
+    is_salted = format_version >= SALTED_FORMAT_VERSION or condition is not None
     salt_seed = secrets.token_bytes(_SALT_SEED_BYTES) if is_salted else b""
     # These inline compute_transfer_digest and the tree's first level, where each transfer meets its salt.
     digest_prefix, salt_prefix = b"\x00" + _TRANSFER_TAG, _SALT_TAG + salt_seed
+    version, trailer = SALTED_FORMAT_VERSION if is_salted else 1, salt_seed
+    salt_suffixes = [b""] * len(transfers)
+    if condition is not None:
+        check_time = _pack_u64(condition.check_time)
+        version, trailer = CONDITIONAL_FORMAT_VERSION, salt_seed + check_time + bytes(condition.is_checked)
+        salt_prefix = _CONDITIONAL_SALT_TAG + salt_seed
+        salt_suffixes = [check_time + (b"\1" if is_checked else b"\0") for is_checked in condition.is_checked]
     nodes = [sha256(digest_prefix + fields).digest() for _, fields in transfers]
     if is_salted:
         nodes = [
-            sha256(b"\x01" + digest + sha256(salt_prefix + _pack_u32(offset)).digest()).digest()
-            for offset, digest in enumerate(nodes)
+            sha256(b"\x01" + digest + sha256(salt_prefix + _pack_u32(offset) + suffix).digest()).digest()
+            for offset, (digest, suffix) in enumerate(zip(nodes, salt_suffixes))
         ]
     tree_size = len(transfers) * (2 if is_salted else 1)
     root, public_key = compute_root(nodes), get_public_key(key)
@@ -194,12 +212,12 @@ def sign_batch(
         commitments.append(compute_signature_commitment(public_key, tree_size, root, signature))
     return b"".join(
         [
-            b"\x02" if is_salted else b"\x01",
+            bytes([version]),
             encode_string(member),
             public_key,
             signature,
             encode_integer(len(transfers), 4),
             *(record for record, _ in transfers),
-            salt_seed,
+            trailer,
         ]
     )

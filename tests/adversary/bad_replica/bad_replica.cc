@@ -77,7 +77,7 @@ const std::vector<Attack>& get_attacks() {
     std::vector<Attack> attacks;
     for (const auto& group :
          {list_equivocation_attacks(), list_frame_attacks(), list_leader_attacks(), list_liveness_attacks(),
-          list_message_attacks(), list_origin_attacks(), list_read_attacks()}) {
+          list_message_attacks(), list_origin_attacks(), list_read_attacks(), list_reference_attacks()}) {
       attacks.insert(attacks.end(), group.begin(), group.end());
     }
     return attacks;
@@ -202,6 +202,24 @@ void BadReplica::forge_answer(ReplicaComponents& components, ReadResult result) 
     if (attack.forge_answer && attack.forge_answer(result))
       components.runtime.environment.increment_counter(fmt::format("attempted_{}", attack.name));
   }
+}
+
+bool BadReplica::intercept_submission(ReplicaComponents& components, Submission& submission) {
+  return std::ranges::any_of(attacks_, [&](const Attack& attack) {
+    if (!attack.intercept_submission) return false;
+    components.runtime.environment.increment_counter(fmt::format("attempted_{}", attack.name));
+    return attack.intercept_submission(components, submission);
+  });
+}
+
+bool BadReplica::intercept_check(ReplicaComponents& components, const ReferenceQuery& query,
+                                 const Callback<ReferenceAnswer>& callback) {
+  const auto attack =
+      std::ranges::find_if(attacks_, [](const Attack& entry) { return entry.answer_check != nullptr; });
+  if (attack == attacks_.end()) return false;
+  components.runtime.environment.increment_counter("false_check_answered");
+  callback(attack->answer_check(components, query));
+  return true;
 }
 
 }  // namespace lemark::adversary

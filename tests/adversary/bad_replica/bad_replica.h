@@ -83,6 +83,10 @@ struct Attack {
   std::function<bool(ReadResult)> forge_answer;
   // If set, the answer to each SubmitProposal, and the proposal is lost.
   std::optional<Result<std::string>> proposal_answer;
+  // If set, it may change each submission. If it returns true, the replica does not handle that.
+  std::function<bool(ReplicaComponents&, Submission&)> intercept_submission;
+  // If set, it answers each CheckReferences instead of the replica.
+  std::function<ReferenceAnswer(const ReplicaComponents&, const ReferenceQuery&)> answer_check;
 };
 
 std::vector<Attack> list_equivocation_attacks();
@@ -92,6 +96,7 @@ std::vector<Attack> list_liveness_attacks();
 std::vector<Attack> list_message_attacks();
 std::vector<Attack> list_origin_attacks();
 std::vector<Attack> list_read_attacks();
+std::vector<Attack> list_reference_attacks();
 const std::vector<Attack>& get_attacks();
 // Throws Error(invalid_argument).
 const Attack& get_attack(std::string_view name);
@@ -128,6 +133,10 @@ class BadReplica {
   bool intercept_batch(ReplicaComponents& components, const SubmitCallback& callback);
   bool intercept_proposal(ReplicaComponents& components, const Callback<std::string>& callback);
   void forge_answer(ReplicaComponents& components, ReadResult result);
+  bool intercept_submission(ReplicaComponents& components, Submission& submission);
+  // Returns true if it has answered.
+  bool intercept_check(ReplicaComponents& components, const ReferenceQuery& query,
+                       const Callback<ReferenceAnswer>& callback);
 
  private:
   ReplicaId id_;

@@ -58,4 +58,17 @@ void forge_answer(const ReplicaComponents& components, ReadResult result) {
     installation.bad_replica->forge_answer(*installation.components, result);
 }
 
+bool intercept_submission(const ReplicaComponents& components, Submission& submission) {
+  const Installation& installation = get_installation();
+  return installation.components == &components &&
+         installation.bad_replica->intercept_submission(*installation.components, submission);
+}
+
+bool intercept_check(const ReplicaComponents& components, const ReferenceQuery& query,
+                     const Callback<ReferenceAnswer>& callback) {
+  const Installation& installation = get_installation();
+  return installation.components == &components &&
+         installation.bad_replica->intercept_check(*installation.components, query, callback);
+}
+
 }  // namespace lemark::adversary

@@ -2,13 +2,14 @@
 
 // The calls that hooks.toml inserts into the adversary's copies of the replica's sources.
 
-#include "api/requests.h"
+#include "api/unused_references.h"
 #include "api/watch.h"
 #include "wire/messages.h"
 
 namespace lemark {
 class Messenger;
 struct ReplicaComponents;
+struct Submission;
 }  // namespace lemark
 
 namespace lemark::adversary {
@@ -19,6 +20,9 @@ bool intercept_message(const Messenger& messenger, ReplicaId peer, bool is_outgo
                        const PeerMessage& message);
 bool intercept_batch(const ReplicaComponents& components, const SubmitCallback& callback);
 bool intercept_proposal(const ReplicaComponents& components, const Callback<std::string>& callback);
+bool intercept_submission(const ReplicaComponents& components, Submission& submission);
+bool intercept_check(const ReplicaComponents& components, const ReferenceQuery& query,
+                     const Callback<ReferenceAnswer>& callback);
 
 using ReadResult = std::variant<Result<BalanceAnswer>*, Result<StatusAnswer>*, Result<WatchAnswer>*>;
 void forge_answer(const ReplicaComponents& components, ReadResult result);

@@ -72,7 +72,47 @@ void check_late_attempt(Script& script, const std::function<void()>& advance_led
   LEMARK_REQUIRE(script.read_settled_count(1) == settled_count.value() + 1);
 }
 
+ReferenceAnswer check_reference(Script& script, ReplicaId replica, const std::string& reference) {
+  const auto answer = std::make_shared<std::optional<Result<ReferenceAnswer>>>();
+  script.get_host(replica).post_call([=](Replica& target) {
+    target.check_references("bank01", {{{reference}}},
+                            [=](Result<ReferenceAnswer> result) { *answer = std::move(result); });
+  });
+  script.wait_until([&] { return answer->has_value(); });
+  return std::get<ReferenceAnswer>(answer->value());
+}
+
 }  // namespace
+
+// A bad replica holds two attempts that were checked together, and sends the second at some later time,
+// without reference_checks and lookup_index. Snapshots and a restart lie between the two.
+LEMARK_SCENARIO(checked_attempts_pay_once_whenever_they_arrive, 10) {
+  script.get_options().replica.snapshots = {.interval_entry_count = 50};
+  start_cluster(script);
+  script.commit_batch(script.make_batch());
+  SimulationContext& context = script.get_cluster().get_context();
+  const ReferenceAnswer answer = check_reference(script, 1, "invoice");
+  LEMARK_REQUIRE(answer.format_version == guarded_format_version && answer.used_references.empty());
+  const auto sign_attempt = [&](Duration age) {
+    return make_test_batch("bank01",
+                           {{.reference = "invoice", .created_at = context.get_wall_time() - age.count()}},
+                           {answer.check_time, {true}});
+  };
+  const SharedBatch first = sign_attempt(duplicate_window - 2s);
+  const SharedBatch second = sign_attempt(-duplicate_window / 4);
+  LEMARK_REQUIRE(get_outcome(script.commit_batch(first)) == Outcome::settled);
+  script.run_for(3s);
+  for (int count = 0; count < 10; ++count) script.commit_batch(script.make_batch(20));
+  script.get_host(2).crash_process(CrashKind::kill);
+  script.get_host(2).start_process();
+  script.run_for(context.get_random().draw_duration(0s, duplicate_window));
+  const auto settled_count = script.read_settled_count(1);
+  const auto record = script.submit_batch(0, second);
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(script.read_settled_count(1) == settled_count);
+  pass_duplicate_window(script);
+  LEMARK_REQUIRE(check_reference(script, 1, "invoice").used_references.size() == 1);
+}
 
 // The origin has checked the spellings before the original, which two snapshots have removed from the
 // leader's memory.

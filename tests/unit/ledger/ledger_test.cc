@@ -48,6 +48,36 @@ TEST_F(LedgerTest, SettlesUpToTheDebitCap) {
   EXPECT_EQ(commit_and_get_balance("bank02"), 1000);
 }
 
+TEST_F(LedgerTest, ExecutesABatchOnlyWhileItsCheckTimeIsInTheWindow) {
+  const auto execute_checked = [&](const std::string& reference, Timestamp check_time) {
+    return execute_batches(
+               {make_test_batch("bank01", {{.reference = reference}, {.reference = reference + "2"}},
+                                {check_time, {true, false}})})
+        .results;
+  };
+  const std::vector<TransferResult> expired(2, {Disposition::check_expired});
+  EXPECT_EQ(execute_checked("a", time_ - window - 1), expired);
+  EXPECT_EQ(execute_checked("a", time_ + 1), expired);
+  EXPECT_EQ(execute_checked("a", time_ - window).at(0).disposition, Disposition::appended);
+  EXPECT_EQ(execute_checked("a", 0), (std::vector{make_retry(1), make_retry(2)}));
+  EXPECT_EQ(commit_and_get_balance("bank01"), -200);
+}
+
+TEST_F(LedgerTest, RetainsACheckedReferenceFromItsLedgerTime) {
+  const auto execute_at = [&](Timestamp created_at) {
+    return execute_batches({make_test_batch("bank01",
+                                            {{.reference = "a", .created_at = created_at},
+                                             {.reference = "b", .created_at = created_at}},
+                                            {test_time, {true, false}})})
+        .results;
+  };
+  execute_at(test_time - window);
+  time_ += window;
+  const std::vector<TransferResult> results = execute_at(time_);
+  EXPECT_EQ(results.at(0), make_duplicate(1));
+  EXPECT_EQ(results.at(1).result.outcome, Outcome::settled);
+}
+
 TEST_F(LedgerTest, RejectsWithTheSpecificOutcome) {
   EXPECT_EQ(execute_for_outcome({.reference = "a", .amount_minor = 0}), Outcome::zero_amount);
   EXPECT_EQ(execute_for_outcome({.reference = "b", .currency = "CHF"}), Outcome::invalid_currency);

@@ -62,6 +62,24 @@ TEST(BatchTest, RejectsEveryFlippedBitAndTruncation) {
   }
 }
 
+TEST(BatchTest, SignatureCoversTheCondition) {
+  const SharedBatch batch =
+      make_test_batch("bank01", {{.reference = "a"}, {.reference = "b"}}, {test_time, {false, true}});
+  const SharedBatch parsed = parse_batch(batch->encoded);
+  verify_batch_signature(test_origin, *parsed);
+  EXPECT_EQ(parsed->check_time, test_time);
+  EXPECT_TRUE(!parsed->items[0].is_checked && parsed->items[1].is_checked);
+  Bytes encoded = to_bytes(batch->encoded.get_view());
+  for (size_t bit = 0; bit < encoded.size() * 8; ++bit) {
+    Bytes corrupt = encoded;
+    corrupt[bit / 8] ^= 1 << (bit % 8);
+    EXPECT_THROW(verify_encoded_batch(corrupt), Error) << "bit " << bit;
+  }
+  encoded.front() = salted_format_version;
+  encoded.resize(encoded.size() - sizeof(Timestamp) - batch->items.size());
+  EXPECT_ERROR(verify_encoded_batch(encoded), bad_signature, "bank01");
+}
+
 TEST(BatchTest, EnforcesLimits) {
   const std::vector<std::pair<TestTransfer, std::string>> cases = {
       {{.reference = ""}, "reference"},

@@ -20,6 +20,22 @@ class Certificate(_message.Message):
     tree_size: int
     def __init__(self, term: _Optional[int] = ..., tree_size: _Optional[int] = ..., root: _Optional[bytes] = ..., configuration_number: _Optional[int] = ..., signatures: _Optional[_Iterable[_Union[CoSignature, _Mapping]]] = ...) -> None: ...
 
+class CheckReferencesRequest(_message.Message):
+    __slots__ = ["transfers"]
+    TRANSFERS_FIELD_NUMBER: _ClassVar[int]
+    transfers: bytes
+    def __init__(self, transfers: _Optional[bytes] = ...) -> None: ...
+
+class CheckReferencesResponse(_message.Message):
+    __slots__ = ["check_time", "format_version", "used_references"]
+    CHECK_TIME_FIELD_NUMBER: _ClassVar[int]
+    FORMAT_VERSION_FIELD_NUMBER: _ClassVar[int]
+    USED_REFERENCES_FIELD_NUMBER: _ClassVar[int]
+    check_time: int
+    format_version: int
+    used_references: _containers.RepeatedCompositeFieldContainer[SubmitResponse.UsedReference]
+    def __init__(self, format_version: _Optional[int] = ..., check_time: _Optional[int] = ..., used_references: _Optional[_Iterable[_Union[SubmitResponse.UsedReference, _Mapping]]] = ...) -> None: ...
+
 class CoSignature(_message.Message):
     __slots__ = ["replica_id", "signature"]
     REPLICA_ID_FIELD_NUMBER: _ClassVar[int]

@@ -1,0 +1,149 @@
+"""One of three replicas is `lemark-adversary`, and tries to pay UUIDs twice through every client."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from datetime import timedelta
+from uuid import uuid4
+
+import pytest
+from attack_support import count_events, get_status, run_audit, start_adversary, transfer_leadership
+
+from lemark import Transfer, UnavailableError
+from lemark.transfer import encode_transfer, sign_batch
+from lemark.v1.ledger_pb2 import SubmitRequest
+from support.gateway import Gateway
+from support.governance import run_transfer
+from support.payments import CSV_HEADER, get_current_time, wait_for_window_to_pass
+from support.programs import wait_until
+from support.raw_client import RawClient
+
+WINDOW_SECONDS = 10
+PAYMENT_COUNT = 16
+
+
+@contextmanager
+def replace_by_adversary(cluster, attack):
+    cluster.stop_replica("r1")
+    cluster.expect_violation = True
+    with start_adversary(cluster, "replica", "--replica", "r1", "--attack", attack):
+        wait_until(lambda: get_status(cluster, "r1").is_healthy, "the adversary has joined")
+        yield
+
+
+def make_leader(cluster, name):
+    def is_leader():
+        transfer_leadership(cluster, name)
+        return get_status(cluster, name).role == "leader"
+
+    wait_until(is_leader, f"{name} leads")
+
+
+def create_transfer(reference):
+    return Transfer(reference, "bank01", "bank02", 100, "EUR", get_current_time())
+
+
+def get_paid_amount(cluster):
+    arguments = ("balance", "--account", "bank01", "--currency", "EUR", "--replica", "r0")
+    return cluster.run_json(*arguments)["balance"]
+
+
+def pay_through_every_client(cluster, directory, references):
+    """Each payment has a new client, which chooses its replicas itself, and the current time."""
+
+    def format_csv(reference):
+        return f"{CSV_HEADER}{reference},{get_current_time()},bank01,bank02,1.00,EUR\n"
+
+    def pay_in_python(reference):
+        assert cluster.connect_client("bank01").submit_transfer(create_transfer(reference)).is_settled
+
+    def pay_by_command(reference):
+        options = ("--reference", reference, "--created-at", get_current_time().isoformat())
+        run_transfer(cluster, "bank01", "bank02", *options, "--receipt", directory / str(uuid4()), check=True)
+
+    def pay_by_file(reference):
+        path = directory / f"{uuid4()}.csv"
+        path.write_text(format_csv(reference))
+        cluster.run_command("submit", path, "--member", "bank01")
+
+    def pay_by_gateway(reference):
+        gateway = Gateway(cluster, "bank01", directory / str(uuid4()))
+        status, report = gateway.send_request("POST", "/v1/transfers", format_csv(reference), "text/csv")
+        assert status == 200, report
+
+    clients = (pay_in_python, pay_by_command, pay_by_file, pay_by_gateway)
+    with ThreadPoolExecutor(len(clients)) as pool:
+        list(pool.map(lambda pay, reference: pay(reference), clients * len(references), references))
+
+
+def pay_without_normalizing(cluster, references):
+    """As a client of release 1.0.0 does."""
+    client = RawClient(cluster, "r0", "bank01")
+    transfers = [encode_transfer("bank01", create_transfer(text), get_current_time()) for text in references]
+    batch = sign_batch(client.configuration.origin, "bank01", client.key, transfers, 1)
+    wait_until(
+        lambda: list(client.send_requests([SubmitRequest(batch=batch, forward=True)]))[-1].receipts,
+        "the batch has receipts",
+    )
+
+
+@pytest.mark.parametrize(
+    "attack, leader",
+    [
+        ("ignore_reference_checks", "r0"),
+        ("deny_used_references", "r0"),
+        ("deny_used_references", "r1"),
+        ("report_earlier_format", "r0"),
+    ],
+)
+def test_retry_after_the_window_is_a_replay(start_cluster, tmp_path, attack, leader):
+    cluster = start_cluster("--duplicate-window", WINDOW_SECONDS, settings={"election_timeout_ms": 1000})
+    references = [str(uuid4()) for _ in range(PAYMENT_COUNT)]
+    half_count = PAYMENT_COUNT // 2
+    with replace_by_adversary(cluster, attack):
+        make_leader(cluster, leader)
+        pay_without_normalizing(cluster, [*references[:half_count], *map(str.upper, references[half_count:])])
+        wait_for_window_to_pass(cluster)
+        pay_through_every_client(cluster, tmp_path, references)
+        assert attack == "ignore_reference_checks" or count_events(cluster, ["r1"], "false_check_answered")
+        assert get_paid_amount(cluster) == f"-{PAYMENT_COUNT}.00"
+
+
+@pytest.mark.parametrize(
+    "attack", ["report_early_check_time", "report_used_references", "report_earlier_format"]
+)
+def test_false_checks_do_not_stop_new_payments(cluster, tmp_path, attack):
+    with replace_by_adversary(cluster, attack):
+        pay_through_every_client(cluster, tmp_path, [str(uuid4()) for _ in range(PAYMENT_COUNT)])
+        assert count_events(cluster, ["r1"], "false_check_answered") > 0
+        assert get_paid_amount(cluster) == f"-{PAYMENT_COUNT}.00"
+
+
+def test_leader_that_delays_two_attempts_pays_once(start_cluster):
+    """It orders each attempt shortly before it expires, so the second follows the first one's window."""
+    cluster = start_cluster("--duplicate-window", 60, settings={"election_timeout_ms": 2000})
+    command_reference, python_reference = str(uuid4()), str(uuid4())
+
+    def send_by_command(created_at):
+        options = ("--reference", command_reference, "--created-at", created_at.isoformat(), "--timeout", 5)
+        run_transfer(cluster, "bank01", "bank02", *options)
+
+    def send_in_python(created_at):
+        transfer = Transfer(python_reference, "bank01", "bank02", 1000, "EUR", created_at)
+        with suppress(UnavailableError):
+            cluster.connect_client("bank01", timeout=5).submit_transfer(transfer)
+
+    def has_expired(created_at):
+        run_transfer(cluster, "bank03", "bank04", "--reference", uuid4().hex, "--timeout", 3)
+        return get_current_time() > created_at + timedelta(seconds=60)
+
+    with replace_by_adversary(cluster, "delay_checked_batches"), ThreadPoolExecutor(4) as pool:
+        make_leader(cluster, "r1")
+        times = [get_current_time() - timedelta(seconds=age) for age in (49, 43)]
+        calls = [pool.submit(send, time) for send in (send_by_command, send_in_python) for time in times]
+        for call in calls:
+            call.result()
+        assert count_events(cluster, ["r1"], "checked_batch_delayed") > 0
+        wait_until(lambda: has_expired(times[1]), "the second attempts have expired")
+        assert get_paid_amount(cluster) in ("0.00", "-1.00", "-10.00", "-11.00")
+    cluster.stop_all()
+    assert run_audit(cluster, cluster.directory / "data/r0")["problems"] == []
