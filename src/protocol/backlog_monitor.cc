@@ -5,6 +5,8 @@ namespace {
 
 // In election timeouts.
 constexpr int notice_lifetime = 3;
+// A slow uplink that has no queue causes no notice.
+constexpr int slow_output_lifetime = 32;
 // Entries that wait longer for a checkpoint are left to the commit timeouts.
 constexpr int max_checkpoint_delay = 8;
 // commit_wait_duration_ falls this many times more slowly than it rises, so that a leader which interrupts
@@ -16,6 +18,9 @@ constexpr int wait_decay_divisor = 4;
 void BacklogMonitor::handle_message(const Cause& cause, const BacklogNotice& message) {
   notices_.at(cause.sender) = {message,
                                runtime_.get_time() + runtime_.options.election_timeout * notice_lifetime};
+  if (cause.sender == leader_monitor_.get_leader() &&
+      contains_replica(message.slow_senders, runtime_.get_self()))
+    slow_output_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * slow_output_lifetime;
 }
 
 BacklogNotice BacklogMonitor::get_notice(ReplicaId replica) const {

@@ -37,6 +37,7 @@ class BacklogMonitor : public Component {
   bool has_slow_input() const { return own_notice_.slow_senders != 0; }
   // True while this replica's groups reach the leader slowly, or frames reach this replica slowly.
   bool has_slow_origin_link() const;
+  bool had_slow_output() const { return runtime_.get_time() < slow_output_deadline_; }
   // True while this replica sees a cause of delay that another leader would not remove, or a slow link of the
   // leader. Entries that merely commit are none, since a leader can append them at will.
   bool is_replication_busy() const { return is_replication_busy_; }
@@ -71,6 +72,7 @@ class BacklogMonitor : public Component {
   BacklogNotice own_notice_;
   Duration next_notice_time_{};
   Duration recent_lag_deadline_{};
+  Duration slow_output_deadline_{};
 
   EntryId certified_id_;
   Duration certified_time_{};  // When certified_id_ last changed.

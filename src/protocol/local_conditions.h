@@ -24,6 +24,8 @@ class LocalConditions {
   // See BacklogMonitor.
   virtual bool is_commit_waiting_for_links() const = 0;
   virtual bool has_slow_origin_link() const = 0;
+  // True if the leader has recently reported this replica as a slow sender.
+  virtual bool had_slow_output() const = 0;
   virtual bool is_replication_busy() const = 0;
   // How long the oldest job of the leader's write path has been on the pool, or zero.
   virtual Duration get_pool_wait_duration() const = 0;

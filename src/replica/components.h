@@ -77,6 +77,7 @@ struct ReplicaComponents final : LocalConditions {
   bool is_backlogged() const override { return frame_receiver.is_backlogged(); }
   bool is_commit_waiting_for_links() const override { return backlog_monitor.is_commit_waiting_for_links(); }
   bool has_slow_origin_link() const override { return backlog_monitor.has_slow_origin_link(); }
+  bool had_slow_output() const override { return backlog_monitor.had_slow_output(); }
   bool is_replication_busy() const override { return backlog_monitor.is_replication_busy(); }
   Duration get_pool_wait_duration() const override {
     return std::max(proposer.get_preparation_duration(), group_inbox.get_verification_duration());

@@ -341,6 +341,19 @@ LEMARK_SCENARIO(abandoned_batch_expires_in_transit, 2) {
   LEMARK_REQUIRE(script.get_status(0).commit_index < 20);
 }
 
+// The uplink carries the batches once in 15 s, and to every peer in 90 s.
+LEMARK_SCENARIO(origin_with_a_slow_uplink_stops_sharing_blocks, 2) {
+  script.get_options().replica.min_sharing_bytes_per_second = ReplicaOptions().min_sharing_bytes_per_second;
+  script.start_cluster(7);
+  script.get_network().add_bottleneck(make_set({2}), all_replicas, 500'000);
+  std::vector<std::shared_ptr<const SubmitRecord>> records(250);
+  for (auto& record : records)
+    record = script.submit_batch(2, make_random_batch(script, 1, 30'000), /*may_forward=*/true);
+  LEMARK_REQUIRE(
+      run_until(script, 60s, [&] { return std::ranges::all_of(records, &SubmitRecord::has_receipts); }));
+  LEMARK_REQUIRE(script.get_counter("leader_ignored_clients") == 0);
+}
+
 // r1 is the preferred source of r2, because it does not lead.
 LEMARK_SCENARIO(snapshot_transfer_leaves_a_slow_source_for_a_fast_one, 2) {
   start_snapshot_cluster(script, /*catch_up_entry_count=*/100);
