@@ -118,7 +118,7 @@ void ChunkValidator::trust_replica_key(ReplicaId replica, const PublicKey& key) 
   const TraceDecoder& decoder = get_decoder(replica);
   const bool has_earlier_holder = decoder.get_position().file_number != 0
                                       ? decoder.get_header().public_key != key
-                                      : accepts_pruned_traces_ && keys_.replica_keys[replica].size() > 1;
+                                      : keys_.replica_keys[replica].size() > 1;
   if (has_earlier_holder) start_successor(replica, decoder.get_end() != TraceFileEnd::stopped);
 }
 

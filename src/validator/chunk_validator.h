@@ -26,7 +26,7 @@ class ChunkValidator {
   // sign a checkpoint.
   ChunkValidator(TrustedKeys keys, ValidatorOptions options);
 
-  // Also calls start_successor if the trace so far has another key.
+  // Also calls start_successor if the trace so far has another key, or an earlier holder's trace is absent.
   void trust_replica_key(ReplicaId replica, const PublicKey& key);
   // Declares that the next chunk starts the trace of a new holder of the ID. See Validator::start_successor.
   void start_successor(ReplicaId replica, bool is_tail_lost);

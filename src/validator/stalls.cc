@@ -265,10 +265,12 @@ bool Validator::try_rebuild(ReplicaTrace& trace) {
 }
 
 void Validator::mark_assumed_restarts() {
-  const ReplicaSet open_gaps = get_open_gaps();
-  if ((open_gaps & ~stopped_replicas_) != 0 || std::ranges::any_of(traces_, &ReplicaTrace::has_lost_tail))
-    return;
-  for (ReplicaTrace* trace : traces_) trace->has_assumed_restart |= contains_replica(open_gaps, trace->id);
+  const auto lowers_verdict = [this](const ReplicaTrace* trace) {
+    return trace->has_lost_tail || trace->is_charged ||
+           (trace->is_silent && !contains_replica(stopped_replicas_, trace->id));
+  };
+  if (std::ranges::any_of(traces_, lowers_verdict)) return;
+  for (ReplicaTrace* trace : traces_) trace->has_assumed_restart |= trace->is_silent;
 }
 
 bool Validator::try_accept_cause(ReplicaTrace& trace) {

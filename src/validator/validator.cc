@@ -85,7 +85,10 @@ void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
 void Validator::mark_complete(ReplicaId replica, uint64_t poll) {
   ReplicaTrace& trace = get_trace(replica);
   trace.complete_poll = std::max(trace.complete_poll, poll);
-  trace.has_assumed_restart = false;
+  if (trace.has_assumed_restart) {
+    // One restart suffices, and a removed replica never streams again.
+    for (ReplicaTrace* other : traces_) other->has_assumed_restart = false;
+  }
   std::erase_if(trace.open_citations, [&](const OpenCitation& citation) {
     const Stamp& stamp = citation.event.record.event.cause.stamp;
     if (citation.event.arrival_poll >= poll) return false;

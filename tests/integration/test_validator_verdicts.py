@@ -3,6 +3,8 @@
 import shutil
 import time
 
+import pytest
+
 from support.change_submitter import ChangeSubmitter
 from support.governance import apply_change, run_transfer
 from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
@@ -150,7 +152,8 @@ def test_restart_during_the_catch_up_of_a_new_validator_charges_nobody(start_clu
         assert list_charges(fetch_final_status(cluster)) == []
 
 
-def test_validator_reset_charges_nobody_for_a_cosignature_of_an_earlier_holder(cluster, tmp_path):
+@pytest.mark.parametrize("options", [["--accept-pruned"], []])
+def test_validator_reset_charges_nobody_for_a_cosignature_of_an_earlier_holder(cluster, tmp_path, options):
     cluster.expect_violation = True
     # This certificate needs the co-signature of the first r0.
     cluster.stop_replica("r2")
@@ -164,7 +167,7 @@ def test_validator_reset_charges_nobody_for_a_cosignature_of_an_earlier_holder(c
     assert "r0" in cluster.get_replicas()
     cluster.stop_replica("validator")
     for index in range(3):
-        with run_validator(cluster, tmp_path / f"state{index}", "--accept-pruned"):
+        with run_validator(cluster, tmp_path / f"state{index}", *options):
             assert list_charges(fetch_final_status(cluster)) == []
 
 

@@ -140,6 +140,29 @@ TEST_F(GapTest, IsNotValidIfOnlyTheRestartOfAStoppedReplicaExplainsAFrame) {
   EXPECT_EQ(validator.get_report().get_verdict(), "partial");
 }
 
+TEST_F(GapTest, IsValidOnceTheRestartedOneOfTwoStoppedReplicasHasStreamed) {
+  run_[2].start_barrier(1);
+  Validator validator({.is_live = true});
+  for (const RecordedEvent& recorded : run_.get_recording()) add_recorded_event(validator, recorded);
+  const size_t delivered_count = run_.get_recording().size();
+  validator.set_stopped_replicas(0b1100);
+  for (const ReplicaId replica : ScriptedRun::Replicas{2, 3}) validator.set_silent(replica, true);
+  run_.restart_replica(2, {});
+  run_.elect_leader(1, 2, {2});
+  const auto deliver_events = [&](const ScriptedRun::Replicas& replicas) {
+    for (const RecordedEvent& recorded : std::span(run_.get_recording()).subspan(delivered_count)) {
+      if (std::ranges::count(replicas, recorded.replica) > 0) add_recorded_event(validator, recorded);
+    }
+    for (const ReplicaId replica : replicas) validator.mark_complete(replica, validator.start_poll());
+    validator.replay_global_parts();
+  };
+  deliver_events({0, 1});
+  EXPECT_FALSE(validator.get_report().replicas.back().is_valid());
+  validator.set_silent(2, false);
+  deliver_events({2});
+  EXPECT_EQ(validator.get_report().get_verdict(), "valid") << format_report(validator.get_report());
+}
+
 TEST_F(GapTest, KeepsNothingOfBarriersThatWereSuspendedAtARestart) {
   auto measure_state_after_restarts = [&, nonce = uint64_t{0}]() mutable {
     for (int restart_count = 0; restart_count < 300; ++restart_count) {
