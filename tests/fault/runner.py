@@ -40,9 +40,13 @@ class RunOptions:
     allows_misses: bool = False  # At a high rate, the bench's queues overflow without a majority.
 
 
+def list_archives(cluster):
+    return [cluster.directory / "archives" / name for name in ("first", "second")]
+
+
 def start_cluster(cluster, rate, peer_timeout_ms, member_count):
     """Scales segments and snapshots to `rate`, so that a run seals, evicts and installs them."""
-    archives = [cluster.directory / "archives" / name for name in ("first", "second")]
+    archives = list_archives(cluster)
     settings = {
         # So that relays and shared blocks occur at low rates too.
         "max_direct_bytes_per_second": 200_000,
@@ -92,7 +96,7 @@ def check_stored_files(cluster, injector, seed):
     if not injector.adversary_names:
         injector.check_live_verdict()
     names = sorted({replica.name for replica in injector.workload.replicas} - injector.edited_names)
-    archives = [cluster.directory / "archives" / name for name in ("first", "second")]
+    archives = list_archives(cluster)
     receipts_directory = cluster.directory / "receipts"
     save_receipts(cluster.directory / "clients.record", receipts_directory, seed)
     cluster.stop_all()
@@ -148,6 +152,9 @@ def run_faults(cluster, fault_names, options):
             injector.run_fault(fault_name)
             recorder.write_line({"type": "fault", "name": fault_name})
 
+        # The audit refuses an empty archive.
+        for archive in list_archives(cluster):
+            wait_until(lambda: any(archive.glob(f"0*/{1:020}-*.manifest")), f"{archive} has a segment")
         injector.log_action("wait for the load to end")
         bench_reports = bench_load.collect_reports()
         workload.wait_for_commit()

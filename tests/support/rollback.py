@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 from support.history import submit_history
@@ -14,7 +15,10 @@ def list_replica_files(cluster, name):
 
 
 def find_volatile_record(cluster, name):
-    targets = (descriptor.resolve() for descriptor in Path(f"/proc/{cluster.get_pid(name)}/fd").iterdir())
+    targets = []
+    for descriptor in Path(f"/proc/{cluster.get_pid(name)}/fd").iterdir():
+        with suppress(FileNotFoundError):  # The replica has closed it since.
+            targets.append(descriptor.readlink())
     return [target for target in targets if target.name.startswith("lemark-signer-")]
 
 
