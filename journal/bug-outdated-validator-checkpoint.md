@@ -17,6 +17,7 @@ The missing segments were still charged, because a host that removes them left t
 **Fix.** With each checkpoint the validator signs a permit per replica, which the replica stores before it prunes and sends at the start of each stream. A gap that a permit covers is `partial`, and any other is charged.
 A permit states whether its checkpoint held a violation, so the loss of that checkpoint does not hide one. Offline, a copy without any checkpoint stays `invalid`, but charges nobody.
 An independent tester (a model) of this fix found that the new holder of a reused ID was still charged without the option. An earlier holder whose trace the live validator has not read is always a gap.
+The same tester found that `incident collect` copied the permit before the segments, so a pruning during the copy was charged. It copies the permit last.
 
 **Cost.** The reuse of the ID of a replica that never started is `partial` live. One signature per replica and checkpoint, and one small synced file per pruning. Segments that an earlier release pruned last still need the option.
 

@@ -9,7 +9,6 @@
 namespace lemark {
 namespace {
 
-constexpr std::string_view file_name = "pruning-permit";
 constexpr size_t max_permit_bytes = 1024;
 
 Bytes encode_signed_message(const PruningPermit& permit) {
@@ -40,14 +39,14 @@ std::optional<PruningPermit> verify_pruning_permit(ByteView signed_permit,
 
 Bytes load_pruning_permit(const std::filesystem::path& trace_directory) {
   try {
-    return to_bytes(to_byte_view(read_text_file(trace_directory / file_name, max_permit_bytes)));
+    return to_bytes(to_byte_view(read_text_file(trace_directory / permit_file_name, max_permit_bytes)));
   } catch (const Error&) {
     return {};
   }
 }
 
 void save_pruning_permit(const std::filesystem::path& trace_directory, ByteView signed_permit) {
-  replace_file(get_posix_file_system(), trace_directory / file_name, signed_permit);
+  replace_file(get_posix_file_system(), trace_directory / permit_file_name, signed_permit);
 }
 
 }  // namespace lemark

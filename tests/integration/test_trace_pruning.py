@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 
-from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, wait_until
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
 from support.traces import fetch_final_status, fetch_status, list_charges, list_segments, run_validator
 
 CHECKPOINT_OPTIONS = ("--checkpoint-interval", "0.2")
@@ -71,25 +71,53 @@ def test_removal_beyond_the_permit_or_with_an_edited_one_is_charged(start_cluste
     assert [name for name, _ in list_charges(cluster.validate_traces())] == ["r0"]
 
 
-def test_offline_validation_starts_again_if_a_replica_prunes_meanwhile(start_cluster, tmp_path):
-    cluster = start_cluster(settings={"trace_retention_bytes": 0})
-    traces, log_path = cluster.directory / "traces", tmp_path / "strace.log"
-    cluster.stop_replica("validator")
+def run_across_pruning(cluster, log_path, stopping_path, arguments, prune_trace):
+    """Runs `lemark ARGUMENTS`, stopped during `prune_trace` at its first open of `stopping_path`."""
     log_path.touch()
-    # The validation stops after it has found nothing pruned, and before it opens a segment.
-    command = ["strace", "--follow-forks", "--output", log_path, "--trace-path", traces / "r0/pruning-permit"]
-    command += ["--trace=openat", "--inject=openat:signal=STOP:when=1"]
-    command += [BIN_DIRECTORY / "lemark", "trace", "validate", traces, "--json"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as validation:
+    command = ["strace", "--follow-forks", "--output", log_path, "--trace-path", stopping_path]
+    command += ["--trace=openat", "--inject=openat:signal=STOP:when=1", BIN_DIRECTORY / "lemark", *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, start_new_session=True) as process:
         try:
-            wait_until(lambda: "stopped by SIGSTOP" in log_path.read_text(), "the validation stops")
-            with run_validator(cluster, traces / "validator", *CHECKPOINT_OPTIONS):
-                restart_and_prune(cluster, "r0")
+            wait_until(lambda: "stopped by SIGSTOP" in log_path.read_text(), "the command stops")
+            with run_validator(cluster, cluster.directory / "traces/validator", *CHECKPOINT_OPTIONS):
+                prune_trace()
                 cluster.stop_all()
         finally:
-            os.killpg(validation.pid, signal.SIGCONT)
-        report = json.loads(validation.communicate(timeout=TIMEOUT_SECONDS)[0])
-    assert report["verdict"] == "valid", report
+            os.killpg(process.pid, signal.SIGCONT)
+        return process.communicate(timeout=TIMEOUT_SECONDS)[0]
+
+
+def test_offline_validation_starts_again_if_a_replica_prunes_meanwhile(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"trace_retention_bytes": 0})
+    traces = cluster.directory / "traces"
+    cluster.stop_replica("validator")
+    # The validation stops after it has found nothing pruned, and before it opens a segment.
+    output = run_across_pruning(
+        cluster,
+        tmp_path / "strace.log",
+        traces / "r0/pruning-permit",
+        ("trace", "validate", traces, "--json"),
+        lambda: restart_and_prune(cluster, "r0"),
+    )
+    assert json.loads(output)["verdict"] == "valid", output
+
+
+def test_bundle_of_a_replica_that_prunes_during_the_copy_charges_nobody(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"trace_retention_bytes": 0})
+    fetch_final_status(cluster)
+    cluster.stop_replica("validator")
+    cluster.stop_replica("r0")
+    cluster.start_replica("r0")
+    first_segment, last_segment = list_segments(cluster.directory / "traces/r0")
+    run_across_pruning(
+        cluster,
+        tmp_path / "strace.log",
+        last_segment,
+        ("incident", "collect", "--directory", cluster.directory, "--output", tmp_path / "bundle"),
+        lambda: wait_until(lambda: not first_segment.exists(), "r0 prunes"),
+    )
+    assert not (tmp_path / "bundle/traces/r0" / first_segment.name).exists()
+    assert list_charges(run_lemark_json("trace", "validate", tmp_path / "bundle/traces", check=False)) == []
 
 
 def test_pruning_continues_after_a_violation_and_keeps_its_evidence(start_cluster, tmp_path):
