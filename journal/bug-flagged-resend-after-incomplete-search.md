@@ -6,7 +6,7 @@
 
 **Cause.** A recorded payment counted as settled only once the search of the account had read its entry, and that search has limits.
 
-**Fix.** If the search reaches a limit, the references of the records that a rule can link to the resend are looked up. The feed has supplied every payment without a record.
+**Fix.** The references of the records that a rule can link to the resend are looked up. The feed has supplied every payment without a record.
 
 **Cost.** One lookup and one payload read per such record, once.
 

@@ -1,5 +1,6 @@
 """Resends that the markers of their own MsgId do not link to their originals."""
 
+import shutil
 from datetime import timedelta
 
 import pytest
@@ -107,6 +108,7 @@ def test_uetr_of_an_answered_resend_has_that_answer_on_every_host(sender, cluste
 
 
 def test_uetr_that_was_bound_only_in_memory_does_not_pay(sender, cluster):
+    shutil.rmtree(cluster.directory / "client-state", ignore_errors=True)
     (cluster.directory / "client-state").touch()
     send_payment(sender, "M")
     uetr = generate_uetr()
@@ -215,3 +217,10 @@ def test_uetr_of_an_expired_resend_and_its_original_pay_once(sender, cluster):
     statuses += sender.send_text(format_message("M", transactions[:1]))
     assert list_codes(statuses) == ["ACSC", "ACSC replay"]
     assert sender.get_paid_minor() == 100
+
+
+def test_flagged_message_is_new_beside_any_number_of_recorded_payments_with_other_transaction_ids(sender):
+    transactions = [sender.format_transaction(generate_uetr(), f"T{index}") for index in range(20_001)]
+    sender.send_text(format_message("M", transactions))
+    # It would get NOOR if its search had to read their payloads.
+    assert send_payment(sender, "N", header=POSSIBLE_DUPLICATE).code == "ACSC"

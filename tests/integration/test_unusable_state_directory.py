@@ -5,6 +5,7 @@ from datetime import timedelta
 
 import pytest
 
+from lemark import Transfer
 from support.gateway import Gateway
 from support.governance import apply_change, run_transfer
 from support.messages import MessageSender, create_other_host, format_message, generate_uetr, list_codes
@@ -72,7 +73,8 @@ def test_commands_continue_if_the_database_fails_after_opening(cluster, state_di
 @pytest.mark.parametrize("fault", ["full"])
 def test_binding_without_a_marker_yields_to_a_marker_in_memory_too(cluster, state_directory, tmp_path):
     sender, other_sender = (MessageSender(host, tmp_path) for host in (cluster, create_other_host(cluster)))
-    transactions = [sender.format_transaction(generate_uetr(), "T") for _ in range(3)]
+    uetrs = [generate_uetr() for _ in range(3)]
+    transactions = [sender.format_transaction(uetr, "T") for uetr in uetrs]
     texts = [format_message("M", [transaction]) for transaction in transactions]
     apply_change(cluster, "--suspend-member", "bank01")
     for text in texts[:2]:
@@ -83,5 +85,8 @@ def test_binding_without_a_marker_yields_to_a_marker_in_memory_too(cluster, stat
     )
     with pytest.raises(OSError):
         (state_directory / "filler").write_bytes(bytes(2 << 20))
-    statuses = sender.send_text(texts[1]) + other_sender.send_text(texts[2])
-    assert list_codes(statuses) == ["ACSC", "ACSC replay"]
+    assert list_codes(sender.send_text(texts[1])) == ["ACSC"]
+    # A run of the other host that is in flight sends the reference of its marker.
+    late_transfer = Transfer(uetrs[2], "bank01", "bank02", 100, "EUR")
+    cluster.connect_client("bank01").submit_transfer(late_transfer)
+    assert sender.get_paid_minor() == 100

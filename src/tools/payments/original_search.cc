@@ -1,5 +1,6 @@
 #include "tools/payments/original_search.h"
 
+#include "api/reference.h"
 #include "common/codec.h"
 #include "common/text.h"
 #include "tools/payments/blocking_calls.h"
@@ -225,8 +226,7 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
     std::vector<LogIndex>& indexes =
         accounts_[transfer.currency]
             .unread_indexes[compute_candidate_key(*configuration_, transfer.get_view())];
-    if (indexes.size() > max_candidate_count || !accounts_[transfer.currency].is_complete)
-      list_recorded_originals(transfer, recorded_references);
+    list_recorded_originals(transfer, recorded_references);
     if (indexes.size() > max_candidate_count) continue;
     candidate_indexes.insert(candidate_indexes.end(), indexes.begin(), indexes.end());
     indexes.clear();
@@ -239,22 +239,32 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
   import_entries(std::move(recorded_references));
 }
 
-// The feed has supplied every payment without a record, so these complete a search that has reached a limit.
+// The feed has supplied every payment without a record, so these also complete a search that has reached a
+// limit.
 void OriginalSearch::list_recorded_originals(const TransferRequest& resend,
                                              std::vector<std::string>& references) {
   const PaymentIdentity identity = compute_payment_identity(resend);
-  const std::pair<std::string_view, int64_t> searches[] = {
-      {"value_key = ?", identity.value_key},
-      {"transaction_id_key = ? AND transaction_id_key > 0", identity.transaction_id_key},
-      {"instruction_key = ?", identity.instruction_key}};
-  for (const auto& search : searches) {
-    if (!listed_keys_.insert(search).second) continue;
+  const auto list_references = [&](std::string_view condition, int64_t key, int64_t second_key = 0) {
+    if (!listed_keys_.emplace(condition, key, second_key).second) return;
     for (SqliteRows rows = connection_.execute_sql(
-             fmt::format("SELECT DISTINCT reference FROM payments WHERE {} AND NOT is_settled", search.first),
-             search.second);
+             fmt::format("SELECT DISTINCT reference FROM payments WHERE {} AND NOT is_settled", condition),
+             key, second_key);
          rows.has_row(); rows.read_next_row())
       references.push_back(rows.get_string(0));
+  };
+  if (identity.transaction_id_key == 0) {
+    list_references("value_key = ?", identity.value_key);
+    return list_references("instruction_key = ?", identity.instruction_key);
   }
+  list_references("transaction_id_key = ? AND transaction_id_key > 0", identity.transaction_id_key);
+  list_references("value_key = ? AND transaction_id_key = 0", identity.value_key);
+  list_references("instruction_key = ? AND (transaction_id_key > 0) = 0", identity.instruction_key);
+  // A payment with another TxId needs an equal InstrId or MsgId.
+  if (identity.has_instruction_id)
+    return list_references("instruction_key = ? AND +value_key = ?", identity.instruction_key,
+                           identity.value_key);
+  list_references("instruction_key = ? AND (transaction_id_key > 0) = 1 AND message_key = ?",
+                  identity.instruction_key, identity.message_key);
 }
 
 bool OriginalSearch::is_complete(const TransferRequest& transfer) const {
@@ -289,7 +299,10 @@ OriginalSearch::Account OriginalSearch::read_account(const TransferRequest& tran
     const TransferPage page = client_.read_transfers(query);
     for (const Receipt& receipt : page.receipts) {
       const TransferFields fields = receipt.get_transfer().fields;
-      if (fields.debtor_account != query.account) continue;
+      // A UUID has one entry, which list_recorded_originals finds through its record.
+      if (fields.debtor_account != query.account ||
+          (is_uuid(fields.reference) && sent_messages_.has_confirmed_payment(connection_, fields.reference)))
+        continue;
       account.unread_indexes[compute_candidate_key(*configuration_, fields)].push_back(receipt.get_index());
     }
     query.cursor = page.next_cursor;

@@ -77,7 +77,7 @@ class OriginalSearch {
   const std::shared_ptr<const Configuration> configuration_ = client_.get_context().get_configuration();
   std::map<std::string, Account> accounts_;  // By currency.
   std::set<int64_t> imported_message_keys_;
-  std::set<std::pair<std::string_view, int64_t>>
+  std::set<std::tuple<std::string_view, int64_t, int64_t>>
       listed_keys_;  // Of list_recorded_originals, with their conditions.
   std::vector<Payment> unstored_payments_;
 };

@@ -32,12 +32,16 @@ std::string_view to_text(const xmlChar* text) {
   return text == nullptr ? "" : reinterpret_cast<const char*>(text);
 }
 
+// libxml2 would print encoding errors, which it also reports to the parser, to the standard error.
+void discard_message(void* /*context*/, const char* /*format*/, ...) {}
+
 // Parses one root element.
 class DocumentParser {
  public:
   DocumentParser(std::istream& input, XmlHandler& handler, FileDiagnostics& diagnostics,
                  uint64_t first_line_number)
       : input_(input), handler_(handler), diagnostics_(diagnostics), first_line_number_(first_line_number) {
+    xmlSetGenericErrorFunc(nullptr, discard_message);
     xmlSAXHandler callbacks{};
     callbacks.initialized = XML_SAX2_MAGIC;
     callbacks.startElementNs = handle_start_tag;
