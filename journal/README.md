@@ -63,6 +63,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [reference-identity](reference-identity.md) | Retries, reuse and the status of a reference |
 | [reference-check](reference-check.md) | Paying once at any age, without a lookup or an archive |
 | [payment-file-reading](payment-file-reading.md) | Reading large payment files in bounded memory |
+| [leads-on-payments](leads-on-payments.md) | The outcome of each suspicion about payment files, resends and statements |
 | [payment-fields-and-resends](payment-fields-and-resends.md) | Which ISO 20022 fields are honoured, and what counts as a resend |
 | [member-feeds](member-feeds.md) | Feeds and statements |
 | [state-across-recovery](state-across-recovery.md) | Cursors and receipts from before a disaster recovery |

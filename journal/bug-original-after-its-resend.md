@@ -16,6 +16,10 @@ One that was recorded before a recovery is compared by all rules with the earlie
 
 **Tests.** `test_revoked_payment_that_another_host_has_resent_pays_once` and `test_original_that_follows_its_flagged_resend_is_a_replay`.
 
+**Bugs of the first fix.** An independent tester (a model) found two originals that still paid. One had the `TxId` of its resend and another date or text: it gets AM05, once per `TxId`, so that a new `MsgId` pays it.
+The other was revoked, and in a state directory of 449eaa9: every record of that schema counts as revocable.
+Tests: `test_original_that_follows_its_changed_resend_pays_only_as_a_new_payment` and `test_revoked_original_of_the_release_does_not_pay_beside_its_resend`.
+
 ## The flagged rerun that gets AM05 is no bug
 
 The ledger's input is: message `M` with the UETR X, interrupted before its payment; an unflagged `N` with a new UETR and the same identifiers, amount and creditor, which settles; `M` again, flagged.

@@ -13,4 +13,4 @@
 **Test.** tests/integration/test_postdated_transfers.py.
 
 **In Python,** later calls waited for a transfer that becomes valid within the timeout, since a debit must not overtake its funding. Only a transfer that opens or credits one of the member's own accounts can fund another.
-Any other has a submitter of its own, apart from those that stay in the future. Test: tests/integration/test_python_postdated_order.py.
+A client that has sent none gives postdated transfers a submitter of their own. The first fix tracked only postdated fundings, and an independent tester (a model) made a postdated debit overtake a current one during an outage. Test: tests/integration/test_python_postdated_order.py.

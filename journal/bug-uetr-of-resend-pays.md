@@ -7,7 +7,7 @@ or under a new `MsgId`, wherever the state directory had not read that marker: o
 
 **Cause.** Markers are found by `MsgId`. The ledger had nothing under the UETR.
 
-**Fix.** Before a resend is answered with `ACSC`, AM05 or DT01, an alias entry uses up its reference (`alias_entry.h`). The ledger then refuses it to every client, at any age.
+**Fix.** Before a resend is answered with its original's receipt, AM05 or DT01, an alias entry uses up its reference (`alias_entry.h`). The ledger then refuses it to every client, at any age.
 The payload holds the binding, so `lemark` and the gateway report the original on any host. The entry's outcome equals the answer, because the client libraries report the entry itself.
 
 **Rejected.**
@@ -17,6 +17,9 @@ The payload holds the binding, so `lemark` and the gateway report the original o
 
 **Cost.** One entry and one commit per resend under another reference, and one payload read per status query of it. New payments cost nothing.
 If an expired resend later settles under its original's reference, the client libraries still report the rejected entry under its own, where they reported `unknown` or `expired`.
+
+**Bugs of the first fix.** An independent tester (a model) found that a resend of a rejected original had no alias entry, and that a status query with an old `created_at` missed the entry, and said `expired`.
+Tests: `test_uetr_of_a_resend_of_a_rejected_payment_does_not_pay` and `test_status_with_the_time_of_an_old_resend_is_that_of_its_original`.
 
 **Remains.** A resend whose run was interrupted has no outcome to record, and so no alias entry.
 `tests/known_issues/test_uetr_of_unanswered_resend.py` shows it.

@@ -1,6 +1,8 @@
-"""A Python client's later transfers wait for a postdated one only if it can fund them."""
+"""A postdated transfer delays no other, unless the Python client funds the member's own accounts."""
 
 from datetime import timedelta
+
+import pytest
 
 from lemark import Transfer
 from support.payments import get_current_time
@@ -18,7 +20,8 @@ def test_transfer_that_is_seconds_ahead_delays_no_other(shared_cluster):
     assert current.receipt.index < postdated.result().receipt.index
 
 
-def test_debits_use_the_submitter_of_their_postdated_funding(shared_cluster):
+@pytest.mark.parametrize("funding_lead_seconds", [0, 90])
+def test_debits_use_the_submitter_of_their_funding(shared_cluster, funding_lead_seconds):
     client, now = shared_cluster.connect_client("bank01"), get_current_time()
 
     def select_submitter(debtor, creditor, lead_seconds):
@@ -27,5 +30,5 @@ def test_debits_use_the_submitter_of_their_postdated_funding(shared_cluster):
 
     submitter = select_submitter("bank01/funded", "bank02", 0)
     assert select_submitter("bank01", "bank02", 60) is not submitter
-    assert select_submitter("bank01", "bank01/funded", 90) is submitter
+    assert select_submitter("bank01", "bank01/funded", funding_lead_seconds) is submitter
     assert select_submitter("bank01/funded", "bank02", 60) is submitter

@@ -7,7 +7,7 @@ import pytest
 
 from lemark import Transfer
 from support.gateway import Gateway
-from support.governance import run_transfer
+from support.governance import apply_change, run_transfer
 from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
 from support.messages import (
     DUPLICATE,
@@ -96,13 +96,13 @@ def test_uetr_of_an_answered_resend_has_that_answer_on_every_host(sender, cluste
     alias = read_entries(client)[-1]
     assert (alias.transfer.reference, alias.transfer.amount_minor, alias.is_settled) == (uetr, 0, is_settled)
 
+    transfer = {"reference": uetr, "creditor_account": "bank02", "amount": "1", "currency": "EUR"}
+    assert gateway.send_request("POST", "/v1/transfers", transfer)[1]["reason_code"] == "AM05"
     other_sender = MessageSender(host, tmp_path)
     assert send_payment(other_sender, "N", uetr, text=text) == resend
     assert send_payment(other_sender, "N", text=text) == resend
     row = f"{CSV_HEADER}{uetr.upper()},{get_current_time().isoformat()},bank01,bank02,1,EUR\n"
     assert create_other_sender(sender).submit_path(sender.write_file(row))[0].returncode == 3
-    transfer = {"reference": uetr, "creditor_account": "bank02", "amount": "1", "currency": "EUR"}
-    assert gateway.send_request("POST", "/v1/transfers", transfer)[1]["reason_code"] == "AM05"
     assert not client.submit_transfer(Transfer(uetr, "bank01", "bank02", 100, "EUR")).receipt.is_settled
     assert sender.get_paid_minor() == 100
 
@@ -224,3 +224,29 @@ def test_flagged_message_is_new_beside_any_number_of_recorded_payments_with_othe
     sender.send_text(format_message("M", transactions))
     # It would get NOOR if its search had to read their payloads.
     assert send_payment(sender, "N", header=POSSIBLE_DUPLICATE).code == "ACSC"
+
+
+def test_original_that_follows_its_changed_resend_pays_only_as_a_new_payment(sender):
+    assert send_payment(sender, "N", header=POSSIBLE_DUPLICATE, text="Repaired invoice").code == "ACSC"
+    uetr = generate_uetr()
+    statuses = [send_payment(sender, "M", uetr), send_payment(sender, "O"), send_payment(sender, "M", uetr)]
+    assert list_codes(statuses) == ["AM05", "ACSC", "AM05"]
+    assert sender.get_paid_minor() == 200
+
+
+def test_uetr_of_a_resend_of_a_rejected_payment_does_not_pay(sender, cluster):
+    uetr = generate_uetr()
+    apply_change(cluster, "--debit-cap", "bank01:EUR=0")
+    send_payment(sender, "M")
+    resend = send_payment(sender, "M", uetr)
+    apply_change(cluster, "--debit-cap", "bank01:EUR=100000")
+    assert resend.code == "AM04" and send_payment(create_other_sender(sender), "N", uetr) == resend
+
+
+def test_status_with_the_time_of_an_old_resend_is_that_of_its_original(sender, cluster):
+    original, uetr, time = send_payment(sender, "M"), generate_uetr(), get_current_time() - timedelta(days=30)
+    assert send_payment(sender, "M", uetr, created_at=time).is_replay
+    host = create_other_host(cluster)
+    for options in (("--created-at", time.isoformat()), ("--date", time.date().isoformat())):
+        report = host.run_json("status", "--member=bank01", "--reference", uetr, *options)
+        assert report.get("transaction_id") == original.transaction_id

@@ -6,10 +6,20 @@ from datetime import timedelta
 import pytest
 
 from support.cluster import Cluster
-from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
+from support.governance import run_transfer
+from support.messages import (
+    POSSIBLE_DUPLICATE,
+    MessageSender,
+    create_other_host,
+    format_message,
+    generate_uetr,
+    list_codes,
+    read_entries,
+)
 from support.payments import get_current_time
 from support.previous_release import PreviousReleaseCluster, build_previous_release
 from support.programs import reserve_ports
+from support.recovery import back_up_replica, recover_ledger
 
 
 def test_original_without_an_entry_and_its_resend_with_a_new_identifier_pay_once(tmp_path):
@@ -36,3 +46,18 @@ def test_flagged_resend_does_not_get_the_receipt_of_a_sibling(cluster, tmp_path,
     old.send_text(format_message("M", [settled]))
     statuses = new.send_text(format_message("M", [unsent], POSSIBLE_DUPLICATE))
     assert (list_codes(statuses), new.get_paid_minor()) == (["ACSC"], 200)
+
+
+def test_revoked_original_of_the_release_does_not_pay_beside_its_resend(cluster, tmp_path):
+    build_previous_release(2)
+    new, other = (MessageSender(host, tmp_path) for host in (cluster, create_other_host(cluster)))
+    run_transfer(cluster, "bank01", "bank03", check=True)
+    index = read_entries(cluster.connect_client("bank01"))[-1].index
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", index)
+    original, resend = ([new.format_transaction(generate_uetr(), instruction_id="I")] for _ in range(2))
+    text = format_message("M", original)
+    MessageSender(PreviousReleaseCluster(cluster.directory, 2), tmp_path).send_text(text)
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    other.send_text(format_message("N", resend, POSSIBLE_DUPLICATE))
+    assert (list_codes(new.send_text(text)), new.get_paid_minor()) == (["AM05"], 100)

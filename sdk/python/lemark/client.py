@@ -65,8 +65,7 @@ class Client:
         self._submitter = self._create_submitter()
         # By whether their transfers become valid within the timeout.
         self._postdated_submitters: dict[bool, Submitter] = {}
-        # Until then, a postdated transfer in `_submitter` can fund later ones.
-        self._funding_time = datetime.min.replace(tzinfo=timezone.utc)
+        self._has_sent_funding = False  # A transfer that opens or credits an account of this member.
         self._postdated_lock = threading.Lock()
         self._postdated_interval = timedelta(seconds=min(_MAX_POSTDATED_SECONDS, timeout)) + _MAX_CLOCK_SKEW
         self._lookup_queue = LookupQueue(partial(self._send_async_calls, is_first_attempt=True))
@@ -267,21 +266,21 @@ class Client:
     def _select_submitter(self, transfers: list[Transfer]) -> Submitter:
         """A submitter sends nothing past a refused batch, so postdated transfers have their own.
 
-        One that becomes valid within the timeout keeps its position if it opens or credits an account of this
-        member, or follows such a transfer, since a debit that overtakes its funding is rejected for good.
+        Once the client has sent a funding, those that become valid within the timeout keep their position,
+        since a debit that overtakes its funding is rejected for good.
         """
+        for account in {item.creditor_account for item in transfers}:
+            if account.partition("/")[0] in ("", self.name):
+                self._has_sent_funding = True
         now = datetime.now(timezone.utc)
         limit = now + _MAX_CLOCK_SKEW
         if not any(item.created_at and item.created_at > limit for item in transfers):
             return self._submitter
         created_at = max(item.created_at for item in transfers if item.created_at)
         becomes_valid = created_at <= now + self._postdated_interval
-        is_funding = any(item.creditor_account.partition("/")[0] in ("", self.name) for item in transfers)
+        if becomes_valid and self._has_sent_funding:
+            return self._submitter
         with self._postdated_lock:
-            if becomes_valid and is_funding:
-                self._funding_time = max(self._funding_time, created_at)
-            if becomes_valid and now < self._funding_time:
-                return self._submitter
             if becomes_valid not in self._postdated_submitters:
                 self._postdated_submitters[becomes_valid] = self._create_submitter()
             return self._postdated_submitters[becomes_valid]

@@ -80,18 +80,18 @@ std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& rese
                                                   const InstructionAnswer& answer) {
   const bool is_settled = answer.receipt && answer.receipt->get_transfer().result.outcome == Outcome::settled;
   bool is_expired = answer.is_expired;
-  if (!is_settled && !is_expired && answer.reason_code != "AM05") return std::nullopt;
+  if (!answer.receipt && !is_expired && answer.reason_code != "AM05") return std::nullopt;
   TransferRequest alias = resend.transfer;
   const PaymentIdentity identity = compute_payment_identity(alias);
   Binding binding{.ledger_reference = resend.binding.ledger_reference,
-                  .is_certain = is_settled || resend.binding.is_certain,
+                  .is_certain = answer.receipt || resend.binding.is_certain,
                   .payload_key = compute_payload_key(compute_sha256({to_byte_view(alias.payload)})),
                   .value_key = identity.value_key,
                   .date_key = identity.date_key,
                   .creditor_key = identity.creditor_key,
                   .instructed_agent_key = identity.instructed_agent_key};
+  if (answer.receipt) binding.ledger_reference = answer.receipt->get_transfer().fields.reference;
   if (is_settled) {
-    binding.ledger_reference = answer.receipt->get_transfer().fields.reference;
     alias.operation = Operation::open_account;
     alias.creditor_account.clear();
   }

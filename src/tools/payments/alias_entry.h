@@ -18,7 +18,7 @@ bool may_be_alias_entry(const Receipt& receipt);
 std::optional<Binding> parse_alias_entry(const SignedTransfer& entry,
                                          const std::optional<Binding>& stored_binding = std::nullopt);
 
-// Returns nothing unless `answer` is a settlement, AM05 or an expiry. `resend` must be an ISO 20022
+// Returns nothing unless `answer` is a receipt, AM05 or an expiry. `resend` must be an ISO 20022
 // transaction.
 std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& resend,
                                                   const InstructionAnswer& answer);

@@ -59,8 +59,24 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
     if (answer.receipt && may_be_alias_entry(*answer.receipt))
       return client_.get_signed_transfer_async(answer.receipt->get_index(),
                                                bind_step(&BoundStatusRead::handle_own_entry));
-    binding_ && !answer.id ? read_payment_status(*binding_) : callback_(answer);
+    if (answer.id) return callback_(answer);
+    StatusQuery query = query_;
+    auto& key = std::get<ReferenceKey>(query.key);
+    if (!is_uuid(normalize_reference(key.reference)) || !(key.created_at || key.created_day))
+      return follow_stored_binding();
+    // An alias entry can have a later created_at than its resend.
+    key.created_at.reset();
+    key.created_day.reset();
+    client_.get_status_async(query, bind_step(&BoundStatusRead::handle_latest_use), replica_);
   }
+
+  void handle_latest_use(const TransferAnswer& answer) {
+    if (!answer.receipt || !may_be_alias_entry(*answer.receipt)) return follow_stored_binding();
+    client_.get_signed_transfer_async(answer.receipt->get_index(),
+                                      bind_step(&BoundStatusRead::handle_own_entry));
+  }
+
+  void follow_stored_binding() { binding_ ? read_payment_status(*binding_) : callback_(own_answer_); }
 
   void handle_own_entry(const SignedTransfer& entry) {
     const std::optional<Binding> binding = parse_alias_entry(entry, binding_);

@@ -216,15 +216,17 @@ bool MessageMatcher::has_flagged_origin() {
 }
 
 bool MessageMatcher::has_revocable_origin() {
-  const int64_t last_record_id =
-      connection_.execute_sql("SELECT last_revocable_record_id FROM counters").get_integer(0);
-  if (last_record_id == 0) return false;
+  if (!connection_.execute_sql("SELECT 1 FROM counters WHERE unrevoked_index IS NOT NULL").has_row())
+    return false;
   for (SqliteRows rows = connection_.execute_sql(
            "SELECT ledger_reference FROM staged WHERE NOT is_flagged AND NOT is_origin");
        rows.has_row(); rows.read_next_row()) {
+    const std::string reference = rows.get_string(0);
     if (connection_
-            .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND is_origin AND +rowid <= ?",
-                         compute_stable_key(sent_messages_.get_member(), rows.get_string(0)), last_record_id)
+            .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND is_origin AND +rowid <= (SELECT "
+                         "last_revocable_record_id FROM counters) UNION ALL SELECT 1 FROM transactions WHERE "
+                         "reference = ?",
+                         compute_stable_key(sent_messages_.get_member(), reference), reference)
             .has_row())
       return true;
   }
@@ -234,10 +236,10 @@ bool MessageMatcher::has_revocable_origin() {
 MessageMatcher::Payments MessageMatcher::list_earlier_resends(bool has_revocable_origin) {
   static const std::string sql = fmt::format(R"(
       SELECT payments.reference, payments.message_key FROM (
-          SELECT value_key, transaction_id_key, date_key, iif(count(*) = 1, ledger_reference, '') AS own_reference
-          FROM staged WHERE NOT is_flagged AND transaction_id_key > 0 GROUP BY 1, 2, 3)
-        CROSS JOIN payments INDEXED BY payments_by_value USING(value_key, transaction_id_key, date_key)
-        WHERE payments.reference != own_reference AND {0}
+          SELECT transaction_id_key AS staged_key, iif(count(*) = 1, ledger_reference, '') AS own_reference
+          FROM staged WHERE NOT is_flagged AND transaction_id_key > 0 GROUP BY 1)
+        CROSS JOIN payments INDEXED BY possible_resends ON transaction_id_key = staged_key
+        WHERE transaction_id_key > 0 AND NOT is_unflagged AND payments.reference != own_reference AND {0}
       UNION ALL SELECT reference, message_key FROM payments INDEXED BY flagged_origins
         WHERE ? AND marker_index > 0 AND marker_index > (SELECT unrevoked_index FROM counters) AND {0})",
                                              has_no_unflagged_record);
@@ -337,7 +339,16 @@ void MessageMatcher::bind_message(Message message) {
   for (const Rule& rule : rules) {
     if (message.unmatched_count > 0) apply_rule(message, rule, Scope::resends_after_recovery);
   }
-  if (message.unmatched_count > 0) apply_rule(message, transaction_id_rule, Scope::earlier_resends);
+  // A TxId that another unflagged message has is a recurring one, or has had its refusal.
+  static constexpr Rule changed_resend_rule = {
+      "1", "1", "transaction_id_key, creditor_key",
+      "transaction_id_key = ?2 AND transaction_id_key > 0 AND creditor_key = ?7 AND NOT EXISTS(SELECT 1 FROM "
+      "payments "
+      "WHERE transaction_id_key = ?2 AND transaction_id_key > 0 AND is_unflagged AND message_key != ?5)",
+      false};
+  for (const Rule& rule : {transaction_id_rule, changed_resend_rule}) {
+    if (message.unmatched_count > 0) apply_rule(message, rule, Scope::earlier_resends);
+  }
 }
 
 void MessageMatcher::mark_provisional_transactions(Message& message) {
@@ -430,9 +441,10 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
         has_no_unflagged_record,
         is_after_recovery ? "other.marker_index > (SELECT unrevoked_index FROM counters)"
                           : "NOT other.is_imported");
-    transaction_filter = is_after_recovery ? "is_provisional AND origin_record_id BETWEEN 1 AND (SELECT "
-                                             "last_revocable_record_id FROM counters)"
-                                           : "is_provisional AND transaction_id_key > 0";
+    transaction_filter = is_after_recovery
+                             ? "is_provisional AND (version_1_run_id IS NOT NULL OR origin_record_id BETWEEN "
+                               "1 AND (SELECT last_revocable_record_id FROM counters))"
+                             : "is_provisional AND transaction_id_key > 0";
     group_columns += ", origin_message_keys";
   } else if (is_settled_scope) {
     // ?9 lists the messages in which the provisional reference was new, and ?10 is the last such record. ?12

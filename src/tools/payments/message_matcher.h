@@ -15,7 +15,8 @@ namespace lemark {
 // the earlier one.
 //
 // An earlier resend is a settled payment that only flagged messages have, because it overtook its original.
-// An unflagged transaction is its original if their TxIds, values and dates are equal. One whose record a
+// An unflagged transaction is its original if their TxIds, values and dates are equal, and may be if only the
+// TxIds and the creditors are. One whose record a
 // disaster recovery can have revoked is compared by all rules with the earlier resends that follow the
 // recovery.
 class MessageMatcher {

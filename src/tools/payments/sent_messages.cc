@@ -34,6 +34,8 @@ constexpr const char* schema = R"(
       is_imported INTEGER, is_origin INTEGER, is_foreign INTEGER, marker_index INTEGER);
   CREATE INDEX IF NOT EXISTS settled_payments ON payments(reference_key) WHERE is_settled;
   CREATE INDEX IF NOT EXISTS flagged_origins ON payments(marker_index) WHERE marker_index > 0;
+  CREATE INDEX IF NOT EXISTS possible_resends ON payments(transaction_id_key)
+      WHERE transaction_id_key > 0 AND NOT is_unflagged;
   CREATE INDEX IF NOT EXISTS imported_payments ON payments(message_key) WHERE is_imported;
   CREATE UNIQUE INDEX IF NOT EXISTS payments_by_reference ON payments(reference_key, message_key, value_key);
   CREATE INDEX IF NOT EXISTS payments_by_value

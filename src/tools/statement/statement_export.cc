@@ -116,7 +116,7 @@ BalanceEntry verify_balance(const Client& client, const Receipt& receipt) {
   return verify_balance_entry(*client.get_context().get_configurations(), receipt.format_text());
 }
 
-// The closing balance of an auditor, who cannot record one.
+// The closing balance of an auditor or a suspended member, who cannot record one.
 BalanceEntry select_existing_balance(const Client& client, const StatementRequest& request,
                                      const RecordedBalances& balances, const BalanceEntry& opening) {
   if (!balances.closing || balances.closing->get_index() == opening.id.index) {
@@ -136,12 +136,18 @@ BalanceEntry select_existing_balance(const Client& client, const StatementReques
                                  request.account, balances.closing_balance_minor);
 }
 
+bool can_record_balance(Client& client, std::string_view account) {
+  if (get_account_owner(account) != client.get_name()) return false;
+  const auto configuration = client.refresh_configuration();
+  const MemberRecord* member = configuration->find_member(client.get_name());
+  return member != nullptr && !member->is_suspended;
+}
+
 // Returns the opening and the closing balance.
 std::pair<BalanceEntry, BalanceEntry> select_balances(Client& client, const StatementRequest& request) {
   const auto history = client.get_context().get_configurations();
   BalanceEntry opening = load_opening_balance(*history, request);
-  const bool has_closing_source =
-      !request.closing_id.empty() || get_account_owner(request.account) == client.get_name();
+  const bool has_closing_source = !request.closing_id.empty() || can_record_balance(client, request.account);
   RecordedBalances balances;
   if (request.start_time || request.end_time || !has_closing_source)
     balances = find_recorded_balances(client, request, opening, !has_closing_source);
