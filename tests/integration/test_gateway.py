@@ -246,6 +246,23 @@ def test_other_addresses_require_tls(shared_cluster, tmp_path):
     assert gateway.process.wait(TIMEOUT_SECONDS) == 0
 
 
+def test_tls_key_of_another_algorithm_is_refused_at_the_start(shared_cluster, tmp_path):
+    token_path = tmp_path / "token"
+    token_path.write_text("x" * 40)
+    token_path.chmod(0o600)
+    for algorithm in ("ed25519", "ed448"):
+        request = f"req -x509 -newkey {algorithm} -nodes -subj /CN=gateway -keyout {algorithm}.key -out"
+        command = ["openssl", *request.split(), f"{algorithm}.pem"]
+        subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
+    refusal = shared_cluster.run_command(
+        *("gateway", "--member", "bank01", "--token-file", token_path, "--port", 0),
+        *("--tls-certificate", tmp_path / "ed25519.pem", "--tls-key", tmp_path / "ed448.key"),
+        check=False,
+        timeout=30,
+    )
+    assert refusal.returncode == 1 and "does not belong to the certificate" in refusal.stderr
+
+
 def test_requests_survive_the_loss_of_the_leader_but_not_of_the_majority(cluster, tmp_path):
     gateway = CheckedGateway(cluster, "bank01", tmp_path / "token", "--timeout", TIMEOUT_SECONDS)
     leader = cluster.wait_for_leader()

@@ -27,6 +27,11 @@ std::optional<asio::ssl::context> load_tls_context(const HttpServerOptions& opti
     throw_error(ErrorCode::invalid_argument, "cannot load the TLS certificate {} and key {}: {}",
                 options.certificate_path.string(), options.private_key_path.string(), error.what());
   }
+  // Loading compares them only if their algorithms are equal.
+  if (SSL_CTX_check_private_key(context.native_handle()) != 1) {
+    throw_error(ErrorCode::invalid_argument, "the TLS key {} does not belong to the certificate {}",
+                options.private_key_path.string(), options.certificate_path.string());
+  }
   return context;
 }
 
