@@ -7,6 +7,7 @@ import grpc
 import pytest
 
 from lemark import Operation, Outcome, Transfer
+from lemark.encoding import encode_string
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1 import ledger_pb2
 from support.programs import SOURCE_DIRECTORY
@@ -17,7 +18,7 @@ AMOUNT_MINOR = 7654321
 DENIED = grpc.StatusCode.PERMISSION_DENIED
 OUTSIDERS = ["bank03", "operator", "governor1", "validator"]
 # A new call needs a test here, unless it returns no business data.
-TESTED_CALLS = {"Submit", "GetBalance", "GetStatus", "Read", "Watch", "GetSignedTransfer"}
+TESTED_CALLS = {"Submit", "GetBalance", "GetStatus", "Read", "Watch", "GetSignedTransfer", "CheckReferences"}
 PUBLIC_CALLS = {"GetConsistencyProof", "GetReplicaStatus", "GetHistory", "SubmitProposal"}
 OPERATOR_CALLS = re.findall(r"rpc (\w+)\(", (SOURCE_DIRECTORY / "proto/lemark/v1/operator.proto").read_text())
 
@@ -75,6 +76,17 @@ def test_the_parties_and_the_auditor_can_read_the_transfer(shared_cluster, secre
     assert (
         client.start_call("GetSignedTransfer", index=secret_id["index"]).result().payload == SECRET.encode()
     )
+
+
+def test_a_check_covers_only_the_references_of_its_caller(shared_cluster, secret_id):
+    transfers = b"\1\0\0\0" + encode_string(SECRET) + bytes(9)
+    calls = {
+        party: connect_party(shared_cluster, party).start_call("CheckReferences", transfers=transfers)
+        for party in ("bank01", "bank03", "operator")
+    }
+    assert len(calls["bank01"].result().used_references) == 1
+    assert not calls["bank03"].result().used_references
+    assert calls["operator"].code() == DENIED
 
 
 def test_no_answer_to_another_member_holds_the_transfer(shared_cluster, secret_id):

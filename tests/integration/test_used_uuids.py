@@ -7,6 +7,7 @@ from datetime import datetime, timedelta, timezone
 import pytest
 
 from lemark import InvalidArgumentError, Status, Transfer, references
+from lemark.transfer import encode_transfer, sign_batch
 from support.governance import apply_change, run_transfer
 from support.payments import wait_for_window_to_pass
 from support.raw_client import RawClient
@@ -34,7 +35,11 @@ def pay_and_expire_uuid(cluster):
     expiry_time = time.time() + LIFETIME_SECONDS
     created_at = datetime.fromtimestamp(expiry_time - WINDOW_SECONDS, timezone.utc)
     original = create_transfer(str(uuid.uuid4()), 100, created_at)
-    assert cluster.connect_client("bank01").submit_transfer(original).is_settled
+    # A library's batch has a condition, which retains the reference for a window from its execution.
+    client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
+    encoded = encode_transfer("bank01", original, created_at)
+    client.submit_batches(sign_batch(client.configuration.origin, "bank01", client.key, [encoded]))
+    assert cluster.connect_client("bank01").get_status(original.reference).is_settled
     time.sleep(max(0, expiry_time + 1 - time.time()))
     run_transfer(cluster, "bank03", "bank04", check=True)
     return original.reference
