@@ -34,34 +34,30 @@ void ProposalForwarder::submit_proposal(const SignedProposal& signed_proposal,
   const Duration now = runtime_.get_time();
   const Duration election_timeout = runtime_.options.election_timeout;
   const SharedConfigurationState& state = ledger_.get_configuration_state();
-  SharedBytes encoded(encode_fields(signed_proposal));
   if (!proposal_ || proposal_->state != state) {
     timer_.reset_timer();
-    proposal_ = {.encoded = encoded,
-                 .state = state,
-                 .changes_voters =
-                     signed_proposal.proposal.configuration.get_voters() != state->configuration.get_voters(),
-                 .next_send_time = now + election_timeout * send_interval};
+    proposal_ = {.state = state, .next_send_time = now + election_timeout * send_interval};
   }
-  if (std::ranges::equal(proposal_->encoded.get_view(), encoded.get_view())) {
-    proposal_->expiry_time = now + election_timeout * proposal_lifetime;
-    if (now >= proposal_->next_send_time) forward_proposal();
-  }
+  proposal_->changes_voters |=
+      signed_proposal.proposal.configuration.get_voters() != state->configuration.get_voters();
+  proposal_->expiry_time = now + election_timeout * proposal_lifetime;
+  if (now >= proposal_->next_send_time) forward_proposal(signed_proposal);
   callback(Error(ErrorCode::not_leader,
                  fmt::format("r{} does not lead; {}", runtime_.get_self(), proposal_forwarding_notice)));
 }
 
-void ProposalForwarder::forward_proposal() {
+void ProposalForwarder::forward_proposal(const SignedProposal& signed_proposal) {
   const ReplicaId leader = leader_monitor_.get_leader();
   if (leader == no_replica) return;
   if (std::exchange(proposal_->leader, leader) != leader) proposal_->send_count = 0;
   ++proposal_->send_count;
+  const SharedBytes encoded(encode_fields(signed_proposal));
   // A copy must not queue behind the previous one on the slowest link that the protocol tolerates.
-  const auto transfer_duration = static_cast<int>(proposal_->encoded.size() / min_progress_bytes);
+  const auto transfer_duration = static_cast<int>(encoded.size() / min_progress_bytes);
   proposal_->next_send_time =
       runtime_.get_time() + runtime_.options.election_timeout * (send_interval + transfer_duration);
   runtime_.environment.increment_counter("proposal_forwarded");
-  messenger_.send_message(leader, ForwardedProposal{proposal_->encoded});
+  messenger_.send_message(leader, ForwardedProposal{encoded});
 }
 
 void ProposalForwarder::handle_message(const Cause& cause, const ForwardedProposal& message) {

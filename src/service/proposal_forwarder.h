@@ -31,10 +31,9 @@ class ProposalForwarder : public Component {
   void handle_tick() override;
 
  private:
-  // Only one at a time, since a change of the configuration outdates all others.
+  // All proposals on one state share this, since the first that executes outdates the others.
   struct TimedProposal {
-    SharedBytes encoded;
-    SharedConfigurationState state;  // On which it is executable.
+    SharedConfigurationState state;
     bool changes_voters = false;
     Duration expiry_time{};
     Duration next_send_time{};
@@ -44,7 +43,7 @@ class ProposalForwarder : public Component {
 
   // Whether a correct leader would append it, as far as this replica's state shows.
   bool is_executable(const SignedProposal& signed_proposal) const;
-  void forward_proposal();
+  void forward_proposal(const SignedProposal& signed_proposal);
 
   const LocalConditions& conditions_;
   const Ledger& ledger_;

@@ -126,3 +126,19 @@ def get_status(cluster, name):
     with client.channel:
         grpc.channel_ready_future(client.channel).result(120)
         return client.start_call("GetReplicaStatus").result()
+
+
+@contextmanager
+def lead_with_attack(cluster, attack):
+    """Replaces r0 by the adversary, and makes it the leader."""
+
+    def is_leader():
+        transfer_leadership(cluster, "r0")
+        return get_status(cluster, "r0").role == "leader"
+
+    cluster.stop_replica("r0")
+    cluster.expect_violation = True
+    with start_adversary(cluster, "replica", "--replica", "r0", "--attack", attack):
+        wait_until(lambda: get_status(cluster, "r0").is_healthy, "the adversary has joined")
+        wait_until(is_leader, "the adversary leads")
+        yield

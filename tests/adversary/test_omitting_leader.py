@@ -1,28 +1,12 @@
 """r0 is `lemark-adversary`. It leads and commits entries, but delays batches or omits other work."""
 
-from contextlib import contextmanager
-
 import pytest
-from attack_support import Load, count_events, get_status, start_adversary, transfer_leadership
+from attack_support import Load, count_events, lead_with_attack, transfer_leadership
 
 from support.governance import apply_change, propose_change, run_transfer
 from support.programs import wait_until
 
 CORRECT_NAMES = ["r1", "r2"]
-
-
-@contextmanager
-def lead_with_attack(cluster, attack):
-    def is_leader():
-        transfer_leadership(cluster, "r0")
-        return get_status(cluster, "r0").role == "leader"
-
-    cluster.stop_replica("r0")
-    cluster.expect_violation = True
-    with start_adversary(cluster, "replica", "--replica", "r0", "--attack", attack):
-        wait_until(lambda: get_status(cluster, "r0").is_healthy, "the adversary has joined")
-        wait_until(is_leader, "the adversary leads")
-        yield
 
 
 def repeat_until_deposed(cluster, run_step):

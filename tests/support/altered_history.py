@@ -17,19 +17,19 @@ MAX_EDITED_FILE_INDEX = 100
 MAX_WIPE_COUNT = 10
 
 
-def submit_skipped_transfer(cluster, is_retry):
+def submit_skipped_transfer(cluster, is_retry, age_seconds):
     client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
     transfer = Transfer("skipped", "bank01", "bank02", 1, "EUR")
-    created_at = datetime.now(timezone.utc) + timedelta(days=0 if is_retry else 1)
+    created_at = datetime.now(timezone.utc) + timedelta(days=0 if is_retry else 1, seconds=-age_seconds)
     encoded = [encode_transfer("bank01", transfer, created_at)] * (2 if is_retry else 1)
     client.submit_batches(sign_batch(client.configuration.origin, "bank01", client.key, encoded, 1))
 
 
-def submit_and_edit_history(cluster, attack):
+def submit_and_edit_history(cluster, attack, age_seconds=0):
     """Leaves r0 stopped, with an edited log and without segments."""
     client = cluster.connect_client("bank01")
     submit_history(client, "first", batch_count=1)
-    submit_skipped_transfer(cluster, is_retry=attack.startswith("edit_retry"))
+    submit_skipped_transfer(cluster, attack.startswith("edit_retry"), age_seconds)
     for number in range(8):
         client.submit_transfer(Transfer(f"single-{number}", "bank01", "bank02", 1, "EUR"))
     submit_history(client, "old", batch_count=30)

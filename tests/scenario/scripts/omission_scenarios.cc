@@ -84,6 +84,15 @@ LEMARK_SCENARIO(leader_that_omits_a_proposal_is_replaced, 3) {
   LEMARK_REQUIRE(submit_to_followers(script, make_unchanged_proposal(script), 10s));
 }
 
+LEMARK_SCENARIO(abandoned_proposal_does_not_protect_a_leader_that_omits_another, 2) {
+  script.start_cluster(5);
+  script.drop_messages<ForwardedProposal>(all_replicas, make_set({0}));
+  Proposal abandoned_proposal = make_unchanged_proposal(script);
+  ++abandoned_proposal.configuration.duplicate_window_seconds;
+  LEMARK_REQUIRE(!submit_to_followers(script, abandoned_proposal, 100ms));
+  LEMARK_REQUIRE(submit_to_followers(script, make_unchanged_proposal(script), 10s));
+}
+
 LEMARK_SCENARIO(leader_that_omits_its_own_demotion_is_replaced, 3) {
   script.start_cluster(5);
   script.drop_messages<ForwardedProposal>(all_replicas, make_set({0}));
