@@ -22,9 +22,10 @@ bool ignore_forwarded_batches(Interception& interception) {
                                      interception.find_incoming<BatchGroup>() != nullptr);
 }
 
-void append_periodic_nonce(Interception& interception) {
+void append_periodic_nonce(Interception& interception, uint64_t heartbeat_count) {
   ReplicaComponents& components = interception.components;
-  if (interception.find_outgoing<Heartbeat>() != nullptr && ++interception.state.heartbeat_count % 60 == 0) {
+  if (interception.find_outgoing<Heartbeat>() != nullptr &&
+      ++interception.state.heartbeat_count % heartbeat_count == 0) {
     components.runtime.schedule_callback({}, [&components] {
       if (!components.consensus.is_leader()) return;
       components.proposer.append_control_entry(
@@ -35,14 +36,14 @@ void append_periodic_nonce(Interception& interception) {
 
 // Commits entries of its own, so that it looks overloaded.
 bool feign_overload(Interception& interception) {
-  append_periodic_nonce(interception);
+  append_periodic_nonce(interception, 60);
   return ignore_forwarded_batches(interception);
 }
 
 // Commits entries of its own, and orders each group just before the timeout of a busy leader.
 bool delay_batches(Interception& interception) {
   ReplicaComponents& components = interception.components;
-  append_periodic_nonce(interception);
+  append_periodic_nonce(interception, 12);
   if (!ignore_forwarded_batches(interception)) return false;
   if (const auto* group = interception.find_incoming<BatchGroup>()) {
     components.runtime.schedule_callback(components.runtime.options.election_timeout * batch_delay,
