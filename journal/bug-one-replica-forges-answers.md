@@ -22,6 +22,9 @@ The false `unknown` also made the library itself pay twice: a retry of a UUID af
 **Options that were not taken.** A root of the balances in each checkpoint would make a balance provable, but changes what every verifier reads, and costs a Merkle update per transfer.
 Asking again until two balances are equal never ends for a busy account. Merging two pages would split their ranges, which a statement stores whole.
 
+**A regression of the first version.** An independent tester (a model) read one account with 10,000 transfers/s from 32 threads. Each read verified the receipts between its two answers by itself, which delayed the others' second requests
+and so widened their gaps: 42 reads succeeded in 5 s instead of 4,249, and 20 timed out. A client now runs one read per account at a time, and the calls that arrive meanwhile share the next. So it verifies each receipt about once.
+
 **What no client can confirm.**
 
 - The `pending` ID in a `Submit` stream promises nothing: a correct leader can lose that entry in the next moment, so no second replica could tell a lie from an election. No library returns it as an answer, and a status query for it is confirmed.
@@ -31,5 +34,5 @@ Asking again until two balances are equal never ends for a busy account. Merging
 **Cost.** A confirmed read takes two round trips and two barriers instead of one, and a client must reach two replicas. The balance of a busy account adds a page of its feed, and a busy feed a third page.
 A new payment has no lookup, so its path is unchanged. `lemark bench` turns the confirmation off, because its checker must see the answer of each replica.
 
-**Tests.** `tests/adversary/test_false_answers.py` and `tests/unit/client/read_confirmation_test.cc`. The expected failure about a false pending ID read it from a raw stream, which no fix can change;
+**Tests.** `tests/adversary/test_false_answers.py`, `tests/unit/client/read_confirmation_test.cc` and `ReadTest.ConcurrentReadsOfOneAccountShareAConfirmation`. The expected failure about a false pending ID read it from a raw stream, which no fix can change;
 `test_false_pending_id_of_a_submission_is_unknown` replaces it. `ReadTest` has four mock replicas instead of three, since two of its tests disable two.

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "client/balance_merger.h"
 #include "client/reference_resolver.h"
 
 namespace lemark {
@@ -53,6 +54,7 @@ Client::Client(std::shared_ptr<ClientContext> context, std::string name, const S
       connections_(std::make_unique<Connections>(*context_, std::move(name), key,
                                                  validate_options(std::move(options)))),
       reader_(std::make_unique<Reader>(*connections_)),
+      balance_merger_(std::make_unique<BalanceMerger>(*connections_, *reader_)),
       submitter_(std::make_unique<Submitter>(*connections_, *reader_)),
       resolver_(std::make_unique<ReferenceResolver>(*connections_, *reader_, *submitter_)) {}
 
@@ -129,6 +131,8 @@ std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<T
 }
 
 void Client::get_balance_async(BalanceQuery query, Callback<BalanceAnswer> callback, ReplicaId replica) {
+  if (replica == no_replica && connections_->get_options().confirms_reads)
+    return balance_merger_->read_balance(std::move(query), std::move(callback));
   reader_->read_balance(std::move(query), replica, std::move(callback));
 }
 

@@ -11,6 +11,7 @@
 
 namespace lemark {
 
+class BalanceMerger;
 class Connections;
 class Reader;
 class ReferenceResolver;
@@ -102,6 +103,7 @@ class Client {
   std::shared_ptr<ClientContext> context_;
   std::unique_ptr<Connections> connections_;
   std::unique_ptr<Reader> reader_;
+  std::unique_ptr<BalanceMerger> balance_merger_;
   std::unique_ptr<Submitter> submitter_;
   std::unique_ptr<ReferenceResolver> resolver_;
 };

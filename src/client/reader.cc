@@ -9,7 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t max_read_count = 100'000;
 // The limit for overload_duration after a read has timed out unsent. Further reads would only do the same.
 constexpr size_t max_overloaded_read_count = 1024;
 constexpr Duration overload_duration = 1s;
@@ -111,7 +110,7 @@ struct Reader::Read {
   Callback<Answer> callback;
   TimePoint deadline = TimePoint::max();
   Duration attempt_timeout = initial_attempt_timeout;
-  Backoff backoff{2ms, 100ms};
+  Backoff backoff{2ms, max_read_backoff};
   std::optional<CursorCodec> cursor_codec;  // Of a feed's current attempt.
   LogIndex requested_commit_index = 0;      // The caller's own min_commit_index.
   uint64_t configuration_number = 0;        // The latest known one at the start of the attempt.
@@ -128,8 +127,10 @@ struct Reader::Read {
   }
 };
 
-void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback) {
-  admit_read(std::make_shared<BalanceRead>(BalanceRead{std::move(query), {replica}, std::move(callback)}));
+void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback,
+                          TimePoint deadline) {
+  admit_read(
+      std::make_shared<BalanceRead>(BalanceRead{std::move(query), {replica}, std::move(callback), deadline}));
 }
 
 void Reader::read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback) {

@@ -5,6 +5,9 @@
 
 namespace lemark {
 
+constexpr size_t max_read_count = 100'000;
+constexpr Duration max_read_backoff = std::chrono::milliseconds(100);
+
 // Runs one client's reads, with retries on other replicas. Public methods are thread-safe.
 //
 // Whatever no receipt proves, a refusal too, must come from two replicas.
@@ -20,7 +23,8 @@ class Reader {
 
   explicit Reader(Connections& connections) : connections_(connections), batcher_(connections) {}
 
-  void read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback);
+  void read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback,
+                    TimePoint deadline = TimePoint::max());
   void read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback);
   void read_transfers(WatchQuery query, Callback<TransferPage> callback);
   void read_signed_transfer(LogIndex index, Callback<SignedTransfer> callback);

@@ -1,6 +1,8 @@
 """r1 is `lemark-adversary`, and forges the answers that no receipt proves."""
 
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
 from uuid import uuid4
@@ -9,9 +11,10 @@ import pytest
 from attack_support import Load, count_events, get_status, start_adversary
 
 from lemark import Status, Transfer
+from lemark import balance as balance_module
 from lemark.connections import Connections
 from support.payments import get_current_time, wait_for_window_to_pass
-from support.programs import wait_until
+from support.programs import TIMEOUT_SECONDS, wait_until
 from support.raw_client import RawClient
 
 # The command line selects its first replica at random, so it runs until r1 has forged this many answers.
@@ -86,6 +89,33 @@ def test_balance_of_a_busy_account_is_confirmed_by_receipts(cluster):
     with forge_answers(cluster, "inflate_balances"), Load(cluster):
         repeat_check(cluster, "inflate_balances", check_with_python)
         repeat_check(cluster, "inflate_balances", check_with_command)
+
+
+def test_concurrent_reads_of_one_account_share_a_confirmation(cluster, monkeypatch):
+    """No call gets the result of the read that was running when it arrived."""
+    client = cluster.connect_client("bank01")
+    read_balance = balance_module._read_balance
+    balances = []
+    is_first_read_done, may_return = threading.Event(), threading.Event()
+
+    def read_and_wait(*arguments):
+        balances.append(balance := read_balance(*arguments))
+        is_first_read_done.set()
+        assert may_return.wait(TIMEOUT_SECONDS)
+        return balance
+
+    monkeypatch.setattr(balance_module, "_read_balance", read_and_wait)
+    with ThreadPoolExecutor(9) as executor:
+        first_call = executor.submit(client.get_balance, "bank01", "EUR")
+        assert is_first_read_done.wait(TIMEOUT_SECONDS)
+        client.submit_transfer(Transfer("paid", "bank01", "bank02", 1, "EUR"))
+        calls = [executor.submit(client.get_balance, "bank01", "EUR") for _ in range(8)]
+        try:
+            wait_until(lambda: len(client._balance_reader._changed._waiters) == 8, "eight calls wait")
+        finally:
+            may_return.set()
+    assert [call.result().balance_minor for call in (first_call, *calls)] == [0] + [-1] * 8
+    assert len(balances) == 2
 
 
 @pytest.mark.parametrize("attack", ["deny_transfers", "claim_pending", "claim_commits"])

@@ -1,6 +1,9 @@
 """Reads a balance from two replicas, of which one is correct."""
 
-from dataclasses import replace
+import threading
+import time
+from dataclasses import dataclass, replace
+from weakref import WeakValueDictionary
 
 from .answers import Balance
 from .configuration import Replica
@@ -55,7 +58,7 @@ def _advance_balance(
     return None
 
 
-def read_balance(connections: Connections, account: str, currency: str, deadline: float) -> Balance:
+def _read_balance(connections: Connections, account: str, currency: str, deadline: float) -> Balance:
     """If two answers differ in `sequence`, the receipts between them must lead from one to the other."""
     balances: dict[Replica, Balance] = {}
 
@@ -90,3 +93,48 @@ def read_balance(connections: Connections, account: str, currency: str, deadline
         return None
 
     return read_with_confirmation(connections, deadline, read_replica, confirm_balance)
+
+
+@dataclass
+class _AccountReads:
+    started_count: int = 0
+    is_running: bool = False
+    balance: Balance | None = None
+    balance_number: int = 0  # The started_count of the read that returned `balance`.
+
+
+class BalanceReader:
+    """Runs one read per account at a time. The calls that arrive meanwhile share the next one. Thread-safe.
+
+    Otherwise each would verify the receipts of a busy account by itself, and delay the others until they need
+    more receipts.
+    """
+
+    def __init__(self, connections: Connections) -> None:
+        self._connections = connections
+        self._changed = threading.Condition()
+        self._accounts: WeakValueDictionary[tuple[str, str], _AccountReads] = WeakValueDictionary()
+
+    def read_balance(self, account: str, currency: str, deadline: float) -> Balance:
+        with self._changed:
+            reads = self._accounts.setdefault((account, currency), _AccountReads())
+            earlier_count = reads.started_count
+            timeout = min(deadline - time.monotonic(), threading.TIMEOUT_MAX)
+            if not self._changed.wait_for(
+                lambda: reads.balance_number > earlier_count or not reads.is_running, timeout
+            ):
+                raise UnavailableError(f"the request timed out behind another read of {account}")
+            if reads.balance and reads.balance_number > earlier_count:
+                return reads.balance
+            reads.started_count += 1
+            reads.is_running = True
+        balance = None
+        try:
+            balance = _read_balance(self._connections, account, currency, deadline)
+            return balance
+        finally:
+            with self._changed:
+                reads.is_running = False
+                if balance:
+                    reads.balance, reads.balance_number = balance, reads.started_count
+                self._changed.notify_all()

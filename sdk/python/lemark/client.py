@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .answer_future import AnswerFuture
 from .answers import Answer, Balance, Status, UnsentTransfer, resolve_own_replay
-from .balance import read_balance
+from .balance import BalanceReader
 from .configuration import Configuration
 from .connections import Connections
 from .encoding import parse_decimal, to_microseconds
@@ -60,6 +60,7 @@ class Client:
         self.name = name
         self._timeout = timeout
         self._connections = Connections(verifier, key, Path(history_path) if history_path else None)
+        self._balance_reader = BalanceReader(self._connections)
         self._process_id = os.getpid()
         self._create_submitter = partial(Submitter, self._connections, name, key, timeout)
         self._submitter = self._create_submitter()
@@ -175,7 +176,7 @@ class Client:
         return submit_list(self._connections, transfers, start_list, start_lookups, self._timeout)
 
     def get_balance(self, account: str, currency: str) -> Balance:
-        return read_balance(self._connections, account, currency, self._get_deadline())
+        return self._balance_reader.read_balance(account, currency, self._get_deadline())
 
     def get_status(
         self, reference: str, created_at: datetime | None = None, member: str | None = None

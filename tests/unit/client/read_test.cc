@@ -100,6 +100,26 @@ TEST_F(ReadTest, ConcurrentReadsEachGetTheirOwnAnswer) {
     ASSERT_EQ(balances[index], expected_balances[index % 3]);
 }
 
+TEST_F(ReadTest, ConcurrentReadsOfOneAccountShareAConfirmation) {
+  constexpr size_t read_count = 1000;
+  for (ReplicaId replica = 0; replica < replica_count; ++replica)
+    cluster_.set_behavior(replica, {.is_silent = true});
+  std::latch unanswered_reads(read_count);
+  for (size_t index = 0; index < read_count; ++index) {
+    client_->get_balance_async({"bank01", "EUR"}, [&](const Result<BalanceAnswer>& result) {
+      EXPECT_TRUE(std::holds_alternative<BalanceAnswer>(result));
+      unanswered_reads.count_down();
+    });
+  }
+  for (ReplicaId replica = 0; replica < replica_count; ++replica) cluster_.set_behavior(replica, {});
+  unanswered_reads.wait();
+  client_.reset();
+  size_t query_count = 0;
+  for (ReplicaId replica = 0; replica < replica_count; ++replica)
+    query_count += cluster_.get_log(replica).min_commit_indexes.size();
+  EXPECT_LT(query_count, read_count / 10);
+}
+
 TEST_F(ReadTest, SelectedReplicaIsTheOnlyOneAsked) {
   cluster_.stop_replica(1);
   const auto client = cluster_.create_client({.timeout = std::chrono::milliseconds(100)});

@@ -1,0 +1,54 @@
+#include "client/balance_merger.h"
+
+namespace lemark {
+
+void BalanceMerger::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {
+  if (++call_count_ > max_read_count) {
+    --call_count_;
+    return callback(
+        Error(ErrorCode::overloaded, fmt::format("the client has {} unanswered reads", max_read_count)));
+  }
+  const bool is_committed = query.min_commit_index <= connections_.get_context().get_commit_index();
+  Key key{std::move(query.account), std::move(query.currency), is_committed ? 0 : query.min_commit_index};
+  Call call{std::move(callback), Clock::now() + connections_.get_options().timeout};
+  connections_.get_executor().post_task([this, key = std::move(key), call = std::move(call)] {
+    const auto [entry, is_new] = waiting_calls_.try_emplace(key);
+    entry->second.push_back(call);
+    if (is_new) start_read(key);
+  });
+}
+
+void BalanceMerger::start_read(const Key& key) {
+  const auto entry = waiting_calls_.find(key);
+  if (entry->second.empty()) {
+    waiting_calls_.erase(entry);
+    return;
+  }
+  const auto calls = std::make_shared<std::vector<Call>>(std::exchange(entry->second, {}));
+  const auto& [account, currency, min_commit_index] = key;
+  reader_.read_balance(
+      {account, currency, min_commit_index}, no_replica,
+      [this, key, calls](const Result<BalanceAnswer>& result) {
+        finish_read(key, std::move(*calls), result);
+      },
+      calls->front().deadline);
+}
+
+void BalanceMerger::finish_read(const Key& key, std::vector<Call> calls,
+                                const Result<BalanceAnswer>& result) {
+  const auto* error = std::get_if<Error>(&result);
+  auto end = calls.end();
+  // The read had the earliest deadline of its calls.
+  if (error != nullptr && error->get_code() == ErrorCode::unavailable && !connections_.is_closed()) {
+    const TimePoint deadline = calls.front().deadline + max_read_backoff;
+    end = std::ranges::find_if(calls, [deadline](const Call& call) { return call.deadline > deadline; });
+  }
+  std::vector<Call>& waiting_calls = waiting_calls_.at(key);
+  waiting_calls.insert(waiting_calls.begin(), std::move_iterator(end), std::move_iterator(calls.end()));
+  calls.erase(end, calls.end());
+  call_count_ -= calls.size();
+  start_read(key);
+  for (const Call& call : calls) call.callback(result);
+}
+
+}  // namespace lemark
