@@ -24,6 +24,7 @@ Asking again until two balances are equal never ends for a busy account. Merging
 
 **A regression of the first version.** An independent tester (a model) read one account with 10,000 transfers/s from 32 threads. Each read verified the receipts between its two answers by itself, which delayed the others' second requests
 and so widened their gaps: 42 reads succeeded in 5 s instead of 4,249, and 20 timed out. A client now runs one read per account at a time, and the calls that arrive meanwhile share the next. So it verifies each receipt about once.
+The same tester found that the Python client, with one of three replicas down, cancelled a slow confirmation for 8 s in favor of the replica that had already answered. Both libraries now leave a slow replica only for one that the read may use.
 
 **What no client can confirm.**
 

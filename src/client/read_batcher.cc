@@ -55,11 +55,17 @@ void ReadBatcher::send_queued_attempts(Route route, Queue& queue) {
       return fail_attempts(queue, SIZE_MAX, no_replica, *error);
     }
     ReadStream& open = *std::get<ReadStream*>(stream);
-    open.send_attempts(take_attempts(queue, capacity),
-                       route.first == no_replica &&
-                           std::popcount(connections_.get_context().get_tracker().get_voters()) > 1);
+    open.send_attempts(take_attempts(queue, capacity), has_alternative(route, replica));
     sent_query_count_ += capacity;
   }
+}
+
+// A replica whose answer awaits confirmation is excluded, so it cannot take the attempt instead.
+bool ReadBatcher::has_alternative(Route route, ReplicaId replica) const {
+  ReplicaTracker& tracker = connections_.get_context().get_tracker();
+  if (route.first != no_replica || std::popcount(tracker.get_voters()) == 1) return false;
+  return route.second == 0 ||
+         tracker.find_nearest_replica(0, route.second | to_replica_set(replica), Clock::now()) != no_replica;
 }
 
 // A call without a connection fails at once. So one query probes such a replica, and a backlog stays queued

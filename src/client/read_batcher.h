@@ -21,6 +21,7 @@ class ReadBatcher {
 
   void send_all_attempts();
   void send_queued_attempts(Route route, Queue& queue);
+  bool has_alternative(Route route, ReplicaId replica) const;
   // How many of `query_count` queries `replica` can take now.
   size_t get_capacity(ReplicaId replica, size_t query_count) const;
   // Returns no_replica if the windows of all candidates are full.

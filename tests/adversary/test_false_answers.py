@@ -2,7 +2,8 @@
 
 import json
 import threading
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
 from uuid import uuid4
@@ -13,6 +14,7 @@ from attack_support import Load, count_events, get_status, start_adversary
 from lemark import Status, Transfer
 from lemark import balance as balance_module
 from lemark.connections import Connections
+from lemark.reader import read_with_retries
 from support.payments import get_current_time, wait_for_window_to_pass
 from support.programs import TIMEOUT_SECONDS, wait_until
 from support.raw_client import RawClient
@@ -116,6 +118,24 @@ def test_concurrent_reads_of_one_account_share_a_confirmation(cluster, monkeypat
             may_return.set()
     assert [call.result().balance_minor for call in (first_call, *calls)] == [0] + [-1] * 8
     assert len(balances) == 2
+
+
+def test_slow_confirmation_is_not_cancelled_in_favor_of_the_replica_that_has_answered(cluster):
+    """With r2 down, r1 is the only other replica, although it counts as failing."""
+    connections = cluster.connect_client("bank01")._connections
+    r0, r1, _ = connections.verifier.configuration.replicas
+    cluster.stop_replica("r2")
+    tracker = connections.tracker
+    tracker.record_failure(r1, TIMEOUT_SECONDS)
+
+    def is_call_cancelled(replica, timeout):
+        with tracker.track_call(r1, call := Future()):
+            wait_until(lambda: tracker.find_nearest_replica() == r0, "the polls have found r0")
+            tracker._cancel_calls(0)
+        return call.cancelled()
+
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    assert not read_with_retries(connections, deadline, is_call_cancelled, [r0])
 
 
 @pytest.mark.parametrize("attack", ["deny_transfers", "claim_pending", "claim_commits"])

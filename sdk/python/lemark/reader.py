@@ -17,6 +17,7 @@ from .encoding import to_microseconds
 from .errors import LemarkError, UnavailableError, VerificationError
 from .leaf import ExecutedTransfer, Outcome, TransactionId
 from .receipt import Receipt
+from .replica_tracker import exclude_alternative
 from .transfer import is_uuid, normalize_reference
 from .v1 import ledger_pb2
 
@@ -49,7 +50,8 @@ def read_with_retries(
         replica = connections.select_replica(failed_replicas, excluded)
         configuration_number = connections.verifier.configuration.number
         try:
-            return read_replica(replica, timeout)
+            with exclude_alternative(excluded):
+                return read_replica(replica, timeout)
         except (grpc.RpcError, LemarkError) as error:
             failure = connections.review_error(error, configuration_number)
         try:

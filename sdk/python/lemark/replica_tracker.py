@@ -10,6 +10,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
 
@@ -43,6 +44,19 @@ _MIN_LARGE_CALL_BYTES = 16 << 10
 _LINK_ACTIVITY_SECONDS = 0.3
 
 
+_excluded_replica: ContextVar[Replica | None] = ContextVar("excluded_replica", default=None)
+
+
+@contextmanager
+def exclude_alternative(replica: Replica | None) -> Iterator[None]:
+    """This thread's calls are not cancelled in favor of `replica`, whose answer they are to confirm."""
+    token = _excluded_replica.set(replica)
+    try:
+        yield
+    finally:
+        _excluded_replica.reset(token)
+
+
 @dataclass(slots=True)
 class _TrackedCall:
     replica: Replica
@@ -50,6 +64,7 @@ class _TrackedCall:
     byte_count: int
     transfer_end_time: float  # An estimate, which includes the bytes that were in flight at its start.
     is_upload: bool
+    excluded: Replica | None  # It cannot take the call instead.
     is_cancelled: bool = False
 
 
@@ -159,7 +174,7 @@ class ReplicaTracker:
         with self._lock:
             end_time = start_time + self.estimate_transfer_seconds(byte_count)
             self._calls[call] = _TrackedCall(
-                replica, start_time + wait_seconds, byte_count, end_time, is_upload
+                replica, start_time + wait_seconds, byte_count, end_time, is_upload, _excluded_replica.get()
             )
             if not self._is_polling:
                 self._is_polling = True
@@ -238,7 +253,8 @@ class ReplicaTracker:
                 if is_slow and now >= self._suspension_deadline:
                     self._failure_deadlines[replica] = self._suspension_deadline = now + _SUSPENSION_SECONDS
                 has_failed = now < self._failure_deadlines.get(replica, 0)
-                if (has_failed or replica not in self._healthy_replicas) and self.find_nearest_replica():
+                is_failing = has_failed or replica not in self._healthy_replicas
+                if is_failing and self.find_nearest_replica((item.excluded,)):
                     call.cancel()
                     item.is_cancelled = True
             if sum(item.is_cancelled for item in large_calls) > cancelled_count:
