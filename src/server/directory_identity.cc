@@ -7,7 +7,7 @@
 #include "io/unreadable_blocks.h"
 #include "snapshot/snapshot_store.h"
 #include "storage/log_file.h"
-#include "trace/trace_reader.h"
+#include "trace/trace_anchor.h"
 
 namespace lemark {
 namespace {
@@ -184,6 +184,12 @@ void verify_directory_identities(const ServerConfig& config, const PublicKey& pu
     refuse_directory(
         "trace_directory", config.trace_directory,
         fmt::format("holds the trace of another replica, named {}", format_replica_name(header->replica)));
+  }
+  if (load_trace_anchor(get_anchor_path(options.signer_directory)) &&
+      (!exists(config.trace_directory) || list_trace_files(config.trace_directory).empty())) {
+    refuse_directory("trace_directory", config.trace_directory,
+                     "has no trace, but signer_directory records one; mount its disk, or remove the files "
+                     "`trace-anchor` and `state` there to declare the loss");
   }
 }
 

@@ -33,8 +33,9 @@ void prune_trace(const std::filesystem::path& directory, const PruningRequest& r
     if (covered_bytes > retained_bytes) break;
     numbers.pop_back();
   }
-  if (numbers.empty()) return;
-  if (request.violation_id != 0) preserve_evidence(directory, request.violation_id);
+  // The permit of a violation is saved at once, because it outlasts the loss of the validator's checkpoint.
+  if (numbers.empty() && request.violation_id == 0) return;
+  if (!numbers.empty() && request.violation_id != 0) preserve_evidence(directory, request.violation_id);
   if (!request.signed_permit.empty()) save_pruning_permit(directory, request.signed_permit);
   for (const uint64_t number : numbers)
     get_posix_file_system().remove_file(get_trace_file_path(directory, number));

@@ -34,8 +34,9 @@ uint32_t get_state_version(const CheckpointFile& file) {
   return index + 1;
 }
 
-void verify_checkpoint(const CheckpointFile& file, const std::vector<PublicKey>& validator_keys) {
-  const bool is_trusted = validator_keys.empty() || std::ranges::count(validator_keys, file.public_key) > 0;
+void verify_checkpoint(const CheckpointFile& file, const TrustedKeys& keys) {
+  const bool is_trusted =
+      keys.replica_keys.empty() || std::ranges::count(keys.validator_keys, file.public_key) > 0;
   if (!is_trusted || !is_signature_valid(file.public_key, file.encode_signed_message(), file.signature)) {
     throw_error(ErrorCode::corrupt_data, "it has no valid signature by a validator of this ledger");
   }
@@ -197,7 +198,7 @@ void ChunkValidator::load_checkpoint(const std::filesystem::path& path) {
   const Bytes content = read_file(get_posix_file_system(), path);
   try {
     const auto file = decode_value<CheckpointFile>(content);
-    verify_checkpoint(file, keys_.validator_keys);
+    verify_checkpoint(file, keys_);
     ByteReader reader(file.state);
     validator_.restore_state(reader.read_value<ByteView>(), get_state_version(file));
     while (!reader.get_remaining().empty()) {

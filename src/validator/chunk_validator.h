@@ -22,7 +22,7 @@ TrustedKeys collect_trusted_keys(const ConfigurationHistory& history);
 // Decodes and authenticates the replicas' traces, feeds a Validator, and saves both as a checkpoint.
 class ChunkValidator {
  public:
-  // A replica without a trusted key keeps the one that it first shows. With no validator key, any may
+  // A replica without a trusted key keeps the one that it first shows. With no trusted key at all, any may
   // sign a checkpoint.
   ChunkValidator(TrustedKeys keys, ValidatorOptions options);
 

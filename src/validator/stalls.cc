@@ -10,7 +10,9 @@ constexpr uint64_t preceding_step_count_per_replica = 16;
 
 const TraceRecord& get_next_record(const ReplicaTrace& trace) { return trace.queue.get_next_event().record; }
 
-bool is_state_comparison(Step step) { return step == Step::report_state || step == Step::attest_snapshot; }
+bool is_state_comparison(Step step) {
+  return step == Step::report_state || step == Step::attest_snapshot || step == Step::load_earlier_recovery;
+}
 
 // The order of the replay decides which digest comes second, so it does not show which one is wrong.
 Violation describe_disagreement(ReplicaId replica, const TraceEvent& event,

@@ -130,6 +130,7 @@ def test_pruning_continues_after_a_violation_and_keeps_its_evidence(start_cluste
     list_segments(traces / "r1")[0].unlink()
     with run_validator(cluster, tmp_path / "state", *CHECKPOINT_OPTIONS):
         wait_until(lambda: fetch_status(cluster)["violations"], "r1 is charged")
+        wait_until((traces / "r2/pruning-permit").exists, "r2 stores the violation without pruning")
         segment, content = restart_and_prune(cluster, "r0")
         later_segment, _ = restart_and_prune(cluster, "r0")
         assert [name for name, _ in list_charges(fetch_status(cluster))] == ["r1"]

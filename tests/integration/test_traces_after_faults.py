@@ -181,9 +181,10 @@ def test_replica_does_not_start_while_its_trace_volume_is_unmounted(cluster, tmp
     cluster.stop_replica("r1")
     directory = cluster.directory / "traces/r1"
     volume = shutil.move(directory, tmp_path / "volume")
-    result = run_program("lemarkd", "--config", cluster.get_config_path("r1"), check=False)
-    assert result.returncode == 1 and "mount its disk" in result.stdout + result.stderr
-    shutil.rmtree(directory)
+    for command in (["check"], []):
+        result = run_program("lemarkd", *command, "--config", cluster.get_config_path("r1"), check=False)
+        assert result.returncode == 1 and "mount its disk" in result.stdout + result.stderr
+    assert not directory.exists()
     shutil.move(volume, directory)
     cluster.start_all()
     assert fetch_final_status(cluster)["verdict"] == "valid"

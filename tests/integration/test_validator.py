@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import struct
@@ -407,6 +408,14 @@ def test_traces_are_not_valid_unless_genesis_pins_their_keys(traces, tmp_path):
     (tmp_path / "history.txt").touch()
     result = run_lemark("trace", "validate", traces, "--history", tmp_path / "history.txt", check=False)
     assert result.returncode == 1 and "genesis.toml" in result.stderr
+
+
+def test_no_key_signs_a_checkpoint_if_genesis_names_no_validator(traces, tmp_path):
+    list_segments(traces / "r0")[0].unlink()
+    genesis_path = tmp_path / "genesis.toml"
+    genesis_path.write_text(re.sub(r"\[\[validators?\]\][^\[]*", "", genesis_path.read_text()))
+    report = run_lemark_json("trace", "validate", traces, check=False)
+    assert "no valid signature by a validator" in report.get("error", ""), report
 
 
 def test_lost_machine_is_accepted_only_if_named(traces):

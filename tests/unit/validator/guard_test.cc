@@ -185,7 +185,10 @@ TEST_F(RecoveredLedgerGuardTest, RefusesInvalidForACommittedCheckpointBetweenThe
 TEST_F(RecoveredLedgerGuardTest, RefusesAnEarlierRecoveryThatAnotherReplicaLacks) {
   run_[4].load_recovery({2, 5});
   run_[4].load_earlier_recovery({1, 2});
-  expect_violation(Step::load_earlier_recovery, "was_earlier_recovery_shared", 4);
+  const ValidationReport report = validate_recording(run_.get_recording());
+  ASSERT_EQ(report.violations.size(), 1) << format_report(report);
+  EXPECT_THAT(report.violations[0].condition, ::testing::HasSubstr("was_earlier_recovery_shared"));
+  EXPECT_TRUE(report.violations[0].is_unattributed());
 }
 
 TEST_F(GuardTest, RefusesTheVoteOfAReplicaThatIgnoresTheRecovery) {
