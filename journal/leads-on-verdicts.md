@@ -27,3 +27,5 @@ Independent testers (models) suspected these and did not show them. The leads ab
 | Python refuses files over 512 MiB | True by reading, and unchanged. It is an error, and no verdict |
 | No warning if `statement export --to` is in the future | Fixed earlier: `test_owner_is_warned_of_an_end_time_in_the_future` |
 | Evidence with links of two lost configuration changes is refused | Fixed earlier: `test_evidence_of_a_kept_transfer_verifies_despite_discarded_links` |
+
+After changes of the protocol had shifted its simulated runs, `RejectsEditedArgumentsUnlessTheResultIsAnotherLegalRun` edited the digest of a snapshot that only one event attests. No trace can contradict that digest, so the test exempts exactly this case.

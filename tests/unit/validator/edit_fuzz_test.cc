@@ -56,6 +56,12 @@ std::optional<size_t> find_successor(const Recording& recording, size_t index) {
   return std::nullopt;
 }
 
+ptrdiff_t count_attestations(const Recording& recording, LogIndex index) {
+  return std::ranges::count_if(recording, [&](const RecordedEvent& recorded) {
+    return recorded.event->step == Step::attest_snapshot && recorded.event->arguments[1] == index;
+  });
+}
+
 void change_value(auto& value, RandomSource& random) {
   const auto old_value = static_cast<uint64_t>(value);
   const std::array new_values{old_value + 1, old_value - 1,
@@ -116,7 +122,10 @@ TEST(EditFuzzTest, RejectsEditedArgumentsUnlessTheResultIsAnotherLegalRun) {
     if (event.argument_count == 0) return std::string();
     const size_t argument_index = random.draw_in_range(0, event.argument_count - 1);
     change_value(event.arguments[argument_index], random);
-    return format_step_name(event.step) + "." + get_argument_name(event.step, argument_index);
+    std::string name = format_step_name(event.step) + "." + get_argument_name(event.step, argument_index);
+    if (name == "attest_snapshot.digest" && count_attestations(recording, event.arguments[1]) == 1)
+      return std::string("attest_snapshot.only_digest");
+    return name;
   });
   const std::set<std::string> explained_edits{
       // Another majority that also signed.
@@ -127,6 +136,8 @@ TEST(EditFuzzTest, RejectsEditedArgumentsUnlessTheResultIsAnotherLegalRun) {
       "lose_signer.nonce", "append_frame.is_checkpoint", "append_frame.root", "deny_checkpoint.term",
       "deny_checkpoint.index", "deny_checkpoint.root", "attest_snapshot.index", "attest_catalog.last_index",
       "attest_catalog.digest", "suspect_signer.nonce",
+      // A digest that no other event has, for comparison.
+      "attest_snapshot.only_digest",
       // Another answer that is also true.
       "answer_status.index", "answer_status.term", "send_receipts.last_index", "send_receipts.signers",
       "answer_pending.first_index", "answer_pending.last_index", "answer_query.state_index",
