@@ -250,3 +250,12 @@ def test_status_with_the_time_of_an_old_resend_is_that_of_its_original(sender, c
     for options in (("--created-at", time.isoformat()), ("--date", time.date().isoformat())):
         report = host.run_json("status", "--member=bank01", "--reference", uetr, *options)
         assert report.get("transaction_id") == original.transaction_id
+
+
+def test_original_that_follows_its_flagged_resend_in_one_file_is_a_replay(sender):
+    messages = [
+        format_message(message_id, [sender.format_transaction(generate_uetr(), "T")], header)
+        for message_id, header in (("N", POSSIBLE_DUPLICATE), ("M", ""))
+    ]
+    assert sorted(list_codes(sender.send_text("".join(messages)))) == ["ACSC", "ACSC replay"]
+    assert sender.get_paid_minor() == 100

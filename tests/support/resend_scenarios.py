@@ -64,6 +64,14 @@ class Host:
             self.message_ids.clear()
         self.start_gateway()
 
+    def post_transfers(self, body, content_type):
+        """Repeats the request once after the 503 with which the gateway adopts a disaster recovery."""
+        code, report = self.gateway.send_request("POST", "/v1/transfers", body, content_type)
+        if code == 503:
+            code, report = self.gateway.send_request("POST", "/v1/transfers", body, content_type)
+        assert code in (200, 400), report
+        return report
+
     def send_text(self, text, uses_gateway, kill_delay=None):
         """Returns the statuses, or None if the outcome is unknown."""
         if uses_gateway:
@@ -309,8 +317,7 @@ class InterfaceScenario(FaultScenario):
         if interface == "json":
             fields = {"reference": reference, "creditor_account": "bank02", "amount": payment.amount}
             fields |= {"currency": "EUR", "payload": payload, "created_at": created_at.isoformat()}
-            code, report = host.gateway.send_request("POST", "/v1/transfers", fields)
-            assert code in (200, 400), report
+            report = host.post_transfers(fields, "application/json")
         elif interface == "command":
             options = ("--reference", reference, "--created-at", created_at.isoformat(), "--json")
             options += ("--payload-file", host.sender.write_file(payload))
@@ -320,7 +327,7 @@ class InterfaceScenario(FaultScenario):
             text = f"{CSV_HEADER.strip()},payload\n"
             text += f"{reference},{created_at.isoformat()},bank01,bank02,{payment.amount},EUR,{payload}\n"
             if interface == "csv_request":
-                output = host.gateway.send_request("POST", "/v1/transfers", text, "text/csv")[1]
+                output = host.post_transfers(text, "text/csv")
             else:
                 path = host.sender.write_file(text)
                 host.sender.submit_path(path)

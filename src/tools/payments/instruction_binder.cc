@@ -51,7 +51,7 @@ void InstructionBinder::bind_instructions() {
     if (matcher_.has_flagged_origin() && !std::exchange(has_read_new_markers, true)) {
       search_.import_new_markers(0);
     } else if (!std::exchange(has_read_earlier_resends, true) && import_earlier_resends()) {
-      matcher_.include_earlier_resends();
+      continue;
     } else if (!replace_unused_references()) {
       return recovery_guard_.check_recovery();
     }
@@ -67,8 +67,10 @@ bool InstructionBinder::import_earlier_resends() {
   if (payments.references.empty()) return false;
   log_.import_markers({payments.message_keys.begin(), payments.message_keys.end()});
   payments = matcher_.list_earlier_resends(has_revocable_origin);
-  search_.import_entries({payments.references.begin(), payments.references.end()});
-  return !payments.references.empty();
+  if (payments.references.empty()) return false;
+  matcher_.include_earlier_resends(
+      search_.import_entries({payments.references.begin(), payments.references.end()}));
+  return true;
 }
 
 bool InstructionBinder::publish_records() {

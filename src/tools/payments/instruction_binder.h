@@ -23,8 +23,8 @@ class InstructionBinder {
   int64_t get_recovery_salt() const { return recovery_guard_.get_salt(); }
 
  private:
-  // Imports the payments that a flagged resend can have made before an unflagged transaction of the file
-  // arrived. Returns false if there is none.
+  // Gives the matcher the payments that a flagged resend can have made before an unflagged transaction of the
+  // file arrived. Returns false if there is none.
   bool import_earlier_resends();
   // Returns false unless it has changed a ledger reference.
   bool replace_unused_references();

@@ -14,7 +14,7 @@ namespace lemark {
 // dates. If both were first sent with a flag, another host's unsettled payment counts too if its marker is
 // the earlier one.
 //
-// An earlier resend is a settled payment that only flagged messages have, because it overtook its original.
+// An earlier resend is a payment that only flagged messages have, because it overtook its original.
 // An unflagged transaction is its original if their TxIds, values and dates are equal, and may be if only the
 // TxIds and the creditors are. One whose record a
 // disaster recovery can have revoked is compared by all rules with the earlier resends that follow the
@@ -41,7 +41,9 @@ class MessageMatcher {
   // Returns the recorded payments that can be earlier resends of the bound transactions, settled or not.
   Payments list_earlier_resends(bool has_revocable_origin);
   // Makes each later bind_transactions compare the unflagged transactions with earlier resends.
-  void include_earlier_resends() { includes_earlier_resends_ = true; }
+  // Those of `unused_references` have no entry yet, and count only for a transaction that is certainly
+  // theirs.
+  void include_earlier_resends(const std::vector<std::string>& unused_references);
   // `possible_resends` are the file's flagged or recorded messages. `of_originals` are the messages in
   // which the ledger references of its transactions were new.
   enum class MessageSelection : uint8_t { possible_resends, of_originals, of_file };

@@ -47,16 +47,20 @@ void OriginalSearch::import_new_markers(LogIndex after_index) {
   }
 }
 
-void OriginalSearch::import_entries(std::vector<std::string> references) {
+std::vector<std::string> OriginalSearch::import_entries(std::vector<std::string> references) {
   std::erase_if(references, [this](const std::string& reference) {
     return !sent_messages_.is_provisional(connection_, reference);
   });
   std::vector<LogIndex> indexes;
+  std::vector<std::string> unused_references;
+  auto reference = references.begin();
   for (const std::optional<LogIndex>& index : find_entry_indexes(references)) {
-    if (index) indexes.push_back(*index);
+    index ? indexes.push_back(*index) : unused_references.push_back(*reference);
+    ++reference;
   }
   unstored_payments_ = read_payments(indexes);
   store_payments();
+  return unused_references;
 }
 
 void OriginalSearch::import_recent_originals(std::span<const PaymentInstruction> instructions) {

@@ -27,8 +27,9 @@ class OriginalSearch {
   void import_originals(std::span<const PaymentInstruction> instructions);
   // Imports the unread markers after `after_index`, also those that have committed since import_originals.
   void import_new_markers(LogIndex after_index);
-  // Imports the entries of those `references` that are not known to have settled.
-  void import_entries(std::vector<std::string> references);
+  // Imports the entries of those `references` that are not known to have settled. Returns those without an
+  // entry.
+  std::vector<std::string> import_entries(std::vector<std::string> references);
   // True if import_originals has read every settled transfer with the money of `transfer`.
   bool is_complete(const TransferRequest& transfer) const;
 
