@@ -1,12 +1,13 @@
 # What the validator misses or misjudges with a compromised replica
 
-The fault suite and the design of the bounded tails recorded these five limits. One is fixed.
+The fault suite and the design of the bounded tails recorded these five limits. All remain.
 
-## No trace was pruned after a violation: fixed
+## No trace is pruned after a violation: kept as promised
 
-One bad replica could so fill every replica's trace disk. The validator names the latest violation of its checkpoint in each poll. A replica hard-links its segments into `evidence-<ID>` once, and then prunes as usual.
-A replica of an earlier release gets no position to prune to. The cost is one copy of the retained segments per violation, of which there is at most one per replica and a few unattributed ones.
-Test: `test_pruning_continues_after_a_violation_and_keeps_its_evidence`.
+One bad replica can so fill every replica's trace disk, unless operators answer the alert.
+
+**Attempt.** Replicas hard-linked their segments into a subdirectory at the first pruning after a violation, and then pruned as usual. That worked, but an independent tester (a model) of it noted that it broke the documented promise
+that nothing is removed after a violation: only the segments present at that moment survived. I undid it. `test_violation_stops_pruning_and_outlasts_the_loss_of_the_checkpoint` checks the promise.
 
 ## Only local checks after a violation: open
 

@@ -100,8 +100,9 @@ void Monitor::update_status_metrics() {
   set_flag("has_leader", "1 if this replica knows a leader.", status.leader != no_replica);
   set_flag("is_recovering", "1 if the replica must catch up before it votes.", status.role == "recovering");
   set_flag("is_healthy", "1 if /healthz succeeds.", get_unhealthy_reason().empty());
-  set_flag("is_unhealthy_voter", "1 if this voter follows a leader, but is not healthy.",
+  set_flag("is_unhealthy_voter", "1 if this voter is connected to its leader, but is not healthy.",
            status.leader != no_replica && status.role != "leader" && !get_unhealthy_reason().empty() &&
+               contains_replica(context_.host.get_transport().get_connected_peers(), status.leader) &&
                contains_replica(context_.host.get_configuration()->get_voters(), context_.config.replica.id));
   set_flag("is_ready", "1 if /readyz succeeds.", get_unready_reason().empty());
   set_flag("is_draining", "1 if the replica is draining.", context_.is_draining);

@@ -7,8 +7,6 @@
 
 namespace lemark {
 
-// Starts the name of a subdirectory of a trace directory, which keeps the segments around a violation.
-constexpr std::string_view evidence_prefix = "evidence-";
 constexpr std::string_view permit_file_name = "pruning-permit";
 
 // The validator's signed statement that its checkpoint covers a replica's segments below `file_number`. The

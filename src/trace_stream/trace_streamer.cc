@@ -152,9 +152,8 @@ class TraceStreamer::State {
 
   // A failure does not end the stream. The next checkpoint of the validator causes another attempt.
   void prune_covered_files(const v1::TracePoll& poll) {
-    const PruningRequest request{poll.violation_id() == 0 ? poll.checkpoint_segment_number()
-                                                          : poll.evidence_checkpoint_segment_number(),
-                                 to_bytes(to_byte_view(poll.pruning_permit())), poll.violation_id()};
+    const PruningRequest request{poll.checkpoint_segment_number(),
+                                 to_bytes(to_byte_view(poll.pruning_permit())), poll.has_violation()};
     if (request == last_pruning_request_) return;
     try {
       // The files must keep the segment in which a power loss can end the trace.

@@ -6,21 +6,18 @@ import shutil
 import signal
 import subprocess
 
-from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark_json, wait_until
 from support.traces import fetch_final_status, fetch_status, list_charges, list_segments, run_validator
 
 CHECKPOINT_OPTIONS = ("--checkpoint-interval", "0.2")
 
 
 def restart_and_prune(cluster, name):
-    """Returns the removed segment's path and content."""
     cluster.stop_replica(name)
     segment = list_segments(cluster.directory / "traces" / name)[-1]
-    content = segment.read_bytes()
     cluster.start_replica(name)
     cluster.wait_until_healthy(name)
     wait_until(lambda: not segment.exists(), "the segment is pruned")
-    return segment, content
 
 
 def prune_after_backup(start_cluster, tmp_path):
@@ -120,27 +117,26 @@ def test_bundle_of_a_replica_that_prunes_during_the_copy_charges_nobody(start_cl
     assert list_charges(run_lemark_json("trace", "validate", tmp_path / "bundle/traces", check=False)) == []
 
 
-def test_pruning_continues_after_a_violation_and_keeps_its_evidence(start_cluster, tmp_path):
-    cluster = start_cluster(settings={"trace_retention_bytes": 0})
-    cluster.expect_violation = True
+def test_violation_stops_pruning_and_outlasts_the_loss_of_the_checkpoint(start_cluster, tmp_path):
+    cluster, _ = prune_after_backup(start_cluster, tmp_path)
     traces = cluster.directory / "traces"
-    cluster.stop_replica("validator")
-    cluster.stop_replica("r1")
-    cluster.start_replica("r1")
+    for name in ("r0", "r1"):
+        cluster.stop_replica(name)
+        cluster.start_replica(name)
     list_segments(traces / "r1")[0].unlink()
-    with run_validator(cluster, tmp_path / "state", *CHECKPOINT_OPTIONS):
+    segments = list_segments(traces / "r0")
+    cluster.stop_replica("r0")
+    with run_validator(cluster, traces / "validator", *CHECKPOINT_OPTIONS):
         wait_until(lambda: fetch_status(cluster)["violations"], "r1 is charged")
-        wait_until((traces / "r2/pruning-permit").exists, "r2 stores the violation without pruning")
-        segment, content = restart_and_prune(cluster, "r0")
-        later_segment, _ = restart_and_prune(cluster, "r0")
-        assert [name for name, _ in list_charges(fetch_status(cluster))] == ["r1"]
-    (evidence_directory,) = traces.glob("r0/evidence-*")
-    assert (evidence_directory / segment.name).read_bytes() == content
-    assert [path.name for path in list_segments(evidence_directory)] == [segment.name, later_segment.name]
-    assert "restart" in run_lemark("trace", "dump", evidence_directory).stdout
-    cluster.run_command("incident", "collect", "--output", tmp_path / "bundle")
-    assert (tmp_path / "bundle/traces/r0" / evidence_directory.name / segment.name).read_bytes() == content
-    # The loss of the checkpoint does not hide the violation.
+        cluster.start_replica("r0")
+
+        def has_stored_violation():
+            permit = (traces / "r0/pruning-permit").read_bytes()
+            return permit[40] == 1 and int.from_bytes(permit[32:40], "little") > int(segments[-1].stem)
+
+        wait_until(has_stored_violation, "a checkpoint with the violation covers the segments of r0")
+        fetch_status(cluster)
+    assert all(segment.exists() for segment in segments)
     with run_validator(cluster, tmp_path / "new_state"):
         wait_until(lambda: None in dict(list_charges(fetch_status(cluster))), "the permit shows a violation")
         assert "r0" not in dict(list_charges(fetch_status(cluster)))

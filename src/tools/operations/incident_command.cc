@@ -63,10 +63,7 @@ class IncidentBundle {
     // In descending order, so that the predecessor of a started trace segment is complete when it is copied.
     const std::set<fs::path, std::greater<>> paths(fs::directory_iterator(source), fs::directory_iterator{});
     for (const fs::path& path : paths) {
-      if (path.filename() == permit_file_name) continue;
-      const bool is_evidence =
-          path.filename().string().starts_with(evidence_prefix) && fs::is_directory(path);
-      is_evidence ? add_directory(path, target / path.filename()) : add_file(path, target / path.filename());
+      if (path.filename() != permit_file_name) add_file(path, target / path.filename());
     }
     // Last, so that it covers the segments that were pruned during the copy.
     add_file(source / permit_file_name, target / permit_file_name);

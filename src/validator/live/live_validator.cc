@@ -10,15 +10,6 @@ namespace {
 constexpr size_t lag_bucket_count = 10'000;
 constexpr Duration max_lag_without_wait = std::chrono::seconds(5);
 
-// Returns 0 if there is no violation.
-uint64_t get_violation_id(const Validator& validator) {
-  if (!validator.has_violation()) return 0;
-  const Violation& violation = validator.get_violations().back();
-  return to_trace_root(compute_sha256({encode_fields(violation.charged_replica, violation.record),
-                                       to_byte_view(violation.condition)})) |
-         1;
-}
-
 }  // namespace
 
 LiveValidator::LiveValidator(LiveValidatorOptions options, const ConfigurationHistory& history,
@@ -99,12 +90,11 @@ std::optional<PollRequest> LiveValidator::wait_for_poll(ReplicaId replica, uint6
   if (is_ended()) return std::nullopt;
   PollRequest request{stream_number, validator_.start_poll(), get_current_timestamp(),
                       chunks_.get_decoder(replica).get_position()};
-  // The segments are evidence of a violation, which the replica must know of before it prunes again.
-  if (stream.permit.replica_key == stream.replica_key &&
-      saved_violation_id_ == get_violation_id(validator_)) {
-    request.checkpoint_file_number = stream.permit.file_number;
+  if (stream.permit.replica_key == stream.replica_key) {
+    // After a violation, the traces are evidence.
+    if (!validator_.has_violation()) request.checkpoint_file_number = stream.permit.file_number;
     request.pruning_permit = stream.signed_permit;
-    request.violation_id = saved_violation_id_;
+    request.has_violation = stream.permit.has_violation;
   }
   return request;
 }
@@ -192,17 +182,15 @@ void LiveValidator::save_checkpoint() {
   std::unique_lock lock(mutex_);
   if (!std::exchange(has_unsaved_events_, false)) return;
   const Bytes state = chunks_.encode_state();
-  const uint64_t violation_id = get_violation_id(validator_);
   std::map<ReplicaId, PruningPermit> permits;
   for (const auto& [replica, stream] : streams_) {
     const TraceDecoder& decoder = chunks_.get_decoder(replica);
     permits[replica] = {decoder.get_header().public_key, decoder.get_position().file_number,
-                        violation_id != 0};
+                        validator_.has_violation()};
   }
   lock.unlock();
   ChunkValidator::save_checkpoint(get_checkpoint_path(options_.state_directory), state, key_);
   lock.lock();
-  saved_violation_id_ = violation_id;
   for (const auto& [replica, permit] : permits) {
     streams_[replica].permit = permit;
     streams_[replica].signed_permit = permit.sign_permit(key_);

@@ -23,7 +23,7 @@ struct PollRequest {
   TracePosition position;
   uint64_t checkpoint_file_number = 0;
   Bytes pruning_permit;
-  uint64_t violation_id = 0;  // Of the latest violation in the checkpoint, or 0 for none.
+  bool has_violation = false;  // Whether the checkpoint holds one.
 };
 
 struct PollAnswer {
@@ -103,7 +103,6 @@ class LiveValidator {
   std::vector<uint64_t> lag_counts_;
   Timestamp replay_time_ = 0;
   size_t logged_violation_count_ = 0;
-  uint64_t saved_violation_id_ = 0;
   bool has_unsaved_events_ = false;
   bool is_stopping_ = false;
 };

@@ -210,10 +210,8 @@ class ValidatorServer::State {
       v1::TracePoll poll;
       poll.set_segment_number(request->position.file_number);
       poll.set_offset(request->position.offset);
-      // A replica of an earlier release would prune without preserving the evidence.
-      if (request->violation_id == 0) poll.set_checkpoint_segment_number(request->checkpoint_file_number);
-      poll.set_evidence_checkpoint_segment_number(request->checkpoint_file_number);
-      poll.set_violation_id(request->violation_id);
+      poll.set_checkpoint_segment_number(request->checkpoint_file_number);
+      poll.set_has_violation(request->has_violation);
       poll.set_pruning_permit(std::string(to_string_view(request->pruning_permit)));
       // An unreadable history file does not end the stream.
       const auto known = capture_error([this] { return get_configurations(); });
