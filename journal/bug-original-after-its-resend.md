@@ -19,8 +19,8 @@ One that was recorded before a recovery is compared by all rules with the earlie
 **Bugs of the first fix.** An independent tester (a model) found two originals that still paid. One had the `TxId` of its resend and another date or text: it gets AM05, once per `TxId`, so that a new `MsgId` pays it.
 The other was revoked, and in a state directory of 449eaa9: every record of that schema counts as revocable.
 Tests: `test_original_that_follows_its_changed_resend_pays_only_as_a_new_payment` and `test_revoked_original_of_the_release_does_not_pay_beside_its_resend`.
-A third followed its resend in one file, where the resend had not settled yet. An equal original is sent under an earlier resend's unused reference:
-`test_original_that_follows_its_flagged_resend_in_one_file_is_a_replay`.
+A third followed its resend in one file, where the resend had not settled yet. An equal original is sent under an earlier resend's unused reference, and a changed one in its file gets AM05:
+`test_original_that_follows_its_flagged_resend_in_one_file_pays_once`.
 
 ## The flagged rerun that gets AM05 is no bug
 

@@ -252,10 +252,11 @@ def test_status_with_the_time_of_an_old_resend_is_that_of_its_original(sender, c
         assert report.get("transaction_id") == original.transaction_id
 
 
-def test_original_that_follows_its_flagged_resend_in_one_file_is_a_replay(sender):
+@pytest.mark.parametrize("original_text, expected_code", [("Invoice", "ACSC replay"), ("Invoce", "AM05")])
+def test_original_that_follows_its_flagged_resend_in_one_file_pays_once(sender, original_text, expected_code):
     messages = [
-        format_message(message_id, [sender.format_transaction(generate_uetr(), "T")], header)
-        for message_id, header in (("N", POSSIBLE_DUPLICATE), ("M", ""))
+        format_message(message_id, [sender.format_transaction(generate_uetr(), "T", text=text)], header)
+        for message_id, header, text in (("N", POSSIBLE_DUPLICATE, "Invoice"), ("M", "", original_text))
     ]
-    assert sorted(list_codes(sender.send_text("".join(messages)))) == ["ACSC", "ACSC replay"]
+    assert sorted(list_codes(sender.send_text("".join(messages)))) == ["ACSC", expected_code]
     assert sender.get_paid_minor() == 100

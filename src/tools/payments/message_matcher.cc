@@ -26,7 +26,7 @@ constexpr const char* temporary_schema = R"(
       is_declared_new INTEGER DEFAULT 0);
   CREATE TEMP TABLE IF NOT EXISTS staged_messages(message_key INTEGER, is_of_file INTEGER, is_flagged INTEGER,
       UNIQUE(message_key, is_of_file));
-  CREATE TEMP TABLE IF NOT EXISTS unused_resends(reference BLOB PRIMARY KEY);
+  CREATE TEMP TABLE IF NOT EXISTS unused_resends(reference BLOB PRIMARY KEY, is_of_file INTEGER);
   CREATE TEMP TABLE IF NOT EXISTS original_references(reference_key INTEGER PRIMARY KEY);
   CREATE TEMP TABLE IF NOT EXISTS claims(reference BLOB, value_key INTEGER, is_identified INTEGER,
       PRIMARY KEY(reference, value_key)) WITHOUT ROWID)";
@@ -257,7 +257,9 @@ void MessageMatcher::include_earlier_resends(const std::vector<std::string>& unu
   includes_earlier_resends_ = true;
   connection_.execute_sql("DELETE FROM unused_resends");
   for (const std::string& reference : unused_references)
-    connection_.execute_sql("INSERT OR IGNORE INTO unused_resends VALUES(?)", reference);
+    connection_.execute_sql("INSERT OR IGNORE INTO unused_resends VALUES(?, 0)", reference);
+  connection_.execute_sql(
+      "UPDATE unused_resends SET is_of_file = 1 WHERE reference IN (SELECT ledger_reference FROM staged)");
 }
 
 MessageMatcher::Message MessageMatcher::read_message(int64_t first_index) {
@@ -442,12 +444,17 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
   const bool is_settled_scope = scope == Scope::settled || scope == Scope::other_release || is_resend_scope;
   if (is_resend_scope) {
     const bool is_after_recovery = scope == Scope::resends_after_recovery;
+    // A changed resend without an entry counts only if this file sends it.
+    const std::string_view unused_condition = is_after_recovery       ? "0"
+                                              : rule.has_equal_values ? "1"
+                                                                      : "is_of_file";
     // A payment without a marker can have been unflagged.
     scope_condition = fmt::format(
-        "(is_settled OR ({:d} AND reference IN unused_resends)) AND {} AND EXISTS(SELECT 1 FROM payments AS "
-        "other INDEXED BY payments_by_reference WHERE "
+        "(is_settled OR EXISTS(SELECT 1 FROM unused_resends WHERE reference = payments.reference AND {})) "
+        "AND {} AND "
+        "EXISTS(SELECT 1 FROM payments AS other INDEXED BY payments_by_reference WHERE "
         "other.reference_key = payments.reference_key AND {})",
-        !is_after_recovery && rule.has_equal_values, has_no_unflagged_record,
+        unused_condition, has_no_unflagged_record,
         is_after_recovery ? "other.marker_index > (SELECT unrevoked_index FROM counters)"
                           : "NOT other.is_imported");
     transaction_filter = is_after_recovery

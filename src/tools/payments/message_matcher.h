@@ -41,8 +41,8 @@ class MessageMatcher {
   // Returns the recorded payments that can be earlier resends of the bound transactions, settled or not.
   Payments list_earlier_resends(bool has_revocable_origin);
   // Makes each later bind_transactions compare the unflagged transactions with earlier resends.
-  // Those of `unused_references` have no entry yet, and count only for a transaction that is certainly
-  // theirs.
+  // Those of `unused_references` have no entry yet, and count only if the file has them or a transaction that
+  // is certainly theirs.
   void include_earlier_resends(const std::vector<std::string>& unused_references);
   // `possible_resends` are the file's flagged or recorded messages. `of_originals` are the messages in
   // which the ledger references of its transactions were new.
