@@ -121,7 +121,9 @@ def test_a_peer_that_floods_the_leader_is_throttled(start_cluster):
 
 
 def test_every_attack_of_a_follower_at_once(start_cluster):
-    attacks = json.loads(run_program("lemark-adversary", "list").stdout)["follower"]
+    """No replica refuses the attacks on a client's reference checks, so they have tests of their own."""
+    names = json.loads(run_program("lemark-adversary", "list").stdout)["follower"]
+    attacks = [name for name in names if REFUSALS[name]["counter"] != "client.receipt"]
     cluster = start_cluster(replicas=7)
     with replace_by_adversary(cluster, attacks), check_client_history(cluster), Load(cluster) as load:
 
