@@ -84,3 +84,18 @@ A reader (a model) who wrote none of them read each changed or removed line. Not
 So 12 s is the least that the site's link allows, and both limits separate the bug from the fix. Two scenarios require the catch-up within 10 simulated seconds, on slower links.
 
 **`lagging_replica_adopts_only_a_certified_catalog`** raced the snapshot against the next announcement of the catalog. It withholds the snapshot until the genuine catalog has arrived, with the same assertions, and passed 60 seeds.
+
+## The same files, from c1470e7 to 3399829
+
+The same reader read the changed and removed lines of others' commits. That reader's own changes, listed above and in [relaxed-tests](relaxed-tests.md), have had no second reader.
+
+| Files | Verdict |
+|---|---|
+| `adversary/attack_test.cc`, `bad_replica/leader_attacks.cc` | Stricter: `flood_uncommitted_frames` must also be attempted with shared co-signatures. The new attacks on clients are exempt from the simulator's table |
+| `adversary/test_bad_replica.py`, `test_disk.py` | As strict: they exclude only new attacks |
+| `adversary/test_backfill.py`, `test_member_isolation.py` | Stricter: one more attack, and one more call |
+| The other files of `adversary` | Additions, moved helpers and a new field. Five new attacks of a follower change which ones the seed of the fault `bad_replica` draws |
+| `mutation/protocol_mutants.toml` | As strict: `barrier_ignores_min_commit_index` follows the moved check |
+| `origin_scenarios.cc`, `reference_scenarios.cc`, `slow_link_scenarios.cc`, the files of `upgrade` | Additions, and a new field |
+| `simulation/coverage.cc` | As strict: it exempts a new step, which only a recovery takes |
+| `support/altered_history.py`, `clock_steps.py`, `lost_segment.py`, `s3_mock.py` | As strict: new options with the old defaults, and split helpers |

@@ -17,6 +17,9 @@ The library first treated the trace's anchor as never synced, because that file 
 The new tests found [a fault of the fake clock](bug-fake-clock-stops-timers.md), and [a failed start](bug-damage-in-two-log-files.md).
 A build that skips the log's sync, and one that skips the signer's, each failed the first `quorum_power_loss`.
 
+On a host with a load of 40 to 180, the four new tests passed 27 of 28 runs. The failure was a race in the helper that lists a replica's descriptors, which is fixed.
+The ten earlier tests passed 60 of 60 with their two new checks.
+
 ## ThreadSanitizer
 
 `ignore_interceptors_accesses=1` hid every race in `memcpy` and `free`. It is replaced by suppressions.
@@ -27,4 +30,4 @@ A build that skips the log's sync, and one that skips the signer's, each failed 
 | `called_from_lib` for spdlog | False reports, because it also hides the library's locks. Not used, and not needed |
 | `called_from_lib` for OpenSSL and nghttp2 | One report is left: copies of an exception share their message, whose count of references is in the uninstrumented libstdc++. It has its own suppression |
 
-With those, the C++ tests and the 28 tests of real processes of c1470e7 report no race.
+With those, the C++ tests and the 28 tests of real processes of c1470e7 report no race. Nor do those 28 and `client_test` at 6d23b66.

@@ -12,6 +12,8 @@ A reader (a model) who wrote none of them restored each strict form and ran it, 
 | ed6f764 | r2 no longer had to win the first election against a shorter log | The old assertion raced with a later election, but the new form checked nothing about the first | The logs must show that r2 led before r0 |
 | fe0e25b | The test waits for the log line of the adoption, instead of expecting it once the replica is healthy | As strict. The job fills the gap before its completion writes that line, and the limit on backfilled segments is read later, from a counter that only grows | Unchanged. The rest of the commit changes a benchmark, and adds tests |
 
+`test_leader_with_hung_reads_hands_over`, which had failed once, passed 25 of 25 runs on that host, so its cause is still unknown.
+
 ## The small member under overload
 
 The shorter overload hid a delay, and the lower rate did not matter. The limit is 640 ms, and the member's share is 33 a second.
