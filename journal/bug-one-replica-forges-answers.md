@@ -35,5 +35,5 @@ The same tester found that the Python client, with one of three replicas down, c
 **Cost.** A confirmed read takes two round trips and two barriers instead of one, and a client must reach two replicas. The balance of a busy account adds a page of its feed, and a busy feed a third page.
 A new payment has no lookup, so its path is unchanged. `lemark bench` turns the confirmation off, because its checker must see the answer of each replica.
 
-**Tests.** `tests/adversary/test_false_answers.py`, `tests/unit/client/read_confirmation_test.cc` and `ReadTest.ConcurrentReadsOfOneAccountShareAConfirmation`. The expected failure about a false pending ID read it from a raw stream, which no fix can change;
-`test_false_pending_id_of_a_submission_is_unknown` replaces it. `ReadTest` has four mock replicas instead of three, since two of its tests disable two.
+**Tests.** `tests/adversary/test_false_answers.py`, `tests/unit/client/read_confirmation_test.cc` and `ReadTest.ConcurrentReadsOfOneAccountShareAConfirmation`. The expected failure about a false pending ID reads it from a raw stream, which no fix can change, so it stays;
+`test_false_pending_id_of_a_submission_is_unknown` checks the library. `ReadTest` has four mock replicas instead of three, since two of its tests disable two. A further one has a single usable replica.

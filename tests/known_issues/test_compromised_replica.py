@@ -9,6 +9,7 @@ from support.governance import run_transfer
 from support.known_issues import is_true_within
 from support.power_loss import drop_unsynced_trace
 from support.programs import run_lemark, wait_until
+from support.raw_client import RawClient
 from support.traces import fetch_status, record_read_events
 
 pytestmark = pytest.mark.own_assertion
@@ -42,6 +43,17 @@ def test_one_key_holder_cannot_fork_an_odd_number_of_voters(start_cluster):
     cluster.stop_all()
     audit = run_audit(cluster, cluster.directory / "data/r0", cluster.directory / "data/r2")
     assert not any("have committed different entries" in problem["message"] for problem in audit["problems"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no certificate covers a pending ID")
+def test_pending_id_of_one_replica_is_in_the_ledger(cluster):
+    with replace_by_adversary(cluster, "r1", "report_false_pending"):
+        client = RawClient(cluster, "r1", "bank01")
+        with client.channel:
+            responses = client.open_stream([client.sign_transfer("pending")])
+            claimed_indexes = [run.first_id.index for run in next(responses).pending]
+        last_index = max(cluster.get_metric(name, "lemark_last_index") for name in ("r0", "r2"))
+    assert max(claimed_indexes, default=0) < last_index + 1000
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused forgery is no violation")

@@ -49,6 +49,19 @@ TEST_F(ReadTest, ReadFailsOverFromSilentAndStoppedReplicas) {
   expect_every_balance_read_correct();
 }
 
+TEST_F(ReadTest, ReadFindsTheOnlyUsableReplicaButDoesNotBelieveItAlone) {
+  cluster_.set_behavior(0, {.is_silent = true});
+  cluster_.stop_replica(1);
+  cluster_.set_behavior(2, {.edit_read_response = [](auto& response) { response.clear_answers(); }});
+  const auto unconfirming_client = cluster_.create_client({.confirms_reads = false});
+  for (int count = 0; count < 2 * replica_count; ++count) {
+    EXPECT_EQ(unconfirming_client->get_balance({"bank01", "EUR"}).balance_minor, -100);
+    EXPECT_TRUE(client_->get_status({.key = id_, .include_receipt = true}).receipt);
+  }
+  const auto client = cluster_.create_client({.timeout = std::chrono::seconds(1)});
+  EXPECT_ERROR(client->get_balance({"bank01", "EUR"}), unavailable, "timed out");
+}
+
 // The replica stays silent for longer than the first timeout, so the reads in its window are retried.
 TEST_F(ReadTest, RetriesAddLittleLoadToASilentReplica) {
   constexpr size_t read_count = 4 * max_open_query_count;
