@@ -31,6 +31,13 @@ No step of the protocol changes: a batch whose check has expired is one more kin
 **The audit** replays conditions, so it fails a log that ignores one. It does not report every UUID with two entries: clients of earlier releases may legally sign that, and the check would need all keys of the history.
 The execution model reads only leaves, and accepts AM05 until the horizon passes the original's ledger time.
 
+**Regressions of the fix**, both found by an independent tester (a model):
+
+| What happened | Cause | Fix |
+|---|---|---|
+| After a reset of ledger time, a lagging replica and the audit executed a frame differently | The lower horizon retained an expired, checked record again, which other replicas had dropped. The leader's guard searched only `created_at` | It also searches the ledger times of checked entries, and refuses a reset to before one. The tester's script therefore ends at that refusal. Remembering the earlier horizon in snapshots would have avoided the wait, at the price of another format |
+| A backfill from one peer refused a frame with a `check_time` in the future | The plausibility check knew only one of the two reasons for `check_expired` | It accepts both |
+
 **Costs.**
 
 - A batch with a UUID, an ISO 20022 payment or a `created_at` that the library chose takes one more round trip, two calls of 46 bytes per UUID, and two more probes of each reference. The client hashes and signs it twice. Other batches wait behind it.
@@ -41,5 +48,5 @@ The execution model reads only leaves, and accepts AM05 until the horizon passes
 **What remains.** A client of an earlier release signs no condition, and no replica can add one: its documents allow a UUID to be reused after the window. Other spellings of a reference that is not a UUID are still compared only by the origin,
 because the alternative is the additional round trip for every batch. A reset of ledger time between two withheld attempts' checks and their execution breaks the argument from time.
 
-**Tests.** `tests/integration/test_batch_conditions.py`, `tests/adversary/test_repeated_payments.py` with the attacks of `reference_attacks.cc`, the scenario `checked_attempts_pay_once_whenever_they_arrive`,
+**Tests.** `tests/integration/test_batch_conditions.py`, `tests/integration/test_conditions_after_faults.py`, `tests/adversary/test_repeated_payments.py` with the attacks of `reference_attacks.cc`, the scenario `checked_attempts_pay_once_whenever_they_arrive`,
 and in `ledger_test` and `receipt_test` those of `check_time` and the condition.

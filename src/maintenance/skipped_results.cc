@@ -43,10 +43,12 @@ RetryClaims::RetryClaims(std::span<const SharedFrame> frames, const Configuratio
       for (size_t offset = 0; offset < batch->items.size() && result != results.end(); ++offset, ++result) {
         const Timestamp age = time - std::min(time, batch->items[offset].fields.created_at);
         const bool is_retry = result->disposition == Disposition::retry;
-        const Timestamp check_age = time - std::min(time, batch->check_time.value_or(time));
+        // A check_time after the frame's time has expired too.
+        const bool is_check_current =
+            batch->check_time <= time && time - batch->check_time.value_or(time) < bounds.min_age;
         if ((is_retry && age > bounds.max_age) ||
             (result->disposition == Disposition::too_old && age < bounds.min_age) ||
-            (result->disposition == Disposition::check_expired && check_age < bounds.min_age)) {
+            (result->disposition == Disposition::check_expired && is_check_current)) {
           throw_error(ErrorCode::bad_signature,
                       "the frame at index {} states a result that the duplicate window contradicts",
                       frame->header.first_index);

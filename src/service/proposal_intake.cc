@@ -1,5 +1,7 @@
 #include "service/proposal_intake.h"
 
+#include "service/checked_entries.h"
+
 namespace lemark {
 
 void ProposalIntake::check_time_reset(const TimeReset& reset, std::optional<Timestamp> forgotten_time) const {
@@ -12,11 +14,11 @@ void ProposalIntake::check_time_reset(const TimeReset& reset, std::optional<Time
                 max_clock_skew / std::chrono::seconds(1));
   }
   if (forgotten_time) {
-    throw_error(
-        ErrorCode::invalid_argument,
-        "a transfer whose created_at is {} s after the new ledger time has left the duplicate window, so its "
-        "retry would pay again; propose a later time",
-        Duration(*forgotten_time - reset.time) / std::chrono::seconds(1));
+    throw_error(ErrorCode::invalid_argument,
+                "a transfer whose created_at, or ledger time if it was checked, is {} s after the new ledger "
+                "time has "
+                "left the duplicate window, so its retry would pay again; propose a later time",
+                Duration(*forgotten_time - reset.time) / std::chrono::seconds(1));
   }
 }
 
@@ -32,8 +34,13 @@ void ProposalIntake::submit_proposal(const SignedProposal& signed_proposal,
   const Timestamp horizon = ledger_.get_committed_retention_horizon();
   history_queries_.run_query<std::optional<Timestamp>>(
       HistoryQueries::unnamed_party, consensus_.get_commit_id().index,
-      [time = reset->time, horizon](const History& history) {
-        return time < horizon ? history.find_latest_created_at({time, horizon - 1}) : std::nullopt;
+      [range = TimeRange{reset->time, horizon - 1}, is_horizon_lowered = reset->time < horizon,
+       state =
+           ledger_.get_committed_configuration_state()](const History& history) -> std::optional<Timestamp> {
+        if (!is_horizon_lowered) return std::nullopt;
+        // Replicas drop expired records at different moments, so a lower horizon must retain none again.
+        const std::optional<Timestamp> created_at = history.find_latest_created_at(range);
+        return std::max(created_at, find_latest_checked_time(history, state->history, range));
       },
       [=, this, reset = *reset](const Result<std::optional<Timestamp>>& result) {
         try {
