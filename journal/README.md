@@ -29,6 +29,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [leader-replacement](leader-replacement.md) | Replacing a leader that does not serve clients |
 | [limits-of-seven-voters](limits-of-seven-voters.md) | Why one key holder can fork seven voters, make a read stale, or stop them while one is down |
 | [leads-on-bad-replicas](leads-on-bad-replicas.md) | Suspected faults of handovers, catch-up and the adversary |
+| [leads-on-outages](leads-on-outages.md) | Suspected outages and limits, and what became of each |
 | [overload-elections](overload-elections.md) | Timeouts under overload |
 | [truncation-and-votes](truncation-and-votes.md) | Proving that a truncation or a vote is safe |
 | [equivocation-recovery](equivocation-recovery.md) | Recovering from a leader that sends several logs |

@@ -10,6 +10,7 @@
 
 **A regression of that fix.** Another tester (a model) made the archive unreachable for 3 s, which also failed every source. The replicas adopted the whole history, and so never made its second copy.
 Now only an archive that shows its marker, and lacks an intact object, counts: `test_outage_of_the_only_archive_does_not_end_the_backfill`.
+That in turn stopped payments for good at a bad sector, as a third tester (a model) showed. So an object counts as lost once it has been unreadable for 30 s while the marker was listed: `test_new_uuid_settles_although_an_old_object_stays_unreadable`.
 
 **Cost.** The adopted segments have one copy until a second archive is added and filled. Payments still wait for the backfill down to the lost segment.
 

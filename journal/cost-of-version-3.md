@@ -27,3 +27,18 @@ d9a2b62 adds submission IDs, confirmed signers, timeouts that count bytes and ch
 | All three | CPU seconds of the replicas | 565 (567) | 564 (571) |
 
 So the earlier 4% did not repeat, and no cost is measurable.
+
+1f752f5 adds [confirmed references](bug-bad-origin-repeats-payment.md), the deadlines of groups and the second signer record. It ran in the same way, on a host that was slower for both, and missed no transfer:
+
+| Load | Figure | 1.1.0 | 1f752f5 |
+|---|---|---|---|
+| `--rate 25000 --transfers-per-signature 1 --independent-members` | p99, ms | 30.8 (44.3) | 25.7 (31.1) |
+| `--rate 25000 --uuid-references` | Median, ms | 10.8 (11.3) | 13.1 (13.4) |
+| | p99, ms | 25.2 (26.4) | 31.6 (32.5) |
+| | CPU seconds of the replicas | 151 (159) | 198 (198) |
+| | Cores of the clients | 1.8 (1.9) | 3.3 (3.3) |
+| `--rate 150000` | Median, ms | 23.0 (26.2) | 28.8 (31.2) |
+| | p99, ms | 57.6 (59.9) | 64.5 (78.3) |
+| | CPU seconds of the replicas | 232 (235) | 234 (234) |
+
+So payments with UUIDs cost the replicas 31% more processor time, and take 2.4 ms longer on one host. The last load has no UUIDs, and the cause of its higher latency was not isolated. The bench does not confirm its reads, so their second replica is not timed.

@@ -111,27 +111,32 @@ class ArchiveSource final : public HistorySource {
             log_, history.get_options()) {}
 
   MerkleFrontier find_segment_start(IndexRange candidates) override {
-    return check_absence([&] { return read_segment_start(candidates); });
+    return classify_failure([&] { return read_segment_start(candidates); });
   }
 
   std::vector<SharedFrame> read_frames(LogIndex index) override {
     if (index >= log_start_index_) return log_.read_frames(index, read_target_bytes);
-    return check_absence([&] { return read_several_chunks(*store_.open_reader(find_record(index)), index); });
+    return classify_failure(
+        [&] { return read_several_chunks(*store_.open_reader(find_record(index)), index); });
   }
 
  private:
   static constexpr size_t max_recent_record_count = 16;
 
-  // A bare mount point lacks every object, which is an outage and no loss.
+  // Throws Error(unavailable) for an outage, which a bare mount point is too. If the archive shows its
+  // marker, the code is not_found for an absent or wrong object, and io_failure for an unreadable one.
   template <typename Read>
-  std::invoke_result_t<Read> check_absence(const Read& read) {
+  std::invoke_result_t<Read> classify_failure(const Read& read) {
     try {
       return read();
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::not_found && dynamic_cast<const LostObjectError*>(&error) == nullptr)
-        throw;
-      const bool has_marker = !archive_.list_objects(archive_marker_directory).empty();
-      throw Error(has_marker ? ErrorCode::not_found : ErrorCode::unavailable, error.what());
+      const auto markers = capture_error([&] { return archive_.list_objects(archive_marker_directory); });
+      if (markers.index() != 0 || std::get<0>(markers).empty())
+        throw Error(ErrorCode::unavailable, error.what());
+      if (dynamic_cast<const LostObjectError*>(&error) != nullptr)
+        throw Error(ErrorCode::not_found, error.what());
+      if (error.get_code() == ErrorCode::unavailable) throw Error(ErrorCode::io_failure, error.what());
+      throw;
     }
   }
 

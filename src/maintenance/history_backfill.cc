@@ -12,6 +12,8 @@ constexpr size_t max_task_count = 5;
 constexpr Duration base_request_timeout = std::chrono::seconds(1);
 constexpr uint64_t max_timeout_multiple = 16;
 constexpr Duration round_interval = std::chrono::milliseconds(250);
+// An object that is unreadable for longer, in an archive that answers, counts as lost.
+constexpr Duration max_read_error_duration = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -130,16 +132,23 @@ void HistoryBackfill::select_source(Attempt& attempt) const {
   }
 }
 
+void HistoryBackfill::record_archive_failure(const Error& error) {
+  if (error.get_code() == ErrorCode::unavailable) {
+    archive_miss_count_ = 0;
+    return first_miss_time_.reset();
+  }
+  const Duration now = runtime_.get_time();
+  if (!first_miss_time_) first_miss_time_ = now;
+  if (error.get_code() != ErrorCode::io_failure || now - *first_miss_time_ > max_read_error_duration)
+    ++archive_miss_count_;
+}
+
 void HistoryBackfill::fail_attempt(const Error& error) {
   const bool is_wrong_data = error.get_code() == ErrorCode::bad_signature;
   spdlog::log(is_wrong_data ? spdlog::level::warn : spdlog::level::debug,
               "cannot rebuild history from {}: {}", attempt_->source_name, error.what());
   if (is_wrong_data) runtime_.environment.increment_counter("history_source_rejected");
-  if (attempt_->local_source && !attempt_->is_log) {
-    const bool is_miss = is_wrong_data || error.get_code() == ErrorCode::not_found ||
-                         error.get_code() == ErrorCode::corrupt_data;
-    archive_miss_count_ = is_miss ? archive_miss_count_ + 1 : 0;
-  }
+  if (attempt_->local_source && !attempt_->is_log) record_archive_failure(error);
   attempt_.reset();
   ++source_position_;
 }
@@ -257,6 +266,7 @@ void HistoryBackfill::install_segment() {
         attempt_->tasks.pop_front();
         attempt_->is_installing = false;
         failed_round_count_ = archive_miss_count_ = 0;
+        first_miss_time_.reset();
       }));
 }
 

@@ -69,6 +69,7 @@ class HistoryBackfill : public Component {
   void select_source(Attempt& attempt) const;
   std::vector<ReplicaId> list_peers() const;
   void advance_attempt();
+  void record_archive_failure(const Error& error);
   void fail_attempt(const Error& error);
   void find_next_segment();
   void fetch_frames(Task& task);
@@ -97,7 +98,8 @@ class HistoryBackfill : public Component {
   size_t source_position_ = 0;
   uint64_t failed_round_count_ = 0;  // Passes over all sources since the last installed segment.
   uint64_t archive_miss_count_ = 0;  // Consecutive attempts that found an object absent or wrong.
-  size_t range_count_ = 1;           // The ranges that take turns.
+  std::optional<Duration> first_miss_time_;
+  size_t range_count_ = 1;  // The ranges that take turns.
   Duration next_attempt_time_{};
 };
 

@@ -21,7 +21,7 @@ def test_new_uuid_settles_after_a_recovery_without_an_old_segment(start_cluster,
     assert result.returncode == 0, result.stderr
 
 
-def test_outage_of_the_only_archive_does_not_end_the_backfill(start_cluster, archives):
+def recover_with_unreadable_frames(start_cluster, archives):
     cluster = start_archived_ledger(start_cluster, archives)
     prepare_from_archive(cluster, archives[0])
     paths = list_old_frames(archives[0])
@@ -29,6 +29,17 @@ def test_outage_of_the_only_archive_does_not_end_the_backfill(start_cluster, arc
         path.rename(path.with_suffix(".hidden"))
         path.symlink_to(path)  # Each read fails with ELOOP.
     start_with_archive(cluster, archives[0])
+    return cluster, paths
+
+
+def test_new_uuid_settles_although_an_old_object_stays_unreadable(start_cluster, archives):
+    cluster, _ = recover_with_unreadable_frames(start_cluster, archives)
+    result = run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), "--timeout", 100)
+    assert result.returncode == 0, result.stderr
+
+
+def test_outage_of_the_only_archive_does_not_end_the_backfill(start_cluster, archives):
+    cluster, paths = recover_with_unreadable_frames(start_cluster, archives)
 
     def has_waited(name):
         """The warning follows rounds 1, 2, 4, 8 and 16."""
