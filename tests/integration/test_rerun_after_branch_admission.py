@@ -40,6 +40,7 @@ def test_row_that_settles_for_a_branch_after_a_reset_of_time_keeps_that_creditor
     sender = MessageSender(cluster, tmp_path)
     admit_member(cluster, tmp_path, "primary", "ABCDDEFF")
     clock = restart_with_fake_clock(cluster, ["r0"], "+1h")
+    cluster.wait_for_leader()
     assert not list(send_future_transfer(cluster, timedelta(hours=1)))[-1].HasField("error")
     admit_member(cluster, tmp_path, "branch", "ABCDDEFF500")
     clock.set_offset("+0")
