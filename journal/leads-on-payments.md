@@ -32,6 +32,9 @@ Independent testers (models) and the authors suspected these from the code, or s
 | The audit counts markers as transfers | It counts every entry that a member has signed, which docs/audit.md says | |
 | libxml2 prints a payer's encoding errors | Fixed | Seen in the output of the unit tests; no test |
 | 449eaa9 pays this release's resend again after a rollback of the client | True: it reads no markers. The changelog says to upgrade all senders | |
+| A recovery revokes only the alias entry of a resend, whose rerun is answered from its journal | Fixed: that rerun asks the ledger. The recovery itself was not reproduced | `test_rerun_of_a_resend_that_has_paid_does_not_rely_on_its_journal` |
+| `--search-from-index` does not limit a flagged message's search | Fixed | `test_search_from_index_skips_earlier_originals` |
+| On a full disk, a copied binding under another `MsgId` can get AM05 for good while its original has no entry | Not examined. It pays nothing | |
 | A failed rerun during a disaster leaves a receipt with a revoked certificate in `previous/` | Not examined | |
 | Python verifies an invalid history file at each attempt; camt.053 reads 1,500 payloads a second; a resend of 100,000 UETRs takes minutes | Speed only; not changed | |
 | One DT01 among concurrent flagged requests with a window of 10 s; a marker in the currency `XXX` | Not examined | |

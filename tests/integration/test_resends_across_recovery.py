@@ -124,6 +124,15 @@ def test_gateway_request_across_a_recovery_is_recognised_in_its_resend(sender, c
     assert sender.get_paid_minor() == 1000
 
 
+def test_rerun_of_a_resend_that_has_paid_does_not_rely_on_its_journal(sender):
+    """Only the ledger shows whether a recovery has kept the alias entry that follows the payment."""
+    original, resend = ([sender.format_transaction(generate_uetr(), "T")] for _ in range(2))
+    sender.send_text(format_message("M", original, created_at=get_current_time() - timedelta(days=30)))
+    path = sender.write_file(format_message("M", resend))
+    reports = [sender.cluster.run_json("submit", path, "--member", "bank01") for _ in range(2)]
+    assert [(report["replayed_count"], report["resumed_count"]) for report in reports] == [(0, 0), (1, 0)]
+
+
 def test_payment_in_flight_does_not_reach_the_recovered_ledger_without_its_marker(
     sender, other_sender, cluster
 ):

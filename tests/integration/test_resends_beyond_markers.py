@@ -116,14 +116,15 @@ def test_uetr_that_was_bound_only_in_memory_does_not_pay(sender, cluster):
     assert "AM05" in run_transfer(cluster, "bank01", "bank02", "--reference", uetr).stdout
 
 
-def test_search_from_index_skips_earlier_originals(sender, cluster):
+@pytest.mark.parametrize("header", ["", POSSIBLE_DUPLICATE])
+def test_search_from_index_skips_earlier_originals(sender, cluster, header):
     client = cluster.connect_client("bank01")
     for transaction_id in ("T", "U"):
         uetr = generate_uetr()
         payload = format_message("M", [sender.format_transaction(uetr, transaction_id)]).encode()
         answer = client.submit_transfer(Transfer(uetr, "bank01", "bank02", 100, "EUR", payload=payload))
     resends = [sender.format_transaction(generate_uetr(), transaction_id) for transaction_id in ("T", "U")]
-    path = sender.write_file(format_message("M", resends))
+    path = sender.write_file(format_message("M", resends, header))
     statuses = sender.submit_path(path, "--search-from-index", answer.receipt.index)[1]
     assert list_codes(statuses) == ["ACSC", "ACSC replay"]
 

@@ -295,10 +295,11 @@ OriginalSearch::Account OriginalSearch::read_account(const TransferRequest& tran
   const BalanceAnswer balance = client_.get_balance({query.account, query.currency});
   Account account{balance.sequence <= max_account_transfer_count ||
                   balance.commit_index <= max_recent_entry_count};
-  if (!account.is_complete) {
-    query.cursor = CursorCodec(*client_.get_context().get_configurations())
-                       .encode_index(balance.commit_index - max_recent_entry_count);
-  }
+  const LogIndex start_index =
+      std::max(recent_entries_.get_first_index() - 1,
+               account.is_complete ? 0 : balance.commit_index - max_recent_entry_count);
+  query.cursor = CursorCodec(*client_.get_context().get_configurations())
+                     .encode_index(std::min(start_index, balance.commit_index));
   for (bool is_at_end = false; !is_at_end;) {
     const TransferPage page = client_.read_transfers(query);
     for (const Receipt& receipt : page.receipts) {

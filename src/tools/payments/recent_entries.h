@@ -32,6 +32,7 @@ class RecentEntries {
         recovery_guard_(recovery_guard),
         first_index_(first_index) {}
 
+  LogIndex get_first_index() const { return first_index_; }
   // Continues the member's feed from the stored cursor.
   void read_feed();
   // These two return the newest entries after `after_index`.

@@ -227,6 +227,8 @@ std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const Payment
       reference != normalize_reference(instruction.binding.ledger_reference))
     return std::nullopt;
   journal.pop_receipt();
+  // A disaster recovery can have revoked the alias entry of a resend, and kept its payment.
+  if (reference != normalize_reference(transfer.reference)) return std::nullopt;
   if (fields.created_at != transfer.created_at || !has_same_content(transfer, fields)) return std::nullopt;
   return receipt;
 }
