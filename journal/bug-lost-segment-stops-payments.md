@@ -17,3 +17,4 @@ That in turn stopped payments for good at a bad sector, as a third tester (a mod
 **What remains.** A lost segment that no certified catalog covers stays a gap: `test_lost_uncertified_segment.py`.
 
 **Test.** `test_recovery_without_a_segment.py`, which was an expected failure. It also waits until the catalog covers the segment, and allows 40 s instead of 10 s, since every source must first fail twice. It fails without the fix.
+It failed about once in 30 runs while it only counted two saved catalogs, which need not cover the segment. It waits for the certified index.

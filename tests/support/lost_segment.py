@@ -3,7 +3,13 @@
 import shutil
 
 from support.governance import sign_proposal
-from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
+from support.history import (
+    SMALL_HISTORY,
+    format_directories_option,
+    get_history_metric,
+    submit_history,
+    wait_until_evicted,
+)
 from support.programs import wait_until
 from support.recovery import finish_recovery, prepare_recovery
 
@@ -13,13 +19,13 @@ NAMES = ["r3", "r4", "r5"]
 def start_archived_ledger(start_cluster, archives):
     """Returns a stopped cluster, whose first entries are only in the archives."""
     cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
-    # The second catalog covers at least two segments.
     for catalog_count in (1, 2):
         submit_history(cluster.connect_client("bank01"), f"old{catalog_count}", batch_count=10)
         wait_until(
             lambda: cluster.get_metric("r0", "lemark_events_total", event="catalog_saved") >= catalog_count,
             "r0 has saved a certified catalog",
         )
+    wait_until(lambda: get_history_metric(cluster, "r0", "certified_index") > 200, "it covers entry 100")
     wait_until_evicted(cluster)
     disk = cluster.directory / "data/r0"
     wait_until(lambda: min(int(path.stem) for path in disk.glob("log/*.log")) > 400, "it is trimmed")
