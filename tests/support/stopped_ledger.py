@@ -28,6 +28,8 @@ class StoppedLedger:
             cluster.run_command("balance", "--account", "bank02", "--currency", "EUR", "--replica", name)
             if archives:
                 self.wait_until_archived(name, is_evicting=settings["history.local_retention_bytes"] == 0)
+        if archive_count > 1:
+            wait_until(lambda: get_history_metric(cluster, "r0", "certified_index") > 200, "r0 has a catalog")
         cluster.stop_all()
         self.paths = {path.name: path for path in archives}
         self.paths |= {name: cluster.directory / "data" / name for name in names}
