@@ -22,6 +22,12 @@ Tests: `test_original_that_follows_its_changed_resend_pays_only_as_a_new_payment
 A third followed its resend in one file, where the resend had not settled yet. An equal original is sent under an earlier resend's unused reference, and a changed one in its file gets AM05:
 `test_original_that_follows_its_flagged_resend_in_one_file_pays_once`.
 
+**Bugs of that fix,** from another tester (a model). A host that held an expired resend gave up the original's reference for the resend's unused one, while another host paid the same file under the first.
+So an unused reference counts only within the file that sends it: `test_file_on_two_hosts_pays_once_although_one_has_an_unused_resend`. Two new payments of one file were both taken for one resend's original,
+so a resend has one: `test_flagged_resend_has_one_original_in_a_file`. And the flagged search skipped every recorded UUID, although a record can describe another payment than its entry. It compares their payloads:
+`test_flagged_resend_finds_a_corrected_payment_under_a_recorded_uetr`.
+A resend that got DT01 for its `XpryDtTm` lacked its alias entry: `test_uetr_of_a_resend_with_an_early_expiry_does_not_pay`. All four tests fail without their fixes.
+
 ## The flagged rerun that gets AM05 is no bug
 
 The ledger's input is: message `M` with the UETR X, interrupted before its payment; an unflagged `N` with a new UETR and the same identifiers, amount and creditor, which settles; `M` again, flagged.

@@ -99,3 +99,11 @@ The same reader read the changed and removed lines of others' commits. That read
 | `origin_scenarios.cc`, `reference_scenarios.cc`, `slow_link_scenarios.cc`, the files of `upgrade` | Additions, and a new field |
 | `simulation/coverage.cc` | As strict: it exempts a new step, which only a recovery takes |
 | `support/altered_history.py`, `clock_steps.py`, `lost_segment.py`, `s3_mock.py` | As strict: new options with the old defaults, and split helpers |
+
+## Preconditions that have no second reader yet
+
+| Test | Change |
+|---|---|
+| `StoppedLedger`, `start_archived_ledger` | They wait for a certified catalog that covers the damaged segment, which their assertions assumed |
+| `test_a_parent_directory_stands_for_every_source_in_it` | The flipped byte can be one of a leader's signature. The audit then reports that signature instead of the object's name, and the test accepts either |
+| `test_an_attack_on_frames_is_attempted_although_blocks_are_shared[deny_certified_branch]` | It does not force relays. By the logs of its one failure, two majorities had committed different logs, which is the known fork of seven voters; a relay as the cause is inferred |

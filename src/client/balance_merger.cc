@@ -10,7 +10,7 @@ void BalanceMerger::read_balance(BalanceQuery query, Callback<BalanceAnswer> cal
   }
   const bool is_committed = query.min_commit_index <= connections_.get_context().get_commit_index();
   Key key{std::move(query.account), std::move(query.currency), is_committed ? 0 : query.min_commit_index};
-  Call call{std::move(callback), Clock::now() + connections_.get_options().timeout};
+  Call call{std::move(callback), Clock::now() + connections_.get_options().timeout, query.min_commit_index};
   connections_.get_executor().post_task([this, key = std::move(key), call = std::move(call)] {
     const auto [entry, is_new] = waiting_calls_.try_emplace(key);
     entry->second.push_back(call);
@@ -26,21 +26,24 @@ void BalanceMerger::start_read(const Key& key) {
   }
   const auto calls = std::make_shared<std::vector<Call>>(std::exchange(entry->second, {}));
   const auto& [account, currency, min_commit_index] = key;
+  // After an outage the oldest call is about to expire, and each read would have only its time left.
+  const TimePoint deadline =
+      std::clamp(Clock::now() + connections_.get_options().timeout / 2, calls->front().deadline,
+                 std::max(calls->front().deadline, calls->back().deadline));
   reader_.read_balance(
       {account, currency, min_commit_index}, no_replica,
-      [this, key, calls](const Result<BalanceAnswer>& result) {
-        finish_read(key, std::move(*calls), result);
+      [this, key, calls, deadline](const Result<BalanceAnswer>& result) {
+        finish_read(key, std::move(*calls), deadline, result);
       },
-      calls->front().deadline);
+      deadline);
 }
 
-void BalanceMerger::finish_read(const Key& key, std::vector<Call> calls,
+void BalanceMerger::finish_read(const Key& key, std::vector<Call> calls, TimePoint read_deadline,
                                 const Result<BalanceAnswer>& result) {
   const auto* error = std::get_if<Error>(&result);
   auto end = calls.end();
-  // The read had the earliest deadline of its calls.
   if (error != nullptr && error->get_code() == ErrorCode::unavailable && !connections_.is_closed()) {
-    const TimePoint deadline = calls.front().deadline + max_read_backoff;
+    const TimePoint deadline = read_deadline + max_read_backoff;
     end = std::ranges::find_if(calls, [deadline](const Call& call) { return call.deadline > deadline; });
   }
   std::vector<Call>& waiting_calls = waiting_calls_.at(key);
@@ -48,7 +51,15 @@ void BalanceMerger::finish_read(const Key& key, std::vector<Call> calls,
   calls.erase(end, calls.end());
   call_count_ -= calls.size();
   start_read(key);
-  for (const Call& call : calls) call.callback(result);
+  for (const Call& call : calls) {
+    // A disaster recovery has revoked an index that the client had seen, so a replica must refuse it.
+    if (error == nullptr && std::get<BalanceAnswer>(result).commit_index < call.min_commit_index) {
+      reader_.read_balance({std::get<0>(key), std::get<1>(key), call.min_commit_index}, no_replica,
+                           call.callback);
+    } else {
+      call.callback(result);
+    }
+  }
 }
 
 }  // namespace lemark

@@ -18,12 +18,14 @@ class BalanceMerger {
   struct Call {
     Callback<BalanceAnswer> callback;
     TimePoint deadline;
+    LogIndex min_commit_index = 0;
   };
   // The account, the currency, and a min_commit_index that the client has not seen committed, or 0.
   using Key = std::tuple<std::string, std::string, LogIndex>;
 
   void start_read(const Key& key);
-  void finish_read(const Key& key, std::vector<Call> calls, const Result<BalanceAnswer>& result);
+  void finish_read(const Key& key, std::vector<Call> calls, TimePoint read_deadline,
+                   const Result<BalanceAnswer>& result);
 
   Connections& connections_;
   Reader& reader_;

@@ -28,6 +28,7 @@ std::optional<PruningPermit> verify_pruning_permit(ByteView signed_permit,
 
 // Returns no bytes if `trace_directory` has no readable permit.
 Bytes load_pruning_permit(const std::filesystem::path& trace_directory);
+// Keeps a stored permit with a higher file_number, which a restored validator would otherwise lower.
 void save_pruning_permit(const std::filesystem::path& trace_directory, ByteView signed_permit);
 
 }  // namespace lemark

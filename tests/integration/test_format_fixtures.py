@@ -23,7 +23,7 @@ from support.programs import (
 )
 
 
-@pytest.fixture(params=["v1", "v2"])
+@pytest.fixture(params=["v1", "v2", "v3"])
 def stored(request, tmp_path):
     """A copy of the fixture, as a stopped cluster."""
     return Cluster(shutil.copytree(SOURCE_DIRECTORY / "tests/fixtures" / request.param, tmp_path / "stored"))

@@ -1,6 +1,7 @@
 """Resends that the markers of their own MsgId do not link to their originals."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import pytest
@@ -260,4 +261,54 @@ def test_original_that_follows_its_flagged_resend_in_one_file_pays_once(sender, 
         for message_id, header, text in (("N", POSSIBLE_DUPLICATE, "Invoice"), ("M", "", original_text))
     ]
     assert sorted(list_codes(sender.send_text("".join(messages)))) == ["ACSC", expected_code]
+    assert sender.get_paid_minor() == 100
+
+
+def format_dated_payment(sender, message_id, header="", age=timedelta(), uetr=None, **options):
+    transaction = sender.format_transaction(uetr or generate_uetr(), "T", **options)
+    return format_message(message_id, [transaction], header, created_at=get_current_time() - age)
+
+
+def test_flagged_resend_finds_a_corrected_payment_under_a_recorded_uetr(sender, cluster):
+    uetr = generate_uetr()
+    expired_message = format_dated_payment(sender, "M", age=timedelta(days=30), uetr=uetr)
+    assert list_codes(sender.send_text(expired_message)) == ["DT01"]
+    payload = format_dated_payment(sender, "M2", uetr=uetr, amount="2").encode()
+    client = cluster.connect_client("bank01")
+    client.submit_transfer(Transfer(uetr, "bank01", "bank02", 200, "EUR", payload=payload))
+    statuses = sender.send_text(format_dated_payment(sender, "N", POSSIBLE_DUPLICATE, amount="2"))
+    assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC replay"], 200)
+
+
+def test_file_on_two_hosts_pays_once_although_one_has_an_unused_resend(sender, cluster, tmp_path):
+    other_sender = MessageSender(create_other_host(cluster), tmp_path)
+    client = cluster.connect_client("bank01")
+    resend = format_dated_payment(sender, "N", POSSIBLE_DUPLICATE, timedelta(days=30))
+    assert list_codes(sender.send_text(resend)) == ["DT01"]
+    entry_count = len(read_entries(client))
+    # The postdated CreDtTm keeps both payments in flight.
+    original = format_dated_payment(sender, "M", age=timedelta(seconds=-9))
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(other_sender.send_text, original)
+        wait_until(lambda: len(read_entries(client)) > entry_count, "the marker of M has committed")
+        statuses = sender.send_text(original) + future.result()
+    assert sender.get_paid_minor() == 100, statuses
+
+
+def test_flagged_resend_has_one_original_in_a_file(sender):
+    headers = {"N": POSSIBLE_DUPLICATE, "M1": "", "M2": ""}
+    sender.send_text("".join(format_dated_payment(sender, *item) for item in headers.items()))
+    assert sender.get_paid_minor() == 200
+
+
+def test_uetr_of_a_resend_with_an_early_expiry_does_not_pay(sender, cluster, tmp_path):
+    apply_change(cluster, "--duplicate-window", 10 * 86400)
+    uetrs = [generate_uetr(), generate_uetr()]
+    expiry = f"<XpryDtTm>{(get_current_time() + timedelta(days=7)).isoformat()}</XpryDtTm>"
+    for uetr in uetrs:
+        text = format_dated_payment(sender, "M", uetr=uetr).replace("<NbOfTxs>", expiry + "<NbOfTxs>")
+        assert list_codes(sender.send_text(text)) == ["DT01"]
+    other_sender = MessageSender(create_other_host(cluster), tmp_path)
+    other_sender.send_text(format_dated_payment(sender, "O", uetr=uetrs[1]))
+    sender.send_text(format_dated_payment(sender, "M", uetr=uetrs[0]))
     assert sender.get_paid_minor() == 100

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 
+from support.known_issues import is_true_within
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark_json, wait_until
 from support.traces import fetch_final_status, fetch_status, list_charges, list_segments, run_validator
 
@@ -140,3 +141,22 @@ def test_violation_stops_pruning_and_outlasts_the_loss_of_the_checkpoint(start_c
     with run_validator(cluster, tmp_path / "new_state"):
         wait_until(lambda: None in dict(list_charges(fetch_status(cluster))), "the permit shows a violation")
         assert "r0" not in dict(list_charges(fetch_status(cluster)))
+
+
+def test_restored_validator_with_a_violation_does_not_lower_a_permit(start_cluster, tmp_path):
+    cluster, backup_directory = prune_after_backup(start_cluster, tmp_path)
+    cluster.stop_replica("r0")
+    for _ in range(2):
+        cluster.stop_replica("r1")
+        cluster.start_replica("r1")
+    list_segments(cluster.directory / "traces/r1")[-2].unlink()
+    permit_path = cluster.directory / "traces/r2/pruning-permit"
+    old_permit = permit_path.read_bytes() if permit_path.exists() else None
+    with run_validator(cluster, backup_directory, "--checkpoint-interval", "3"):
+        wait_until(lambda: fetch_status(cluster)["violations"], "r1 is charged")
+        wait_until(
+            lambda: permit_path.exists() and permit_path.read_bytes() != old_permit,
+            "the validator has saved a checkpoint with the violation",
+        )
+        cluster.start_replica("r0")
+        assert not is_true_within(3, lambda: "r0" in dict(list_charges(fetch_status(cluster))))

@@ -18,6 +18,7 @@ class LimitedLink:
 
     def __init__(self, bytes_per_second=math.inf):
         self.bytes_per_second = bytes_per_second
+        self.delay_seconds = 0  # Before each chunk, in both directions.
         self._idle_time = 0
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
@@ -75,6 +76,8 @@ class LimitedLink:
                     start_time = max(self._idle_time, now - MAX_BURST_SECONDS)
                     self._idle_time = start_time + len(data) / self.bytes_per_second
                     await asyncio.sleep(self._idle_time - now)
+                if self.delay_seconds:
+                    await asyncio.sleep(self.delay_seconds)
                 writer.write(data)
                 await writer.drain()
         finally:

@@ -79,7 +79,7 @@ std::optional<Binding> parse_alias_entry(const SignedTransfer& entry,
 std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& resend,
                                                   const InstructionAnswer& answer) {
   const bool is_settled = answer.receipt && answer.receipt->get_transfer().result.outcome == Outcome::settled;
-  bool is_expired = answer.is_expired;
+  bool is_expired = !answer.receipt && answer.reason_code == "DT01";
   if (!answer.receipt && !is_expired && answer.reason_code != "AM05") return std::nullopt;
   TransferRequest alias = resend.transfer;
   const PaymentIdentity identity = compute_payment_identity(alias);

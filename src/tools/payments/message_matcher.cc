@@ -182,6 +182,7 @@ void MessageMatcher::visit_replacements(
 }
 
 void MessageMatcher::bind_transactions() {
+  originals_by_resend_.clear();
   if (std::exchange(has_bindings_, true)) {
     connection_.execute_sql(
         "UPDATE staged SET ledger_reference = NULL, is_certain = 0, is_shared = 0, may_execute = 1, "
@@ -397,6 +398,13 @@ bool MessageMatcher::claim_reference(std::string_view ledger_reference, int64_t 
   return connection_.get_change_count() > 0;
 }
 
+bool MessageMatcher::claim_earlier_resend(const std::string& resend_reference, int64_t file_index) {
+  const std::string reference =
+      connection_.execute_sql("SELECT ledger_reference FROM staged WHERE file_index = ?", file_index)
+          .get_string(0);
+  return originals_by_resend_.try_emplace(resend_reference, reference).first->second == reference;
+}
+
 void MessageMatcher::match_references(Message& message) {
   bool has_binding = false;
   for (SqliteRows rows = connection_.execute_sql(
@@ -444,10 +452,9 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
   const bool is_settled_scope = scope == Scope::settled || scope == Scope::other_release || is_resend_scope;
   if (is_resend_scope) {
     const bool is_after_recovery = scope == Scope::resends_after_recovery;
-    // A changed resend without an entry counts only if this file sends it.
-    const std::string_view unused_condition = is_after_recovery       ? "0"
-                                              : rule.has_equal_values ? "1"
-                                                                      : "is_of_file";
+    // A resend without an entry counts only if this file sends it. Otherwise another host, which has not seen
+    // it, could pay under the reference that this one gives up.
+    const std::string_view unused_condition = is_after_recovery ? "0" : "is_of_file";
     // A payment without a marker can have been unflagged.
     scope_condition = fmt::format(
         "(is_settled OR EXISTS(SELECT 1 FROM unused_resends WHERE reference = payments.reference AND {})) "
@@ -549,6 +556,7 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
     while (candidate.has_row() && is_claimed()) candidate.read_next_row();
     if (!candidate.has_row() && (rule.has_equal_values || last_match.empty())) continue;
     if (candidate.has_row()) last_match = candidate.get_string(0);
+    if (scope == Scope::earlier_resends && !claim_earlier_resend(last_match, rows.get_integer(0))) continue;
     const PaymentIdentity original = candidate.has_row() ? read_identity(candidate, 1) : PaymentIdentity{};
     const bool is_certain = is_same_payment(identity, original);
     const bool is_shared = !claim_reference(

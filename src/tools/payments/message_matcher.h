@@ -41,8 +41,7 @@ class MessageMatcher {
   // Returns the recorded payments that can be earlier resends of the bound transactions, settled or not.
   Payments list_earlier_resends(bool has_revocable_origin);
   // Makes each later bind_transactions compare the unflagged transactions with earlier resends.
-  // Those of `unused_references` have no entry yet, and count only if the file has them or a transaction that
-  // is certainly theirs.
+  // Those of `unused_references` have no entry yet, and count only if the file has them.
   void include_earlier_resends(const std::vector<std::string>& unused_references);
   // `possible_resends` are the file's flagged or recorded messages. `of_originals` are the messages in
   // which the ledger references of its transactions were new.
@@ -84,6 +83,8 @@ class MessageMatcher {
 
   Message read_message(int64_t first_index);
   void bind_message(Message message);
+  // A resend has one original, so it returns false for the transactions of any other ledger reference.
+  bool claim_earlier_resend(const std::string& resend_reference, int64_t file_index);
   void match_references(Message& message);
   void apply_rule(Message& message, const Rule& rule, Scope scope);
   // Marks the transactions whose ledger reference is provisional, and sets `unmatched_count` to their number.
@@ -99,6 +100,7 @@ class MessageMatcher {
   MessageLog& log_;
   int64_t staged_count_ = 0;
   bool has_bindings_ = false;
+  std::map<std::string, std::string> originals_by_resend_;  // Of the current bind_transactions.
   bool includes_earlier_resends_ = false;
   int64_t last_earlier_record_id_ = 0;  // The last row of `payments` that precedes bind_transactions.
 };

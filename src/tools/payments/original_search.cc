@@ -304,9 +304,11 @@ OriginalSearch::Account OriginalSearch::read_account(const TransferRequest& tran
     const TransferPage page = client_.read_transfers(query);
     for (const Receipt& receipt : page.receipts) {
       const TransferFields fields = receipt.get_transfer().fields;
-      // A UUID has one entry, which list_recorded_originals finds through its record.
+      // A UUID has one entry, which list_recorded_originals finds through a record with its payload.
       if (fields.debtor_account != query.account ||
-          (is_uuid(fields.reference) && sent_messages_.has_confirmed_payment(connection_, fields.reference)))
+          (is_uuid(fields.reference) && sent_messages_.has_confirmed_payment(connection_, fields.reference) &&
+           sent_messages_.has_payload(connection_, fields.reference,
+                                      compute_payload_key(fields.payload_digest))))
         continue;
       account.unread_indexes[compute_candidate_key(*configuration_, fields)].push_back(receipt.get_index());
     }

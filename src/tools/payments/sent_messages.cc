@@ -31,7 +31,8 @@ constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS payments(reference_key INTEGER, reference BLOB, created_at INTEGER,
       value_key INTEGER, transaction_id_key INTEGER, date_key INTEGER, instruction_key INTEGER,
       message_key INTEGER, is_settled INTEGER, is_unflagged INTEGER, creditor_key INTEGER,
-      is_imported INTEGER, is_origin INTEGER, is_foreign INTEGER, marker_index INTEGER);
+      is_imported INTEGER, is_origin INTEGER, is_foreign INTEGER, marker_index INTEGER,
+      payload_key INTEGER);
   CREATE INDEX IF NOT EXISTS settled_payments ON payments(reference_key) WHERE is_settled;
   CREATE INDEX IF NOT EXISTS flagged_origins ON payments(marker_index) WHERE marker_index > 0;
   CREATE INDEX IF NOT EXISTS possible_resends ON payments(transaction_id_key)
@@ -243,6 +244,14 @@ bool SentMessages::has_confirmed_payment(SqliteConnection& connection, std::stri
       .has_row();
 }
 
+bool SentMessages::has_payload(SqliteConnection& connection, std::string_view reference,
+                               int64_t payload_key) const {
+  return connection
+      .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND (is_settled OR payload_key = ?)",
+                   compute_stable_key(member_, reference), payload_key)
+      .has_row();
+}
+
 bool SentMessages::is_provisional(SqliteConnection& connection, std::string_view reference) const {
   return !connection
               .execute_sql(
@@ -254,12 +263,12 @@ bool SentMessages::is_provisional(SqliteConnection& connection, std::string_view
 bool SentMessages::insert_payment(SqliteConnection& connection, std::string_view reference,
                                   const PaymentIdentity& identity, bool is_imported,
                                   const PaymentRecord& record, bool is_foreign) const {
-  connection.execute_sql("INSERT OR IGNORE INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?, ?, 0)",
-                         compute_stable_key(member_, reference), reference,
-                         static_cast<int64_t>(record.created_at), identity.value_key,
-                         identity.transaction_id_key, identity.date_key, identity.instruction_key,
-                         identity.message_key, record.is_unflagged, identity.creditor_key, is_imported,
-                         record.is_origin, is_foreign);
+  connection.execute_sql(
+      "INSERT OR IGNORE INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?, ?, 0, ?)",
+      compute_stable_key(member_, reference), reference, static_cast<int64_t>(record.created_at),
+      identity.value_key, identity.transaction_id_key, identity.date_key, identity.instruction_key,
+      identity.message_key, record.is_unflagged, identity.creditor_key, is_imported, record.is_origin,
+      is_foreign, record.payload_key);
   if (connection.get_change_count() == 0) return false;
   if (identity.message_key != 0) {
     connection.execute_sql(
