@@ -100,10 +100,46 @@ The same reader read the changed and removed lines of others' commits. That read
 | `simulation/coverage.cc` | As strict: it exempts a new step, which only a recovery takes |
 | `support/altered_history.py`, `clock_steps.py`, `lost_segment.py`, `s3_mock.py` | As strict: new options with the old defaults, and split helpers |
 
-## Preconditions that have no second reader yet
+## A further reading
 
-| Test | Change |
+Another independent tester (a model) read the changes through b084140, and ran nothing.
+
+| Test | Verdict |
 |---|---|
-| `StoppedLedger`, `start_archived_ledger` | They wait for a certified catalog that covers the damaged segment, which their assertions assumed |
-| `test_a_parent_directory_stands_for_every_source_in_it` | The flipped byte can be one of a leader's signature. The audit then reports that signature instead of the object's name, and the test accepts either |
-| `test_an_attack_on_frames_is_attempted_although_blocks_are_shared[deny_certified_branch]` | It does not force relays. By the logs of its one failure, two majorities had committed different logs, which is the known fork of seven voters; a relay as the cause is inferred |
+| Scope: c1470e7 to b084140f | An independent reader (a model) who wrote none of these changes read them, and ran nothing. The proposed forms are untested. Files with a verdict up to 3399829 and no later change were not read again |
+| `test_an_attack_on_frames_is_attempted_although_blocks_are_shared[deny_certified_branch]` | **Weaker.** After a failure that showed a fork, its workload lost the forced relays, so this attack is no longer checked with them. The relay as the cause is unconfirmed: `send_branches` already clears the relay in heartbeats. Strict form: restore `max_direct_bytes_per_second = 0` for this attack, with `replicas=8` and r7 among the correct replicas, since one key holder cannot fork eight voters |
+| `src/execution_model` (8a399f5e; db1ba54c does not change it) | **Weaker.** The audit's model and the simulator's P7 accept AM05 for any reference until the horizon passes the original's ledger time. They no longer find a false AM05 for an unchecked, backdated reference in that interval, also in format versions 1 and 2. They do not require the new retention of a checked reference either. `RetainsACheckedReferenceFromItsLedgerTime` checks both cases for one input. The check against a second execution within the window of `created_at` is unchanged. Strict form: pass `is_checked` from the frame's batch into `ReferenceUse`, and require retention until `max(created_at, ledger_time)` if it is set, and until `created_at` otherwise. A smaller step is to set `ledger_time` only from format version 3 on |
+| `test_a_parent_directory_stands_for_every_source_in_it` | **Weaker.** Any message about a replica's signature passes, so the audit need not name the damaged object. Strict form: flip a byte at an offset outside the leader's signature, and restore `path.name in messages`. That a damaged signature is reported without the object's name deserves a fix or an expected failure |
+| `lagging_replica_adopts_only_a_certified_catalog` | **Weaker.** The assertions are the same, but the catalog now always arrives first. Its adoption after the snapshot, during a backfill, is no longer exercised here. Strict form: in odd seeds, hold the catalog until `snapshot_installed`, release it, and require `catalog_adopted` and at most 2 more backfilled segments |
+| `test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted` | Stricter on health, but **weaker** on uploads. A restart now follows the remount, so the process that started with the empty mount point need not resume its uploads. Two other tests check that only for a new replica and for a failing path. Strict form: before `stop_all`, wait until `archives[0]` has a file that it lacked at the remount |
+| `test_current_period_becomes_valid_after_the_removal_of_a_dead_voter` | **Weaker** in its limit: 120 s, where its expected failure had 15 s. Strict form: restore 15 s |
+| `test_new_holder_of_an_id_is_not_charged_while_the_removed_one_runs` | Stricter in that the successor must be cited, but **weaker** in its observation: one load instead of 60 s, so a later charge passes. Strict form: end with the former `assert not is_true_within(60, ...)` |
+| `RejectsEditedArgumentsUnlessTheResultIsAnotherLegalRun` | **Weaker, and justified.** An edited digest of a snapshot with one attestation may pass. No other event can contradict it, so the old form was wrong. With two attestations it must still be rejected. No change is needed |
+| `tests/fault/runner.py` | Stricter: a missed request is a violation by default, and every unedited data directory and both archives are audited. The existing faults keep their seeds, rate and members. The load also lasts until each archive has a segment |
+| `tests/fault/recording_client.py` | As strict: split into methods, with the same assertion, request and timestamps |
+| `tests/fault/checks.py`, `history.py`, `test_faults.py` | Stricter: two more checks. A fixture has moved |
+| `support/fake_clock.py` | As strict: the wall clock steps as before. Only the shift of monotonic timers by libfaketime is removed, which a real step does not cause |
+| `support/rollback.py` | As strict: it skips only descriptors that were closed during the listing |
+| `support/limited_link.py` | As strict: a new delay, 0 by default |
+| `support/lost_segment.py`, `support/stopped_ledger.py` | As strict: they wait for a certified catalog, and no assertion changes. The recovery without one remains an expected failure, in `test_lost_uncertified_segment.py` |
+| `support/thread_sanitizer_suppressions.txt` | Stricter: four suppressions replace `ignore_interceptors_accesses=1` |
+| `test_hung_storage.py` | Stricter: the former case remains, and one with the default timeout is added |
+| `test_snapshots.py` | Stricter: the first receipt must be a settlement, and r2 must lead before r0 |
+| The other changes of `test_bad_replica.py` | Stricter: four attacks get the leadership back no more after their first refusal. The test of all attacks of a follower excludes only new ones |
+| `answer_scenarios.cc` | Stricter: the first read of the signed transfer must succeed |
+| `backlog_scenarios.cc` | As strict: the existing scenarios keep their durations, rates and origins. Two are added, one as an expected failure |
+| `recovery_scenarios.cc` | Stricter: r1 is confirmed, and must still be `recovering` |
+| `test_recovery_without_a_segment.py`, `test_rerun_after_branch_admission.py` | As strict: a split helper, and a wait for the leader during the setup |
+| `test_format_fixtures.py`, `test_search_from_index_skips_earlier_originals`, `test_validator_verdicts.py`, `test_reported_margin.py` | Stricter: one more case or assertion each |
+| `test_random_resends_from_several_hosts.py` | As strict: its classes moved to `support/resend_scenarios.py`, with the same seeds, draws and checks |
+| `test_used_uuids.py` | As strict: the original is an unchecked batch, so that it still leaves the window after 5 s |
+| `test_refusal_of_flagged_rerun.py` | Its expected failure required ACSC, and the test requires AM05. The old expectation was wrong, as the same input can be a resend that has paid. It also checks both balances |
+| `test_transfer_that_is_seconds_ahead_delays_no_other` | As strict: the transfer is 15 s ahead instead of 10 s, and the assertion is about order, so a transfer that waits behind it still fails |
+| The other tests that left `tests/known_issues`: the repeated UUID, the outdated checkpoint, the three resends and the edited index of a retry | As strict, or stricter: each is an ordinary test, with its former assertion or more |
+| `read_test.cc` | As strict, apart from the cost of confirmed reads: it has four replicas instead of three, and a new test keeps the case of one usable replica |
+| `trace_file_test.cc` | Stricter: a removed trace must refuse the start |
+| `model/model_checks.py` | As strict: the new rule must fire in the search `recovery` |
+| `test_traces_after_faults.py`, `test_unusable_state_directory.py`, `test_trace_pruning.py`, `test_resends_across_recovery.py`, `test_verdict_per_input.py` | As strict: additions, imports and a moved constant |
+
+Five of the weaker forms were then made strict as proposed, and pass: the attack on frames (eight voters with relays, 24 runs), the parent directory (it flips the first byte), the unmounted archive, and the two tests of the validator's history.
+Two remain weaker: the execution model's retention of checked references, and the catalog scenario's order. The audit does not name a damaged object if the damage is in a leader's signature, but it fails.

@@ -7,11 +7,24 @@
 namespace lemark {
 namespace {
 
-// If more frames are in the range, one of them is assumed to have a checked transfer.
+// If more frames in the range have a transfer's entry, one of them is assumed to be checked.
 constexpr size_t max_searched_frame_count = 4096;
+constexpr uint64_t read_entry_count = 1024;
 
-bool has_checked_entry(const Frame& frame) {
-  const std::vector<TransferResult> results = decode_results(frame.results.get_view());
+// Returns the frames with entries of `range`, in order. One read decodes a whole chunk.
+std::vector<SharedFrame> read_frame_range(const History& history, IndexRange range) {
+  std::vector<SharedFrame> frames;
+  for (LogIndex index = range.first_index; index <= range.last_index;) {
+    for (SharedFrame& frame : history.read_frames(index)) {
+      if (index > range.last_index) break;
+      index = frame->header.get_last_id().index + 1;
+      frames.push_back(std::move(frame));
+    }
+  }
+  return frames;
+}
+
+bool has_checked_entry(const Frame& frame, const std::vector<TransferResult>& results) {
   auto result = results.begin();
   for (const SharedBatch& batch : decompress_batches(frame.batches)) {
     for (auto item = batch->items.begin(); item != batch->items.end() && result != results.end();
@@ -41,12 +54,18 @@ std::optional<Timestamp> search_entries(const History& history, IndexRange entri
   size_t frame_count = 0;
   for (LogIndex index = find_last_index_through(history, entries, range.max_time);
        index >= entries.first_index;) {
-    const SharedFrame frame = history.read_frames(index).front();
-    if (frame->header.ledger_time < range.min_time) break;
-    if (has_checked_entry(*frame)) return frame->header.ledger_time;
-    if (!latest_time) latest_time = frame->header.ledger_time;
-    if (++frame_count > max_searched_frame_count) return latest_time;
-    index = frame->header.first_index - 1;
+    const LogIndex first_index = index - std::min(index - entries.first_index, read_entry_count - 1);
+    std::vector<SharedFrame> frames = read_frame_range(history, {first_index, index});
+    for (; !frames.empty(); frames.pop_back()) {
+      const Frame& frame = *frames.back();
+      if (frame.header.ledger_time < range.min_time) return std::nullopt;
+      index = frame.header.first_index - 1;
+      const std::vector<TransferResult> results = decode_results(frame.results.get_view());
+      if (std::ranges::count(results, Disposition::appended, &TransferResult::disposition) == 0) continue;
+      if (has_checked_entry(frame, results)) return frame.header.ledger_time;
+      if (!latest_time) latest_time = frame.header.ledger_time;
+      if (++frame_count > max_searched_frame_count) return latest_time;
+    }
   }
   return std::nullopt;
 }

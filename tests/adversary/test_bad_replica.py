@@ -205,11 +205,9 @@ def test_the_ledger_resumes_when_the_replica_that_was_down_during_a_split_return
     "attack", ["flood_uncommitted_frames", "extend_relayed_tail", "deny_certified_branch"]
 )
 def test_an_attack_on_frames_is_attempted_although_blocks_are_shared(start_cluster, attack):
-    settings = {"min_sharing_bytes_per_second": 0}
-    # A relay can pass one forged log on to a third peer, which makes it a fork of two majorities.
-    if attack != "deny_certified_branch":
-        settings["max_direct_bytes_per_second"] = 0
-    cluster = start_cluster(replicas=7, settings=settings)
+    settings = {"min_sharing_bytes_per_second": 0, "max_direct_bytes_per_second": 0}
+    # If three peers get one forged log, one key can fork seven voters, but not eight.
+    cluster = start_cluster(replicas=8 if attack == "deny_certified_branch" else 7, settings=settings)
     with replace_by_adversary(cluster, [attack]), Load(cluster) as load:
 
         def is_attempted():

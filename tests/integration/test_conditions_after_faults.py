@@ -69,3 +69,28 @@ def test_backfill_from_one_peer_accepts_a_check_time_in_the_future(start_cluster
     cluster.start_replica("r1")
     cluster.wait_until_healthy()
     assert get_history_metric(cluster, "r1", "missing_entries") == 0
+
+
+def test_frames_without_a_transfer_do_not_prevent_a_reset(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=1, settings=SMALL_HISTORY)
+    clock, client = FakeClock(tmp_path / "offset", "+0"), cluster.connect_client("bank01")
+
+    def advance_ledger_time(*day_counts):
+        """Ledger time follows only steps below half the window."""
+        for day_count in day_counts:
+            cluster.stop_replica("r0")
+            clock.set_offset(f"+{day_count}d")
+            clock.start_replica(cluster, "r0")
+            cluster.stopped_names.discard("r0")
+            cluster.wait_for_leader()
+            client.submit_transfer(create_payment(f"old{day_count}", get_current_time() - timedelta(days=9)))
+
+    assert client.submit_transfer(create_payment("first", get_current_time())).is_settled
+    advance_ledger_time(1, 3, 5, 7)
+    for index in range(4200):
+        assert client.submit_transfer(create_payment(f"expired{index}", get_current_time())).receipt is None
+    advance_ledger_time(9, 11, 13)
+    clock.set_offset("+0")
+    reset_time = get_current_time() + timedelta(minutes=10)
+    path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
+    cluster.run_command("governance", "submit", path)

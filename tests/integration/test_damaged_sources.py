@@ -1,7 +1,6 @@
 """`lemark audit` and `recovery prepare` on disks and archives with damaged or missing files."""
 
 import os
-import re
 import shutil
 from pathlib import Path
 
@@ -289,10 +288,8 @@ def test_a_parent_directory_stands_for_every_source_in_it(retained, tmp_path, ar
 
     assert retained.prepare_recovery(tmp_path, [parent]).resume_index == end_index
     [path] = list_segment_objects(archive, -1, "frames")
-    flip_byte(path)
-    messages = list_messages(retained.run_audit(parent)["problems"])
-    # A byte of a leader's signature ends the audit before it compares the object's digest.
-    assert path.name in messages or re.search(r"the signature of r\d does not verify", messages)
+    flip_byte(path, 0)
+    assert path.name in list_messages(retained.run_audit(parent)["problems"])
 
 
 def test_a_data_directory_without_its_log_is_not_skipped(retained, tmp_path):

@@ -312,3 +312,12 @@ def test_uetr_of_a_resend_with_an_early_expiry_does_not_pay(sender, cluster, tmp
     other_sender.send_text(format_dated_payment(sender, "O", uetr=uetrs[1]))
     sender.send_text(format_dated_payment(sender, "M", uetr=uetrs[0]))
     assert sender.get_paid_minor() == 100
+
+
+def test_copy_of_an_expired_resend_does_not_refuse_its_original(sender):
+    uetr, options = generate_uetr(), {"text": "Repaired invoice"}
+    resend = format_dated_payment(sender, "N", POSSIBLE_DUPLICATE, timedelta(days=30), uetr, **options)
+    sender.send_text(resend)
+    copy = format_dated_payment(sender, "N", DUPLICATE, uetr=uetr, **options)
+    sender.send_text(copy + format_dated_payment(sender, "M"))
+    assert sender.get_paid_minor() == 100

@@ -133,8 +133,10 @@ def test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted(
     assert get_history_metric(cluster, "r0", "evicted_segments") == evicted_count
     assert not read_files(archives[0]) and not read_files(archives[1])
 
+    object_count = len(list(volumes[0].glob("0*/*.frames")))
     volumes[0].rename(archives[0])
     cluster.wait_until_healthy()
+    wait_until(lambda: len(list(archives[0].glob("0*/*.frames"))) > object_count, "the uploads resume")
     cluster.stop_all()
     cluster.start_all()
     adopt_command = [

@@ -6,7 +6,7 @@ import subprocess
 from support.change_submitter import ChangeSubmitter
 from support.governance import apply_change, generate_replica_key
 from support.known_issues import is_true_within
-from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, reserve_ports, run_lemark_json, wait_until
+from support.programs import BIN_DIRECTORY, reserve_ports, run_lemark_json, wait_until
 from support.recovery import create_replica
 from support.traces import fetch_final_status, fetch_status, run_load, run_validator
 
@@ -41,7 +41,7 @@ def test_current_period_becomes_valid_after_the_removal_of_a_dead_voter(start_cl
         run_load(cluster)
         cluster.kill_replicas("r1")
         apply_change(cluster, "--remove-replica", "r1", "--allow-site-majority")
-        assert is_true_within(TIMEOUT_SECONDS, is_period_valid), fetch_status(cluster)["current_period"]
+        assert is_true_within(15, is_period_valid), fetch_status(cluster)["current_period"]
 
 
 def test_new_holder_of_an_id_is_not_charged_while_the_removed_one_runs(start_cluster, tmp_path):
@@ -67,7 +67,7 @@ def test_new_holder_of_an_id_is_not_charged_while_the_removed_one_runs(start_clu
                 try:
                     assert wait_until(has_judged_citation, "the successor is cited")["violations"] == []
                     run_load(cluster)
-                    assert fetch_status(cluster)["violations"] == []
+                    assert not is_true_within(60, lambda: fetch_status(cluster)["violations"])
                 finally:
                     successor.terminate()
 

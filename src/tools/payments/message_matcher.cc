@@ -260,7 +260,8 @@ void MessageMatcher::include_earlier_resends(const std::vector<std::string>& unu
   for (const std::string& reference : unused_references)
     connection_.execute_sql("INSERT OR IGNORE INTO unused_resends VALUES(?, 0)", reference);
   connection_.execute_sql(
-      "UPDATE unused_resends SET is_of_file = 1 WHERE reference IN (SELECT ledger_reference FROM staged)");
+      "UPDATE unused_resends SET is_of_file = 1 WHERE reference IN (SELECT ledger_reference FROM staged "
+      "WHERE created_at != 0)");
 }
 
 MessageMatcher::Message MessageMatcher::read_message(int64_t first_index) {

@@ -1,0 +1,13 @@
+# Frames without a transfer prevented a reset of ledger time
+
+**Found by** an independent tester (a model) of the search for checked entries before a reset, whose regression it was.
+
+**Symptom.** While ledger time is far ahead, each submission expires and commits one frame. After 2,000 of them a reset timed out, so payments stayed stopped.
+
+**Cause.** The search went backwards, and decoded a whole chunk for each frame. Beyond 4,096 frames it also assumed a checked entry, although none of them had a transfer.
+
+**Fix.** It reads 1,024 entries at a time, and counts only frames with a transfer's entry.
+
+**What remains.** The search is still linear in the frames that have left the window, and each retry of the proposal starts another. Millions of them were not tried.
+
+**Test.** `test_frames_without_a_transfer_do_not_prevent_a_reset`, which fails without the fix.
