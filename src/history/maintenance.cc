@@ -10,8 +10,8 @@ namespace {
 constexpr uint64_t table_share_divisor = 8;
 // A backlog of uploads fills the disk, so it defers a refill. This limit keeps the refill from starving.
 constexpr uint64_t max_deferred_refill_step_count = 64;
-// After an upgrade each step also reads old segments, and several new ones are sealed meanwhile. A higher
-// limit would delay the tables while slow archives have a backlog.
+// After an upgrade each step also reads old segments, and several new ones are sealed meanwhile. At other
+// times, several uploads per step would delay the tables and the certification while archives are slow.
 constexpr size_t max_step_upload_count = 8;
 
 void merge_step(const std::function<ArchiverStep()>& run_step, ArchiverStep& total) {
@@ -63,11 +63,12 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
     total.error = describe_failure([&] { total.has_progressed = reference_tree_.build_next_table(); });
   }
   merge_step([&] { return ArchiverStep{.has_progressed = history_.index_references(!is_disk_low)}; }, total);
-  const bool has_indexed = total.has_progressed;
+  // An upgrade also starts a refill, which ends last.
+  const bool is_reading_old_segments = total.has_progressed && get_refill_count() > 0;
   total.add_step({.error = describe_failure([&] { registry_.record_configured_locations(); })});
   ArchiverStep upload_step;
   merge_step([&] { return table_archiver_.run_step(is_disk_low); }, upload_step);
-  for (size_t count = 0; count < (has_indexed ? max_step_upload_count : 1); ++count) {
+  for (size_t count = 0; count < (is_reading_old_segments ? max_step_upload_count : 1); ++count) {
     ArchiverStep step;
     merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, step);
     upload_step.add_step(step);

@@ -350,9 +350,16 @@ TEST_F(ArchiveChangeTest, UploadsPrecedeTheRefill) {
 
 TEST_F(ArchiveChangeTest, StepThatIndexesSegmentsAlsoUploadsTheBacklog) {
   configure_archives({0, 1});
+  replica_.history->seal_segment();
+  run_maintenance();
+  replica_.registry->adopt_archive(*archives_[1]);
+  HistoryMaintenance maintenance(*replica_.history, *replica_.registry, 0, 0);
+  replica_.history->seal_segment();
+  maintenance.run_step(false);
+  ASSERT_GT(maintenance.get_refill_count(), 0);
   replica_.seal_segments();
-  ASSERT_GT(replica_.get_totals().unarchived_count, 2);
-  HistoryMaintenance(*replica_.history, *replica_.registry, 0, 0).run_step(false);
+  ASSERT_GT(replica_.get_totals().unarchived_count, 1);
+  maintenance.run_step(false);
   EXPECT_EQ(replica_.get_totals().unarchived_count, 0);
 }
 
