@@ -118,7 +118,212 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [changed-tests](changed-tests.md) | Independent checks of the tests that fixes have changed |
 | [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 
-## Bugs of release 1.1.0
+## Bugs
 
-Each file named `bug-*.md` records one bug: who found it, how it showed, its cause, the fix with the attempts that failed, its cost, and its test.
+Each entry records one bug of release 1.1.0, or of a later fix: who found it, how it showed, its cause, the fix with the attempts that failed, its cost, and its test.
 [cost-of-version-3](cost-of-version-3.md) times the fixes together.
+
+### Storage, rollbacks and upgrades
+
+| Entry | Bug |
+|---|---|
+| [bad-snapshot-discards-log](bug-bad-snapshot-discards-log.md) | One bad snapshot piece cost a replica its intact log |
+| [conditional-batch-during-upgrade](bug-conditional-batch-during-upgrade.md) | An upgraded follower sent release 1.0.0 a message that it cannot read |
+| [damage-in-two-log-files](bug-damage-in-two-log-files.md) | Damage in two log files made a start fail |
+| [lone-replica-confirmed-itself](bug-lone-replica-confirmed-itself.md) | A ledger's only replica confirmed itself |
+| [older-build-destroys-log](bug-older-build-destroys-log.md) | An older build started on an upgraded ledger, and destroyed its log and signer state |
+| [outdated-volatile-record](bug-outdated-volatile-record.md) | A volatile record that had missed saves confirmed a reverted state |
+| [reverted-to-earlier-build](bug-reverted-to-earlier-build.md) | A machine that was reverted to an earlier build counted in quorums |
+| [signer-rollback](bug-signer-rollback.md) | A replica that was rolled back in place voted at once |
+| [snapshot-without-version](bug-snapshot-without-version.md) | A replica with only a snapshot assumed format version 1 |
+| [split-format-view](bug-split-format-view.md) | A follower used format version 2 before its leader |
+| [unchecked-start](bug-unchecked-start.md) | A start neither synced nor checked the files that it found |
+| [unreadable-block](bug-unreadable-block.md) | An unreadable block or a full copy-on-write disk stopped a replica without a repair or a message |
+
+### History and archives
+
+| Entry | Bug |
+|---|---|
+| [adjacent-damaged-manifests](bug-adjacent-damaged-manifests.md) | Two adjacent damaged manifests were never rebuilt from the log |
+| [adoption-blocks-new-volume](bug-adoption-blocks-new-volume.md) | Adopting a new bucket made a replica refuse its new volume |
+| [altered-history-spreads](bug-altered-history-spreads.md) | An edit on one host's disk spread to a correct replica |
+| [archive-fault-outlasts-itself](bug-archive-fault-outlasts-itself.md) | One archive's fault stopped starts and feeds, or outlasted its repair |
+| [btrfs-clone-counts](bug-btrfs-clone-counts.md) | A block-level clone of a Btrfs archive counted as the archive |
+| [certification-stops](bug-certification-stops.md) | After a rolling restart, the certified catalog stopped growing |
+| [eviction-after-note](bug-eviction-after-note.md) | A replica evicted the last good copy because of another replica's note |
+| [indexer-without-certificate](bug-indexer-without-certificate.md) | A replica crashed while it indexed skipped commits |
+| [late-archive-write](bug-late-archive-write.md) | A write that had timed out overwrote another archived object |
+| [outage-stops-uploads](bug-outage-stops-uploads.md) | One archive's outage stopped the uploads to the other |
+| [refill-stalls](bug-refill-stalls.md) | One outage or one unreadable segment stopped the refill of a new archive |
+| [refill-starves-uploads](bug-refill-starves-uploads.md) | A refill made uploads fall behind |
+| [removed-catalog-file](bug-removed-catalog-file.md) | A catalog file that was removed from a running replica stopped its sealing |
+| [replaced-archive-never-filled](bug-replaced-archive-never-filled.md) | Scrubbing never returned to old segments, so a replaced archive stayed incomplete |
+| [s3-listing-and-retries](bug-s3-listing-and-retries.md) | An empty page ended an S3 listing, and some transient failures were not retried |
+| [single-copy-certified](bug-single-copy-certified.md) | The catalog certified segments that one archive held, and adoption trimmed the log unverified |
+| [skipped-history-on-idle-ledger](bug-skipped-history-on-idle-ledger.md) | An idle replica never indexed the commits that it had skipped |
+| [unreadable-receipt-lead](bug-unreadable-receipt-lead.md) | One receipt seemed unreadable after the loss of one archive |
+| [unreadable-s3-object](bug-unreadable-s3-object.md) | An object that its S3 server refused to serve was never repaired |
+| [uploader-confirms-own-edit](bug-uploader-confirms-own-edit.md) | A host confirmed the edited segment that it had uploaded |
+| [uploads-out-of-order](bug-uploads-out-of-order.md) | Archives had temporary gaps under plain load |
+| [wrong-storage-counted](bug-wrong-storage-counted.md) | A bare mount point, a copy of an archive or a scratch bucket counted as a copy |
+
+### Disaster recovery and audit
+
+| Entry | Bug |
+|---|---|
+| [audit-lost-entries](bug-audit-lost-entries.md) | The audit misjudged whether a directory had lost entries |
+| [audit-of-archives](bug-audit-of-archives.md) | The audit did not verify `--archive`, and let it hide a rollback |
+| [damage-read-as-end](bug-damage-read-as-end.md) | Recovery and audit took damage for the end of the ledger |
+| [discarded-reference-tables](bug-discarded-reference-tables.md) | After a recovery, a replica adopted reference tables of discarded entries |
+| [disk-excuses-lost-frames](bug-disk-excuses-lost-frames.md) | A disk without a segment excused its loss in an archive |
+| [expiry-after-recovery](bug-expiry-after-recovery.md) | An expired transfer executed after a disaster recovery |
+| [guard-fails-resumed-audit](bug-guard-fails-resumed-audit.md) | A resumed audit failed every replica during an upgrade |
+| [ids-across-recovery](bug-ids-across-recovery.md) | Transaction IDs across a disaster recovery |
+| [lost-and-found](bug-lost-and-found.md) | Audit and recovery failed on the root of an ext4 volume |
+| [lost-segment-stops-payments](bug-lost-segment-stops-payments.md) | After a recovery without one old segment, no payment with a UUID settled |
+| [overlapping-backup-valid](bug-overlapping-backup-valid.md) | The audit called a backup `VALID` from which no ledger could start |
+| [recovery-leaves-archive-empty](bug-recovery-leaves-archive-empty.md) | After a disaster recovery, a replaced archive stayed incomplete |
+| [recovery-misses-other-branch](bug-recovery-misses-other-branch.md) | A recovery overlooked proof of another branch |
+| [recovery-revives-revoked-key](bug-recovery-revives-revoked-key.md) | A disaster recovery brought a revoked key back |
+| [recovery-trusts-archive](bug-recovery-trusts-archive.md) | A recovery left entries to a corrupt archive copy |
+| [restore-over-existing-files](bug-restore-over-existing-files.md) | Backups were `INVALID` after a restore over a directory that was not empty |
+| [state-from-before-recovery](bug-state-from-before-recovery.md) | Keys, disks and proofs from before a disaster recovery |
+
+### Payment files and resends
+
+| Entry | Bug |
+|---|---|
+| [csv-comma-before-reference](bug-csv-comma-before-reference.md) | An unquoted comma in an amount paid a wrong amount |
+| [csv-error-value-as-reference](bug-csv-error-value-as-reference.md) | A spreadsheet's error value settled as a reference |
+| [database-failure-after-opening](bug-database-failure-after-opening.md) | A database that failed after opening stopped payment files |
+| [flagged-messages-block-gateway](bug-flagged-messages-block-gateway.md) | Flagged messages stopped a gateway's payment files for minutes |
+| [flagged-resend-after-incomplete-search](bug-flagged-resend-after-incomplete-search.md) | On a busy account, a flagged resend paid twice |
+| [full-state-directory](bug-full-state-directory.md) | A full disk under the state directory stopped every command |
+| [journal-receipt-of-other-transfer](bug-journal-receipt-of-other-transfer.md) | A rerun gave a transfer the saved receipt of another |
+| [one-row-fails-paid-file](bug-one-row-fails-paid-file.md) | One row's permanent error hid the payments of its file |
+| [original-after-its-resend](bug-original-after-its-resend.md) | An original paid again after its flagged resend |
+| [original-beyond-the-search](bug-original-beyond-the-search.md) | A resend paid again if its original preceded the search |
+| [own-retry-of-file](bug-own-retry-of-file.md) | The first run of a file reported its own payments as replays |
+| [payment-file-parsers](bug-payment-file-parsers.md) | Payment files were read as other payments |
+| [payment-in-flight-at-recovery](bug-payment-in-flight-at-recovery.md) | A payment in flight at a recovery paid beside its resend |
+| [receipt-files-not-synced](bug-receipt-files-not-synced.md) | After a power loss, a complete report had empty receipt files |
+| [rerun-after-governance](bug-rerun-after-governance.md) | A paid file could not be rerun after a branch's admission or a suspension |
+| [resend-comparisons](bug-resend-comparisons.md) | Flagged resends got a sibling's receipt, or were refused |
+| [resend-from-another-host](bug-resend-from-another-host.md) | A resend from another host paid twice |
+| [resend-identity](bug-resend-identity.md) | ISO 20022 resends paid twice, or got another payment's answer |
+| [resends-across-recovery](bug-resends-across-recovery.md) | Resends paid twice after a disaster recovery |
+| [revoked-copies-cancel-each-other](bug-revoked-copies-cancel-each-other.md) | After a recovery, two flagged copies cancelled each other |
+| [revoked-receipts-in-other-journal](bug-revoked-receipts-in-other-journal.md) | A rerun under a new key named no revoked transfer |
+| [status-of-late-uuid-resend](bug-status-of-late-uuid-resend.md) | A settled UUID had the status `expired` |
+| [submit-across-recovery](bug-submit-across-recovery.md) | A run that spanned a disaster recovery reported revoked transfers as settled |
+| [submit-claims-unsent-resend](bug-submit-claims-unsent-resend.md) | `submit` claimed to have resent another file's revoked transfer |
+| [uetr-of-resend-pays](bug-uetr-of-resend-pays.md) | The UETR of a resend paid again from another host |
+
+### Clients and requests
+
+| Entry | Bug |
+|---|---|
+| [abandoned-batch-in-transit](bug-abandoned-batch-in-transit.md) | An abandoned batch executed after its limit, because time in transit did not count |
+| [abandoned-batches](bug-abandoned-batches.md) | Abandoned batches executed after the documented limits |
+| [client-configuration-and-outputs](bug-client-configuration-and-outputs.md) | Clients missed later configurations, and output options replaced proofs |
+| [client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) | The client port accepted TLS 1.2 |
+| [client-slow-link](bug-client-slow-link.md) | A client took its own upload for a replica's silence |
+| [command-contracts](bug-command-contracts.md) | A command's status or answer disagreed with what it had done |
+| [gateway-mismatched-tls-key](bug-gateway-mismatched-tls-key.md) | The gateway started with a TLS key that was not its certificate's |
+| [gateway-outdated-configuration](bug-gateway-outdated-configuration.md) | The gateway judged a request by an outdated configuration |
+| [lagging-replica-refusals](bug-lagging-replica-refusals.md) | A replica that was behind gave final refusals |
+| [one-party-displaces-reads](bug-one-party-displaces-reads.md) | One party's reads displaced those of the others |
+| [payload-of-revoked-receipt](bug-payload-of-revoked-receipt.md) | Python returned another payment's payload for a revoked receipt |
+| [payment-missing-from-report](bug-payment-missing-from-report.md) | A client made a payment and reported otherwise |
+| [postdated-transfers-fill-window](bug-postdated-transfers-fill-window.md) | Postdated transfers held up a gateway's other payments |
+| [python-close](bug-python-close.md) | `Client.close()` made other threads raise `ValueError` |
+| [python-far-replicas](bug-python-far-replicas.md) | The Python client could not pay at a round trip above 250 ms |
+| [python-feed-start](bug-python-feed-start.md) | `watch_transfers(None)` skipped payments before its first `next()` |
+| [python-fork](bug-python-fork.md) | A Python client hung after `fork()` |
+| [python-long-list-retry](bug-python-long-list-retry.md) | The repetition of a long Python list never finished |
+| [python-postdated-transfer](bug-python-postdated-transfer.md) | One postdated transfer stopped a Python client |
+| [python-slow-link](bug-python-slow-link.md) | A large Python list never settled on a slow link |
+| [replay-flag-of-lagging-origin](bug-replay-flag-of-lagging-origin.md) | Two calls each claimed to have made one payment |
+| [retry-in-other-spelling](bug-retry-in-other-spelling.md) | A retry paid twice if its original was stored in another spelling |
+| [shared-balance-reads](bug-shared-balance-reads.md) | Shared balance reads did not resume, and forgot an index |
+| [signed-transfer-unavailable](bug-signed-transfer-unavailable.md) | A committed transfer's signed form was unavailable for a moment |
+| [stale-lookups](bug-stale-lookups.md) | A backlog of UUID payments never drained |
+| [status-across-window-changes](bug-status-across-window-changes.md) | Status queries assumed one duplicate window and a horizon that never falls |
+| [stream-order](bug-stream-order.md) | One stream's batches executed out of order |
+| [uncharged-input](bug-uncharged-input.md) | Input that no limit counted |
+| [used-uuid-pays-again](bug-used-uuid-pays-again.md) | A used UUID paid again when its client overestimated the ledger's retention |
+
+### Browser verifier, statements and feeds
+
+| Entry | Bug |
+|---|---|
+| [failed-export-skips-period](bug-failed-export-skips-period.md) | A failed export advanced its `--previous` file |
+| [feed-from-now-skips-on-failover](bug-feed-from-now-skips-on-failover.md) | A feed from `now` skipped a payment when its replica failed |
+| [overlapping-exports](bug-overlapping-exports.md) | Overlapping exports published a damaged camt.053 |
+| [page-cut-receipt](bug-page-cut-receipt.md) | Half a receipt appeared as authentic under an earlier "Settled" |
+| [page-direction-controls](bug-page-direction-controls.md) | Direction controls changed the payload that the browser displayed |
+| [page-genesis-warning](bug-page-genesis-warning.md) | The warning about a replaced genesis disappeared |
+| [page-older-history](bug-page-older-history.md) | An older history restored a revoked receipt in the browser |
+| [page-pasted-mail](bug-page-pasted-mail.md) | A receipt in a pasted mail was refused |
+| [page-statement-search](bug-page-statement-search.md) | The browser missed a reference that the command line found |
+| [page-stray-toml](bug-page-stray-toml.md) | A stray TOML file discarded the genesis in the browser |
+| [statement-period-bounds](bug-statement-period-bounds.md) | A statement's period ended before transfers that were dated within it |
+| [watch-output-not-synced](bug-watch-output-not-synced.md) | `lemark watch` synced its cursor but not its output |
+
+### Time
+
+| Entry | Bug |
+|---|---|
+| [clock-step-before-first-commit](bug-clock-step-before-first-commit.md) | A clock step stalled a ledger that had lost its only certificate |
+| [clock-steps](bug-clock-steps.md) | A step of a majority's clocks stopped or expired payments |
+| [empty-frames-block-time-reset](bug-empty-frames-block-time-reset.md) | Frames without a transfer prevented a reset of ledger time |
+| [expired-before-time-reset](bug-expired-before-time-reset.md) | A transfer that was answered `expired` executed after a reset of ledger time |
+| [fake-clock-stops-timers](bug-fake-clock-stops-timers.md) | A fake clock stopped a replica's timers |
+
+### Elections, slow links, governance and bad replicas
+
+| Entry | Bug |
+|---|---|
+| [bad-origin-repeats-payment](bug-bad-origin-repeats-payment.md) | One bad origin or leader paid a UUID twice |
+| [check-stop-ignores-links](bug-check-stop-ignores-links.md) | `check-stop` approved a stop although the remaining voters could not reach each other |
+| [freeze-of-suspended-member](bug-freeze-of-suspended-member.md) | A suspended member's freeze had no effect |
+| [lag-sustains-itself](bug-lag-sustains-itself.md) | A lagging follower or site never caught up under load |
+| [leader-delays-or-omits](bug-leader-delays-or-omits.md) | A leader that delayed batches or omitted snapshots or governance stayed leader |
+| [one-replica-forges-answers](bug-one-replica-forges-answers.md) | One replica could forge every answer without a receipt |
+| [removed-replica-keeps-key](bug-removed-replica-keeps-key.md) | A replica that missed its removal kept its key |
+| [replacement-takes-assigned-port](bug-replacement-takes-assigned-port.md) | `cluster replace` chose the port of a stopped process |
+| [reported-margin](bug-reported-margin.md) | Health, an alert and the status page misstated the margin |
+| [revoked-key-reads](bug-revoked-key-reads.md) | A revoked key read later state |
+| [slow-link-deposes-leaders](bug-slow-link-deposes-leaders.md) | One large batch on slow links deposed one leader after another |
+| [slow-origin-deposes-leader](bug-slow-origin-deposes-leader.md) | A follower that sent slowly to all peers deposed correct leaders |
+| [slow-origin-shares-blocks](bug-slow-origin-shares-blocks.md) | An origin with a slow uplink sent every block to all peers |
+| [slow-peer-holds-transfer](bug-slow-peer-holds-transfer.md) | One slow peer held a transfer that other peers could serve |
+| [snapshot-on-slow-link](bug-snapshot-on-slow-link.md) | A snapshot transfer on a slow link flooded itself |
+| [unsigned-proposals](bug-unsigned-proposals.md) | Unsigned proposals stopped all payments |
+| [voter-refuses-new-voters](bug-voter-refuses-new-voters.md) | A voter that missed a replacement refused the new voters |
+
+### Traces and verdicts
+
+| Entry | Bug |
+|---|---|
+| [adversary-overloads-itself](bug-adversary-overloads-itself.md) | The adversary's forged co-signatures were dropped unverified |
+| [failed-trace-sync](bug-failed-trace-sync.md) | A failed trace sync charged the replica once the page cache was dropped |
+| [incident-bundle-charges](bug-incident-bundle-charges.md) | Bundles of running replicas charged all but the last one |
+| [kill-before-the-anchor](bug-kill-before-the-anchor.md) | A kill during a start was reported as a lost trace |
+| [late-candidate-charges-voter](bug-late-candidate-charges-voter.md) | A candidate's late trace charged a correct voter |
+| [lost-process-recognised-late](bug-lost-process-recognised-late.md) | A citation of a lost process charged a correct replica |
+| [membership-guessed-from-ids](bug-membership-guessed-from-ids.md) | The validator guessed from its ID whether a replica was removed |
+| [misleading-diagram](bug-misleading-diagram.md) | The diagram marked the wrong step, and outlived its violation |
+| [outdated-validator-checkpoint](bug-outdated-validator-checkpoint.md) | `--accept-pruned` did not cover an outdated checkpoint or an earlier holder of an ID |
+| [power-loss-after-first-vote](bug-power-loss-after-first-vote.md) | A power loss after a new ledger's first vote left the verdict `partial` |
+| [power-loss-before-the-first-save](bug-power-loss-before-the-first-save.md) | A power loss during a new replica's first catch-up left the verdict `partial` |
+| [records-beyond-a-trace-cut](bug-records-beyond-a-trace-cut.md) | A crash during the start after a power loss charged the replica |
+| [restored-validator-lowers-permit](bug-restored-validator-lowers-permit.md) | A restored validator lowered a replica's pruning permit |
+| [rollback-unseen-by-a-link](bug-rollback-unseen-by-a-link.md) | A rollback to 1.0.0 still charged a correct replica |
+| [spec-accepted-invalid-checkpoints](bug-spec-accepted-invalid-checkpoints.md) | The specification accepted `invalid` for checkpoints that stay committed |
+| [stopped-replica-explains-messages](bug-stopped-replica-explains-messages.md) | A stopped replica explained any message while the verdict was `valid` |
+| [trace-directory-replaced](bug-trace-directory-replaced.md) | An unmounted or replaced trace volume got its replica charged |
+| [unpinned-traces-valid](bug-unpinned-traces-valid.md) | Traces without a pinned key were `valid` |
+| [valid-before-catch-up](bug-valid-before-catch-up.md) | The live verdict was `valid` before the validator had read the traces |
+| [validator-history-outdated](bug-validator-history-outdated.md) | The validator depended on a current `history.txt` |
+| [verdicts-with-a-compromised-replica](bug-verdicts-with-a-compromised-replica.md) | What the validator misses or misjudges with a compromised replica |
