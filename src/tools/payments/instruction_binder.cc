@@ -45,6 +45,7 @@ void InstructionBinder::bind_instructions() {
     if (!publish_records()) return;
     if (log_.read_discard_count() != discard_count) {
       has_read_new_markers = has_read_earlier_resends = false;
+      matcher_.reset_verification();
       continue;
     }
     // Of two hosts that record one flagged payment under two MsgIds, the later one sees both markers here.
@@ -52,6 +53,10 @@ void InstructionBinder::bind_instructions() {
       search_.import_new_markers(0);
     } else if (!std::exchange(has_read_earlier_resends, true) && import_earlier_resends()) {
       continue;
+    } else if (matcher_.include_adopted_payments()) {
+      matcher_.reset_verification();
+    } else if (matcher_.has_unverified_match()) {
+      matcher_.verify_matches(std::bind_front(&InstructionBinder::check_attempts, this));
     } else if (!replace_unused_references()) {
       return recovery_guard_.check_recovery();
     }
@@ -71,6 +76,31 @@ bool InstructionBinder::import_earlier_resends() {
   matcher_.include_earlier_resends(
       search_.import_entries({payments.references.begin(), payments.references.end()}));
   return true;
+}
+
+std::vector<bool> InstructionBinder::check_attempts(const std::vector<MessageMatcher::Attempt>& attempts) {
+  std::vector<std::string> references;
+  std::ranges::transform(attempts, std::back_inserter(references), &MessageMatcher::Attempt::reference);
+  references = search_.import_entries(std::move(references));
+  const std::set<std::string> unused_references(references.begin(), references.end());
+  std::vector<bool> can_settle(attempts.size());
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < attempts.size(); ++index) {
+    if (attempts[index].created_at != 0 && unused_references.contains(attempts[index].reference))
+      indexes.push_back(index);
+  }
+  auto answered_index = indexes.begin();
+  run_calls<TransferAnswer>(
+      indexes.size(),
+      [&](size_t offset, Callback<TransferAnswer> callback) {
+        const auto& [reference, created_at] = attempts[indexes[offset]];
+        client_.get_status_async({.key = ReferenceKey{client_.get_name(), reference, created_at}},
+                                 std::move(callback));
+      },
+      [&](const TransferAnswer& answer) {
+        can_settle[*answered_index++] = answer.status != TransferStatus::expired;
+      });
+  return can_settle;
 }
 
 bool InstructionBinder::publish_records() {

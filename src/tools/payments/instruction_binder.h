@@ -26,6 +26,8 @@ class InstructionBinder {
   // Gives the matcher the payments that a flagged resend can have made before an unflagged transaction of the
   // file arrived. Returns false if there is none.
   bool import_earlier_resends();
+  // The MessageMatcher::Verifier.
+  std::vector<bool> check_attempts(const std::vector<MessageMatcher::Attempt>& attempts);
   // Returns false unless it has changed a ledger reference.
   bool replace_unused_references();
   // Returns false if the member is suspended, and each transaction has an entry under its own reference.

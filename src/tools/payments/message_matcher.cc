@@ -23,10 +23,11 @@ constexpr const char* temporary_schema = R"(
       possible_original BLOB, is_replacement INTEGER DEFAULT 0,
       version_1_message_key INTEGER DEFAULT 0, version_1_run_id INTEGER DEFAULT 0,
       origin_marker_index INTEGER DEFAULT 0, has_foreign_origin INTEGER DEFAULT 0,
-      is_declared_new INTEGER DEFAULT 0);
+      is_declared_new INTEGER DEFAULT 0, can_settle INTEGER);
   CREATE TEMP TABLE IF NOT EXISTS staged_messages(message_key INTEGER, is_of_file INTEGER, is_flagged INTEGER,
       UNIQUE(message_key, is_of_file));
-  CREATE TEMP TABLE IF NOT EXISTS unused_resends(reference BLOB PRIMARY KEY, is_of_file INTEGER);
+  CREATE TEMP TABLE IF NOT EXISTS unused_resends(reference BLOB PRIMARY KEY, last_file_index INTEGER);
+  CREATE TEMP TABLE IF NOT EXISTS pending_references(reference BLOB PRIMARY KEY) WITHOUT ROWID;
   CREATE TEMP TABLE IF NOT EXISTS original_references(reference_key INTEGER PRIMARY KEY);
   CREATE TEMP TABLE IF NOT EXISTS claims(reference BLOB, value_key INTEGER, is_identified INTEGER,
       PRIMARY KEY(reference, value_key)) WITHOUT ROWID)";
@@ -38,18 +39,46 @@ constexpr std::string_view has_version_1_record =
     "transaction_id_key = staged.transaction_id_key AND instruction_key = staged.instruction_key AND "
     "message_key = staged.message_key)";
 
-// True for a row of `payments` whose reference no unflagged message is known to have.
-constexpr std::string_view has_no_unflagged_record =
-    "NOT EXISTS(SELECT 1 FROM payments AS other INDEXED BY payments_by_reference WHERE other.reference_key = "
-    "payments.reference_key AND other.is_unflagged)";
+// True if the rows `table` and `payments` share a key, as no two payments with different amounts do. An
+// unused reference can be sent again with another amount, to which the decisions about the first do not
+// apply.
+std::string format_shared_key_condition(std::string_view table) {
+  return fmt::format(
+      "({0}.value_key = payments.value_key OR {0}.date_key = payments.date_key OR {0}.instruction_key = "
+      "payments.instruction_key OR nullif({0}.transaction_id_key, 0) = payments.transaction_id_key)",
+      table);
+}
 
-// ?1 and ?2 are the key and the text of the ledger reference of the transaction at ?3.
+// True for a row of `payments` if no record `other` of the same payment satisfies `condition`.
+std::string format_no_record_condition(std::string_view condition) {
+  return fmt::format(
+      "NOT EXISTS(SELECT 1 FROM payments AS other INDEXED BY payments_by_reference WHERE other.reference_key "
+      "= "
+      "payments.reference_key AND {} AND {})",
+      condition, format_shared_key_condition("other"));
+}
+
+// True for a row of `payments` whose reference an earlier message of the file is about to send.
+constexpr std::string_view is_pending = "payments.reference IN (SELECT reference FROM pending_references)";
+
+// True if the MsgId of `message_key` has an adopted payment.
+std::string format_adoption_condition(std::string_view message_key) {
+  return fmt::format(
+      "EXISTS(SELECT 1 FROM payments INDEXED BY adopted_payments WHERE message_key = {} AND NOT is_origin "
+      "AND "
+      "NOT is_imported AND {})",
+      message_key,
+      format_no_record_condition("other.message_key = payments.message_key AND other.is_origin"));
+}
+
+// ?1 and ?2 are the key and the text of the ledger reference of the transaction at ?3. The
+// placeholder is format_shared_key_condition.
 constexpr std::string_view mark_provisional_sql = R"(
   UPDATE staged SET is_provisional = 1,
       (is_unflagged, origin_message_keys, origin_record_id, origin_marker_index, has_foreign_origin,
        is_declared_new) = (
         SELECT max(is_unflagged),
-            ',' || group_concat(iif(is_origin AND message_key != 0, message_key, NULL)) || ',',
+            ',' || group_concat(iif(is_origin AND message_key != 0 AND {}, message_key, NULL)) || ',',
             max(iif(is_origin, rowid, 0)), max(marker_index), max(is_origin AND is_foreign),
             max(is_origin AND is_unflagged AND value_key = staged.value_key AND date_key = staged.date_key AND
                 transaction_id_key = staged.transaction_id_key AND instruction_key = staged.instruction_key)
@@ -113,13 +142,14 @@ void MessageMatcher::stage_transaction(const PaymentInstruction& instruction, co
   const ResendFlag flag = instruction.identifiers.resend_flag;
   connection_.execute_sql(
       "INSERT INTO staged VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL, 0, 0, 1, 0, 0, "
-      "0, 0, 0, NULL, 0, 0, 0, 0, 0, 0)",
+      "0, 0, 0, NULL, 0, 0, 0, 0, 0, 0, ?)",
       staged_count_++, static_cast<int64_t>(instruction.message_index), transfer.reference,
       flag == ResendFlag::duplicate ? 0 : static_cast<int64_t>(transfer.created_at),
       compute_payload_key(compute_sha256({to_byte_view(transfer.payload)})), flag != ResendFlag::none,
       may_be_new, identity.value_key, identity.transaction_id_key, identity.date_key,
       identity.instruction_key, identity.message_key, identity.has_instruction_id, identity.has_end_to_end_id,
-      identity.creditor_key, identity.instructed_agent_key, identity.has_placeholder_message_id);
+      identity.creditor_key, identity.instructed_agent_key, identity.has_placeholder_message_id,
+      flag != ResendFlag::duplicate && !instruction.has_early_expiry);
   if (identity.message_key == 0) return;
   connection_.execute_sql(
       "INSERT INTO staged_messages VALUES(?1, 1, ?2) ON CONFLICT DO UPDATE SET is_flagged = 1 WHERE ?2",
@@ -183,6 +213,14 @@ void MessageMatcher::visit_replacements(
 
 void MessageMatcher::bind_transactions() {
   originals_by_resend_.clear();
+  has_unverified_match_ = false;
+  connection_.execute_sql("DELETE FROM pending_references");
+  if (includes_earlier_resends_) {
+    connection_.execute_script(
+        "UPDATE unused_resends SET last_file_index = -1; INSERT OR REPLACE INTO unused_resends SELECT "
+        "ledger_reference, max(file_index) FROM staged WHERE can_settle AND may_execute AND ledger_reference "
+        "IN (SELECT reference FROM unused_resends) GROUP BY 1");
+  }
   if (std::exchange(has_bindings_, true)) {
     connection_.execute_sql(
         "UPDATE staged SET ledger_reference = NULL, is_certain = 0, is_shared = 0, may_execute = 1, "
@@ -199,6 +237,7 @@ void MessageMatcher::bind_transactions() {
         const Message message = read_message(index);
         bind_message(message);
         index = message.last_index + 1;
+        if (index < staged_count_) add_pending_references(message);
       }
       connection_.execute_script(
           "INSERT OR IGNORE INTO staged_messages SELECT message_key, 0, 0 FROM original_references CROSS "
@@ -207,6 +246,60 @@ void MessageMatcher::bind_transactions() {
           "original_references");
     });
   }
+}
+
+void MessageMatcher::add_pending_references(const Message& message) {
+  connection_.execute_sql(
+      "INSERT OR IGNORE INTO pending_references SELECT coalesce(possible_original, ledger_reference) FROM "
+      "staged WHERE file_index BETWEEN ? AND ? AND can_settle AND may_execute AND NOT is_shared AND "
+      "ledger_reference IS NOT NULL AND (possible_original IS NULL OR is_replacement)",
+      message.first_index, message.last_index);
+}
+
+bool MessageMatcher::include_adopted_payments() {
+  static const std::string sql = fmt::format(
+      "SELECT 1 FROM staged_messages WHERE is_of_file AND {} AND EXISTS(SELECT 1 FROM staged "
+      "WHERE NOT is_flagged)",
+      format_adoption_condition("staged_messages.message_key"));
+  if (includes_adopted_payments_) return false;
+  includes_adopted_payments_ = connection_.execute_sql(sql).has_row();
+  return includes_adopted_payments_;
+}
+
+void MessageMatcher::verify_matches(const Verifier& verifier) {
+  for (int64_t index = 0; index < staged_count_; index += visit_batch_size) {
+    std::vector<int64_t> file_indexes;
+    std::vector<Attempt> attempts;
+    for (SqliteRows rows = connection_.execute_sql(
+             "SELECT file_index, ledger_reference, created_at FROM staged WHERE file_index >= ? AND "
+             "file_index < ? AND can_settle AND ledger_reference IS NOT NULL",
+             index, index + visit_batch_size);
+         rows.has_row(); rows.read_next_row()) {
+      file_indexes.push_back(rows.get_integer(0));
+      attempts.push_back({rows.get_string(1), static_cast<Timestamp>(rows.get_integer(2))});
+    }
+    const std::vector<bool> can_settle = verifier(attempts);
+    for (size_t offset = 0; offset < attempts.size(); ++offset) {
+      if (!can_settle[offset])
+        connection_.execute_sql("UPDATE staged SET can_settle = 0 WHERE file_index = ?",
+                                file_indexes[offset]);
+    }
+  }
+  static const std::string sql = fmt::format(
+      "SELECT rowid, reference FROM payments WHERE rowid > ? AND +message_key IN (SELECT message_key FROM "
+      "staged_messages WHERE is_of_file AND {}) ORDER BY rowid LIMIT ?",
+      format_adoption_condition("staged_messages.message_key"));
+  for (int64_t last_row_id = 0; includes_adopted_payments_;) {
+    std::vector<Attempt> attempts;
+    for (SqliteRows rows = connection_.execute_sql(sql, last_row_id, visit_batch_size); rows.has_row();
+         rows.read_next_row()) {
+      last_row_id = rows.get_integer(0);
+      attempts.push_back({rows.get_string(1)});
+    }
+    if (attempts.empty()) break;
+    verifier(attempts);
+  }
+  is_verified_ = true;
 }
 
 bool MessageMatcher::has_flagged_origin() {
@@ -244,7 +337,7 @@ MessageMatcher::Payments MessageMatcher::list_earlier_resends(bool has_revocable
         WHERE transaction_id_key > 0 AND NOT is_unflagged AND payments.reference != own_reference AND {0}
       UNION ALL SELECT reference, message_key FROM payments INDEXED BY flagged_origins
         WHERE ? AND marker_index > 0 AND marker_index > (SELECT unrevoked_index FROM counters) AND {0})",
-                                             has_no_unflagged_record);
+                                             format_no_record_condition("other.is_unflagged"));
   Payments payments;
   for (SqliteRows rows = connection_.execute_sql(sql, has_revocable_origin); rows.has_row();
        rows.read_next_row()) {
@@ -258,10 +351,7 @@ void MessageMatcher::include_earlier_resends(const std::vector<std::string>& unu
   includes_earlier_resends_ = true;
   connection_.execute_sql("DELETE FROM unused_resends");
   for (const std::string& reference : unused_references)
-    connection_.execute_sql("INSERT OR IGNORE INTO unused_resends VALUES(?, 0)", reference);
-  connection_.execute_sql(
-      "UPDATE unused_resends SET is_of_file = 1 WHERE reference IN (SELECT ledger_reference FROM staged "
-      "WHERE created_at != 0)");
+    connection_.execute_sql("INSERT OR IGNORE INTO unused_resends VALUES(?, -1)", reference);
 }
 
 MessageMatcher::Message MessageMatcher::read_message(int64_t first_index) {
@@ -346,8 +436,15 @@ void MessageMatcher::bind_message(Message message) {
     }
   }
   store_message(message);
-  if (message.is_flagged || !includes_earlier_resends_) return;
-  mark_provisional_transactions(message);
+  static const std::string adoption_sql = "SELECT 1 WHERE " + format_adoption_condition("?");
+  if (message.is_flagged) return;
+  const bool has_adopted_payment =
+      includes_adopted_payments_ && connection_.execute_sql(adoption_sql, message.message_key).has_row();
+  if (has_adopted_payment || includes_earlier_resends_) mark_provisional_transactions(message);
+  for (const Rule& rule : rules) {
+    if (has_adopted_payment && message.unmatched_count > 0) apply_rule(message, rule, Scope::adopted);
+  }
+  if (!includes_earlier_resends_) return;
   for (const Rule& rule : rules) {
     if (message.unmatched_count > 0) apply_rule(message, rule, Scope::resends_after_recovery);
   }
@@ -364,6 +461,7 @@ void MessageMatcher::bind_message(Message message) {
 }
 
 void MessageMatcher::mark_provisional_transactions(Message& message) {
+  static const std::string sql = fmt::format(mark_provisional_sql, format_shared_key_condition("staged"));
   message.unmatched_count = 0;
   for (SqliteRows rows =
            connection_.execute_sql("SELECT file_index, ledger_reference, may_be_new, reference FROM staged "
@@ -373,6 +471,9 @@ void MessageMatcher::mark_provisional_transactions(Message& message) {
        rows.has_row(); rows.read_next_row()) {
     const std::string reference = rows.get_string(1);
     if (!sent_messages_.is_provisional(connection_, reference)) continue;
+    if (is_verified_ &&
+        connection_.execute_sql("SELECT 1 FROM pending_references WHERE reference = ?", reference).has_row())
+      continue;
     // Version 1 also recorded the flagged transactions that it refused after an incomplete search.
     if (rows.get_integer(2) == 0 && reference == rows.get_string(3) && read_last_created_at(reference) == 0) {
       connection_.execute_sql("UPDATE staged SET ledger_reference = NULL WHERE file_index = ?",
@@ -380,8 +481,8 @@ void MessageMatcher::mark_provisional_transactions(Message& message) {
       continue;
     }
     ++message.unmatched_count;
-    connection_.execute_sql(mark_provisional_sql, compute_stable_key(sent_messages_.get_member(), reference),
-                            reference, rows.get_integer(0));
+    connection_.execute_sql(sql, compute_stable_key(sent_messages_.get_member(), reference), reference,
+                            rows.get_integer(0));
   }
 }
 
@@ -450,37 +551,52 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
     group_columns += fmt::format(", {}", has_no_identifier);
   }
   const bool is_resend_scope = scope == Scope::earlier_resends || scope == Scope::resends_after_recovery;
-  const bool is_settled_scope = scope == Scope::settled || scope == Scope::other_release || is_resend_scope;
+  const bool is_settled_scope =
+      scope == Scope::settled || scope == Scope::other_release || scope == Scope::adopted || is_resend_scope;
   if (is_resend_scope) {
     const bool is_after_recovery = scope == Scope::resends_after_recovery;
     // A resend without an entry counts only if this file sends it. Otherwise another host, which has not seen
     // it, could pay under the reference that this one gives up.
-    const std::string_view unused_condition = is_after_recovery ? "0" : "is_of_file";
+    // An equal one in a later message counts too, so that the order of the two does not decide the reference.
+    const std::string unused_condition =
+        is_after_recovery ? "0"
+                          : fmt::format(
+                                "{} OR ({:d} AND ?18 AND EXISTS(SELECT 1 FROM unused_resends WHERE "
+                                "reference = payments.reference AND last_file_index > ?19))",
+                                is_pending, rule.has_equal_values);
     // A payment without a marker can have been unflagged.
     scope_condition = fmt::format(
-        "(is_settled OR EXISTS(SELECT 1 FROM unused_resends WHERE reference = payments.reference AND {})) "
-        "AND {} AND "
+        "(is_settled OR {}) AND {} AND "
         "EXISTS(SELECT 1 FROM payments AS other INDEXED BY payments_by_reference WHERE "
         "other.reference_key = payments.reference_key AND {})",
-        unused_condition, has_no_unflagged_record,
+        unused_condition, format_no_record_condition("other.is_unflagged"),
         is_after_recovery ? "other.marker_index > (SELECT unrevoked_index FROM counters)"
                           : "NOT other.is_imported");
     transaction_filter = is_after_recovery
                              ? "is_provisional AND (version_1_run_id IS NOT NULL OR origin_record_id BETWEEN "
                                "1 AND (SELECT last_revocable_record_id FROM counters))"
                              : "is_provisional AND transaction_id_key > 0";
-    group_columns += ", origin_message_keys";
+    group_columns += ", origin_message_keys, can_settle";
   } else if (is_settled_scope) {
     // ?9 lists the messages in which the provisional reference was new, and ?10 is the last such record. ?12
     // is 1 if they were flagged, ?15 is the index of the marker, or 0, and ?16 is 1 if another host wrote it.
-    scope_condition =
-        scope == Scope::settled
-            ? "(is_settled OR (?12 AND (is_foreign OR ?16) AND is_origin AND NOT is_unflagged AND "
-              "marker_index > 0 AND (?15 = 0 OR marker_index < ?15))) AND NOT EXISTS(SELECT 1 FROM payments "
-              "AS origin INDEXED BY "
-              "payments_by_reference WHERE origin.reference_key = payments.reference_key AND "
-              "origin.is_origin AND instr(CAST(?9 AS TEXT), ',' || origin.message_key || ',') > 0)"
-            : "message_key = ?5 AND iif(length(?9) = 0, is_origin, is_imported AND +rowid > ?10)";
+    static const std::string has_other_origin = format_no_record_condition(
+        "other.is_origin AND instr(CAST(?9 AS TEXT), ',' || other.message_key || ',') > 0");
+    if (scope == Scope::settled) {
+      scope_condition = fmt::format(
+          "(is_settled OR {} OR (?12 AND (is_foreign OR ?16) AND is_origin AND NOT is_unflagged AND "
+          "marker_index > 0 AND (?15 = 0 OR marker_index < ?15))) AND {}",
+          is_pending, has_other_origin);
+    } else if (scope == Scope::adopted) {
+      // Before verify_matches, the records do not say which of these payments have settled.
+      scope_condition = fmt::format(
+          "message_key = ?5 AND ({:d} OR {} OR EXISTS(SELECT 1 FROM payments AS entry INDEXED BY "
+          "settled_payments WHERE entry.reference_key = payments.reference_key AND entry.is_settled)) AND {} "
+          "AND NOT (is_imported AND instr(CAST(?9 AS TEXT), ',' || ?5 || ',') > 0)",
+          !is_verified_, is_pending, has_other_origin);
+    } else {
+      scope_condition = "message_key = ?5 AND iif(length(?9) = 0, is_origin, is_imported AND +rowid > ?10)";
+    }
     // ?17 is 1 if an unflagged message has declared this very transaction new. Equal values alone do not link
     // it to another payment that was declared new, such as last month's.
     if (scope == Scope::settled && rule.condition.find("instruction_key") == std::string_view::npos) {
@@ -507,28 +623,30 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
   }
   std::string candidate_sql = fmt::format(
       "SELECT reference, value_key, transaction_id_key, date_key, instruction_key, message_key, 0, 0, "
-      "creditor_key, 0, 0, is_settled, rowid AS record_id FROM payments WHERE {} AND {}",
-      rule.condition, scope_condition);
+      "creditor_key, 0, 0, is_settled, rowid AS record_id, {} AS is_pending FROM payments WHERE {} AND {}",
+      is_pending, rule.condition, scope_condition);
   const std::string other_candidate_sql = candidate_sql + " AND reference != ?8";
   // Of the attempts in other messages, an earlier one can have been rejected. The limit keeps the time
   // linear.
   const int64_t max_sorted_count = 64 + 8 * (message.last_index - message.first_index);
   if (!is_same_message) {
     candidate_sql = fmt::format(
-        "SELECT * FROM (SELECT * FROM ({0} LIMIT ?6) ORDER BY is_settled DESC, record_id DESC LIMIT ?6) "
+        "SELECT * FROM (SELECT * FROM ({0} LIMIT ?6) ORDER BY is_settled DESC, is_pending DESC, record_id "
+        "DESC LIMIT ?6) "
         "UNION ALL {0}",
         candidate_sql);
   }
   std::optional<SqliteRows> candidates;
   std::string last_match;  // Of the current group.
   for (SqliteRows rows = connection_.execute_sql(
-           fmt::format("SELECT file_index, row_number() OVER (PARTITION BY {0} ORDER BY file_index), "
-                       "count(*) OVER (PARTITION BY {0}), origin_message_keys, min(origin_record_id) OVER "
-                       "(PARTITION BY {0}), "
-                       "is_certain, is_unflagged, {1}, version_1_message_key, version_1_run_id, "
-                       "origin_marker_index, has_foreign_origin, is_declared_new, {2} FROM staged "
-                       "WHERE file_index BETWEEN ?1 AND ?2 AND {3} AND {4} ORDER BY {0}, file_index",
-                       group_columns, has_no_identifier, identity_columns, transaction_filter, rule.filter),
+           fmt::format(
+               "SELECT file_index, row_number() OVER (PARTITION BY {0} ORDER BY file_index), "
+               "count(*) OVER (PARTITION BY {0}), origin_message_keys, min(origin_record_id) OVER "
+               "(PARTITION BY {0}), "
+               "is_certain, is_unflagged, {1}, version_1_message_key, version_1_run_id, "
+               "origin_marker_index, has_foreign_origin, is_declared_new, {2}, can_settle FROM staged "
+               "WHERE file_index BETWEEN ?1 AND ?2 AND {3} AND {4} ORDER BY {0}, file_index",
+               group_columns, has_no_identifier, identity_columns, transaction_filter, rule.filter),
            message.first_index, message.last_index, is_same_message);
        rows.has_row(); rows.read_next_row()) {
     const PaymentIdentity identity = read_identity(rows, 13);
@@ -538,7 +656,8 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
           identity.message_key, max_sorted_count, identity.creditor_key, last_match, rows.get_string(3),
           rows.get_integer(4), rows.get_integer(7) != 0 ? last_earlier_record_id_ : INT64_MAX,
           !rows.get_string(3).empty() && rows.get_integer(6) == 0, rows.get_integer(8), rows.get_integer(9),
-          rows.get_integer(10), rows.get_integer(11), rows.get_integer(12));
+          rows.get_integer(10), rows.get_integer(11), rows.get_integer(12), rows.get_integer(23),
+          message.last_index);
     };
     if (rows.get_integer(1) == 1) {
       candidates.reset();
@@ -564,6 +683,8 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
         last_match, identity.value_key, !rule.has_equal_values || has_same_identifiers(identity, original));
     --message.unmatched_count;
     if (is_settled_scope) {
+      has_unverified_match_ |= !is_verified_ && scope != Scope::other_release && candidate.has_row() &&
+                               candidate.get_integer(11) == 0;
       // An unflagged message has declared its payment new, which only an equal MsgId or TxId disproves.
       const bool is_identified = rows.get_integer(6) == 0 || identity.message_key == original.message_key ||
                                  (identity.transaction_id_key != 0 && original.transaction_id_key != 0);
@@ -572,7 +693,7 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
           "= ?",
           last_match,
           rows.get_integer(5) != 0 && is_certain && !is_shared && is_identified &&
-              (scope != Scope::settled || candidate.get_integer(11) != 0),
+              (scope != Scope::settled || candidate.get_integer(11) != 0 || candidate.get_integer(13) != 0),
           rows.get_integer(0));
       continue;
     }

@@ -19,6 +19,13 @@ namespace lemark {
 // TxIds and the creditors are. One whose record a
 // disaster recovery can have revoked is compared by all rules with the earlier resends that follow the
 // recovery.
+//
+// An adopted payment is one that a MsgId has, although it was new in another message. Its reference matched,
+// so no rule has compared it with the other payments of that MsgId. An unflagged transaction without an entry
+// is therefore compared with the settled payments of such a MsgId.
+//
+// The messages of a file are in flight together. So in all these comparisons, a pending reference, which an
+// earlier message of the file is about to send, counts as a settled one.
 class MessageMatcher {
  public:
   // The arguments must outlive the matcher.
@@ -43,6 +50,21 @@ class MessageMatcher {
   // Makes each later bind_transactions compare the unflagged transactions with earlier resends.
   // Those of `unused_references` have no entry yet, and count only if the file has them.
   void include_earlier_resends(const std::vector<std::string>& unused_references);
+  // Makes each later bind_transactions compare adopted payments. Returns true at the call that first finds
+  // one in a MsgId of the file.
+  bool include_adopted_payments();
+  struct Attempt {
+    std::string reference;
+    Timestamp created_at = 0;  // 0 unless the file sends it.
+  };
+  // Imports the entries of the attempts. Returns true for each that has no entry, and has not expired.
+  using Verifier = std::function<std::vector<bool>(const std::vector<Attempt>&)>;
+  // True if the last bind_transactions has assumed that a pending or adopted payment settles. Its bindings
+  // are then invalid until verify_matches and another bind_transactions.
+  bool has_unverified_match() const { return has_unverified_match_; }
+  void verify_matches(const Verifier& verifier);
+  // Call it after the records have changed.
+  void reset_verification() { is_verified_ = false; }
   // `possible_resends` are the file's flagged or recorded messages. `of_originals` are the messages in
   // which the ledger references of its transactions were new.
   enum class MessageSelection : uint8_t { possible_resends, of_originals, of_file };
@@ -69,20 +91,22 @@ class MessageMatcher {
   // The recorded payments that a rule searches. `other_than_version_1` is `all_messages` for the
   // transactions without a record of schema version 1. The others are for transactions with a provisional
   // reference: `settled` if they are flagged, and else `other_release`, the payments of the same MsgId that
-  // an earlier release and this one have recorded without knowing of each other. The last two hold
-  // earlier resends.
+  // an earlier release and this one have recorded without knowing of each other, or `adopted`. The last
+  // two hold earlier resends.
   enum class Scope : uint8_t {
     same_message,
     other_than_version_1,
     all_messages,
     settled,
     other_release,
+    adopted,
     earlier_resends,
     resends_after_recovery
   };
 
   Message read_message(int64_t first_index);
   void bind_message(Message message);
+  void add_pending_references(const Message& message);
   // A resend has one original, so it returns false for the transactions of any other ledger reference.
   bool claim_earlier_resend(const std::string& resend_reference, int64_t file_index);
   void match_references(Message& message);
@@ -102,6 +126,9 @@ class MessageMatcher {
   bool has_bindings_ = false;
   std::map<std::string, std::string> originals_by_resend_;  // Of the current bind_transactions.
   bool includes_earlier_resends_ = false;
+  bool includes_adopted_payments_ = false;
+  bool is_verified_ = false;
+  bool has_unverified_match_ = false;
   int64_t last_earlier_record_id_ = 0;  // The last row of `payments` that precedes bind_transactions.
 };
 

@@ -77,7 +77,8 @@ void OriginalSearch::import_recent_originals(std::span<const PaymentInstruction>
     if (entries.size() > max_direct_read_count) import_next_markers(0);
     std::vector<LogIndex> indexes;
     for (const RecentEntries::Entry& entry : entries) {
-      if (!sent_messages_.has_confirmed_payment(connection_, entry.reference)) indexes.push_back(entry.index);
+      if (!entry.payload_key || !sent_messages_.has_payload(connection_, entry.reference, *entry.payload_key))
+        indexes.push_back(entry.index);
     }
     std::ranges::sort(indexes);
     unstored_payments_ = read_payments(indexes);
@@ -306,7 +307,7 @@ OriginalSearch::Account OriginalSearch::read_account(const TransferRequest& tran
       const TransferFields fields = receipt.get_transfer().fields;
       // A UUID has one entry, which list_recorded_originals finds through a record with its payload.
       if (fields.debtor_account != query.account ||
-          (is_uuid(fields.reference) && sent_messages_.has_confirmed_payment(connection_, fields.reference) &&
+          (is_uuid(fields.reference) &&
            sent_messages_.has_payload(connection_, fields.reference,
                                       compute_payload_key(fields.payload_digest))))
         continue;

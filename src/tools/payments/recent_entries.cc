@@ -1,5 +1,7 @@
 #include "tools/payments/recent_entries.h"
 
+#include <absl/strings/numbers.h>
+
 #include "tools/payments/instruction_checker.h"
 #include "tools/payments/message_log.h"
 
@@ -13,6 +15,19 @@ int64_t compute_key(const Configuration& configuration, const auto& fields) {
                                    : normalize_bic(member->bic).substr(0, institution_bic_size);
   return compute_stable_key(fields.debtor_account, fields.currency, std::to_string(fields.amount_minor),
                             creditor);
+}
+
+// The column `reference` of `unread_entries` holds the payload key after a line break.
+std::string format_stored_reference(const RecentEntries::Entry& entry) {
+  return entry.payload_key ? fmt::format("{}\n{}", entry.reference, *entry.payload_key) : entry.reference;
+}
+
+void parse_stored_reference(std::string_view text, RecentEntries::Entry& entry) {
+  const size_t separator = text.find('\n');
+  entry.reference = text.substr(0, separator);
+  if (int64_t key = 0;
+      separator != std::string_view::npos && absl::SimpleAtoi(std::string(text.substr(separator + 1)), &key))
+    entry.payload_key = key;
 }
 
 }  // namespace
@@ -38,7 +53,9 @@ std::optional<RecentEntries::Entry> RecentEntries::create_entry(const Configurat
   Entry entry{get_marker_key(), receipt.get_index(), std::string(fields.reference)};
   if (fields.operation != Operation::transfer)
     return MessageLog::is_unread_marker(connection_, fields.reference) ? std::optional(entry) : std::nullopt;
-  if (sent_messages_.has_confirmed_payment(connection_, fields.reference)) return std::nullopt;
+  // A record of the reference can describe an attempt that has expired, and the entry another payment.
+  entry.payload_key = compute_payload_key(fields.payload_digest);
+  if (sent_messages_.has_payload(connection_, fields.reference, *entry.payload_key)) return std::nullopt;
   entry.candidate_key = compute_candidate_key(configuration, fields);
   return entry;
 }
@@ -78,7 +95,8 @@ void RecentEntries::read_feed() {
       recovery_guard_.check_recovery();
       for (const Entry& entry : entries) {
         connection_.execute_sql("INSERT OR IGNORE INTO unread_entries VALUES(?, ?, ?, ?)", member,
-                                entry.candidate_key, static_cast<int64_t>(entry.index), entry.reference);
+                                entry.candidate_key, static_cast<int64_t>(entry.index),
+                                format_stored_reference(entry));
       }
       const LogIndex last_index =
           std::max(read_last_index(), page.cursor_codec.decode_cursor(page.next_cursor));
@@ -96,8 +114,10 @@ std::vector<RecentEntries::Entry> RecentEntries::list_transfers(int64_t candidat
            "AND ledger_index > ? ORDER BY ledger_index DESC LIMIT ?",
            sent_messages_.get_member(), candidate_key,
            static_cast<int64_t>(std::max(after_index, first_index_ - 1)), static_cast<int64_t>(max_count));
-       rows.has_row(); rows.read_next_row())
-    entries.push_back({candidate_key, static_cast<LogIndex>(rows.get_integer(0)), rows.get_string(1)});
+       rows.has_row(); rows.read_next_row()) {
+    entries.push_back({candidate_key, static_cast<LogIndex>(rows.get_integer(0))});
+    parse_stored_reference(rows.get_string(1), entries.back());
+  }
   return entries;
 }
 

@@ -21,6 +21,7 @@ class RecentEntries {
     int64_t candidate_key = 0;
     LogIndex index = 0;
     std::string reference;
+    std::optional<int64_t> payload_key;  // Of a transfer, unless schema version 2 has stored the entry.
   };
 
   // The arguments must outlive the index, which ignores the entries before `first_index`.

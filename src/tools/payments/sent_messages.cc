@@ -12,9 +12,10 @@
 namespace lemark {
 namespace {
 
-constexpr int64_t schema_version = 2;
+constexpr int64_t schema_version = 3;
 
-// Version 1 wrote only `chunks`, `transactions` and `aliases`. The keys are those of PaymentIdentity.
+// Version 1 wrote only `chunks`, `transactions` and `aliases`, and version 2 lacks the index
+// `adopted_payments`. The keys are those of PaymentIdentity.
 constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS chunks(message_key INTEGER, run_id INTEGER, records BLOB);
   CREATE INDEX IF NOT EXISTS chunks_by_message ON chunks(message_key, run_id);
@@ -38,6 +39,8 @@ constexpr const char* schema = R"(
   CREATE INDEX IF NOT EXISTS possible_resends ON payments(transaction_id_key)
       WHERE transaction_id_key > 0 AND NOT is_unflagged;
   CREATE INDEX IF NOT EXISTS imported_payments ON payments(message_key) WHERE is_imported;
+  CREATE INDEX IF NOT EXISTS adopted_payments ON payments(message_key)
+      WHERE NOT is_origin AND NOT is_imported;
   CREATE UNIQUE INDEX IF NOT EXISTS payments_by_reference ON payments(reference_key, message_key, value_key);
   CREATE INDEX IF NOT EXISTS payments_by_value
       ON payments(value_key, transaction_id_key, date_key, instruction_key, message_key);
@@ -60,7 +63,7 @@ constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS feeds(account BLOB PRIMARY KEY, last_index INTEGER);
   CREATE TABLE IF NOT EXISTS unread_entries(account BLOB, candidate_key INTEGER, ledger_index INTEGER,
       reference BLOB, PRIMARY KEY(account, candidate_key, ledger_index)) WITHOUT ROWID;
-  PRAGMA user_version = 2)";
+  PRAGMA user_version = 3)";
 
 std::string format_file_name(const Configuration& genesis) {
   return to_hex(compute_configuration_digest(genesis)) + ".messages-v1";
@@ -246,10 +249,13 @@ bool SentMessages::has_confirmed_payment(SqliteConnection& connection, std::stri
 
 bool SentMessages::has_payload(SqliteConnection& connection, std::string_view reference,
                                int64_t payload_key) const {
-  return connection
-      .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND (is_settled OR payload_key = ?)",
-                   compute_stable_key(member_, reference), payload_key)
-      .has_row();
+  // Any other reference than a UUID can have several entries.
+  return has_confirmed_payment(connection, reference) &&
+         connection
+             .execute_sql(
+                 "SELECT 1 FROM payments WHERE reference_key = ? AND ((? AND is_settled) OR payload_key = ?)",
+                 compute_stable_key(member_, reference), is_uuid(reference), payload_key)
+             .has_row();
 }
 
 bool SentMessages::is_provisional(SqliteConnection& connection, std::string_view reference) const {

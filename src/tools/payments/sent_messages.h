@@ -74,7 +74,7 @@ class SentMessages {
   bool has_payment(SqliteConnection& connection, std::string_view reference) const;
   // The same, but false while a disaster recovery can have revoked the payment's record.
   bool has_confirmed_payment(SqliteConnection& connection, std::string_view reference) const;
-  // True if a record of `reference` describes its entry, whose payload has `payload_key`.
+  // True if it has a confirmed payment, and a record describes the entry whose payload has `payload_key`.
   bool has_payload(SqliteConnection& connection, std::string_view reference, int64_t payload_key) const;
   struct Insertions {
     bool has_new_binding = false;
