@@ -217,6 +217,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [status-of-late-uuid-resend](bug-status-of-late-uuid-resend.md) | A settled UUID had the status `expired` |
 | [submit-across-recovery](bug-submit-across-recovery.md) | A run that spanned a disaster recovery reported revoked transfers as settled |
 | [submit-claims-unsent-resend](bug-submit-claims-unsent-resend.md) | `submit` claimed to have resent another file's revoked transfer |
+| [two-unused-references](bug-two-unused-references.md) | A payment with two references without an entry paid under both |
 | [uetr-of-resend-pays](bug-uetr-of-resend-pays.md) | The UETR of a resend paid again from another host |
 
 ### Clients and requests

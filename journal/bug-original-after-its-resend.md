@@ -28,9 +28,7 @@ so a resend has one: `test_flagged_resend_has_one_original_in_a_file`. And the f
 `test_flagged_resend_finds_a_corrected_payment_under_a_recorded_uetr`.
 A resend that got DT01 for its `XpryDtTm` lacked its alias entry: `test_uetr_of_a_resend_with_an_early_expiry_does_not_pay`. All four tests fail without their fixes.
 
-**Open,** from a further tester (a model), in tests/known_issues/test_overtaking_resends.py. Keeping an unused reference to its own file leaves a payment two of them if both its resend and its original expire, and two resends in one file then pay, as they did in 1.1.0.
-The rule that joined them paid a plain file twice, which is worse. And an original is refused beside a changed resend of its file that then expires; 1.1.0 paid it, but also paid both if the resend did not expire. It would have to wait for the resend's answer.
-A third case, also in 1.1.0, has a resend before its overtaken original in one file. No fix was tried for it.
+A further tester (a model) found three more, which [bug-two-unused-references](bug-two-unused-references.md) describes.
 A `DUPL` copy, which is never sent, refuses nothing: `test_copy_of_an_expired_resend_does_not_refuse_its_original`.
 
 ## The flagged rerun that gets AM05 is no bug
