@@ -9,10 +9,11 @@
 
 namespace lemark {
 
-// Transfers wait for the change, so it begins only if it can finish at once.
+// Transfers wait for the change, so it begins only if it can finish at once. The limit of the lag exceeds
+// every usable round trip, and equals that from which a follower reports a lag.
 void Governance::check_readiness(const Configuration& next) const {
-  const ReplicaSet ready_replicas =
-      leadership_.get_caught_up_followers() | to_replica_set(runtime_.get_self());
+  const ReplicaSet ready_replicas = leadership_.get_caught_up_followers(runtime_.options.election_timeout) |
+                                    to_replica_set(runtime_.get_self());
   for (const ReplicaRecord& replica : next.replicas) {
     if (!replica.is_voter || consensus_.is_voter(replica.id)) continue;
     if (!contains_replica(ready_replicas, replica.id)) {

@@ -29,6 +29,15 @@ BacklogNotice BacklogMonitor::get_notice(ReplicaId replica) const {
   return notices_.at(replica).notice;
 }
 
+ReplicaSet BacklogMonitor::get_current_replicas() const {
+  ReplicaSet replicas = 0;
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (link_monitor_.find_report(replica) != nullptr && get_notice(replica) == BacklogNotice{})
+      replicas |= to_replica_set(replica);
+  }
+  return replicas;
+}
+
 bool BacklogMonitor::has_slow_origin_link() const {
   return has_slow_input() ||
          contains_replica(get_notice(leader_monitor_.get_leader()).slow_senders, runtime_.get_self());

@@ -43,6 +43,8 @@ class BacklogMonitor : public Component {
   bool is_replication_busy() const { return is_replication_busy_; }
   // Whether a majority commits while `replica`, which may be this one, lacks committed entries.
   bool is_lagging(ReplicaId replica) const { return get_notice(replica).is_lagging; }
+  // The replicas that respond, and report neither a lag nor slow input.
+  ReplicaSet get_current_replicas() const;
   // Whether origins may recently have sent this replica no blocks, because it lagged.
   bool has_recently_lagged() const { return runtime_.get_time() < recent_lag_deadline_; }
 

@@ -127,10 +127,12 @@ FollowerLags Leadership::measure_lags(Duration max_silence) const {
   return lags;
 }
 
-ReplicaSet Leadership::get_caught_up_followers() const {
+ReplicaSet Leadership::get_caught_up_followers(Duration max_lag) const {
+  const size_t max_heartbeat_count =
+      std::max<size_t>(min_significant_lag, max_lag / runtime_.options.heartbeat_interval);
   ReplicaSet followers = 0;
   for (const auto& [peer, lag] : measure_lags(runtime_.options.heartbeat_interval * min_significant_lag)) {
-    if (lag.heartbeat_count < min_significant_lag) followers |= to_replica_set(peer);
+    if (lag.heartbeat_count < max_heartbeat_count) followers |= to_replica_set(peer);
   }
   return followers;
 }

@@ -46,8 +46,9 @@ class Leadership : public Component {
 
   // Returns the ledger time for a frame with `batches`, or an earlier time if it must not advance.
   Timestamp select_frame_time(std::span<const MemberTime> member_times);
-  // The followers that are not recovering and lag by at most a few heartbeats. Requires leadership.
-  ReplicaSet get_caught_up_followers() const;
+  // The followers that are not recovering and lag by at most a few heartbeats, or by less than `max_lag`. A
+  // lag includes the round trip. Requires leadership.
+  ReplicaSet get_caught_up_followers(Duration max_lag = {}) const;
   bool is_backfilling(ReplicaId peer) const { return followers_.at(peer).reply.is_backfilling; }
   // Whether the leader, or a voter that responds, lacks no entry of the history.
   bool has_whole_history() const;

@@ -192,8 +192,8 @@ struct ReplicaComponents final : LocalConditions {
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, ledger_clock, consensus, answer_gate, receipt_lookup};
   ProposalIntake proposal_intake{runtime, *this, ledger, consensus, governance, history_queries};
-  ProposalForwarder proposal_forwarder{runtime,   *this,          ledger,     consensus,
-                                       messenger, leader_monitor, governance, proposal_intake};
+  ProposalForwarder proposal_forwarder{runtime,        *this,           ledger,     consensus,      messenger,
+                                       leader_monitor, backlog_monitor, governance, proposal_intake};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
   Intake intake{runtime,        *this,         ledger,       consensus,    messenger,
                 leader_monitor, log,           commit_lag,   leadership,   proposer,

@@ -17,13 +17,24 @@ constexpr int min_send_count = 3;
 
 }  // namespace
 
-// Only the leader knows whether a new voter has caught up, and whether a reset of time is safe. If the voters
-// only become fewer, a majority of complaints from those that remain shows that they have caught up.
+// Only the leader knows whether a new voter has caught up, and whether a reset of time is safe.
 bool ProposalForwarder::is_executable(const SignedProposal& signed_proposal) const {
   const ReplicaSet voters = signed_proposal.proposal.configuration.get_voters();
   return !std::holds_alternative<TimeReset>(signed_proposal.proposal.recovery) &&
          (voters & ~ledger_.get_configuration_state()->configuration.get_voters()) == 0 &&
          contains_replica(voters, runtime_.get_self()) && governance_.is_proposal_valid(signed_proposal);
+}
+
+// A leader can make its followers lag, so that excuses its own demotion only for max_slow_link_duration.
+bool ProposalForwarder::may_leader_postpone(ReplicaSet voters) const {
+  if (voters == proposal_->state->configuration.get_voters()) return false;
+  const ReplicaId leader = leader_monitor_.get_leader();
+  if (leader == no_replica) return true;
+  const Duration max_duration = runtime_.options.election_timeout * max_slow_link_duration;
+  if (!contains_replica(voters, leader) && runtime_.get_time() - proposal_->start_time > max_duration)
+    return false;
+  return conditions_.is_replication_busy() ||
+         !contains_majority(backlog_monitor_.get_current_replicas() | to_replica_set(leader), voters);
 }
 
 void ProposalForwarder::submit_proposal(const SignedProposal& signed_proposal,
@@ -36,12 +47,12 @@ void ProposalForwarder::submit_proposal(const SignedProposal& signed_proposal,
   const SharedConfigurationState& state = ledger_.get_configuration_state();
   if (!proposal_ || proposal_->state != state) {
     timer_.reset_timer();
-    proposal_ = {.state = state, .next_send_time = now + election_timeout * send_interval};
+    proposal_ = {.state = state, .start_time = now, .next_send_time = now + election_timeout * send_interval};
   }
-  proposal_->changes_voters |=
-      signed_proposal.proposal.configuration.get_voters() != state->configuration.get_voters();
   proposal_->expiry_time = now + election_timeout * proposal_lifetime;
-  if (now >= proposal_->next_send_time) forward_proposal(signed_proposal);
+  if (now >= proposal_->next_send_time &&
+      !may_leader_postpone(signed_proposal.proposal.configuration.get_voters()))
+    forward_proposal(signed_proposal);
   callback(Error(ErrorCode::not_leader,
                  fmt::format("r{} does not lead; {}", runtime_.get_self(), proposal_forwarding_notice)));
 }
@@ -91,8 +102,7 @@ void ProposalForwarder::handle_tick() {
                     runtime_.get_time() >= proposal_->expiry_time))
     proposal_.reset();
   const bool is_sent = proposal_ && proposal_->leader == leader_monitor_.get_leader();
-  timer_.advance_timer(is_sent && !consensus_.is_recovering() &&
-                       !(proposal_->changes_voters && conditions_.is_replication_busy()));
+  timer_.advance_timer(is_sent && !consensus_.is_recovering());
   if (is_sent && proposal_->send_count >= min_send_count &&
       timer_.get_duration() > runtime_.options.election_timeout * complaint_timeout)
     leader_monitor_.send_complaint();

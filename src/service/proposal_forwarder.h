@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/backlog_monitor.h"
 #include "protocol/omission_timer.h"
 #include "service/proposal_intake.h"
 
@@ -15,13 +16,15 @@ class ProposalForwarder : public Component {
  public:
   ProposalForwarder(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
                     const Consensus& consensus, Messenger& messenger, LeaderMonitor& leader_monitor,
-                    const Governance& governance, ProposalIntake& proposal_intake)
+                    const BacklogMonitor& backlog_monitor, const Governance& governance,
+                    ProposalIntake& proposal_intake)
       : Component(runtime),
         conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
+        backlog_monitor_(backlog_monitor),
         governance_(governance),
         proposal_intake_(proposal_intake),
         timer_(runtime, conditions, leader_monitor) {}
@@ -34,7 +37,7 @@ class ProposalForwarder : public Component {
   // All proposals on one state share this, since the first that executes outdates the others.
   struct TimedProposal {
     SharedConfigurationState state;
-    bool changes_voters = false;
+    Duration start_time{};
     Duration expiry_time{};
     Duration next_send_time{};
     ReplicaId leader = no_replica;
@@ -43,6 +46,9 @@ class ProposalForwarder : public Component {
 
   // Whether a correct leader would append it, as far as this replica's state shows.
   bool is_executable(const SignedProposal& signed_proposal) const;
+  // Whether a correct leader could wait for a majority of `voters` to catch up. No copy is sent meanwhile, so
+  // that time causes no complaint.
+  bool may_leader_postpone(ReplicaSet voters) const;
   void forward_proposal(const SignedProposal& signed_proposal);
 
   const LocalConditions& conditions_;
@@ -50,6 +56,7 @@ class ProposalForwarder : public Component {
   const Consensus& consensus_;
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
+  const BacklogMonitor& backlog_monitor_;
   const Governance& governance_;
   ProposalIntake& proposal_intake_;
 

@@ -100,6 +100,58 @@ LEMARK_SCENARIO(leader_that_omits_its_own_demotion_is_replaced, 3) {
   LEMARK_REQUIRE(submit_to_followers(script, proposal, 10s));
 }
 
+// r2 gets no frames. With seed 2, it also complains, as it does if its own clients wait.
+LEMARK_SCENARIO(abandoned_demotion_that_had_to_wait_deposes_no_leader, 2) {
+  script.start_cluster(3);
+  script.drop_messages<FrameDelivery, CompactFrame>(all_replicas, make_set({2}));
+  run_own_load(script, 10, [] { return false; });
+  const Proposal proposal = make_replica_proposal(script.get_cluster(), make_set({1, 2}), make_set({0}));
+  const Term term = script.get_status(0).term;
+  run_own_load(script, 80, [&] {
+    for (const ReplicaId replica : {0, 1, 2})
+      script.get_cluster().submit_proposal(replica, proposal, [](const Result<std::string>& /*link*/) {});
+    if (script.get_options().seed == 2) script.forge_message(2, 1, Complaint{term});
+    return false;
+  });
+  script.clear_message_rules();
+  script.run_for(25s);
+  LEMARK_REQUIRE(script.get_counter("leader_ignored_clients") == 0 && script.get_status(0).term == term);
+  LEMARK_REQUIRE(script.get_status(0).configuration_number == 0);
+}
+
+// A round trip is six heartbeats. With seed 2, the change is a promotion.
+LEMARK_SCENARIO(long_round_trips_postpone_no_change_of_voters, 2) {
+  script.get_options().replica.election_timeout = 1s;
+  script.start_cluster(5);
+  const bool is_promotion = script.get_options().seed == 2;
+  const Proposal demotion =
+      make_replica_proposal(script.get_cluster(), make_set({0, 1, 2, 3}), make_set({4}));
+  if (is_promotion) LEMARK_REQUIRE(submit_to_followers(script, demotion, 10s));
+  script.get_network().set_round_trip(five_replicas, five_replicas, 240ms);
+  run_own_load(script, 30, [] { return false; });
+  const Proposal proposal = is_promotion ? make_unchanged_proposal(script) : demotion;
+  const auto is_applied = [&] {
+    return script.get_status(0).configuration_number == proposal.configuration.number;
+  };
+  run_own_load(script, 30, [&] {
+    script.get_cluster().submit_proposal(0, proposal, [](const Result<std::string>& /*link*/) {});
+    return is_applied();
+  });
+  LEMARK_REQUIRE(is_applied() && script.get_status(0).role == "leader");
+}
+
+// Each checkpoint of r0 commits slowly, so no follower can tell that the demotion need not wait.
+LEMARK_SCENARIO(leader_that_keeps_followers_busy_cannot_omit_its_demotion, 2) {
+  script.start_cluster(5);
+  script.drop_messages<ForwardedProposal>(all_replicas, make_set({0}));
+  for (const ReplicaId replica : list_replica_ids(five_replicas))
+    script.get_host(replica).get_queues().set_sync_delay(300ms);
+  run_own_load(script, 20, [] { return false; });
+  const Proposal proposal = make_replica_proposal(script.get_cluster(), followers, make_set({0}));
+  LEMARK_REQUIRE(!submit_to_followers(script, proposal, 35s) && script.get_counter("complaint_sent") == 0);
+  LEMARK_REQUIRE(submit_to_followers(script, proposal, 30s));
+}
+
 LEMARK_SCENARIO(leader_that_waits_for_a_learner_stays, 2) {
   script.start_cluster(5);
   const ReplicaSet learner = make_set({5});

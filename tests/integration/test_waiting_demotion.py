@@ -1,6 +1,4 @@
-"""A demotion that a correct leader must postpone makes the followers replace it."""
-
-import pytest
+"""A demotion that a correct leader must postpone causes no election."""
 
 from support.governance import propose_change, select_leader
 from support.known_issues import is_true_within
@@ -8,8 +6,6 @@ from support.limited_link import LimitedLink
 from support.programs import wait_until
 
 
-@pytest.mark.own_assertion
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only the leader knows who has caught up")
 def test_demotion_that_waits_for_a_slow_follower_deposes_no_leader(cluster):
     def get_commit_index(name):
         return cluster.get_metric(name, "lemark_commit_index")
