@@ -12,15 +12,17 @@ constexpr int send_interval = 3;
 constexpr int min_receive_interval = send_interval - 1;
 constexpr int complaint_timeout = 16;
 constexpr int proposal_lifetime = 64;  // After the last submission.
+constexpr int max_check_duration = 3;
 // A message can be lost, or arrive during a handover.
 constexpr int min_send_count = 3;
 
 }  // namespace
 
-// Only the leader knows whether a new voter has caught up, and whether a reset of time is safe.
+// Only the leader knows whether a new voter has caught up.
 bool ProposalForwarder::is_executable(const SignedProposal& signed_proposal) const {
   const ReplicaSet voters = signed_proposal.proposal.configuration.get_voters();
-  return !std::holds_alternative<TimeReset>(signed_proposal.proposal.recovery) &&
+  return !consensus_.is_leader() && conditions_.get_log_format_version() >= guarded_format_version &&
+         conditions_.get_format_version() >= guarded_format_version &&
          (voters & ~ledger_.get_configuration_state()->configuration.get_voters()) == 0 &&
          contains_replica(voters, runtime_.get_self()) && governance_.is_proposal_valid(signed_proposal);
 }
@@ -37,11 +39,24 @@ bool ProposalForwarder::may_leader_postpone(ReplicaSet voters) const {
          !contains_majority(backlog_monitor_.get_current_replicas() | to_replica_set(leader), voters);
 }
 
+// ProposalIntake answers not_leader only to a TimeReset that is safe by this replica's clock and history. If
+// that check is slow here, the leader's may be slow too, and no successor would finish it either.
 void ProposalForwarder::submit_proposal(const SignedProposal& signed_proposal,
                                         const Callback<std::string>& callback) {
-  if (consensus_.is_leader() || conditions_.get_log_format_version() < guarded_format_version ||
-      conditions_.get_format_version() < guarded_format_version || !is_executable(signed_proposal))
-    return proposal_intake_.submit_proposal(signed_proposal, callback);
+  const Duration check_deadline =
+      runtime_.get_time() + runtime_.options.election_timeout * max_check_duration;
+  proposal_intake_.submit_proposal(signed_proposal, [=, this](const Result<std::string>& result) {
+    const auto* error = std::get_if<Error>(&result);
+    if (error == nullptr || error->get_code() != ErrorCode::not_leader ||
+        runtime_.get_time() > check_deadline || !is_executable(signed_proposal))
+      return callback(result);
+    record_submission(signed_proposal);
+    callback(Error(ErrorCode::not_leader,
+                   fmt::format("r{} does not lead; {}", runtime_.get_self(), proposal_forwarding_notice)));
+  });
+}
+
+void ProposalForwarder::record_submission(const SignedProposal& signed_proposal) {
   const Duration now = runtime_.get_time();
   const Duration election_timeout = runtime_.options.election_timeout;
   const SharedConfigurationState& state = ledger_.get_configuration_state();
@@ -53,8 +68,6 @@ void ProposalForwarder::submit_proposal(const SignedProposal& signed_proposal,
   if (now >= proposal_->next_send_time &&
       !may_leader_postpone(signed_proposal.proposal.configuration.get_voters()))
     forward_proposal(signed_proposal);
-  callback(Error(ErrorCode::not_leader,
-                 fmt::format("r{} does not lead; {}", runtime_.get_self(), proposal_forwarding_notice)));
 }
 
 void ProposalForwarder::forward_proposal(const SignedProposal& signed_proposal) {

@@ -49,6 +49,7 @@ class ProposalForwarder : public Component {
   // Whether a correct leader could wait for a majority of `voters` to catch up. No copy is sent meanwhile, so
   // that time causes no complaint.
   bool may_leader_postpone(ReplicaSet voters) const;
+  void record_submission(const SignedProposal& signed_proposal);
   void forward_proposal(const SignedProposal& signed_proposal);
 
   const LocalConditions& conditions_;

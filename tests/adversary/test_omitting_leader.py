@@ -1,9 +1,12 @@
 """r0 is `lemark-adversary`. It leads and commits entries, but delays batches or omits other work."""
 
+from datetime import timedelta
+
 import pytest
 from attack_support import Load, count_events, lead_with_attack, transfer_leadership
 
 from support.governance import apply_change, propose_change, run_transfer
+from support.payments import get_current_time
 from support.programs import wait_until
 
 CORRECT_NAMES = ["r1", "r2"]
@@ -45,6 +48,14 @@ def test_leader_cannot_prevent_the_freeze_of_a_key(cluster, attack):
         cluster.run_command("governance", "freeze", "--as", "bank01", "--timeout", 100)
         assert count_events(cluster, ["r0"], f"attempted_{attack}")
         assert "suspended" in run_transfer(cluster, "bank01", "bank02").stderr
+
+
+def test_followers_replace_a_leader_that_omits_a_reset_of_ledger_time(cluster):
+    reset_time = get_current_time() + timedelta(hours=1)
+    path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
+    with lead_with_attack(cluster, "postpone_proposals"):
+        assert cluster.run_json("governance", "submit", path, "--timeout", 100)["configuration_number"] == 1
+        assert count_events(cluster, ["r0"], "attempted_postpone_proposals")
 
 
 def test_replica_cannot_feign_the_freeze_of_a_suspended_member(cluster):

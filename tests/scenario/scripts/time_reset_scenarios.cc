@@ -35,6 +35,21 @@ Result<std::string> reset_time(Script& script, Duration offset) {
   return *result;
 }
 
+// Returns whether r1 has the new configuration within 12 s.
+bool submit_reset_to_followers(Script& script, Duration offset) {
+  Proposal proposal = start_proposal(script.get_cluster().get_configurations().get_latest());
+  proposal.recovery = TimeReset{get_time_after(script, offset)};
+  const auto is_applied = [&] {
+    return script.get_status(1).configuration_number == proposal.configuration.number;
+  };
+  for (int round = 0; round < 120 && !is_applied(); ++round) {
+    for (const ReplicaId follower : {1, 2})
+      script.get_cluster().submit_proposal(follower, proposal, [](const Result<std::string>& /*link*/) {});
+    script.run_for(100ms);
+  }
+  return is_applied();
+}
+
 }  // namespace
 
 LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
@@ -87,6 +102,19 @@ LEMARK_SCENARIO(time_reset_is_refused_below_forgotten_transfer, 2) {
   LEMARK_REQUIRE(script.get_status(0).configuration_number == 0);
   LEMARK_REQUIRE(std::holds_alternative<std::string>(reset_time(script, 40s)));
   script.run_for(40s);
+}
+
+// With seed 2, the leader omits the reset.
+LEMARK_SCENARIO(followers_pass_on_only_a_safe_time_reset, 2) {
+  script.start_cluster(3);
+  const bool is_omitted = script.get_options().seed == 2;
+  if (is_omitted) script.drop_messages<ForwardedProposal>(all_replicas, make_set({0}));
+  step_all_clocks(script, 60s);
+  step_all_clocks(script, year);
+  LEMARK_REQUIRE(!submit_reset_to_followers(script, 30s) && script.get_counter("proposal_forwarded") == 0);
+  LEMARK_REQUIRE(submit_reset_to_followers(script, 60s));
+  LEMARK_REQUIRE((script.get_counter("complaint_sent") > 0) == is_omitted);
+  script.run_for(60s);
 }
 
 }  // namespace lemark::simulation
