@@ -290,6 +290,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [freeze-of-suspended-member](bug-freeze-of-suspended-member.md) | A suspended member's freeze had no effect |
 | [lag-sustains-itself](bug-lag-sustains-itself.md) | A lagging follower or site never caught up under load |
 | [leader-delays-or-omits](bug-leader-delays-or-omits.md) | A leader that delayed batches or omitted snapshots or governance stayed leader |
+| [waiting-demotion](bug-waiting-demotion.md) | A demotion that had to wait made the followers replace a correct leader |
 | [one-replica-forges-answers](bug-one-replica-forges-answers.md) | One replica could forge every answer without a receipt |
 | [removed-replica-keeps-key](bug-removed-replica-keeps-key.md) | A replica that missed its removal kept its key |
 | [replacement-takes-assigned-port](bug-replacement-takes-assigned-port.md) | `cluster replace` chose the port of a stopped process |
