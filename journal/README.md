@@ -53,6 +53,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [storage-identity](storage-identity.md) | Detecting wrong archives and directories |
 | [hung-storage](hung-storage.md) | Archives and disks that do not respond |
 | [memory-corruption](memory-corruption.md) | Checksums of the state in memory |
+| [leads-on-lost-data](leads-on-lost-data.md) | Suspected losses of data, and what became of each |
 
 ## Clients, payments and proofs
 
