@@ -16,6 +16,7 @@ import pytest
 import yaml
 
 from lemark import Verifier
+from support.client_proxy import start_client_proxies
 from support.gateway import Gateway
 from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics
 from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
@@ -306,6 +307,18 @@ def test_accepting_resumes_after_file_descriptors_ran_out(shared_cluster, tmp_pa
             balance.result(timeout=0.5)
         resource.prlimit(gateway.process.pid, resource.RLIMIT_NOFILE, limits)
         assert balance.result()["account"] == "bank01"
+
+
+def test_health_needs_a_second_replica_as_reads_do(cluster, tmp_path):
+    with ExitStack() as stack:
+        proxies = start_client_proxies(stack, cluster)
+        target_port = proxies["r1"].target_port
+        proxies["r1"].target_port = proxies["r2"].target_port = 0
+        gateway = CheckedGateway(cluster, "bank01", tmp_path / "token", "--timeout", 4)
+        assert gateway.send_request("GET", "/v1/balances/EUR")[0] == 503
+        assert gateway.send_request("GET", "/healthz")[0] == 503
+        proxies["r1"].target_port = target_port
+        wait_until(lambda: gateway.send_request("GET", "/healthz")[0] == 200, "the gateway is healthy again")
 
 
 def test_health_and_metrics_follow_the_majority_and_need_no_token(cluster, tmp_path):

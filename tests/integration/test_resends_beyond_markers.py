@@ -130,6 +130,33 @@ def test_search_from_index_skips_earlier_originals(sender, cluster, header):
     assert list_codes(statuses) == ["ACSC", "ACSC replay"]
 
 
+@pytest.mark.parametrize("header", ["", POSSIBLE_DUPLICATE])
+def test_search_from_index_holds_for_later_runs_but_not_for_later_entries(sender, cluster, header):
+    def submit_original(transaction_id):
+        uetr = generate_uetr()
+        payload = format_message("M", [sender.format_transaction(uetr, transaction_id)]).encode()
+        client.submit_transfer(Transfer(uetr, "bank01", "bank02", 100, "EUR", payload=payload))
+
+    client = cluster.connect_client("bank01")
+    submit_original("T")
+    path = sender.write_file(format_message("N", [sender.format_transaction(generate_uetr(), "V")]))
+    assert list_codes(sender.submit_path(path, "--search-from-index", 10**9)[1]) == ["ACSC"]
+    submit_original("U")
+    resends = [sender.format_transaction(generate_uetr(), transaction_id) for transaction_id in ("T", "U")]
+    assert list_codes(sender.send_text(format_message("M", resends, header))) == ["ACSC", "ACSC replay"]
+
+
+@pytest.mark.parametrize("party", ["bank02", "auditor"])
+def test_other_parties_do_not_follow_an_alias_entry(sender, cluster, party):
+    send_payment(sender, "M")
+    send_payment(sender, "M")
+    client = cluster.connect_client("bank01")
+    alias_payload = client.get_payload(read_entries(client)[-1])
+    client.submit_transfer(Transfer("unpaid", "bank01", "bank02", 0, "EUR", payload=alias_payload))
+    report = cluster.run_json("status", "--as", party, "--member", "bank01", "--reference", "unpaid")
+    assert (report["reference"], report["outcome"]) == ("unpaid", "rejected")
+
+
 @pytest.mark.parametrize("is_other_host", [False, True])
 def test_original_that_follows_its_flagged_resend_is_a_replay(sender, is_other_host):
     resend = send_payment(sender, "N", header=POSSIBLE_DUPLICATE)

@@ -28,12 +28,23 @@ GatewayMonitor::GatewayMonitor()
 void GatewayMonitor::probe_until_stopped(const std::stop_token& stop_token, Client& client) {
   std::condition_variable_any stop_condition;
   while (!stop_token.stop_requested()) {
-    if (!is_probing_.exchange(true))
-      client.refresh_configuration_async(
-          std::bind_front(&GatewayMonitor::record_probe, this, client.get_name()));
+    if (!is_probing_.exchange(true)) start_probe(client);
     std::unique_lock lock(mutex_);
     stop_condition.wait_for(lock, stop_token, probe_interval, [] { return false; });
   }
+}
+
+// One replica can answer the first read. The second needs two, as balances and UUID payments do.
+void GatewayMonitor::start_probe(Client& client) {
+  client.refresh_configuration_async([this, &client](const auto& configuration) {
+    if (std::holds_alternative<Error>(configuration)) return record_probe(client.get_name(), configuration);
+    client.read_transfers_async(
+        {.member = client.get_name(), .cursor = std::nullopt},
+        [this, member = client.get_name(), configuration](const Result<TransferPage>& page) {
+          const auto* error = std::get_if<Error>(&page);
+          error == nullptr ? record_probe(member, configuration) : record_probe(member, *error);
+        });
+  });
 }
 
 void GatewayMonitor::record_probe(const std::string& member,
@@ -59,7 +70,7 @@ std::string GatewayMonitor::describe_health_failure() const {
   const std::lock_guard lock(mutex_);
   return std::chrono::steady_clock::now() < result_expiry_time_
              ? probe_failure_
-             : "no majority of the replicas has answered recently";
+             : "no majority of the replicas, or no second replica, has answered recently";
 }
 
 HttpResponse GatewayMonitor::format_health() const {

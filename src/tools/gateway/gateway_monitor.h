@@ -17,7 +17,7 @@ class GatewayMonitor {
  public:
   GatewayMonitor();
 
-  // Makes a linearizable read once a second, which also keeps the client's configuration current.
+  // Once a second, refreshes the client's configuration, and makes a read that a second replica confirms.
   // The monitor must outlive `client`.
   void probe_until_stopped(const std::stop_token& stop_token, Client& client);
   void count_response(HttpStatus status);
@@ -28,6 +28,7 @@ class GatewayMonitor {
   HttpResponse format_metrics() const;
 
  private:
+  void start_probe(Client& client);
   void record_probe(const std::string& member, const Result<std::shared_ptr<const Configuration>>& result);
 
   prometheus::Registry registry_;

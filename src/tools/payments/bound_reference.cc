@@ -116,6 +116,9 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
 
 void read_bound_status(Client& client, const StatusQuery& query, const std::optional<Binding>& stored_binding,
                        ReplicaId replica, Callback<TransferAnswer> callback) {
+  // A member can sign an alias entry with any content, so only that member relies on it.
+  if (std::get<ReferenceKey>(query.key).member != client.get_name())
+    return client.get_status_async(query, std::move(callback), replica);
   std::make_shared<BoundStatusRead>(client, query, stored_binding, replica, std::move(callback))
       ->read_own_status();
 }

@@ -24,7 +24,7 @@ inline bool apply_binding(const Binding& binding, TransferRequest& transfer) {
 
 // Reads the status of `query`, which must have a ReferenceKey. If that is the reference of a resend, by its
 // alias entry or else by `stored_binding`, the answer is the status of its payment, with the receipt. A
-// resend that has been refused is `unknown`.
+// resend that has been refused is `unknown`. Another member's reference has the status of its own entry.
 void read_bound_status(Client& client, const StatusQuery& query, const std::optional<Binding>& stored_binding,
                        ReplicaId replica, Callback<TransferAnswer> callback);
 

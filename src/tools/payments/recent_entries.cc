@@ -72,18 +72,32 @@ TransferPage RecentEntries::read_page(const CursorCodec& codec, LogIndex after_i
               after_index, error.what());
 }
 
+LogIndex RecentEntries::read_cursor(const std::string& name) {
+  return connection_.execute_sql("SELECT max(last_index) FROM feeds WHERE account = ?", name).get_integer(0);
+}
+
+void RecentEntries::store_cursor(const std::string& name, LogIndex last_index) {
+  recovery_guard_.check_recovery();
+  connection_.execute_sql("INSERT OR REPLACE INTO feeds VALUES(?, ?)", name,
+                          static_cast<int64_t>(std::max(read_cursor(name), last_index)));
+}
+
+void RecentEntries::update_first_index(LogIndex end_index) {
+  const std::string name = sent_messages_.get_member() + "/skipped";
+  // An index beyond the ledger's end must not hide future entries from later runs.
+  if (const LogIndex last_index = std::min(first_index_ - 1, end_index); last_index > read_cursor(name))
+    sent_messages_.write_cached_records(connection_, [&] { store_cursor(name, last_index); });
+  first_index_ = std::max(first_index_, read_cursor(name) + 1);
+}
+
 void RecentEntries::read_feed() {
   const std::string& member = sent_messages_.get_member();
   const auto configuration = client_.get_context().get_configuration();
-  const auto read_last_index = [&] {
-    return static_cast<LogIndex>(
-        connection_.execute_sql("SELECT max(last_index) FROM feeds WHERE account = ?", member)
-            .get_integer(0));
-  };
   const TransferPage end_page = client_.read_transfers({.member = member, .cursor = std::nullopt});
   const CursorCodec& codec = end_page.cursor_codec;
   const LogIndex end_index = codec.decode_cursor(end_page.next_cursor);
-  for (LogIndex index = 0; (index = std::max(first_index_ - 1, read_last_index())) < end_index;) {
+  update_first_index(end_index);
+  for (LogIndex index = 0; (index = std::max(first_index_ - 1, read_cursor(member))) < end_index;) {
     const TransferPage page = read_page(codec, index, end_index);
     std::vector<Entry> entries;
     connection_.run_transaction("BEGIN", [&] {
@@ -92,16 +106,12 @@ void RecentEntries::read_feed() {
       }
     });
     sent_messages_.write_cached_records(connection_, [&] {
-      recovery_guard_.check_recovery();
+      store_cursor(member, page.cursor_codec.decode_cursor(page.next_cursor));
       for (const Entry& entry : entries) {
         connection_.execute_sql("INSERT OR IGNORE INTO unread_entries VALUES(?, ?, ?, ?)", member,
                                 entry.candidate_key, static_cast<int64_t>(entry.index),
                                 format_stored_reference(entry));
       }
-      const LogIndex last_index =
-          std::max(read_last_index(), page.cursor_codec.decode_cursor(page.next_cursor));
-      connection_.execute_sql("INSERT OR REPLACE INTO feeds VALUES(?, ?)", member,
-                              static_cast<int64_t>(last_index));
     });
   }
 }

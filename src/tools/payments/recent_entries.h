@@ -24,7 +24,8 @@ class RecentEntries {
     std::optional<int64_t> payload_key;  // Of a transfer, unless schema version 2 has stored the entry.
   };
 
-  // The arguments must outlive the index, which ignores the entries before `first_index`.
+  // The arguments must outlive the index, which ignores the entries before `first_index`. From read_feed
+  // on, it also ignores those that an earlier run with this database has skipped.
   RecentEntries(Client& client, SentMessages& sent_messages, SqliteConnection& connection,
                 const RecoveryGuard& recovery_guard, LogIndex first_index)
       : client_(client),
@@ -43,6 +44,10 @@ class RecentEntries {
   void remove_entries(std::span<const Entry> entries);
 
  private:
+  LogIndex read_cursor(const std::string& name);
+  // Requires write_records. Never lowers the cursor.
+  void store_cursor(const std::string& name, LogIndex last_index);
+  void update_first_index(LogIndex end_index);
   TransferPage read_page(const CursorCodec& codec, LogIndex after_index, LogIndex last_index);
   std::optional<Entry> create_entry(const Configuration& configuration, const Receipt& receipt);
   int64_t get_marker_key() const { return compute_stable_key(sent_messages_.get_member()); }
@@ -51,7 +56,7 @@ class RecentEntries {
   SentMessages& sent_messages_;
   SqliteConnection& connection_;
   const RecoveryGuard& recovery_guard_;
-  const LogIndex first_index_;
+  LogIndex first_index_;
 };
 
 }  // namespace lemark
