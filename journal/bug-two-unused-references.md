@@ -25,6 +25,10 @@ So a reference without an entry is sent only after a comparison with every payme
 - "Both were new in one message" and "an unflagged message has it" were properties of a reference. They now hold only for the amount that was recorded.
 - The index of the feed skipped an entry whose reference had a record. It now compares the payloads.
 
+**A bug of the first fix,** found by its author. Two equal transactions of one message were taken for one payment if one was adopted and the other was then sent alone.
+A payment that was new in a `MsgId` has been compared with all earlier records there, so the order of the records tells them apart:
+`test_equal_transactions_of_one_message_both_pay_if_one_was_new_elsewhere`.
+
 **Rejected.** Sending related messages of a file one after the other: a file of equal amounts without `TxId`s would take a round trip per message.
 
 **Cost.** One index in the state directory, which the first run builds; earlier builds still open it. One row in a temporary table per transaction of a file with several messages, and one query per file.

@@ -93,3 +93,14 @@ def test_message_pays_once_under_its_uetr_and_that_of_an_expired_flagged_resend(
             connection.executescript("DROP INDEX IF EXISTS adopted_payments; PRAGMA user_version = 2")
     statuses = sender.send_text(format_payment(sender, "M", uetr))
     assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC replay"], 100)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("first_index", [0, 1])
+def test_equal_transactions_of_one_message_both_pay_if_one_was_new_elsewhere(sender, order, first_index):
+    transactions = [sender.format_transaction(generate_uetr()) for _ in range(2)]
+    expired_time = get_current_time() - timedelta(days=30)
+    sender.send_text(format_message("N", transactions[:1], POSSIBLE_DUPLICATE, created_at=expired_time))
+    sender.send_text(format_message("M", transactions[::order], created_at=expired_time))
+    for index in (first_index, 1 - first_index):
+        assert list_codes(sender.send_text(format_message("M", [transactions[index]]))) == ["ACSC"]

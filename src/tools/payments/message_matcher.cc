@@ -23,7 +23,7 @@ constexpr const char* temporary_schema = R"(
       possible_original BLOB, is_replacement INTEGER DEFAULT 0,
       version_1_message_key INTEGER DEFAULT 0, version_1_run_id INTEGER DEFAULT 0,
       origin_marker_index INTEGER DEFAULT 0, has_foreign_origin INTEGER DEFAULT 0,
-      is_declared_new INTEGER DEFAULT 0, can_settle INTEGER);
+      is_declared_new INTEGER DEFAULT 0, can_settle INTEGER, message_record_id INTEGER DEFAULT 0);
   CREATE TEMP TABLE IF NOT EXISTS staged_messages(message_key INTEGER, is_of_file INTEGER, is_flagged INTEGER,
       UNIQUE(message_key, is_of_file));
   CREATE TEMP TABLE IF NOT EXISTS unused_resends(reference BLOB PRIMARY KEY, last_file_index INTEGER);
@@ -76,12 +76,13 @@ std::string format_adoption_condition(std::string_view message_key) {
 constexpr std::string_view mark_provisional_sql = R"(
   UPDATE staged SET is_provisional = 1,
       (is_unflagged, origin_message_keys, origin_record_id, origin_marker_index, has_foreign_origin,
-       is_declared_new) = (
+       is_declared_new, message_record_id) = (
         SELECT max(is_unflagged),
             ',' || group_concat(iif(is_origin AND message_key != 0 AND {}, message_key, NULL)) || ',',
             max(iif(is_origin, rowid, 0)), max(marker_index), max(is_origin AND is_foreign),
             max(is_origin AND is_unflagged AND value_key = staged.value_key AND date_key = staged.date_key AND
-                transaction_id_key = staged.transaction_id_key AND instruction_key = staged.instruction_key)
+                transaction_id_key = staged.transaction_id_key AND instruction_key = staged.instruction_key),
+            max(iif(message_key = staged.message_key, rowid, 0))
         FROM payments WHERE reference_key = ?1),
       (version_1_message_key, version_1_run_id) = (
         SELECT message_key, run_id FROM transactions WHERE reference = ?2 ORDER BY rowid DESC LIMIT 1)
@@ -142,7 +143,7 @@ void MessageMatcher::stage_transaction(const PaymentInstruction& instruction, co
   const ResendFlag flag = instruction.identifiers.resend_flag;
   connection_.execute_sql(
       "INSERT INTO staged VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL, 0, 0, 1, 0, 0, "
-      "0, 0, 0, NULL, 0, 0, 0, 0, 0, 0, ?)",
+      "0, 0, 0, NULL, 0, 0, 0, 0, 0, 0, ?, 0)",
       staged_count_++, static_cast<int64_t>(instruction.message_index), transfer.reference,
       flag == ResendFlag::duplicate ? 0 : static_cast<int64_t>(transfer.created_at),
       compute_payload_key(compute_sha256({to_byte_view(transfer.payload)})), flag != ResendFlag::none,
@@ -588,12 +589,12 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
           "marker_index > 0 AND (?15 = 0 OR marker_index < ?15))) AND {}",
           is_pending, has_other_origin);
     } else if (scope == Scope::adopted) {
-      // Before verify_matches, the records do not say which of these payments have settled.
+      // Before verify_matches, the records do not say which payments have settled. One that was new in the
+      // MsgId differs from all earlier ones there. ?20 is the transaction's last record in the MsgId.
       scope_condition = fmt::format(
-          "message_key = ?5 AND ({:d} OR {} OR EXISTS(SELECT 1 FROM payments AS entry INDEXED BY "
-          "settled_payments WHERE entry.reference_key = payments.reference_key AND entry.is_settled)) AND {} "
-          "AND NOT (is_imported AND instr(CAST(?9 AS TEXT), ',' || ?5 || ',') > 0)",
-          !is_verified_, is_pending, has_other_origin);
+          "message_key = ?5 AND ({:d} OR {} OR NOT {}) AND {} AND "
+          "iif(instr(CAST(?9 AS TEXT), ',' || ?5 || ',') > 0, +rowid > ?10, NOT is_origin OR +rowid < ?20)",
+          !is_verified_, is_pending, format_no_record_condition("other.is_settled"), has_other_origin);
     } else {
       scope_condition = "message_key = ?5 AND iif(length(?9) = 0, is_origin, is_imported AND +rowid > ?10)";
     }
@@ -639,14 +640,14 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
   std::optional<SqliteRows> candidates;
   std::string last_match;  // Of the current group.
   for (SqliteRows rows = connection_.execute_sql(
-           fmt::format(
-               "SELECT file_index, row_number() OVER (PARTITION BY {0} ORDER BY file_index), "
-               "count(*) OVER (PARTITION BY {0}), origin_message_keys, min(origin_record_id) OVER "
-               "(PARTITION BY {0}), "
-               "is_certain, is_unflagged, {1}, version_1_message_key, version_1_run_id, "
-               "origin_marker_index, has_foreign_origin, is_declared_new, {2}, can_settle FROM staged "
-               "WHERE file_index BETWEEN ?1 AND ?2 AND {3} AND {4} ORDER BY {0}, file_index",
-               group_columns, has_no_identifier, identity_columns, transaction_filter, rule.filter),
+           fmt::format("SELECT file_index, row_number() OVER (PARTITION BY {0} ORDER BY file_index), "
+                       "count(*) OVER (PARTITION BY {0}), origin_message_keys, min(origin_record_id) OVER "
+                       "(PARTITION BY {0}), "
+                       "is_certain, is_unflagged, {1}, version_1_message_key, version_1_run_id, "
+                       "origin_marker_index, has_foreign_origin, is_declared_new, {2}, can_settle, "
+                       "max(message_record_id) OVER (PARTITION BY {0}) FROM staged "
+                       "WHERE file_index BETWEEN ?1 AND ?2 AND {3} AND {4} ORDER BY {0}, file_index",
+                       group_columns, has_no_identifier, identity_columns, transaction_filter, rule.filter),
            message.first_index, message.last_index, is_same_message);
        rows.has_row(); rows.read_next_row()) {
     const PaymentIdentity identity = read_identity(rows, 13);
@@ -657,7 +658,7 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
           rows.get_integer(4), rows.get_integer(7) != 0 ? last_earlier_record_id_ : INT64_MAX,
           !rows.get_string(3).empty() && rows.get_integer(6) == 0, rows.get_integer(8), rows.get_integer(9),
           rows.get_integer(10), rows.get_integer(11), rows.get_integer(12), rows.get_integer(23),
-          message.last_index);
+          message.last_index, rows.get_integer(24));
     };
     if (rows.get_integer(1) == 1) {
       candidates.reset();
@@ -715,9 +716,11 @@ void MessageMatcher::store_message(const Message& message) {
       "BETWEEN ? AND ? AND "
       "ledger_reference IS NULL AND may_be_new",
       message.first_index, message.last_index);
+  // New payments are stored last, which tells Scope::adopted that they differ from the others.
   static const std::string sql = fmt::format(
       "SELECT reference, ledger_reference, is_certain, payload_key, created_at, may_execute, is_origin, {} "
-      "FROM staged WHERE file_index BETWEEN ? AND ? AND ledger_reference IS NOT NULL",
+      "FROM staged WHERE file_index BETWEEN ? AND ? AND ledger_reference IS NOT NULL ORDER BY is_origin, "
+      "file_index",
       identity_columns);
   for (SqliteRows rows = connection_.execute_sql(sql, message.first_index, message.last_index);
        rows.has_row(); rows.read_next_row()) {
