@@ -199,7 +199,9 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [database-failure-after-opening](bug-database-failure-after-opening.md) | A database that failed after opening stopped payment files |
 | [flagged-messages-block-gateway](bug-flagged-messages-block-gateway.md) | Flagged messages stopped a gateway's payment files for minutes |
 | [flagged-resend-after-incomplete-search](bug-flagged-resend-after-incomplete-search.md) | On a busy account, a flagged resend paid twice |
+| [forged-alias-entry](bug-forged-alias-entry.md) | A payer made another party's lookup report an unpaid reference as settled |
 | [full-state-directory](bug-full-state-directory.md) | A full disk under the state directory stopped every command |
+| [gateway-healthy-with-one-replica](bug-gateway-healthy-with-one-replica.md) | The gateway was healthy while its reads failed |
 | [journal-receipt-of-other-transfer](bug-journal-receipt-of-other-transfer.md) | A rerun gave a transfer the saved receipt of another |
 | [one-row-fails-paid-file](bug-one-row-fails-paid-file.md) | One row's permanent error hid the payments of its file |
 | [original-after-its-resend](bug-original-after-its-resend.md) | An original paid again after its flagged resend |
@@ -215,6 +217,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [resends-across-recovery](bug-resends-across-recovery.md) | Resends paid twice after a disaster recovery |
 | [revoked-copies-cancel-each-other](bug-revoked-copies-cancel-each-other.md) | After a recovery, two flagged copies cancelled each other |
 | [revoked-receipts-in-other-journal](bug-revoked-receipts-in-other-journal.md) | A rerun under a new key named no revoked transfer |
+| [search-from-index-forgotten](bug-search-from-index-forgotten.md) | `--search-from-index` did not hold for later runs |
 | [status-of-late-uuid-resend](bug-status-of-late-uuid-resend.md) | A settled UUID had the status `expired` |
 | [submit-across-recovery](bug-submit-across-recovery.md) | A run that spanned a disaster recovery reported revoked transfers as settled |
 | [submit-claims-unsent-resend](bug-submit-claims-unsent-resend.md) | `submit` claimed to have resent another file's revoked transfer |
