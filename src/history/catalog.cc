@@ -261,6 +261,15 @@ std::optional<SegmentRecord> Catalog::find_record_from(LogIndex index, SegmentSt
   return find_entry_from(entries_, *last_index)->record;
 }
 
+std::optional<SegmentRecord> Catalog::find_resident_record(LogIndex index) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = find_entry_from(entries_, index);
+  if (entry == entries_.end() || entry->record.state == SegmentState::evicted ||
+      !entry->record.range.contains_index(index))
+    return std::nullopt;
+  return entry->record;
+}
+
 std::optional<SegmentRecord> Catalog::find_record_through(LogIndex index) const {
   return get_segment_record(descend_pages([&](const auto& entries) {
     const auto next = std::ranges::partition_point(
@@ -281,6 +290,17 @@ std::optional<IndexRange> Catalog::find_range_created_in(TimeRange created_at) c
     return match == entries.rend() ? entries.end() : std::prev(match.base());
   });
   if (!first || !last) return std::nullopt;
+  return IndexRange{first->record.range.first_index, last->record.range.last_index};
+}
+
+std::optional<IndexRange> Catalog::estimate_range_created_in(TimeRange created_at) const {
+  const auto is_match = [&](const CatalogEntry& entry) {
+    return entry.record.created_at.overlaps_range(created_at);
+  };
+  const std::lock_guard lock(mutex_);
+  const auto first = std::ranges::find_if(entries_, is_match);
+  if (first == entries_.end()) return std::nullopt;
+  const auto last = std::find_if(entries_.rbegin(), entries_.rend(), is_match);
   return IndexRange{first->record.range.first_index, last->record.range.last_index};
 }
 

@@ -24,8 +24,8 @@ struct CatalogTotals {
 // them. So the file and the memory hold the resident segments, and fewer than a page of entries per level.
 //
 // Thread-safe, except that calls of the methods that are not const must not overlap. Only get_gaps,
-// get_totals, get_loss_count and the search by state never read a page. The other methods throw
-// Error(unavailable) if they cannot.
+// get_totals, get_loss_count, estimate_range_created_in and the searches for resident records never read a
+// page. The other methods throw Error(unavailable) if they cannot.
 class Catalog {
  public:
   // The pages are in the directory "<path>-pages".
@@ -52,10 +52,14 @@ class Catalog {
   std::optional<SegmentRecord> find_record_from(LogIndex index) const;
   // The same, among the records in `state`, which is not `evicted`.
   std::optional<SegmentRecord> find_record_from(LogIndex index, SegmentState state) const;
+  // Returns the record that holds `index`, unless it is evicted.
+  std::optional<SegmentRecord> find_resident_record(LogIndex index) const;
   // Returns the last record that starts at or before `index`.
   std::optional<SegmentRecord> find_record_through(LogIndex index) const;
   // Returns a range outside of which no record has a transfer created in `created_at`.
   std::optional<IndexRange> find_range_created_in(TimeRange created_at) const;
+  // The same, but the range includes each page at its ends whole.
+  std::optional<IndexRange> estimate_range_created_in(TimeRange created_at) const;
   // The ranges from index 1 on that no record covers. The last one ends at UINT64_MAX.
   std::vector<IndexRange> get_gaps() const;
   CatalogTotals get_totals() const;

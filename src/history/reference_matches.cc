@@ -23,8 +23,9 @@ void ReferenceMatches::add_matches(const std::function<bool(SearchKey)>& may_hav
     matches_[index] = matches_[index] || may_have_key(keys[index]);
 }
 
+// This runs on the threads that verify frames, so it reads no catalog page, which may be in a hung archive.
 bool ReferenceMatches::add_sealed_segments(SegmentStore& store, const ReferenceFilter& filter) try {
-  const std::optional<IndexRange> created_range = store.get_catalog().find_range_created_in(created_at_);
+  const std::optional<IndexRange> created_range = store.get_catalog().estimate_range_created_in(created_at_);
   if (!created_range || created_range->first_index > last_index_) return true;
   const ReferenceFilter::Runs runs = filter.get_runs();
   for (const IndexRange range : subtract_runs(intersect_ranges(*created_range, {1, last_index_}), runs)) {
@@ -42,11 +43,8 @@ bool ReferenceMatches::add_sealed_segments(SegmentStore& store, const ReferenceF
 
 bool ReferenceMatches::add_uncovered_segments(SegmentStore& store, IndexRange range) {
   for (LogIndex index = range.first_index; index <= range.last_index;) {
-    const auto record = store.get_catalog().find_record_from(index);
-    if (!record || record->state == SegmentState::evicted ||
-        ++uncovered_segment_count_ > max_uncovered_segment_count) {
-      return false;
-    }
+    const auto record = store.get_catalog().find_resident_record(index);
+    if (!record || ++uncovered_segment_count_ > max_uncovered_segment_count) return false;
     const auto segment = store.open_reader(*record);
     add_matches([&](SearchKey key) { return !segment->find_key_ranges(key).empty(); });
     index = record->range.last_index + 1;

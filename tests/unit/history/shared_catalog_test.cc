@@ -91,6 +91,25 @@ TEST_F(SharedCatalogTest, NewReplicaAdoptsSegmentsAndTablesWithoutReadingThem) {
   new_replica_.expect_complete_history(7);
 }
 
+TEST_F(SharedCatalogTest, CheckOfReferencesReadsNoAdoptedPage) {
+  const CatalogRoot root = certify_history();
+  const auto counts = count_archive_reads(new_replica_);
+  start_new_replica(root);
+  open_catalog(new_replica_).adopt_root(root);
+  const auto match_references = [&] {
+    const ReferenceName names[] = {{"bank01", "r5"}, {"bank01", "absent"}};
+    counts->read_count = 0;
+    const auto matches =
+        new_replica_.history->match_references(names, all_times, get_chain().get_last_index());
+    EXPECT_EQ(counts->read_count, 0);
+    return matches;
+  };
+  EXPECT_THAT(match_references(), testing::ElementsAre(true, true));
+  while (new_replica_.history->index_references(true)) {
+  }
+  EXPECT_THAT(match_references(), testing::ElementsAre(true, false));
+}
+
 TEST_F(SharedCatalogTest, NewReplicaLearnsTheSpellingsOfAdoptedReferences) {
   LeafList leaves;
   leaves.append(
