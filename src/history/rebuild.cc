@@ -13,6 +13,16 @@ constexpr size_t read_target_bytes = size_t{1} << 20;
 constexpr uint64_t max_rebuilt_entry_count = 2 * max_segment_entry_count;
 constexpr uint64_t max_rebuilt_bytes = max_segment_frame_bytes + max_frame_bytes;
 
+// Throws Error(unavailable) if `access_disk` fails, since a local failure shows nothing about a source.
+template <typename Access>
+std::invoke_result_t<Access> run_local_access(const Access& access_disk) {
+  try {
+    return access_disk();
+  } catch (const Error& error) {
+    throw Error(ErrorCode::unavailable, error.what());
+  }
+}
+
 // Several chunks per request keep a rebuild busy for longer than the next request takes.
 std::vector<SharedFrame> read_several_chunks(SegmentReader& segment, LogIndex index) {
   std::vector<SharedFrame> frames;
@@ -115,7 +125,8 @@ class ArchiveSource final : public HistorySource {
   }
 
   std::vector<SharedFrame> read_frames(LogIndex index) override {
-    if (index >= log_start_index_) return log_.read_frames(index, read_target_bytes);
+    if (index >= log_start_index_)
+      return run_local_access([&] { return log_.read_frames(index, read_target_bytes); });
     return classify_failure(
         [&] { return read_several_chunks(*store_.open_reader(find_record(index)), index); });
   }
@@ -330,7 +341,7 @@ void SegmentRebuild::add_frames(std::span<const SharedFrame> frames) {
 }
 
 const SegmentBuilder& SegmentRebuild::close_segment(const History& history) {
-  builder_->close_before(*history.open_successor(last_index_));
+  builder_->close_before(*run_local_access([&] { return history.open_successor(last_index_); }));
   return *builder_;
 }
 
@@ -339,7 +350,7 @@ void SegmentRebuild::install_segment(const History& history) {
   Bytes frames_object;
   frames_object.reserve(is_in_log_ ? 0 : segment.manifest.frames_object.size);
   for (const SharedFrame& frame : frames_) ByteWriter(frames_object).write_fields(frame->encoded);
-  history.get_store().add_segment(segment, frames_object);
+  run_local_access([&] { history.get_store().add_segment(segment, frames_object); });
   // The archiver's next step repeats a failed scan, but an archive can delay that step.
   describe_failure([&] { history.scan_spellings(last_index_); });
 }

@@ -1,9 +1,11 @@
 """With one archive, a replica adopts the certified catalog once its backfill stops at a lost segment."""
 
+import shutil
 import uuid
 
 from support.governance import run_transfer
 from support.history import get_history_metric
+from support.known_issues import is_true_within
 from support.lost_segment import (
     NAMES,
     list_old_frames,
@@ -13,6 +15,9 @@ from support.lost_segment import (
     start_with_archive,
 )
 from support.programs import wait_until
+
+# An object that is unreadable for this long counts as lost.
+LOST_OBJECT_SECONDS = 30
 
 
 def test_new_uuid_settles_after_a_recovery_without_an_old_segment(start_cluster, archives):
@@ -51,3 +56,21 @@ def test_outage_of_the_only_archive_does_not_end_the_backfill(start_cluster, arc
         path.with_suffix(".hidden").replace(path)
     cluster.wait_until_healthy(*NAMES)
     assert [get_history_metric(cluster, name, "evicted_segments") for name in NAMES] == [0] * 3
+
+
+def test_failing_local_disk_does_not_end_the_backfill(start_cluster, archives):
+    cluster = start_archived_ledger(start_cluster, archives)
+    prepare_from_archive(cluster, archives[0])
+    # The rename of each backfilled segment's index fails with EISDIR.
+    directories = [
+        cluster.directory / f"data/r3/history/{path.name[:20]}.index" for path in list_old_frames(archives[0])
+    ]
+    for directory in directories:
+        (directory / "entry").mkdir(parents=True, exist_ok=True)
+    start_with_archive(cluster, archives[0])
+    wait_until(lambda: "no source has entries" in cluster.read_log("r3"), "the backfill of r3 has failed")
+    assert not is_true_within(LOST_OBJECT_SECONDS + 5, lambda: "adopted" in cluster.read_log("r3"))
+    for directory in directories:
+        shutil.rmtree(directory, ignore_errors=True)
+    cluster.wait_until_healthy("r3")
+    assert get_history_metric(cluster, "r3", "evicted_segments") == 0
