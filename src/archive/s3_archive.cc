@@ -165,7 +165,8 @@ class S3Archive final : public Archive {
 
   std::string read_object_identity(const std::string& name) override {
     const HttpResponse response = fetch_retained_object(name, 1);
-    return response.modification_time < 0 ? "" : std::to_string(response.modification_time);
+    // The registry takes "" for the record of an earlier release, and starts a refill once it differs.
+    return response.modification_time < 0 ? "undated" : std::to_string(response.modification_time);
   }
 
   std::string find_foreign_object() override {

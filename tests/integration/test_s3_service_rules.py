@@ -220,3 +220,22 @@ def test_feed_of_a_new_member_starts_at_its_admission(s3_mock, start_cluster, mo
     output = cluster.run_command("watch", "--member", "newbank", "--no-follow", "--json").stdout
     assert [json.loads(line)["creditor_account"] for line in output.splitlines()] == ["newbank"]
     assert [key for key in s3_mock.read_keys if f"/{1:020}-" in key and key.endswith(".index")] == []
+
+
+def test_upgrade_fills_a_bucket_whose_server_sends_no_last_modified(s3_mock, start_cluster, monkeypatch):
+    settings = SMALL_HISTORY | {"history.scrub_interval_ms": 3_600_000}
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=settings)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=20)
+    wait_until_evicted(cluster)
+    # The certification and the check of logged segments would also copy the first segment.
+    wait_until(lambda: get_history_metric(cluster, "r0", "certified_index") >= 400, "it is certified")
+    log_directory = cluster.directory / "data/r0/log"
+    wait_until(lambda: min(int(path.stem) for path in log_directory.glob("*.log")) > 400, "it is trimmed")
+    cluster.stop_replica("r0")
+    # The earlier releases record the markers without these lines.
+    path = cluster.directory / "signers/r0/archives"
+    path.write_text("".join(line for line in path.read_text().splitlines(True) if not line.startswith("=")))
+    key = min(key for key in s3_mock.objects if key.startswith("b/0") and key.endswith(".frames"))
+    del s3_mock.objects[key]
+    cluster.start_replica("r0")
+    wait_until(lambda: key in s3_mock.objects, "the bucket is filled", 30)
