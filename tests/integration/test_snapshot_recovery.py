@@ -89,6 +89,34 @@ def test_recovery_from_sources_that_end_before_a_snapshot_needs_consent(archived
     assert result.returncode == 0 and "but no source holds them" in result.stderr
 
 
+@pytest.mark.parametrize("has_old_archive", [True, False])
+def test_recovery_keeps_a_snapshot_that_the_archives_do_not_reach(
+    archived_cluster, archives, tmp_path, has_old_archive
+):
+    cluster = archived_cluster
+    history = submit_archived_history(cluster, "early")
+    cluster.stop_all()
+    old_archives = [copy_directory(archives[0], tmp_path / "archive")] if has_old_archive else []
+    cluster.start_all()
+    history += submit_archived_history(cluster, "evicted")
+    log_directory = cluster.directory / "data/r0/log"
+    trimmed_index = history[len(history) // 2 + 100][1].index
+    wait_until(lambda: min(int(path.stem) for path in log_directory.glob("*.log")) > trimmed_index, "a trim")
+    for archive in archives:
+        archive.rename(archive.with_suffix(".offline"))
+    # Only the disk has these entries, and the snapshot follows some of them.
+    history += submit_history(cluster.connect_client("bank01"), "unarchived", batch_count=24)
+    sources = [stop_after_replication(cluster)[0], *old_archives]
+    for archive in archives:
+        archive.with_suffix(".offline").rename(archive)
+
+    result = prepare_recovery(cluster, sources, ["r6", "r7", "r8"])
+    assert result.returncode != 0 and "the sources lack entries before it" in result.stderr
+    result = recover_ledger(cluster, sources, NEW_NAMES, "--allow-damage")
+    assert "Copied the snapshot" in result.stdout and "LOSS" in result.stdout
+    check_recovered_ledger(cluster, archives[0], history)
+
+
 def test_recovery_uses_no_tampered_snapshot_or_archive(archived_cluster, archives, tmp_path):
     cluster = archived_cluster
     for prefix in ("first", "second"):

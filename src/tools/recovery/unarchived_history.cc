@@ -1,6 +1,7 @@
 #include "tools/recovery/unarchived_history.h"
 
 #include <deque>
+#include <set>
 
 #include "history/certified_catalog.h"
 #include "history/ledger_match.h"
@@ -70,18 +71,45 @@ std::vector<ArchivedRun> list_archived_runs(const AuditContext& context, const T
   return runs;
 }
 
-// No surviving disk could fill an earlier gap, so the older subdirectories of the archives are not read.
-LogIndex find_first_checked_index(const AuditContext& context, LogIndex snapshot_index) {
-  LogIndex index = snapshot_index;
+// The first indexes of the data directories' log files and frames objects.
+std::set<LogIndex> list_local_start_indexes(const AuditContext& context) {
+  std::set<LogIndex> indexes;
   for (const std::filesystem::path& source : context.archives) {
     if (!exists(source / "log")) continue;
-    if (const auto files = list_stored_log_files(source); !files.empty())
-      index = std::min(index, files.front().first_index);
-    SegmentFiles(source, ObjectKind::frames).visit_files({1, index}, [&](const SegmentFile& file) {
-      index = std::min(index, file.range.first_index);
+    for (const StoredLogFile& file : list_stored_log_files(source)) indexes.insert(file.first_index);
+    SegmentFiles(source, ObjectKind::frames).visit_files({1, UINT64_MAX}, [&](const SegmentFile& file) {
+      indexes.insert(file.range.first_index);
     });
   }
+  return indexes;
+}
+
+// No surviving disk could fill an earlier gap, so the older subdirectories of the archives are not read.
+LogIndex find_first_checked_index(const std::set<LogIndex>& local_start_indexes, LogIndex snapshot_index) {
+  const LogIndex index =
+      local_start_indexes.empty() ? snapshot_index : std::min(snapshot_index, *local_start_indexes.begin());
   return std::max(index, archive_directory_entry_count + 1) - archive_directory_entry_count;
+}
+
+// Makes `source` start at `first_index`, if a directory has the frames of the snapshot's terms from there to
+// the snapshot. Without the frontier at that index, only their checksums are verified.
+bool try_select_start(const StoredSnapshot& snapshot, LogIndex first_index, LedgerSource& source) {
+  const TermRuns& terms = snapshot.manifest.log.terms;
+  LedgerSource candidate = source;
+  candidate.start_id = terms.get_entry_id(first_index - 1);
+  const auto read_frames = [&] {
+    read_ledger_frames(candidate, snapshot.id.last_id.index, [&](const SharedFrame& frame) {
+      if (!terms.holds_entry(frame->header.get_last_id()))
+        throw_error(ErrorCode::corrupt_data, "frame {} is of another branch", frame->header.first_index);
+    });
+  };
+  for (const std::filesystem::path& directory : source.archives) {
+    candidate.directory = directory;
+    if (!describe_failure(read_frames).empty()) continue;
+    source = candidate;
+    return true;
+  }
+  return false;
 }
 
 void verify_frames(WorkerPool& pool, const LedgerSource& source, const MerkleFrontier& start,
@@ -119,9 +147,11 @@ UnarchivedHistory find_unarchived_history(const AuditContext& context, const Sto
   if (source.recoveries.size() < context.known_recoveries.size())
     source.recoveries = context.known_recoveries;
   std::string first_error;
-  for (const ArchivedRun& run :
-       list_archived_runs(context, terms, snapshot.get_configurations(),
-                          {find_first_checked_index(context, snapshot_index), snapshot_index})) {
+  const std::set<LogIndex> start_indexes = list_local_start_indexes(context);
+  const std::vector<ArchivedRun> runs =
+      list_archived_runs(context, terms, snapshot.get_configurations(),
+                         {find_first_checked_index(start_indexes, snapshot_index), snapshot_index});
+  for (const ArchivedRun& run : runs) {
     if (run.preceding_gap) history.missing_ranges.push_back(*run.preceding_gap);
     for (const MerkleFrontier& start : run.ends) {
       source.start_id = terms.get_entry_id(start.tree_size - 1);
@@ -134,7 +164,17 @@ UnarchivedHistory find_unarchived_history(const AuditContext& context, const Sto
       }
     }
   }
-  throw_error(ErrorCode::corrupt_data, "the sources lack entries before it: {}", first_error);
+  const LogIndex gap_index = runs.back().ends.front().tree_size;
+  // The frames are all there, so they contradict the snapshot.
+  if (try_select_start(snapshot, gap_index, source))
+    throw_error(ErrorCode::corrupt_data, "the sources lack entries before it: {}", first_error);
+  source.start_id = snapshot.id.last_id;
+  // Each successful probe of this bisection is earlier than the one before it.
+  std::ignore =
+      std::partition_point(start_indexes.upper_bound(gap_index), start_indexes.upper_bound(snapshot_index),
+                           [&](LogIndex index) { return !try_select_start(snapshot, index, source); });
+  history.missing_ranges.push_back({gap_index, source.start_id.index});
+  return history;
 }
 
 Bytes select_certified_catalog(const AuditContext& context,

@@ -12,8 +12,9 @@ struct UnarchivedHistory {
 };
 
 // Returns where to read the frames from the end of the intact archived history to `snapshot`, which a
-// recovery must copy. context.archives has every source. It passes a gap of the archives only if no source
-// can fill it. Throws an Error unless a source has frames that lead from the archives to the snapshot's root.
+// recovery must copy. context.archives has every source. It passes a gap in the archives, or after their end,
+// only if no source can fill it. Throws an Error if the frames after the archives' end contradict the
+// snapshot.
 UnarchivedHistory find_unarchived_history(const AuditContext& context, const StoredSnapshot& snapshot);
 
 // Returns the content of the latest certified catalog in `directories` that belongs to `ledger`, or empty
