@@ -105,8 +105,9 @@ Json edit_trace_tail(const ServerConfig& config, RandomSource& /*random*/) {
   for (const auto& [event, wall_time] : std::span(trace_file.records).first(trace_file.records.size() - 1)) {
     encoder.encode_event(event, wall_time);
   }
+  // An earlier time could shorten the record, which would make this attack a removal of the trace's end.
   Bytes record = to_bytes(
-      encoder.encode_event(trace_file.records.back().event, trace_file.records.back().wall_time ^ 1));
+      encoder.encode_event(trace_file.records.back().event, trace_file.records.back().wall_time + 1));
   record.resize(record.size() - sizeof(uint32_t));
   ByteWriter(record).write_fields(context.advance_checksum(record));
   get_posix_file_system().open_file(trace_file.path, OpenMode::read_write)->write_at(last_offset, record);
