@@ -54,4 +54,4 @@ The simulator's disaster test excuses a surviving disk whose replay ends early. 
 parser's list of intact frames; `LEMARK_DAMAGE_SEED_COUNT=300` passed. It found that the audit ignored several fields of a local manifest, which it now checks.
 
 A further independent tester (a model) found that a deposed leader's longer tail passed as the copy of damaged last records, so `prepare` dropped a receipted transfer without consent. The copy must now have exactly their size.
-Another branch's frames of exactly that size would still pass; no test has shown that. `test_prepare_stops_at_damaged_receipted_entries` shows the fix.
+`test_prepare_stops_at_damaged_receipted_entries` shows the fix. Another branch's frames of exactly that size [needed another](bug-stale-tail-replaces-damage.md).

@@ -6,11 +6,12 @@ import shutil
 
 import pytest
 
-from support.audit import flip_byte, run_audit
+from support.audit import copy_directory, flip_byte, run_audit
 from support.history import (
     SMALL_HISTORY,
     check_receipts,
     format_directories_option,
+    get_history_metric,
     submit_history,
     wait_until_evicted,
 )
@@ -111,6 +112,21 @@ def test_backup_with_overlapping_log_files_after_its_snapshot_is_invalid(start_c
     assert run_audit(cluster, backup)["problems"] == []
     shutil.copytree(cluster.directory / "data/r2", backup, dirs_exist_ok=True)
     assert "overlaps another log file" in str(run_audit(cluster, backup)["problems"])
+
+
+@pytest.mark.parametrize("position", [0, 1])
+def test_backup_with_a_gap_in_its_log_after_its_snapshot_is_invalid(start_cluster, archives, position):
+    """A replica that starts from it would discard the later files, although the archive fills the gap."""
+    settings = {"segment_bytes": 4096, "history.segment_entry_count": 64}
+    cluster = start_cluster(format_directories_option(archives), replicas=1, settings=settings)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=20)
+    wait_until(lambda: get_history_metric(cluster, "r0", "segments") > 8, "r0 has sealed its segments")
+    wait_until(lambda: get_history_metric(cluster, "r0", "unarchived_segments") == 0, "they are archived")
+    cluster.stop_all()
+    backup = copy_directory(cluster.directory / "data/r0", cluster.directory / "backup")
+    assert run_audit(cluster, backup, "--archive", archives[0])["problems"] == []
+    sorted(backup.glob("log/*.log"))[position].unlink()
+    assert "a replica would discard" in str(run_audit(cluster, backup, "--archive", archives[0])["problems"])
 
 
 def test_start_removes_the_segments_of_an_interrupted_restore(start_cluster, archives):

@@ -67,10 +67,9 @@ std::vector<StoredLogFile> list_quarantined_log_files(const std::filesystem::pat
 
 bool scan_stored_log_file(const StoredLogFile& file, const RecordVisitor& visit_record,
                           const DamageVisitor& visit_damage) {
-  const auto report_damage = [&](const std::string& text, bool is_torn,
-                                 std::optional<uint64_t> max_frame_bytes) {
-    if (visit_damage)
-      visit_damage({fmt::format("{}: {}", file.path.string(), text), is_torn, max_frame_bytes});
+  const auto report_damage = [&](LogDamage damage) {
+    damage.description = fmt::format("{}: {}", file.path.string(), damage.description);
+    if (visit_damage) visit_damage(damage);
   };
   std::optional<LogFileReader> reader;
   const auto read_intact_record = [&]() -> std::optional<LogRecord> {
@@ -83,22 +82,46 @@ bool scan_stored_log_file(const StoredLogFile& file, const RecordVisitor& visit_
       const std::optional<DamagedRange> range = reader->skip_damage();
       if (!range) return std::nullopt;
       const uint64_t size = range->end_offset - range->offset;
-      report_damage(fmt::format("bytes {} to {} are {}", range->offset, range->end_offset,
-                                range->is_torn ? "torn or damaged" : "damaged"),
-                    range->is_torn, size - std::min(size, measure_damaged_certificate(file, range->offset)));
+      report_damage({fmt::format("bytes {} to {} are {}", range->offset, range->end_offset,
+                                 range->is_torn ? "torn or damaged" : "damaged"),
+                     range->is_torn, size - std::min(size, measure_damaged_certificate(file, range->offset)),
+                     range->offset, range->end_offset});
     }
   };
   while (true) {
     const auto result = capture_error(read_intact_record);
     if (const auto* error = std::get_if<Error>(&result)) {
       if (error->get_code() != ErrorCode::io_failure) throw *error;
-      report_damage(error->what(), false, std::nullopt);
+      report_damage({error->what()});
       return true;
     }
     const std::optional<LogRecord>& record = std::get<0>(result);
     if (!record) return true;
     if (!visit_record(*record)) return false;
   }
+}
+
+bool has_frame_remnant(const StoredLogFile& file, const LogDamage& damage, const Frame& frame) {
+  // A frame starts with its terms and its index, and ends with its blocks, salt key or submission IDs.
+  constexpr size_t remnant_bytes = 32;
+  Bytes stored;
+  describe_failure([&] {
+    stored = read_file_range(*get_posix_file_system().open_file(file.path, OpenMode::read_only),
+                             damage.offset - file.base_offset, damage.end_offset - damage.offset);
+  });
+  const ByteView encoded = frame.encoded.get_view();
+  const auto is_stored = [&](ByteView part) {
+    return to_string_view(stored).find(to_string_view(part)) != std::string_view::npos;
+  };
+  return is_stored(encoded.first(remnant_bytes)) || is_stored(encoded.last(remnant_bytes));
+}
+
+bool has_certificate_from(const StoredLogFile& file, LogIndex index) {
+  return !scan_stored_log_file(file, [&](const LogRecord& record) {
+    const auto* frame = std::get_if<SharedFrame>(&record);
+    const auto certificate = frame != nullptr ? (*frame)->certificate : std::get<CommitCertificate>(record);
+    return !certificate || certificate->checkpoint.id.index < index;
+  });
 }
 
 EntryId read_last_frame_id(std::span<const StoredLogFile> files) {

@@ -14,6 +14,8 @@ struct LogDamage {
   bool is_torn = false;  // An interrupted last write explains it.
   // The size of the damaged records that may be frames. Unknown after a failed read.
   std::optional<uint64_t> max_frame_bytes;
+  uint64_t offset = 0;  // In the log file, like end_offset.
+  uint64_t end_offset = 0;
 };
 using DamageVisitor = std::function<void(const LogDamage&)>;
 
@@ -34,6 +36,12 @@ std::vector<StoredLogFile> list_quarantined_log_files(const std::filesystem::pat
 // Returns false if `visit_record` did. A failed read is damage that extends to the end of the file.
 bool scan_stored_log_file(const StoredLogFile& file, const RecordVisitor& visit_record,
                           const DamageVisitor& visit_damage = {});
+
+// Whether the bytes of `damage` still have the start or the end of `frame`.
+bool has_frame_remnant(const StoredLogFile& file, const LogDamage& damage, const Frame& frame);
+
+// Whether `file` has a certificate of `index` or of a later entry.
+bool has_certificate_from(const StoredLogFile& file, LogIndex index);
 
 // The last entry of the last intact frame in `files`, or the genesis entry if they have none.
 EntryId read_last_frame_id(std::span<const StoredLogFile> files);

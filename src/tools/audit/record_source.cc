@@ -98,6 +98,7 @@ class RecordMerger {
         add_log_damage(damage.description,
                        damage.is_torn && &file == &files.back() ? Kind::benign : Kind::unrecovered,
                        damage.max_frame_bytes);
+        last_damage_ = {file, damage};
       });
       if (next_index)
         check_overlap(file, *next_index, &file == &files.back() ? UINT64_MAX : std::next(&file)->first_index);
@@ -138,6 +139,8 @@ class RecordMerger {
     uint64_t frame_byte_count = 0;
     uint64_t certificate_byte_count = 0;
     uint64_t last_certificate_byte_count = 0;
+    SharedFrame last_frame;
+    std::optional<StoredLogFile> last_frame_file;  // Absent for a segment, whose frames are committed.
 
     // Replicas store the same frames, but each writes a certificate only if no frame has brought it yet.
     bool is_replaced() const {
@@ -193,7 +196,7 @@ class RecordMerger {
   }
 
   // No later frame shows which entries these records held. Their size does: they are replaced once records of
-  // exactly as many bytes have continued the ledger. Longer ones may be a deposed leader's tail.
+  // exactly as many bytes have continued the ledger, unless those may be a deposed leader's tail.
   void replace_damaged_tail() {
     uint64_t damaged_byte_count = 0;
     bool is_bounded = true;
@@ -208,9 +211,15 @@ class RecordMerger {
     if (damaged_byte_count > 0) fill_gap({damaged_file_index_, !recoveries_.empty()});
     damaged_tail_ = DamagedTail{damaged_byte_count};
     fill_gap({.end_index = UINT64_MAX - 1, .has_branches = true});
-    if (!std::exchange(damaged_tail_, std::nullopt)->is_replaced()) return;
+    const DamagedTail tail = *std::exchange(damaged_tail_, std::nullopt);
+    if (!tail.is_replaced() || may_be_other_branch(tail)) return;
     for (SourceDamage& damage : std::span(report_.damage).subspan(first_position, pending_damage_.size()))
       damage.kind = std::min(damage.kind, Kind::bypassed);
+  }
+
+  bool may_be_other_branch(const DamagedTail& tail) const {
+    return tail.last_frame_file && !has_certificate_from(*tail.last_frame_file, last_id_.index) &&
+           !has_frame_remnant(last_damage_.first, last_damage_.second, *tail.last_frame);
   }
 
   void add_object_damage(Kind kind, const std::string& description) {
@@ -231,6 +240,16 @@ class RecordMerger {
         Kind::bypassed,
         fmt::format("{} overlaps another log file, so a replica would discard the entries from {} on",
                     file.path.string(), end_index));
+  }
+
+  // A replica replays only its log, so other files that fill a gap there do not make the directory usable.
+  void check_gap(LogIndex end_index) {
+    if (end_index <= read_replay_start_index(source_.directory)) return;
+    add_object_damage(
+        Kind::bypassed,
+        fmt::format(
+            "{}: its log lacks entry {}, which no snapshot covers, so a replica would discard the rest",
+            source_.directory.string(), end_index - 1));
   }
 
   // A restore into a directory that was not empty leaves log files that overlap.
@@ -255,6 +274,7 @@ class RecordMerger {
     if (header.first_index > last_id_.index + 1) {
       select_branch(*frame);
       is_repaired = fill_gap({header.first_index, !recoveries_.empty(), header.previous_term});
+      if (pending_damage_.empty() && last_id_.index + 1 == header.first_index) check_gap(header.first_index);
     }
     for (auto& [damage, max_frame_bytes] : std::exchange(pending_damage_, {})) {
       damage.kind = is_repaired ? Kind::benign : Kind::bypassed;
@@ -337,6 +357,8 @@ class RecordMerger {
     if (damaged_tail_) {
       damaged_tail_->frame_byte_count += get_log_record_size(*frame);
       damaged_tail_->last_certificate_byte_count = 0;
+      damaged_tail_->last_frame = frame;
+      damaged_tail_->last_frame_file.reset();
     }
     return true;
   }
@@ -377,6 +399,7 @@ class RecordMerger {
       }
       return true;
     });
+    if (damaged_tail_ && last_id_ != initial_id) damaged_tail_->last_frame_file = file;
     return last_id_ != initial_id;
   }
 
@@ -393,9 +416,10 @@ class RecordMerger {
   LogIndex conflicting_file_index_ = 0;
   std::vector<PendingDamage> pending_damage_;  // Since the log's last frame.
   LogIndex damaged_file_index_ = 0;            // The first index of the file in which pending_damage_ starts.
-  std::optional<DamagedTail> damaged_tail_;    // Only while it is being replaced.
-  LogIndex tail_index_ = UINT64_MAX;           // A data directory has evicted no entry from this one on.
-  LogIndex last_foreign_index_ = 0;            // The last entry that another directory has supplied.
+  std::pair<StoredLogFile, LogDamage> last_damage_;
+  std::optional<DamagedTail> damaged_tail_;  // Only while it is being replaced.
+  LogIndex tail_index_ = UINT64_MAX;         // A data directory has evicted no entry from this one on.
+  LogIndex last_foreign_index_ = 0;          // The last entry that another directory has supplied.
 };
 
 }  // namespace
