@@ -154,7 +154,9 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [eviction-after-note](bug-eviction-after-note.md) | A replica evicted the last good copy because of another replica's note |
 | [indexer-without-certificate](bug-indexer-without-certificate.md) | A replica crashed while it indexed skipped commits |
 | [late-archive-write](bug-late-archive-write.md) | A write that had timed out overwrote another archived object |
+| [local-error-ends-backfill](bug-local-error-ends-backfill.md) | A local disk error counted as a lost archive object |
 | [outage-stops-uploads](bug-outage-stops-uploads.md) | One archive's outage stopped the uploads to the other |
+| [reference-check-reads-archive](bug-reference-check-reads-archive.md) | The check of references read catalog pages from the archives |
 | [refill-stalls](bug-refill-stalls.md) | One outage or one unreadable segment stopped the refill of a new archive |
 | [refill-starves-uploads](bug-refill-starves-uploads.md) | A refill made uploads fall behind |
 | [removed-catalog-file](bug-removed-catalog-file.md) | A catalog file that was removed from a running replica stopped its sealing |
@@ -162,6 +164,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [s3-listing-and-retries](bug-s3-listing-and-retries.md) | An empty page ended an S3 listing, and some transient failures were not retried |
 | [single-copy-certified](bug-single-copy-certified.md) | The catalog certified segments that one archive held, and adoption trimmed the log unverified |
 | [skipped-history-on-idle-ledger](bug-skipped-history-on-idle-ledger.md) | An idle replica never indexed the commits that it had skipped |
+| [undated-bucket-not-filled](bug-undated-bucket-not-filled.md) | An upgrade did not fill a bucket whose server sends no `Last-Modified` |
 | [unreadable-receipt-lead](bug-unreadable-receipt-lead.md) | One receipt seemed unreadable after the loss of one archive |
 | [unreadable-s3-object](bug-unreadable-s3-object.md) | An object that its S3 server refused to serve was never repaired |
 | [uploader-confirms-own-edit](bug-uploader-confirms-own-edit.md) | A host confirmed the edited segment that it had uploaded |
@@ -174,6 +177,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 |---|---|
 | [audit-lost-entries](bug-audit-lost-entries.md) | The audit misjudged whether a directory had lost entries |
 | [audit-of-archives](bug-audit-of-archives.md) | The audit did not verify `--archive`, and let it hide a rollback |
+| [backup-with-gap-valid](bug-backup-with-gap-valid.md) | The audit called a backup with a gap in its log `VALID` |
 | [damage-read-as-end](bug-damage-read-as-end.md) | Recovery and audit took damage for the end of the ledger |
 | [discarded-reference-tables](bug-discarded-reference-tables.md) | After a recovery, a replica adopted reference tables of discarded entries |
 | [disk-excuses-lost-frames](bug-disk-excuses-lost-frames.md) | A disk without a segment excused its loss in an archive |
@@ -181,6 +185,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [guard-fails-resumed-audit](bug-guard-fails-resumed-audit.md) | A resumed audit failed every replica during an upgrade |
 | [ids-across-recovery](bug-ids-across-recovery.md) | Transaction IDs across a disaster recovery |
 | [lost-and-found](bug-lost-and-found.md) | Audit and recovery failed on the root of an ext4 volume |
+| [recovery-drops-unreached-snapshot](bug-recovery-drops-unreached-snapshot.md) | A recovery dropped a snapshot that the archives did not reach |
 | [lost-segment-stops-payments](bug-lost-segment-stops-payments.md) | After a recovery without one old segment, no payment with a UUID settled |
 | [overlapping-backup-valid](bug-overlapping-backup-valid.md) | The audit called a backup `VALID` from which no ledger could start |
 | [recovery-leaves-archive-empty](bug-recovery-leaves-archive-empty.md) | After a disaster recovery, a replaced archive stayed incomplete |
@@ -189,6 +194,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [recovery-trusts-archive](bug-recovery-trusts-archive.md) | A recovery left entries to a corrupt archive copy |
 | [restore-over-existing-files](bug-restore-over-existing-files.md) | Backups were `INVALID` after a restore over a directory that was not empty |
 | [state-from-before-recovery](bug-state-from-before-recovery.md) | Keys, disks and proofs from before a disaster recovery |
+| [stale-tail-replaces-damage](bug-stale-tail-replaces-damage.md) | A deposed leader's tail passed as the copy of damaged records |
 
 ### Payment files and resends
 
@@ -326,6 +332,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [records-beyond-a-trace-cut](bug-records-beyond-a-trace-cut.md) | A crash during the start after a power loss charged the replica |
 | [restored-validator-lowers-permit](bug-restored-validator-lowers-permit.md) | A restored validator lowered a replica's pruning permit |
 | [rollback-unseen-by-a-link](bug-rollback-unseen-by-a-link.md) | A rollback to 1.0.0 still charged a correct replica |
+| [shortened-trace-edit](bug-shortened-trace-edit.md) | The adversary's edit of a trace's end sometimes removed an event instead |
 | [spec-accepted-invalid-checkpoints](bug-spec-accepted-invalid-checkpoints.md) | The specification accepted `invalid` for checkpoints that stay committed |
 | [stopped-replica-explains-messages](bug-stopped-replica-explains-messages.md) | A stopped replica explained any message while the verdict was `valid` |
 | [trace-directory-replaced](bug-trace-directory-replaced.md) | An unmounted or replaced trace volume got its replica charged |

@@ -20,6 +20,14 @@ Independent testers (models) of the history, storage, known issues, operator's t
 | A skipped transfer's result is altered | [altered-history-spreads](bug-altered-history-spreads.md) |
 | `prepare` copies a damaged certificate; `--archive` hides a rollback | [damage-read-as-end](bug-damage-read-as-end.md), [audit-of-archives](bug-audit-of-archives.md) |
 | A restore over existing files | [restore-over-existing-files](bug-restore-over-existing-files.md) |
+| A deposed leader's tail of the size of the damaged records passes as their copy | [stale-tail-replaces-damage](bug-stale-tail-replaces-damage.md) |
+| `--allow-damage` drops a snapshot if the archive ends before the log starts | [recovery-drops-unreached-snapshot](bug-recovery-drops-unreached-snapshot.md) |
+| A backup whose gap only an archive fills is `VALID` | [backup-with-gap-valid](bug-backup-with-gap-valid.md) |
+| An S3 server without `Last-Modified` gets no refill after the upgrade | [undated-bucket-not-filled](bug-undated-bucket-not-filled.md) |
+| A local disk error counts as a lost archive object | [local-error-ends-backfill](bug-local-error-ends-backfill.md) |
+| A copy of a running replica restores to a healthy one that lacks frames | [unchecked-start](bug-unchecked-start.md), [restore-over-existing-files](bug-restore-over-existing-files.md) |
+| One volume with all three directories is rolled back | [signer-rollback](bug-signer-rollback.md), whose tests revert the three together and keep the inodes. The replica votes only once it is confirmed, so no receipt depends on an alert |
+| A stray file makes an audit `INVALID`; it counts uncommitted tails, and confuses the holders of an ID | [lost-and-found](bug-lost-and-found.md), [audit-lost-entries](bug-audit-lost-entries.md) |
 | A disk without a segment makes the audit excuse an archive's lost frames | The excuse requires frames from that index on: `test_a_disk_without_the_segment_does_not_excuse_its_missing_frames` |
 
 ## Changed without a reproduction on real processes
@@ -39,11 +47,15 @@ Independent testers (models) of the history, storage, known issues, operator's t
 | One of 100 receipts was unreadable after the loss of an archive | The script's first call to each restarted replica used a closed connection: [unreadable-receipt-lead](bug-unreadable-receipt-lead.md) |
 | The installation of a snapshot records only format version 2 | By reading: a snapshot has the layout of version 2, which that build reads, and one with frozen keys records version 3. The first frame of version 3 that reaches the log records its version before it is written |
 | `prepare` cannot use a ledger in which every copy has an altered frame | By reading: it executes the frames and stops, so it loses nothing unasked. A backfill refuses such a frame, within the limit of altered-history-spreads |
+| A recovery or audit fails on a ledger of over 10 million entries whose archive is downloaded in part | A tester ran 5 audits and 7 recoveries of 35 million entries, nearly all on partial archives. Each accepted or refused correctly |
+| An archive that is moved into a data directory changes the audit's verdict | It changed in none of a tester's 60 trials with random damage |
+| Nothing removes `*.frames.orphaned` | True, and intended: the file may be the only copy, so an operator deletes it |
 
-## Not run
+## Left as they are
 
-From a review of the code: a lost last frame whose size equals that of another disk's certificates may pass a recovery without consent; an S3 server that sends no `Last-Modified` gets no refill after the upgrade;
-and nothing removes or counts `*.frames.orphaned`.
+| Lead | Why |
+|---|---|
+| Overwritten bytes of exactly the size of another disk's certificates pass a recovery without consent | [No rule tells](bug-stale-tail-replaces-damage.md) those from a destroyed frame |
+| With an archive inside a data directory, `--allow-damage` kept fewer entries, in 4 of 60 trials | Not examined. `prepare` stopped first, and a separate `--source` avoids it |
 
-Archives of over 10 million entries that are downloaded in part, an archive that is moved into a data directory before an audit, and a rollback of one volume that holds all three directories.
-The leads on traces, on a leader that cannot read its log and on pool threads that wait for a catalog page concern verdicts and outages, not stored data.
+The leads on traces are in [leads-on-verdicts](leads-on-verdicts.md), and those on outages in [leads-on-outages](leads-on-outages.md).

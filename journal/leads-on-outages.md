@@ -9,11 +9,16 @@ Independent testers (models) of the protocol, of storage, of stress and of the e
 | `cluster replace` draws a port that is taken | Fixed: [replacement-takes-assigned-port](bug-replacement-takes-assigned-port.md) |
 | A replica without frames assumes format version 1 | Fixed: [snapshot-without-version](bug-snapshot-without-version.md) |
 | `lost+found` in `history/filter` stops each start; SIGTERM fails without the volatile file; no election with syncs of 2.5 s | By reading, fixed: the filter skips such names, the file may be absent, and the election's timeout grows to 32 times |
-| A hung archive leaks 80 threads a week | By reading, no leak that matters: the interval between probes grows by an eighth each time, so a year adds about 35 more |
-| A start waits for the name server | True, and unchanged. A stored address could be another host's by then, and numeric addresses need no server |
+| A hung archive leaks 80 threads a week | No bug, by reading. A blocked call cannot be cancelled, and only a new one shows that the archive is back. The interval between probes grows by an eighth each time, so a year adds about 35 threads and ten years 20 more. They end when the calls return |
+| A start waits for the name server | True, documented, and no bug: the configuration names the replica's own address too, and a stored one could be another host's by then. Running replicas keep their addresses, and numeric ones need no server |
 | A resumed audit's memory grows | Not isolated. It grew by 24 MB over three steps, like a whole audit's, and a later tester audited 35 million entries without trouble |
 | The C++ client selects an origin that is backfilling | True by reading, and unchanged. It costs time only |
 | A longer duplicate window activates over a minute after its governance entry | True by reading, not reproduced. `WindowHistory` then underestimates the horizon, so a later use of the same reference could turn an `expired` status into that use's `committed` |
-| A `--rotate-key` back to a key whose freeze a recovery has lost is accepted | True by reading, and unchanged. It takes the governors' signatures |
-| A backup whose gap only an archive fills is `VALID` with a warning, and a replica discards its later log files | Seen by a tester, and unchanged. The replica fetches them from its peers |
+| A `--rotate-key` back to a key whose freeze a recovery has lost is accepted | True by reading, and no bug. The proposal of the recovery removes that key, and governors who sign its return could as well install any key of a thief |
+| Pool threads wait for a catalog page in a hung archive | Fixed: [reference-check-reads-archive](bug-reference-check-reads-archive.md) |
+| Uploads still lag during the refill of an upgrade | Refuted: the backlog [ends with the scan](bug-refill-starves-uploads.md) |
+| The history skips commits on an idle ledger; `check-stop` ignores links; `governance submit` fails on an unwritable history file | Fixed: [skipped-history-on-idle-ledger](bug-skipped-history-on-idle-ledger.md), [check-stop-ignores-links](bug-check-stop-ignores-links.md), [command-contracts](bug-command-contracts.md) |
+| A second reset of ledger time on one base reports success without effect | By reading, fixed: `is_applied` compares the proposal with the link |
+| A key cannot be rotated on the same ports | True, and no bug. The proposal is refused for its duplicate address, and the documented procedure uses a new host |
+| A small Btrfs volume stayed "nearly full" after its 14th full disk | Not reproduced. Refusing writes loses nothing |
 | Two histories that each removed another governor leave a lower threshold in a recovery's proposal | True by reading. The alternative revives a removed key, and the governors see the change before they sign |

@@ -21,7 +21,8 @@ Independent testers (models) suspected these and did not show them. The leads ab
 | A false `load_earlier_recovery` that is replayed first gets the correct replicas charged | True. The disagreement is unattributed: `RefusesAnEarlierRecoveryThatAnotherReplicaLacks` |
 | `lemarkd check` accepts an unmounted trace volume | True. It refuses it, as the start does |
 | `lag_seconds` reached 27 s while a site's power was off for 25 s | Refuted. With two of seven replicas paused for 25 s under load, the lag was at most 1 s at first and 0.07 s later, and the certified index advanced throughout. It was 25 s only while the returning replicas' old events were read |
-| Trace checks miss omitted syncs | True, and no trace can show them: a sync that the code omits and reports leaves the same events. The simulator [finds both](planted-bugs.md) |
+| Trace checks miss omitted syncs | True, and no bug of the product, which omits none that is known. No trace can show one: a sync that the code omits and reports leaves the same events. The specification says so, and the simulator [finds both](planted-bugs.md) |
+| The offline verdict called one of three rolled-back replicas valid, in an `invalid` run | Not isolated. It matches the known issue that a second bad replica can go uncharged |
 | Reused replica IDs are outside the specification and the simulator | True, and unchanged. The validator's false charge is [fixed](bug-validator-history-outdated.md) |
 | Python prints COMPLETE without a statement's period | Fixed: `test_python_prints_the_period_of_a_statement` |
 | Python refuses files over 512 MiB | True by reading, and unchanged. It is an error, and no verdict |
