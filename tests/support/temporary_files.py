@@ -15,7 +15,9 @@ def record_temporary_directories(request, tmp_path_factory):
     earlier_paths = set(base_directory.iterdir())
     yield
     new_paths = set(base_directory.iterdir()) - earlier_paths
-    directories_by_test_id[request.node.nodeid] = [path for path in new_paths if not path.is_symlink()]
+    directories_by_test_id[request.node.nodeid] = [
+        path for path in new_paths if path.is_dir() and not path.is_symlink()
+    ]
 
 
 def pytest_runtest_logreport(report):
