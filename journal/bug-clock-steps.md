@@ -35,7 +35,7 @@ tests/known_issues/test_confirmed_clock_steps.py shows it.
 
 If ledger time follows a step, and the stepped replicas lose their majority before that frame commits, the others hold the frame back, and no leader can drop it. Letting them accept it would let one bad leader and one
 bad member move ledger time. So the leader avoids the frame instead: while the next clock after a majority's agrees with the elapsed time, it follows no time after that of the median active member. One stepped
-member among several and one crash then stop nothing (`test_payments_continue_after_a_confirmed_clock_step_and_a_failure`). Two crashes, or most active members stepped, still do.
+member among several and one crash then stop nothing (`test_payments_continue_after_a_confirmed_clock_step_and_a_failure`). Two crashes, or most active members stepped, still do (`test_crash_during_clock_step.py`).
 Counting idle members too failed: an independent tester (a model) corrected exactly a majority's slow clocks, and they held ledger time back for good (`test_payments_continue_after_a_majority_of_slow_clocks_is_corrected`). It costs up to 10 s after such a correction.
 
 ## Tests

@@ -6,6 +6,7 @@
 |---|---|---|
 | `check-stop` approved a stop that ended payments, while a voter's signer device hung | Health ignored the duration of a signer save | A save of over 3 s is a health problem. So is a sync of the log, which a second tester found missing |
 | `LemarkQuorumAtRisk` stayed silent at a bare majority with a learner | Its gauge counts every peer | It uses `lemark_connected_voters` |
+| It then fired, as critical, for a voter that was unhealthy but could co-sign, as with a slow clock or during a backfill. A reviewer (a model) saw that by reading | Its gauge followed `/healthz` | The gauge ignores the history, the clock and the client port (`test_quorum_alert_counts_an_unhealthy_voter_that_can_cosign`). `check-stop` still requires health |
 | `LemarkFormatOutdated` stayed silent in an unfinished upgrade from 1.1.0 | It compared with format version 2 | It compares with 3, as `alert_cases.yml` checks |
 | The page was green while a majority drained | It counted draining voters | They count as in `check-stop` |
 | It said "one more failure" with no healthy voter | It treated a healthy minority like a bare majority | It has a headline for that |

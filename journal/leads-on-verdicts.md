@@ -16,7 +16,7 @@ Independent testers (models) suspected these and did not show them. The leads ab
 | A copied tail can explain an old message of a replica that is not the cited sender | True by reading, and unchanged. The verdict is `partial`, never `valid`, and it is `invalid` if the bundle's checkpoint holds the violation |
 | `LemarkQuorumAtRisk` counts connected voters that cannot sign | True. It subtracts `lemark_is_unhealthy_voter`, within one Prometheus job. Tests: `alert_cases.yml` and `test_voter_whose_log_hangs_is_not_healthy` |
 | A hung sync of the trace is reported as one of the signer directory | True, because a save can wait for both. The text names both |
-| That alert subtracts an unhealthy voter that can still co-sign, and twice one that is disconnected from its leader | True by reading. The first is unchanged, and agrees with `check-stop`. The gauge omits a disconnected voter; that has no test |
+| That alert subtracts an unhealthy voter that can still co-sign, and twice one that is disconnected from its leader | True. The first is [fixed](bug-reported-margin.md). The gauge omits a disconnected voter; that has no test |
 | A checkpoint that is lost after a violation, but before the next pruning, leaves a permit without that violation | True by reading. A replica saves the permit of a violation at once |
 | A false `load_earlier_recovery` that is replayed first gets the correct replicas charged | True. The disagreement is unattributed: `RefusesAnEarlierRecoveryThatAnotherReplicaLacks` |
 | `lemarkd check` accepts an unmounted trace volume | True. It refuses it, as the start does |

@@ -20,7 +20,7 @@ std::string describe_write_problem(const ReplicaComponents& components) {
   return "";
 }
 
-std::string describe_health_problem(const ReplicaComponents& components) {
+static std::string describe_replication_problem(const ReplicaComponents& components) {
   const Consensus& consensus = components.consensus;
   // This comes first, since a hung read also causes several of the problems below.
   if (components.history_queries.is_blocked_by_hung_read() ||
@@ -75,6 +75,16 @@ std::string describe_health_problem(const ReplicaComponents& components) {
       lag_entry_count / max_healthy_lag_factor > components.runtime.options.max_uncommitted_entry_count) {
     return fmt::format("the commit index is {} entries behind", lag_entry_count);
   }
+  return "";
+}
+
+bool can_cosign_transfers(const ReplicaComponents& components) {
+  return describe_replication_problem(components).empty() && components.log_writer.has_space_for_writes() &&
+         !components.snapshotter.is_repairing() && components.replay_check.is_finished();
+}
+
+std::string describe_health_problem(const ReplicaComponents& components) {
+  if (std::string problem = describe_replication_problem(components); !problem.empty()) return problem;
   if (std::string problem = describe_write_problem(components); !problem.empty()) return problem;
   if (components.snapshotter.is_repairing()) return "repairing the duplicate window from a peer";
   if (!components.replay_check.is_finished()) return "loading the duplicate window";

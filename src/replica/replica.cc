@@ -193,6 +193,8 @@ void Replica::vouch_for_signer(Callback<bool> callback) {
 
 std::string Replica::get_write_problem() const { return describe_write_problem(*components_); }
 
+bool Replica::can_cosign() const { return can_cosign_transfers(*components_); }
+
 ReplicaStatus Replica::get_status() const {
   const Consensus& consensus = components_->consensus;
   HistoryStatus history = components_->history_indexer.get_status();

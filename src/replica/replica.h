@@ -68,6 +68,8 @@ class Replica {
   // An operator states that no disk of this replica was restored. `callback` gets false unless the signer
   // state was unconfirmed and intact.
   void vouch_for_signer(Callback<bool> callback);
+  // Whether the replica would count toward the commit of a new transfer, if it is a voter.
+  bool can_cosign() const;
   ReplicaStatus get_status() const;
   std::string get_write_problem() const;
 

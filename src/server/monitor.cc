@@ -48,7 +48,10 @@ void Monitor::request_sample() {
   const std::scoped_lock lock(mutex_);
   if (request_time_) return;
   request_time_ = std::chrono::steady_clock::now();
-  context_.host.post_request([this](Replica& replica) { store_sample(replica.get_status()); });
+  context_.host.post_request([this](Replica& replica) {
+    can_cosign_ = replica.can_cosign();
+    store_sample(replica.get_status());
+  });
 }
 
 void Monitor::store_sample(ReplicaStatus status) {
@@ -100,8 +103,9 @@ void Monitor::update_status_metrics() {
   set_flag("has_leader", "1 if this replica knows a leader.", status.leader != no_replica);
   set_flag("is_recovering", "1 if the replica must catch up before it votes.", status.role == "recovering");
   set_flag("is_healthy", "1 if /healthz succeeds.", get_unhealthy_reason().empty());
-  set_flag("is_unhealthy_voter", "1 if this voter is connected to its leader, but is not healthy.",
-           status.leader != no_replica && status.role != "leader" && !get_unhealthy_reason().empty() &&
+  set_flag("is_unhealthy_voter", "1 if this voter is connected to its leader, but cannot co-sign.",
+           status.leader != no_replica && status.role != "leader" &&
+               (!can_cosign_ || !get_stall_reason().empty()) &&
                contains_replica(context_.host.get_transport().get_connected_peers(), status.leader) &&
                contains_replica(context_.host.get_configuration()->get_voters(), context_.config.replica.id));
   set_flag("is_ready", "1 if /readyz succeeds.", get_unready_reason().empty());

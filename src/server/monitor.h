@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "http/page_server.h"
 #include "server/port_probe.h"
 #include "server/service_context.h"
@@ -31,6 +33,7 @@ class Monitor {
   mutable std::mutex mutex_;
   ReplicaStatus status_{.role = "starting", .health_detail = "replaying the log"};
   std::optional<std::chrono::steady_clock::time_point> request_time_;
+  std::atomic<bool> can_cosign_ = false;
   std::optional<PageServer> page_server_;
 };
 

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 from prometheus_client.parser import text_string_to_metric_families
 
+from support.clock_steps import restart_with_fake_clock
 from support.cluster import fetch_page
 from support.governance import apply_change, run_transfer, select_leader
 from support.known_issues import is_true_within, require_setup
@@ -60,6 +61,23 @@ def test_voter_whose_log_hangs_is_not_healthy(start_cluster):
     with hang_syncs_of_r1(start_cluster, "data") as cluster:
         assert is_true_within(25, lambda: "sync of the log" in cluster.fetch_page("r1", "/healthz")[1])
         wait_until(lambda: cluster.get_metric("r1", "lemark_is_unhealthy_voter") == 1, "the alert omits r1")
+
+
+def test_quorum_alert_counts_an_unhealthy_voter_that_can_cosign(cluster):
+    clock = restart_with_fake_clock(cluster, ["r1"])
+    select_leader(cluster, "r0")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    clock.set_offset("-400d")
+    wait_until(lambda: "ledger time is" in cluster.fetch_page("r1", "/healthz")[1], "r1 is unhealthy")
+    cluster.kill_replicas("r2")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+
+    def is_counted():
+        select_leader(cluster, "r0")
+        values = [cluster.get_metric("r1", f"lemark_{name}") for name in ("is_unhealthy_voter", "has_leader")]
+        return values == [0, 1]
+
+    assert is_true_within(30, is_counted)
 
 
 def test_quorum_alert_fires_at_a_bare_majority_with_a_learner(start_cluster, tmp_path):

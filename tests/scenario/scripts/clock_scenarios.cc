@@ -258,6 +258,22 @@ LEMARK_SCENARIO(short_clock_step_and_crash_stop_no_transfer, 3) {
   set_clock_offsets(script, all_replicas, {});
 }
 
+// tests/known_issues runs it. The only active member has stepped too, and the leader still counts r1's clock.
+LEMARK_SCENARIO(DISABLED_confirmed_clock_step_and_crash_stop_no_transfer, 1) {
+  script.start_cluster(3);
+  set_clock_offsets(script, make_set({0, 1}), 1h);
+  script.run_for(11s);
+  script.crash_replicas(make_set({1}));
+  script.submit_batch(0, make_member_batch(script, "bank03", 1h));
+  script.run_for(100ms);
+  for (int round = 0; round < 30; ++round) {
+    const auto record = script.submit_batch(0, make_member_batch(script, "bank01", {}), /*may_forward=*/true);
+    script.run_for(1s);
+    if (record->has_receipts()) return;
+  }
+  require_condition(false, "no transfer has settled for {} s", 30);
+}
+
 // The batch reaches the leader before any peer has reported its clock again.
 LEMARK_SCENARIO(transfer_after_pause_is_not_in_the_future, 3) {
   script.start_cluster(3);
