@@ -22,7 +22,12 @@ If an expired resend later settles under its original's reference, the client li
 Tests: `test_uetr_of_a_resend_of_a_rejected_payment_does_not_pay` and `test_status_with_the_time_of_an_old_resend_is_that_of_its_original`.
 
 **Remains.** A resend whose run was interrupted has no outcome to record, and so no alias entry.
-`tests/known_issues/test_uetr_of_unanswered_resend.py` shows it.
+`tests/known_issues/test_uetr_of_unanswered_resend.py` shows it. There are two cases.
+
+- The resend has not paid. Its UETR is then a second reference of the payment. No fix can cover every such run, since one that is killed before its first entry leaves the ledger as if it had never started.
+- The resend has paid under its original's unused reference. A message with its UETR is then a replay on every host and under any `MsgId`: the search reads the markers of each entry whose payload has another UETR than its reference
+  (`test_uetr_of_a_resend_that_has_paid_without_an_alias_entry_is_a_replay`, which paid twice before). JSON, CSV and the libraries search nothing, so there the UETR still pays.
+  Only an alias entry before the payment would stop that. It was not built: no entry can depend on another's outcome, so the libraries would report the UETR of every such resend as rejected although it has settled, without any fault.
 
 **Tests.** `test_uetr_of_a_resend_does_not_pay_as_a_transfer_from_another_host`, `test_uetr_of_an_answered_resend_has_that_answer_on_every_host`,
 `test_uetr_of_an_expired_resend_and_its_original_pay_once`, `test_uetr_that_was_bound_only_in_memory_does_not_pay` in `tests/integration/test_resends_beyond_markers.py`, and the seeded

@@ -248,6 +248,22 @@ def test_uetr_of_an_expired_resend_and_its_original_pay_once(sender, cluster):
     assert sender.get_paid_minor() == 100
 
 
+@pytest.mark.parametrize("is_host_of_original", [False, True])
+def test_uetr_of_a_resend_that_has_paid_without_an_alias_entry_is_a_replay(sender, is_host_of_original):
+    uetrs, cluster = [generate_uetr(), generate_uetr()], sender.cluster
+    send_payment(sender, "M", uetrs[0], created_at=get_current_time() - timedelta(days=30))
+    # The run of a postdated resend is killed after its marker. The library then sends its payment.
+    resend = format_dated_payment(sender, "M", age=timedelta(seconds=-55), uetr=uetrs[1])
+    path = sender.write_file(resend)
+    process = create_other_host(cluster).start_command("submit", path, "--member", "bank01")
+    client = cluster.connect_client("bank01")
+    wait_until(lambda: len(read_entries(client)) > 1, "the resend has a marker")
+    process.kill()
+    client.submit_transfer(Transfer(uetrs[0], "bank01", "bank02", 100, "EUR", payload=resend.encode()))
+    status = send_payment(sender if is_host_of_original else create_other_sender(sender), "N", uetrs[1])
+    assert (list_codes([status]), sender.get_paid_minor()) == (["ACSC replay"], 100)
+
+
 def test_flagged_message_is_new_beside_any_number_of_recorded_payments_with_other_transaction_ids(sender):
     transactions = [sender.format_transaction(generate_uetr(), f"T{index}") for index in range(20_001)]
     sender.send_text(format_message("M", transactions))

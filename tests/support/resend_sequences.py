@@ -1,7 +1,7 @@
 """Short sequences of the messages of one payment, with an oracle that knows the payment's identity.
 
 The invariants:
-1. A payment settles at most once. Another amount makes another payment.
+1. A payment settles at most once, to its creditor. Another amount makes another payment.
 2. ACSC names that settlement, and a transaction that has got AM05 or a rejection never pays.
 3. A payment that no message changes, and that the ledger does not reject, settles if any attempt can.
 
@@ -22,6 +22,8 @@ from support.payments import get_current_time
 HEADERS = {"": "", "flagged": POSSIBLE_DUPLICATE, "copy": DUPLICATE}
 # The phases run in order, and every transfer of the rejecting one exceeds the debit cap.
 PHASE_COUNT, REJECTING_PHASE = 3, 1
+# The payments of a group have one of these each, and share their amounts, MsgIds and EndToEndId.
+CREDITORS = ["bank02", "bank03", "bank04"]
 
 
 class Message(NamedTuple):
@@ -66,16 +68,18 @@ class SequenceRunner:
 
     def format_message(self, number, message):
         uetr = uuid.UUID(int=(number << 8) + message.uetr_index, version=4)
+        group, creditor_index = divmod(number, len(CREDITORS))
         transaction = self.hosts[0].sender.format_transaction(
             str(uetr),
             f"T{number}",
-            end_to_end_id=f"E{number}",
-            amount=f"{(2 * number + 1 + (message.change == 'amount')) / 100:.2f}",
+            end_to_end_id=f"E{group}",
+            amount=f"{(2 * group + 1 + (message.change == 'amount')) / 100:.2f}",
             text=f"Payment {number}" + " repaired" * (message.change == "text"),
+            creditor_member=CREDITORS[creditor_index],
         )
         created_at = get_current_time() - timedelta(days=30 * message.is_expired)
         return format_message(
-            f"{message.message_id}{number}", [transaction], HEADERS[message.flag], created_at=created_at
+            f"{message.message_id}{group}", [transaction], HEADERS[message.flag], created_at=created_at
         )
 
     def send_files(self, number, phase):
@@ -86,21 +90,26 @@ class SequenceRunner:
                 assert statuses or any(message.flag == "copy" for message in file.messages), file
                 self.answers[number] += zip(file.messages, statuses or [])
 
+    def send_group(self, first_number, phase):
+        for number in range(len(self.sequences))[first_number:][: len(CREDITORS)]:
+            self.send_files(number, phase)
+
     def send_sequences(self):
+        first_numbers = range(0, len(self.sequences), len(CREDITORS))
         for phase in range(PHASE_COUNT):
             debit_cap = 0 if phase == REJECTING_PHASE else 10**9 + phase
             apply_change(self.cluster, "--debit-cap", f"bank01:EUR={debit_cap}")
             with ThreadPoolExecutor(8) as executor:
-                list(executor.map(self.send_files, range(len(self.sequences)), itertools.repeat(phase)))
+                list(executor.map(self.send_group, first_numbers, itertools.repeat(phase)))
 
     def read_settlements(self):
         """Returns the transaction IDs by sequence and by whether the amount is the changed one."""
         settlements = defaultdict(list)
         for receipt in read_entries(self.cluster.connect_client("bank01")):
             if receipt.is_settled and receipt.transfer.amount_minor > 0:
-                settlements[divmod(receipt.transfer.amount_minor - 1, 2)].append(
-                    str(receipt.leaf.transaction_id)
-                )
+                group, is_changed = divmod(receipt.transfer.amount_minor - 1, 2)
+                number = group * len(CREDITORS) + CREDITORS.index(receipt.transfer.creditor_account)
+                settlements[number, is_changed].append(str(receipt.leaf.transaction_id))
         return settlements
 
     def find_violation(self, number, settlements):

@@ -321,11 +321,17 @@ OriginalSearch::Account OriginalSearch::read_account(const TransferRequest& tran
 
 std::vector<OriginalSearch::Payment> OriginalSearch::read_payments(const std::vector<LogIndex>& indexes) {
   std::vector<Payment> payments;
+  std::set<int64_t> resend_message_keys;
   read_signed_transfers(client_, indexes, [&](const SignedTransfer& transfer) {
     const TransferBody body = transfer.receipt.get_transfer();
     payments.push_back({std::string(body.fields.reference), find_payment_identity(transfer),
                         body.result.outcome == Outcome::settled});
+    const std::optional<PaymentIdentity>& identity = payments.back().identity;
+    if (identity && identity->message_key != 0 && has_other_reference(transfer))
+      resend_message_keys.insert(identity->message_key);
   });
+  // The run of such a resend can have ended before its alias entry, so only its marker binds its UETR.
+  log_.import_markers({resend_message_keys.begin(), resend_message_keys.end()});
   return payments;
 }
 

@@ -63,6 +63,7 @@ class OriginalSearch {
   // Returns the index of each reference's entry, if it has one.
   std::vector<std::optional<LogIndex>> find_entry_indexes(const std::vector<std::string>& references);
   Account read_account(const TransferRequest& transfer);
+  // Also imports the markers of the resends that have executed under their originals' references.
   std::vector<Payment> read_payments(const std::vector<LogIndex>& indexes);
   // Stores the payments of `unstored_payments_`.
   void store_payments();

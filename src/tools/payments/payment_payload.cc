@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "api/reference.h"
 #include "tools/payments/instruction_checker.h"
 #include "tools/payments/iso20022_parties.h"
 #include "tools/payments/iso20022_schema.h"
@@ -197,6 +198,13 @@ std::optional<PaymentIdentity> find_payment_identity(const SignedTransfer& trans
   } catch (const Error&) {
     return std::nullopt;
   }
+}
+
+bool has_other_reference(const SignedTransfer& transfer) {
+  const PaymentPayload payload(to_string_view(transfer.payload));
+  const std::string& uetr = payload.get_transaction().get_text("PmtId/UETR");
+  return normalize_reference(uetr.empty() ? payload.get_transaction().get_text("PmtId/TxId") : uetr) !=
+         normalize_reference(transfer.receipt.get_transfer().fields.reference);
 }
 
 bool has_same_identifiers(const PaymentIdentity& left, const PaymentIdentity& right) {

@@ -71,6 +71,10 @@ PaymentIdentity compute_payment_identity(const TransferRequest& transfer);
 // Returns nothing for any other payload.
 std::optional<PaymentIdentity> find_payment_identity(const SignedTransfer& transfer);
 
+// True if the transaction of `transfer` has another UETR, or else TxId, than its entry's reference. Throws as
+// compute_payment_identity does.
+bool has_other_reference(const SignedTransfer& transfer);
+
 // Compares the TxIds if both have one, and otherwise InstrId and EndToEndId.
 bool has_same_identifiers(const PaymentIdentity& left, const PaymentIdentity& right);
 // True if two payments under different references are certainly one.
