@@ -34,7 +34,14 @@ Independent testers (models) and the authors suspected these from the code, or s
 | 449eaa9 pays this release's resend again after a rollback of the client | True: it reads no markers. The changelog says to upgrade all senders | |
 | A recovery revokes only the alias entry of a resend, whose rerun is answered from its journal | Fixed: that rerun asks the ledger. The recovery itself was not reproduced | `test_rerun_of_a_resend_that_has_paid_does_not_rely_on_its_journal` |
 | `--search-from-index` does not limit a flagged message's search | Fixed | `test_search_from_index_skips_earlier_originals` |
-| On a full disk, a copied binding under another `MsgId` can get AM05 for good while its original has no entry | Not examined. It pays nothing | |
+| On a full disk, a copied binding under another `MsgId` can get AM05 for good while its original has no entry | True by reading. It pays nothing, and the refusal stays true: the original still settles under its own reference | |
 | A failed rerun during a disaster leaves a receipt with a revoked certificate in `previous/` | Not examined | |
 | Python verifies an invalid history file at each attempt; camt.053 reads 1,500 payloads a second; a resend of 100,000 UETRs takes minutes | Speed only; not changed | |
-| One DT01 among concurrent flagged requests with a window of 10 s; a marker in the currency `XXX` | Not examined | |
+| One DT01 among concurrent flagged requests with a window of 10 s | Not examined | |
+| A marker in the currency `XXX`, of a member without an account | Refuted in one run: a resend from another host got its original's answer | No test |
+| Python's shared balance read outlives or cuts short a caller's deadline | Refuted in one run with a paused majority: each of seven calls succeeded, or failed at its own deadline. A failed read is not shared | No test |
+| `--search-from-index` does not hold for later flagged messages | Reproduced and fixed | [bug-search-from-index-forgotten](bug-search-from-index-forgotten.md) |
+| A recorded UETR that a library pays with another amount hides that payment | Reproduced and fixed | [bug-two-unused-references](bug-two-unused-references.md) |
+| Concurrent flagged files of over 4,096 messages miss each other's markers | Refuted: `import_new_markers` reads batches until none is left | From the code |
+| SQLite reuses the rowid in `last_revocable_record_id` | True. A later record then counts as revocable, and is only compared with more payments | From the code |
+| A snapshot reorders the rows of a file without a failover | Seen by its tester. The order of a file was not promised across resends, and docs/payment-files.md names this cause too | |
