@@ -24,9 +24,13 @@ void GroupSender::send_single_batch(ReplicaId peer, const QueuedBatch& queued) {
   }
 }
 
+bool GroupSender::can_use_groups() const {
+  return leader_ == runtime_.get_self() || conditions_.get_format_version() > initial_format_version;
+}
+
 void GroupSender::start_stream(ReplicaId leader, Term term) {
   leader_ = leader;
-  uses_groups_ = leader == runtime_.get_self() || conditions_.get_format_version() > initial_format_version;
+  uses_groups_ = can_use_groups();
   stream_id_ = make_stream_id(runtime_.environment.draw_random_number(), term);
   next_sequence_ = 0;
   batches_.clear();

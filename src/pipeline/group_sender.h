@@ -37,6 +37,8 @@ class GroupSender : public Component {
   uint64_t get_stream_id() const { return stream_id_; }
   // False while some replica reads only format version 1. Each batch then travels alone, and may be lost.
   bool uses_groups() const { return uses_groups_; }
+  // True if the format version has left or returned to version 1 since start_stream.
+  bool is_stream_outdated() const { return uses_groups_ != can_use_groups(); }
   // Returns the sequence number of the batch's group. See BatchGroup::deadline_milliseconds.
   uint64_t send_batch(const QueuedBatch& queued, uint64_t deadline_milliseconds = UINT64_MAX);
   // Sends one batch outside the stream, in a message of format version 1 or 2 that `peer` reads.
@@ -53,6 +55,7 @@ class GroupSender : public Component {
     SharedBlock block;  // Null unless the group is shared.
   };
 
+  bool can_use_groups() const;
   bool is_sharing() const;
   void close_group();
   void send_group(OutgoingGroup& group);

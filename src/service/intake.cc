@@ -468,7 +468,7 @@ void Intake::make_progress() {
   const std::pair stream(select_leader(), consensus_.get_term());
   if (stream.first == no_replica) return;
   if (stream.first != stream_.first) wait_time_ = {};
-  if (std::exchange(stream_, stream) != stream) restart_stream(0);
+  if (std::exchange(stream_, stream) != stream || group_sender_.is_stream_outdated()) restart_stream(0);
   send_waiting_batches();
 }
 

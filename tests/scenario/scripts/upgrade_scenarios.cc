@@ -3,6 +3,37 @@
 #include "scenario/scripts/script.h"
 
 namespace lemark::simulation {
+namespace {
+
+// r1 has forwarded a batch to the leader r0.
+void forward_at_initial_version(Script& script) {
+  script.start_replicas(3);
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_outdated_peers(make_set({2}));
+  script.elect_leader(0);
+  script.commit_transfer();
+  script.wait_until_converged();
+  const auto record = script.submit_batch(1, script.make_batch(), /*may_forward=*/true);
+  script.wait_until([&] { return record->has_receipts(); });
+  LEMARK_REQUIRE(script.get_status(1).format_version == initial_format_version);
+}
+
+std::shared_ptr<const SubmitRecord> submit_lost_batch(Script& script) {
+  script.drop_messages<BatchGroup, ForwardedBatch>(make_set({1}));
+  auto record = script.submit_batch(1, script.make_batch(), /*may_forward=*/true);
+  script.run_for(20ms);
+  script.clear_message_rules();
+  return record;
+}
+
+void require_order_after(Script& script, const SubmitRecord& first) {
+  const auto second = script.submit_batch(1, script.make_batch(), /*may_forward=*/true);
+  script.wait_until([&] { return first.final_update && second->has_receipts(); });
+  require_condition(!first.has_receipts() ||
+                        get_first_leaf(*first.final_update).id < get_first_leaf(*second->final_update).id,
+                    "the second batch has overtaken the first");
+}
+
+}  // namespace
 
 LEMARK_SCENARIO(format_version_waits_for_the_last_replica, 3) {
   script.start_replicas(5);
@@ -48,6 +79,23 @@ LEMARK_SCENARIO(follower_keeps_the_initial_version_as_long_as_its_leader, 2) {
 
   script.get_host(0).set_outdated_peers(0);
   script.wait_until([&] { return script.get_status(1).format_version == max_format_version; });
+}
+
+// With even seeds, the batch is lost before the upgrade ends.
+LEMARK_SCENARIO(origin_keeps_the_order_after_an_upgrade_within_one_term, 4) {
+  forward_at_initial_version(script);
+  auto first = script.get_options().seed % 2 == 0 ? submit_lost_batch(script) : nullptr;
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_outdated_peers(0);
+  script.wait_until([&] { return script.get_status(1).format_version == max_format_version; });
+  if (!first) first = submit_lost_batch(script);
+  require_order_after(script, *first);
+  LEMARK_REQUIRE(first->has_receipts());
+}
+
+// tests/known_issues runs it.
+LEMARK_SCENARIO(DISABLED_origin_keeps_the_order_at_the_initial_version, 1) {
+  forward_at_initial_version(script);
+  require_order_after(script, *submit_lost_batch(script));
 }
 
 // The leader r0 and the follower r2 read only version 1. The origin passes the batch on before r0 gets it.
