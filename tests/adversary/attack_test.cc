@@ -88,6 +88,14 @@ TEST(SharedCoSignaturesTest, AttacksThatHideCommitsDoNoHarm) {
   }
 }
 
+// Its attempts count only the padded frames.
+TEST(FloodAttackTest, WithholdsACertificateNotice) {
+  const Attack& attack = get_attack("flood_uncommitted_frames");
+  AttackRun run(1);
+  EXPECT_NO_THROW(run.provoke_refusal(
+      attack, attack.role, {.counter = "certificate_notice_withheld", .controls_cosignatures = true}));
+}
+
 class RemovedCheckTest : public testing::TestWithParam<ExpectedRefusal> {};
 
 TEST_P(RemovedCheckTest, FailsTheAttackTest) {

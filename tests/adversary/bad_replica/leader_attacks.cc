@@ -63,7 +63,9 @@ bool flood_uncommitted_frames(Interception& interception) {
     content.results = SharedBytes(encode_results(results));
     delivery->tail = encode_frame(content)->encoded;
   }
-  return withhold_certificates(interception) || delivery != nullptr;
+  if (withhold_certificates(interception))
+    interception.components.runtime.environment.increment_counter("certificate_notice_withheld");
+  return delivery != nullptr;
 }
 
 // Stands with a checkpoint that it signs as the former leader, but that does not extend the voters' logs.
