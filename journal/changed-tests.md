@@ -143,3 +143,14 @@ Another independent tester (a model) read the changes through b084140, and ran n
 
 Five of the weaker forms were then made strict as proposed, and pass: the attack on frames (eight voters with relays, 24 runs), the parent directory (it flips the first byte), the unmounted archive, and the two tests of the validator's history.
 Two remain weaker: the execution model's retention of checked references, and the catalog scenario's order. The audit does not name a damaged object if the damage is in a leader's signature, but it fails.
+
+## The adversary's frames and hooks, since 449eaa9
+
+A developer (a model) who wrote none of these changes read them.
+
+| File | Verdict |
+|---|---|
+| `bad_replica/frame_attacks.cc` | As strict: one structured binding names a new field |
+| `bad_replica/hooks.h` | As strict: five new hooks, and the former three are unchanged |
+| `bad_replica/leader_attacks.cc` | **Weaker, and repaired.** An attempt of `flood_uncommitted_frames` was a withheld certificate notice, and had become either that or a padded frame, so no test required either. Only a padded frame counts, and `FloodAttackTest` requires the notice |
+| `attack_test.cc` | As strict: the table omits only the new attacks on clients, and one exemption has gone |

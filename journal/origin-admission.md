@@ -71,6 +71,23 @@ The peak was 92,300 (90,000) receipts a second, of 95,000 offered for 12 s.
 | Files of 250,000, for 21 s | The worst small member's p99 is 144 (157) ms | Missed |
 | 10,000 old receipts a second, for 20 s | Live p99 59 (121) ms. The other cases had 47 to 69 before their fault | Missed |
 
+## A small member at a lagging origin
+
+In `longer_overload_spares_member_at_a_shared_origin`, two followers of five lag by up to 500 entries, and a member below its share waits for longer than the limit of 640 ms. These attempts ran with four seeds each. None was kept.
+
+| Attempt | The member's longest wait, ms | Receipts a second |
+|---|---|---|
+| No change | 1,200 to 1,667 | 504 to 525 |
+| An origin redirects from a lag of 50 ms instead of 150 | 945 to 2,096 | 494 to 526 |
+| It never redirects | 1,180 to 1,448 | 490 to 524 |
+| The leader closes no large frame while a backlogged follower lags by three heartbeats | 1,023 to 1,648 | 456 to 500 |
+| Origins halve their windows for 10 s after any replica has reported a lag | 1,063 to 1,215 | 510 to 567 |
+| They quarter them | 978 to 1,835 | 525 to 572 |
+| The windows are always halved | 373 to 402 | 593 to 621 |
+
+Only the last meets the limit, probably because batches then commit before these clients' resubmission after 300 ms. On real machines, a least window of 512 KiB with a shorter queueing delay had halved one member's goodput, as the first table shows.
+The simulated clients also bypass the server's `BacklogLimit`, and no run of real processes has shown the delay.
+
 ## Limits
 
 - Shares are per origin. A member that uses more origins gets more.
