@@ -41,7 +41,9 @@ void Validator::check_owed_cosignatures(ReplicaTrace& signer) {
     return;
   }
   const OwedCosignature* missing = signer.owed_cosignatures.find_missing();
-  if (missing != nullptr && !has_violation()) {
+  if (std::exchange(signer.has_inherited_cosignatures, false)) {
+    signer.has_unconfirmed_tail |= missing != nullptr;
+  } else if (missing != nullptr && !has_violation()) {
     add_violation(missing->counting_step.replica, missing->charged_replica, missing->counting_step.record,
                   {"the signer's trace has the co-signature that was counted while it was silent",
                    "",

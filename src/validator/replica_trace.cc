@@ -102,8 +102,17 @@ bool ReplicaTrace::can_add_lost_incarnation(uint64_t incarnation_id) {
 
 bool ReplicaTrace::try_add_lost_incarnation(uint64_t incarnation_id) {
   if (!can_add_lost_incarnation(incarnation_id)) return false;
-  incarnations.insert(incarnations.begin(), {.id = incarnation_id, .is_tail_lost = true});
+  add_unread_incarnation(incarnation_id);
   return true;
+}
+
+void ReplicaTrace::add_unread_incarnation(uint64_t incarnation_id) {
+  if (!find_incarnation(incarnation_id))
+    incarnations.insert(incarnations.begin(), {.id = incarnation_id, .is_tail_lost = true});
+}
+
+bool ReplicaTrace::has_unread_incarnation() const {
+  return std::ranges::count(incarnations, 0, &Incarnation::event_count) > 0;
 }
 
 void ReplicaTrace::add_open_citation(ReplicaId receiver, const QueuedEvent& event) {

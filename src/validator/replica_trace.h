@@ -87,6 +87,9 @@ struct ReplicaTrace {
   bool can_add_lost_incarnation(uint64_t incarnation_id);
   // After a lost tail, takes a citation of an unknown process to mean that all of its events were lost.
   bool try_add_lost_incarnation(uint64_t incarnation_id);
+  // Declares that all events of the process are lost, unless it is known.
+  void add_unread_incarnation(uint64_t incarnation_id);
+  bool has_unread_incarnation() const;
   // Keeps the highest citation of each incarnation.
   void add_open_citation(ReplicaId receiver, const QueuedEvent& event);
   // For each process, the cited events that have not arrived.
@@ -113,7 +116,8 @@ struct ReplicaTrace {
   bool is_rejected = false;  // Its own trace is illegal, and its later events are ignored.
   uint64_t gap_end_number = 0;
   OwedCosignatures owed_cosignatures;
-  std::vector<BoundedTail> bounded_tails;  // Those that the history does not have yet.
+  bool has_inherited_cosignatures = false;  // Some of those may be of the ID's earlier holder.
+  std::vector<BoundedTail> bounded_tails;   // Those that the history does not have yet.
   // Since its last complete poll, a message was rebuilt although each silent replica had stopped cleanly.
   bool has_assumed_restart = false;
 

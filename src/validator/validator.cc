@@ -24,6 +24,11 @@ void Validator::start_successor(ReplicaId replica, bool is_tail_lost) {
   ReplicaTrace& trace = get_trace(replica);
   trace.checker = ReplicaChecker(replica);
   if (is_tail_lost) trace.add_lost_tail();
+  // The earlier holder may have started again after its last stop. If a cited process is the successor's,
+  // its first event replaces the entry.
+  for (const OpenCitation& citation : trace.open_citations)
+    trace.add_unread_incarnation(citation.event.record.event.cause.stamp.incarnation);
+  trace.has_inherited_cosignatures = !trace.owed_cosignatures.is_empty();
   // The successor's unused signer state bounds nothing, but the one that it then recovers does.
   if (!trace.lost_tails.empty() && !trace.lost_tails.back().next_signer)
     trace.lost_tails.back().was_signer_lost = true;
@@ -247,7 +252,7 @@ ValidationReport Validator::get_report() const {
     ReplicaVerdict& verdict = report.replicas.emplace_back(ReplicaVerdict{
         trace->id, trace->is_charged, trace->is_silent, !trace->has_lost_tail && !trace->has_unconfirmed_tail,
         trace->event_count, trace->queue.get_pending_count(), is_suspected});
-    verdict.is_complete &= !trace->has_assumed_restart;
+    verdict.is_complete &= !trace->has_assumed_restart && !trace->has_unread_incarnation();
     verdict.is_replaced = is_replaced(trace->id);
     verdict.is_in_gap = trace->is_in_gap() || trace->is_after_unbounded_tail();
     if (!trace->owed_cosignatures.is_empty()) {

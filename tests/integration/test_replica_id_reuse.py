@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from support.change_submitter import ChangeSubmitter
 from support.governance import run_transfer, verify_receipt_file
 from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
@@ -52,3 +54,43 @@ def test_new_replicas_take_the_ids_of_the_founding_voters(cluster, tmp_path):
     arguments = ("trace", "validate", copied_directory / "traces")
     assert run_lemark_json(*arguments, check=False)["verdict"] == "invalid"
     assert run_lemark_json(*arguments, "--lost", "r1", check=False)["verdict"] == "partial"
+
+
+def wait_for_successor_report(cluster):
+    def get_report():
+        report = cluster.run_json("validator", "status", check=False)
+        assert report["violations"] == []
+        return not report["replicas"][0]["silent"] and report["verdict"] != "incomplete" and report
+
+    return wait_until(get_report, "the validator has checked the new r0")
+
+
+@pytest.mark.parametrize("validator_start", ["at_once", "before_reuse", "after_reuse"])
+def test_new_holder_is_not_charged_with_a_process_of_the_earlier_one(cluster, validator_start):
+    def start_validator_at(step):
+        if step == validator_start:
+            cluster.start_replica("validator")
+
+    def is_r0_silent():
+        return cluster.run_json("validator", "status", check=False)["replicas"][0]["silent"]
+
+    cluster.stop_replica("r0")
+    wait_until(is_r0_silent, "the validator has read the stop of r0")
+    cluster.stop_replica("validator")
+    start_validator_at("at_once")
+    cluster.start_replica("r0")
+    cluster.wait_until_healthy()
+    # Without r2, the trace of r1 must cite the new process of r0.
+    cluster.stop_replica("r2")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    cluster.start_replica("r2")
+    cluster.wait_until_healthy()
+    replace_replica(cluster, "r0")
+    start_validator_at("before_reuse")
+    ChangeSubmitter(cluster).use_replica_ids(range(4, 64))
+    replace_replica(cluster, "r1")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    start_validator_at("after_reuse")
+
+    report = wait_for_successor_report(cluster)
+    assert report["verdict"] == ("valid" if validator_start == "at_once" else "partial"), report

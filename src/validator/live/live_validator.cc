@@ -68,9 +68,16 @@ uint64_t LiveValidator::open_stream(ReplicaId replica, const PublicKey& replica_
   const std::lock_guard lock(mutex_);
   if (!is_latest_holder(replica, replica_key))
     throw_error(ErrorCode::permission_denied, "the ID r{} has passed to another replica", replica);
+  Stream& stream = get_stream(replica);
+  const TraceDecoder& decoder = chunks_.get_decoder(replica);
+  // Only the other traces show whether the earlier holder has started again after that stop.
+  if (decoder.get_end() == TraceFileEnd::stopped && decoder.get_header().public_key != replica_key &&
+      !(is_silent(stream) && has_checked_through(get_current_timestamp() - max_lag_without_wait.count()))) {
+    throw_error(ErrorCode::unavailable, "the messages of the earlier holder of r{} are not checked yet",
+                replica);
+  }
   chunks_.trust_replica_key(replica, replica_key);
   chunks_.get_decoder(replica).mark_resumed();
-  Stream& stream = get_stream(replica);
   stream.is_behind = true;
   stream.replica_key = replica_key;
   return ++stream.number;
@@ -205,20 +212,22 @@ Timestamp LiveValidator::get_checked_time() const {
   return time;
 }
 
+bool LiveValidator::has_checked_through(Timestamp time) const {
+  return get_checked_time() >= time && std::ranges::all_of(streams_, [this](const auto& entry) {
+           return entry.second.has_complete_poll || is_silent(entry.second);
+         });
+}
+
 LiveStatus LiveValidator::get_status(Duration catch_up_timeout) {
   const Timestamp call_time = get_current_timestamp();
   std::unique_lock lock(mutex_);
   const Timestamp required_time =
       catch_up_timeout > Duration::zero() ? call_time : call_time - max_lag_without_wait.count();
-  const auto is_caught_up = [&] {
-    return get_checked_time() >= required_time && std::ranges::all_of(streams_, [this](const auto& entry) {
-             return entry.second.has_complete_poll || is_silent(entry.second);
-           });
-  };
-  replayed_.wait_for(lock, catch_up_timeout, [&] { return is_stopping_ || is_caught_up(); });
+  replayed_.wait_for(lock, catch_up_timeout,
+                     [&] { return is_stopping_ || has_checked_through(required_time); });
   const Timestamp checked_time = get_checked_time();
   ValidationReport report = validator_.get_report();
-  report.is_behind = !is_caught_up();
+  report.is_behind = !has_checked_through(required_time);
   std::erase_if(report.replicas,
                 [this](const ReplicaVerdict& verdict) { return validator_.is_unstarted_replica(verdict); });
   for (ReplicaVerdict& verdict : report.replicas) {

@@ -87,6 +87,7 @@ class LiveValidator {
   void replay_global_parts();
   void report_violations();
   Timestamp get_checked_time() const;
+  bool has_checked_through(Timestamp time) const;
 
   const LiveValidatorOptions options_;
   const SigningKey key_;

@@ -212,7 +212,7 @@ TEST_F(GapTest, KeepsTheGrantsForAnUnconfirmedCandidateWhoseStartIsLate) {
 // r0 counts a co-signature of r1 for entry 2, while the live validator gets no event of r1.
 class SilentSignerTest : public GapTest {
  protected:
-  ValidationReport commit_during_silence(bool has_signed) {
+  ValidationReport commit_during_silence(bool has_signed, bool has_successor = false) {
     Validator validator({.is_live = true});
     for (const RecordedEvent& recorded : run_.get_recording()) add_recorded_event(validator, recorded);
     const size_t delivered_count = run_.get_recording().size();
@@ -222,7 +222,8 @@ class SilentSignerTest : public GapTest {
     run_[0].advance_commit(checkpoint, 0b011, {});
     const auto deliver_trace = [&](Validator& target, ReplicaId replica) {
       for (const RecordedEvent& recorded : std::span(run_.get_recording()).subspan(delivered_count)) {
-        if (recorded.replica == replica) add_recorded_event(target, recorded);
+        if (recorded.replica == replica && !(has_successor && replica == 1))
+          add_recorded_event(target, recorded);
       }
       target.mark_complete(replica, target.start_poll());
       target.replay_global_parts();
@@ -232,6 +233,7 @@ class SilentSignerTest : public GapTest {
     EXPECT_EQ(validator.get_report().get_period_verdict(), "partial");
     Validator restarted({.is_live = true});
     restarted.restore_state(validator.encode_state());
+    if (has_successor) restarted.start_successor(1, /*is_tail_lost=*/false);
     deliver_trace(restarted, 1);
     return restarted.get_report();
   }
@@ -246,6 +248,10 @@ TEST_F(SilentSignerTest, ChargesALeaderThatCommittedAlone) {
   ASSERT_EQ(report.get_verdict(), "invalid");
   EXPECT_EQ(report.violations[0].charged_replica, 0);
   EXPECT_EQ(report.violations[0].record->event.step, Step::advance_commit);
+}
+
+TEST_F(SilentSignerTest, IsPartialIfAnEarlierHolderOfTheIdMayHaveCosigned) {
+  EXPECT_EQ(commit_during_silence(/*has_signed=*/false, /*has_successor=*/true).get_verdict(), "partial");
 }
 
 TEST(LagTest, AReplicasClockCountsOnlyWhereTheValidatorsClockAgrees) {
