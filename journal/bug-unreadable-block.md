@@ -23,7 +23,7 @@ and the log continues in a copy of its readable records. A reader passes a bad b
 
 **Cost.** One piece is read per scrub interval. A bad block delays a start or a read by 5 s.
 
-**Remains.** An unreadable block in the history's catalog or in the trace still stops a start. A file that becomes readable after the timeout returns only by hand, or through a recovery.
+**Remains.** An unreadable block in the trace or its anchor still stops a start: see `test_unreadable_trace.py`. Reading it as wrong bytes would charge a correct replica with an edit, and declaring the loss removes the signer state, which only an operator may do. A file that becomes readable after the timeout returns only by hand, or through a recovery.
 
 **Tests.** `tests/integration/test_disk_faults.py`, and the scenario `abandoned_pieces_do_not_block_the_next_download`.
 
@@ -32,3 +32,6 @@ A second independent tester (a model) found that a read error on a run that the 
 
 The same tester suspected a crash between the two renames of an unreadable log file. The readable records were then only in a `.log.tmp` that no start read, so the log ended early.
 A start completes that rename, and removes a copy whose original still exists. `LogStoreTest.KeepsTheRecordsOfAnInterruptedQuarantine` shows it.
+
+A model that checked the documents noted that the history's catalog still stopped every start. A survey of each kind of file added `history/spellings`. Both are read around the damage, and rebuilt like edited ones.
+`test_unreadable_history_metadata_is_rebuilt` fails without that.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "io/unreadable_blocks.h"
 
 namespace lemark {
 namespace {
@@ -53,9 +54,11 @@ void Catalog::load_file() {
   file->sync_data();
   Bytes buffer(entries_per_read * stored_entry_bytes);
   size_t invalid_count = 0;
+  size_t unreadable_count = 0;
   uint64_t file_size = 0;
   for (size_t size = buffer.size(); size == buffer.size();) {
-    size = file->read_at(file_size, buffer);
+    size = std::min(buffer.size(), file->get_size() - file_size);
+    unreadable_count += read_around_damage(*file, file_size, std::span(buffer).first(size));
     for (size_t offset = 0; offset + stored_entry_bytes <= size; offset += stored_entry_bytes) {
       const auto entry = decode_with_mac(ByteView(buffer).subspan(offset, stored_entry_bytes), mac_key_);
       if (entry) apply_entry(*entry);
@@ -63,7 +66,8 @@ void Catalog::load_file() {
       file_size += stored_entry_bytes;
     }
   }
-  file_size_ = file_size;
+  // Without a size, the next record replaces the file.
+  if (unreadable_count == 0) file_size_ = file_size;
   if (invalid_count > 0) spdlog::warn("{} has {} torn or edited records", path_.string(), invalid_count);
 }
 

@@ -90,7 +90,7 @@ class Catalog {
   const size_t page_entry_count_;
   mutable CatalogPages pages_;
   std::atomic<uint64_t> loss_count_ = 0;
-  std::optional<uint64_t> file_size_;  // Unknown if there is no file, or its replacement has failed.
+  std::optional<uint64_t> file_size_;  // Unknown if the file is absent, unreadable or half replaced.
 
   mutable std::mutex mutex_;  // Guards the rest. The writer reads without it.
   Entries entries_;

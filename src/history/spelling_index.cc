@@ -4,6 +4,7 @@
 
 #include "api/reference.h"
 #include "common/codec.h"
+#include "io/unreadable_blocks.h"
 
 namespace lemark {
 namespace {
@@ -55,7 +56,7 @@ SpellingIndex::SpellingIndex(FileSystem& file_system, std::filesystem::path path
       path_(std::move(path)),
       mac_key_(compute_sha256({to_byte_view("lemark/spellings"), mac_key, encode_fields(file_version)})) {
   if (!file_system_.has_path(path_)) return;
-  const Bytes content = read_file(file_system_, path_);
+  const Bytes content = read_file_around_damage(file_system_, path_);
   if (content.size() < sizeof(Digest)) return;
   const ByteView body = ByteView(content).subspan(sizeof(Digest));
   if (crypto_auth_verify(content.data(), body.data(), body.size(), mac_key_.data()) != 0) return;

@@ -7,26 +7,21 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.audit import flip_byte
-from support.history import SMALL_HISTORY, check_receipts, format_directories_option, submit_history
-from support.programs import BIN_DIRECTORY, wait_until
+from support.history import (
+    SMALL_HISTORY,
+    check_receipts,
+    format_directories_option,
+    submit_history,
+    wait_until_evicted,
+)
+from support.programs import wait_until
+from support.unreadable_block import make_block_unreadable
 
 
 def submit_until_certified(cluster):
     history = submit_history(cluster.connect_client("bank01"), "old")
     wait_until((cluster.directory / "data/r2/snapshots/certified").exists, "r2 has a snapshot")
     return history
-
-
-def make_block_unreadable(directory, path, offset):
-    """Returns the environment in which the block fails, until `directory`/marker is removed."""
-    # The link keeps the inode number from being reused.
-    (directory / "link").hardlink_to(path)
-    (directory / "marker").write_text(f"{path.stat().st_ino} {offset}")
-    return {
-        **os.environ,
-        "LD_PRELOAD": str(BIN_DIRECTORY / "libunreadable_block.so"),
-        "LEMARK_UNREADABLE_BLOCK": str(directory / "marker"),
-    }
 
 
 @pytest.mark.parametrize("pattern", ["data/r2/log/*.log", "data/r2/snapshots/pieces/*", "signers/r2/state"])
@@ -52,6 +47,23 @@ def test_unreadable_block_is_repaired(start_cluster, tmp_path, pattern):
         # The block may become readable again, so its file must remain.
         kept_pattern = "data/r2/snapshots/pieces/*.unreadable" if has_snapshots else "data/r2/log/damaged/*"
         assert any(path.samefile(tmp_path / "link") for path in cluster.directory.glob(kept_pattern))
+
+
+@pytest.mark.parametrize("file_name", ["catalog", "spellings"])
+def test_unreadable_history_metadata_is_rebuilt(start_cluster, archives, tmp_path, file_name):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    history = submit_until_certified(cluster)
+    path = cluster.directory / "data/r2/history" / file_name
+    wait_until(path.exists, f"r2 has saved its {file_name}")
+    wait_until_evicted(cluster)
+    cluster.stop_replica("r2")
+    environment = make_block_unreadable(tmp_path, path, 0)
+    cluster.run_command("cluster", "start", "--replica", "r2", "--timeout", 60, env=environment)
+    cluster.stopped_names.clear()
+    cluster.wait_until_healthy()
+    check_receipts(cluster, "r2", history)
+    assert "1 blocks count as damaged" in cluster.read_log("r2")
+    wait_until(lambda: not path.samefile(tmp_path / "link"), f"r2 has replaced its {file_name}")
 
 
 def test_run_that_was_unreadable_at_a_start_is_used_again(start_cluster, archives, tmp_path):
