@@ -35,5 +35,15 @@ A payment that was new in a `MsgId` has been compared with all earlier records t
 A `MsgId` with an adopted payment is matched twice. The lookups of attempts occur only after a match. A flagged file with two equal payments that both lack an entry
 gets AM05 for the second, as it did if they were sent one after the other.
 
+One run each, side by side at a load average of 90:
+
+| | Before | After |
+|---|---|---|
+| 20,000 new transactions in one message | 2.9 s | 3.1 and 3.6 s |
+| Their UETRs under a new `MsgId` | 12 s | 15 s |
+| 4,000 new messages in one file | 1.0 s | 1.2 s |
+| The same under one `MsgId` that has adopted payments | 1.3 s | 2.9 s |
+| One gateway message, median of 100 | 26 ms | 27 ms |
+
 **Tests.** `tests/integration/test_overtaking_resends.py` has the six cases. `test_resend_sequences.py` sends 750 seeded sequences of up to 12 messages, which vary the flag, the UETR, the `MsgId`,
-the text, the amount, the grouping in files, the host, expiry and rejection. Each test and each seed fails without the fix.
+the text, the amount, the creditor, the grouping in files, the host, expiry and rejection. Each test and each seed fails without the fix.

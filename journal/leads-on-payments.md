@@ -35,7 +35,7 @@ Independent testers (models) and the authors suspected these from the code, or s
 | A recovery revokes only the alias entry of a resend, whose rerun is answered from its journal | Fixed: that rerun asks the ledger. The recovery itself was not reproduced | `test_rerun_of_a_resend_that_has_paid_does_not_rely_on_its_journal` |
 | `--search-from-index` does not limit a flagged message's search | Fixed | `test_search_from_index_skips_earlier_originals` |
 | On a full disk, a copied binding under another `MsgId` can get AM05 for good while its original has no entry | True by reading. It pays nothing, and the refusal stays true: the original still settles under its own reference | |
-| A failed rerun during a disaster leaves a receipt with a revoked certificate in `previous/` | Not examined | |
+| A failed rerun during a disaster leaves a receipt with a revoked certificate in `previous/` | True by reading, and unchanged. `receipt verify` of the directory then fails for that file, whose certificate is indeed revoked. Delete `previous/` | |
 | Python verifies an invalid history file at each attempt; camt.053 reads 1,500 payloads a second; a resend of 100,000 UETRs takes minutes | Speed only; not changed | |
 | One DT01 among concurrent flagged requests with a window of 10 s | Not examined | |
 | A marker in the currency `XXX`, of a member without an account | Refuted in one run: a resend from another host got its original's answer | No test |
