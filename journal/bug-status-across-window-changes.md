@@ -9,7 +9,6 @@
 | A query in progress at a reset halted its replica | It chose its search by the old horizon, and traced the new one | It fails with `UNAVAILABLE` if the horizon has fallen, before or during the search |
 | After a reset and a snapshot, an identical retry got "ahead of ledger time" | The origin looked for stored originals only of transfers in the past | It also looks for those that are dated in the future |
 
-A link dates the governance entry, and not the later configuration entry that ends the old window. The derived horizon must not be below the real one, or `expired` could change,
-so the old window counts for one more minute. Each link is verified once, instead of once per query.
+A link dates the governance entry, and not the later configuration entry that ends the old window. [The history does](bug-late-window-activation.md). Each link is verified once, instead of once per query.
 
 **Tests.** `tests/scenario/scripts/window_scenarios.cc`.

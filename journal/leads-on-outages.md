@@ -13,7 +13,7 @@ Independent testers (models) of the protocol, of storage, of stress and of the e
 | A start waits for the name server | True, documented, and no bug: the configuration names the replica's own address too, and a stored one could be another host's by then. Running replicas keep their addresses, and numeric ones need no server |
 | A resumed audit's memory grows | Not isolated. It grew by 24 MB over three steps, like a whole audit's, and a later tester audited 35 million entries without trouble |
 | The C++ client selects an origin that is backfilling | True by reading, and unchanged. It costs time only |
-| A longer duplicate window activates over a minute after its governance entry | True by reading, not reproduced. `WindowHistory` then underestimates the horizon, so a later use of the same reference could turn an `expired` status into that use's `committed` |
+| A longer duplicate window activates over a minute after its governance entry | Reproduced and [fixed](bug-late-window-activation.md) |
 | A `--rotate-key` back to a key whose freeze a recovery has lost is accepted | True by reading, and no bug. The proposal of the recovery removes that key, and governors who sign its return could as well install any key of a thief |
 | Pool threads wait for a catalog page in a hung archive | Fixed: [reference-check-reads-archive](bug-reference-check-reads-archive.md) |
 | Uploads still lag during the refill of an upgrade | Refuted: the backlog [ends with the scan](bug-refill-starves-uploads.md) |

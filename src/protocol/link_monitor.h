@@ -46,6 +46,8 @@ class LinkMonitor : public Component {
   bool has_leader_left_initial_version() const { return has_leader_left_initial_version_; }
   // The age of the first probe since the last reply of `peer`, or zero.
   Duration get_silence_duration(ReplicaId peer) const;
+  // A monotonic time after which the leader sent the latest heartbeat that has arrived.
+  std::optional<Duration> find_min_heartbeat_send_time() const;
   // Returns nullptr unless `replica` is this one, or responds and has sent a report recently.
   const LinkReport* find_report(ReplicaId replica) const;
   // The monotonic clock of `peer` in milliseconds, less the transit time of its last probe. It is empty

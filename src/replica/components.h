@@ -186,11 +186,12 @@ struct ReplicaComponents final : LocalConditions {
   AnswerGate answer_gate{runtime, ledger, consensus, configurations, answer_steps, log, frame_log};
   ReceiptLookup receipt_lookup{runtime, ledger,       consensus, answer_steps,
                                log,     read_barrier, frame_log, history_queries};
-  Queries queries{runtime,      *this,     ledger,          ledger_clock,  consensus,
+  ExpiryGuard expiry_guard{runtime, *this, ledger, ledger_clock, consensus, leader_monitor, link_monitor};
+  Queries queries{*this,        ledger,    expiry_guard,    consensus,
                   read_barrier, frame_log, history_queries, receipt_lookup};
   StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
-  BatchAnswers batch_answers{runtime, ledger, ledger_clock, consensus, answer_gate, receipt_lookup};
+  BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
   ProposalIntake proposal_intake{runtime, *this, ledger, consensus, governance, history_queries};
   ProposalForwarder proposal_forwarder{runtime,        *this,           ledger,     consensus,      messenger,
                                        leader_monitor, backlog_monitor, governance, proposal_intake};
@@ -198,10 +199,11 @@ struct ReplicaComponents final : LocalConditions {
   Intake intake{runtime,        *this,         ledger,       consensus,    messenger,
                 leader_monitor, log,           commit_lag,   leadership,   proposer,
                 group_sender,   batch_answers, open_batches, link_monitor, bandwidth_monitor};
-  ReferenceChecker reference_checker{runtime,    *this,   ledger,          consensus,
-                                     leadership, history, history_indexer, intake};
+  ReferenceChecker reference_checker{runtime, *this,           ledger,       consensus, leadership,
+                                     history, history_indexer, read_barrier, intake};
   ForwardingInbox forwarding_inbox{runtime, messenger, intake};
-  LedgerTimeMonitor ledger_time_monitor{runtime, ledger, ledger_clock, leader_monitor, frame_log};
+  LedgerTimeMonitor ledger_time_monitor{runtime,        ledger,    ledger_clock,
+                                        leader_monitor, frame_log, expiry_guard};
 };
 
 }  // namespace lemark

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "service/expiry.h"
-
 namespace lemark {
 namespace {
 
@@ -186,9 +184,8 @@ void BatchAnswers::resolve_old_transfer(const SharedTrackedBatch& tracked, uint3
           update.error = *error;
         } else if (auto& receipt = std::get<std::optional<ReceiptRange>>(result)) {
           update.receipts.push_back({offset, std::move(*receipt), {}, /*is_replay=*/true});
-        } else if (auto clock_error =
-                       find_early_expiry_error(tracked->submission.batch->items[offset].fields.created_at,
-                                               ledger_clock_, runtime_.environment)) {
+        } else if (auto clock_error = expiry_guard_.find_early_expiry_error(
+                       tracked->submission.batch->items[offset].fields.created_at)) {
           update.error = std::move(clock_error);
         } else {
           update.expired_offsets.push_back(offset);

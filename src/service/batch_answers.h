@@ -2,8 +2,8 @@
 
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
-#include "protocol/ledger_clock.h"
 #include "service/answer_gate.h"
+#include "service/expiry.h"
 #include "service/receipt_lookup.h"
 #include "service/submission.h"
 #include "wire/frame.h"
@@ -19,11 +19,11 @@ struct BatchExecution {
 // Turns the execution of a batch into its client's answers.
 class BatchAnswers {
  public:
-  BatchAnswers(Runtime& runtime, const Ledger& ledger, const LedgerClock& ledger_clock,
+  BatchAnswers(Runtime& runtime, const Ledger& ledger, const ExpiryGuard& expiry_guard,
                const Consensus& consensus, AnswerGate& answer_gate, ReceiptLookup& receipt_lookup)
       : runtime_(runtime),
         ledger_(ledger),
-        ledger_clock_(ledger_clock),
+        expiry_guard_(expiry_guard),
         consensus_(consensus),
         answer_gate_(answer_gate),
         receipt_lookup_(receipt_lookup) {}
@@ -61,7 +61,7 @@ class BatchAnswers {
 
   Runtime& runtime_;
   const Ledger& ledger_;
-  const LedgerClock& ledger_clock_;
+  const ExpiryGuard& expiry_guard_;
   const Consensus& consensus_;
   AnswerGate& answer_gate_;
   ReceiptLookup& receipt_lookup_;

@@ -50,7 +50,8 @@ void ProposalIntake::submit_proposal(const SignedProposal& signed_proposal,
             throw_error(ErrorCode::overloaded, "ledger time still advances; correct the replicas' clocks");
           check_time_reset(reset, std::get<0>(result));
         } catch (const Error& error) {
-          return callback(error);
+          // A follower must not end the submission, because the leader may have appended the reset in time.
+          return callback(consensus_.is_leader() ? error : Error(ErrorCode::unavailable, error.what()));
         }
         governance_.submit_proposal(signed_proposal, callback);
       });

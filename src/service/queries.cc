@@ -2,7 +2,6 @@
 
 #include "api/reference.h"
 #include "receipt/recovery.h"
-#include "service/expiry.h"
 
 namespace lemark {
 namespace {
@@ -206,8 +205,7 @@ void Queries::resolve_current_reference(const SharedRead& read) {
     find_committed_match(read, id, [this, read, answer, conflicting_use] {
       if (conflicting_use) return read->answer_with_receipt(*conflicting_use);
       if (answer.status == TransferStatus::expired) {
-        if (auto error = find_early_expiry_error(read->get_key().created_at.value(), ledger_clock_,
-                                                 runtime_.environment))
+        if (auto error = expiry_guard_.find_early_expiry_error(read->get_key().created_at.value()))
           return read->callback(std::move(*error));
       }
       read->callback(answer);
@@ -251,10 +249,26 @@ void Queries::find_conflicting_use(const SharedRead& read, TimeRange range,
         const Leaf leaf = parse_leaf(receipt->leaves.get_leaf(0));
         const auto& transfer = std::get<TransferBody>(leaf.body);
         if (transfer.result.outcome == Outcome::duplicate) return handle_result(std::nullopt);
-        if ((is_unique && transfer.fields.created_at <= created_at) ||
-            windows_.is_conflicting_use(leaf, created_at))
-          return handle_result(std::move(receipt));
+        if (is_unique && transfer.fields.created_at <= created_at) return handle_result(std::move(receipt));
+        if (const auto index = windows_.find_undated_change(leaf, created_at))
+          return date_window_change(read, *index,
+                                    [=, this] { find_conflicting_use(read, range, handle_result); });
+        if (windows_.is_conflicting_use(leaf, created_at)) return handle_result(std::move(receipt));
         find_conflicting_use(read, {transfer.fields.created_at + 1, range.max_time}, handle_result);
+      });
+}
+
+void Queries::date_window_change(const SharedRead& read, LogIndex governance_index,
+                                 std::function<void()> continue_read) {
+  history_queries_.run_query<Timestamp>(
+      read->query.caller_name, read->commit_index,
+      [governance_index](const History& history) {
+        return read_last_pending_time(history, governance_index);
+      },
+      [=, this, continue_read = std::move(continue_read)](const Result<Timestamp>& result) {
+        if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
+        windows_.set_last_pending_time(governance_index, std::get<Timestamp>(result));
+        continue_read();
       });
 }
 

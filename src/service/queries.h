@@ -5,10 +5,9 @@
 #include "ledger/ledger.h"
 #include "maintenance/history_queries.h"
 #include "pipeline/frame_log.h"
-#include "protocol/ledger_clock.h"
 #include "protocol/local_conditions.h"
 #include "protocol/read_barrier.h"
-#include "runtime/runtime.h"
+#include "service/expiry.h"
 #include "service/receipt_lookup.h"
 #include "service/window_history.h"
 
@@ -18,13 +17,12 @@ namespace lemark {
 // its latest use, which does change.
 class Queries {
  public:
-  Queries(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-          const LedgerClock& ledger_clock, const Consensus& consensus, ReadBarrier& read_barrier,
-          FrameLog& frame_log, HistoryQueries& history_queries, ReceiptLookup& receipt_lookup)
-      : runtime_(runtime),
-        conditions_(conditions),
+  Queries(const LocalConditions& conditions, const Ledger& ledger, const ExpiryGuard& expiry_guard,
+          const Consensus& consensus, ReadBarrier& read_barrier, FrameLog& frame_log,
+          HistoryQueries& history_queries, ReceiptLookup& receipt_lookup)
+      : conditions_(conditions),
         ledger_(ledger),
-        ledger_clock_(ledger_clock),
+        expiry_guard_(expiry_guard),
         consensus_(consensus),
         read_barrier_(read_barrier),
         frame_log_(frame_log),
@@ -59,6 +57,9 @@ class Queries {
   // Passes on the first use in `range` with which a transfer of the key's created_at conflicts.
   void find_conflicting_use(const SharedRead& read, TimeRange range,
                             std::function<void(std::optional<ReceiptRange>)> handle_result);
+  // Passes read_last_pending_time to windows_, or fails `read`.
+  void date_window_change(const SharedRead& read, LogIndex governance_index,
+                          std::function<void()> continue_read);
   // These two answer `read` with a committed match, or call `handle_absence`.
   void find_committed_match(const SharedRead& read, std::optional<EntryId> retained_id,
                             std::function<void()> handle_absence);
@@ -69,10 +70,9 @@ class Queries {
   void answer_entry_status(EntryId id, LogIndex commit_index, const StatusQuery& query,
                            const Callback<StatusAnswer>& callback);
 
-  Runtime& runtime_;
   const LocalConditions& conditions_;
   const Ledger& ledger_;
-  const LedgerClock& ledger_clock_;
+  const ExpiryGuard& expiry_guard_;
   const Consensus& consensus_;
   ReadBarrier& read_barrier_;
   FrameLog& frame_log_;

@@ -9,6 +9,10 @@ namespace {
 constexpr size_t max_job_transfer_count = 256;
 // A newer transfer is almost always still in memory.
 constexpr Duration min_stored_age = std::chrono::seconds(1);
+// A check_time does not guard against an unchecked use that this replica lacks, so check_references needs a
+// barrier of at most this age. Continuous checks renew it in advance, and so do not wait.
+constexpr Duration max_barrier_age = std::chrono::seconds(1);
+constexpr Duration barrier_renewal_interval = max_barrier_age / 4;
 
 // One spelling of the reference of the transfer at `offset`.
 struct Probe {
@@ -242,10 +246,25 @@ void ReferenceChecker::check_references(std::string member, ReferenceQuery query
   for (const ReferenceQuery::Item& item : owner->query.items)
     owner->batch.items.push_back({{.member = owner->member, .reference = item.reference}});
   const std::vector checks(owner->batch.items.size(), ReferenceCheck::any_age);
-  unstarted_checks_.push_back(std::make_shared<Check>(
+  const auto check = std::make_shared<Check>(
       Check{.submission = {.batch = {owner, &owner->batch}, .reference_checks = checks},
             .query = &owner->query,
-            .query_callback = std::move(callback)}));
+            .query_callback = std::move(callback)});
+  const Duration now = runtime_.get_time();
+  if (confirmed_time_ < now - max_barrier_age) return start_barrier(check);
+  unstarted_checks_.push_back(check);
+  if (barrier_request_time_ < now - barrier_renewal_interval) start_barrier(nullptr);
+}
+
+void ReferenceChecker::start_barrier(const SharedCheck& check) {
+  barrier_request_time_ = runtime_.get_time();
+  read_barrier_.wait_for_barrier(
+      /*min_commit_index=*/0, [this, check, time = barrier_request_time_](const std::optional<Error>& error) {
+        if (!error) confirmed_time_ = std::max(confirmed_time_, time);
+        if (check == nullptr) return;
+        if (error) return check->query_callback(*error);
+        unstarted_checks_.push_back(check);
+      });
 }
 
 void ReferenceChecker::make_progress() {

@@ -8,6 +8,7 @@
 #include "ledger/ledger.h"
 #include "maintenance/history_indexer.h"
 #include "protocol/local_conditions.h"
+#include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
 #include "service/intake.h"
 
@@ -24,7 +25,7 @@ class ReferenceChecker : public Component {
  public:
   ReferenceChecker(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
                    const Consensus& consensus, const Leadership& leadership, const History& history,
-                   const HistoryIndexer& history_indexer, Intake& intake)
+                   const HistoryIndexer& history_indexer, ReadBarrier& read_barrier, Intake& intake)
       : Component(runtime),
         conditions_(conditions),
         ledger_(ledger),
@@ -32,10 +33,12 @@ class ReferenceChecker : public Component {
         leadership_(leadership),
         history_(history),
         history_indexer_(history_indexer),
+        read_barrier_(read_barrier),
         intake_(intake) {}
 
   void submit_batch(Submission submission);
-  // Runs the check `any_age` for a batch that the member has yet to sign.
+  // Runs the check `any_age` for a batch that the member has yet to sign. It covers each entry that
+  // had committed max_barrier_age before the call.
   void check_references(std::string member, ReferenceQuery query, Callback<ReferenceAnswer> callback);
   void make_progress() override;
 
@@ -56,6 +59,8 @@ class ReferenceChecker : public Component {
   // `known_index`.
   bool should_redirect(LogIndex known_index) const;
   bool may_have_stored_originals(const SignedBatch& batch) const;
+  // Adds `check`, unless it is null, to unstarted_checks_ after a new barrier.
+  void start_barrier(const SharedCheck& check);
   void start_retry_job();
   void start_job();
   void finish_job(const CheckJob& job);
@@ -69,11 +74,15 @@ class ReferenceChecker : public Component {
   const Leadership& leadership_;
   const History& history_;
   const HistoryIndexer& history_indexer_;
+  ReadBarrier& read_barrier_;
   Intake& intake_;
 
   std::map<std::string, std::deque<SharedCheck>, std::less<>> queues_;  // By member.
   std::deque<SharedCheck> unstarted_checks_;
   std::deque<SharedCheck> unstarted_retries_;
+  // When the latest barrier was requested, and the latest one that has finished.
+  Duration barrier_request_time_ = Duration::min();
+  Duration confirmed_time_ = Duration::min();
 };
 
 }  // namespace lemark

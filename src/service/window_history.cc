@@ -6,9 +6,6 @@
 namespace lemark {
 namespace {
 
-// The previous window lasts from the governance entry until the configuration entry, which no link dates.
-constexpr Timestamp max_activation_delay = Duration(std::chrono::minutes(1)).count();
-
 Timestamp compute_window_start(Timestamp time, Timestamp length) { return time - std::min(time, length); }
 
 }  // namespace
@@ -34,19 +31,54 @@ void WindowHistory::update_from(const ConfigurationHistory& history) {
 
 bool WindowHistory::is_conflicting_use(const Leaf& use, Timestamp created_at) const {
   Timestamp length = changes_.front().window_length;
-  Timestamp horizon = 0;  // At least the ledger's.
+  Timestamp horizon = 0;
   for (const Change& change : std::span(changes_).subspan(1)) {
     if (change.index > use.id.index) break;
-    if (change.window_length > length || change.reset_time) {
-      const Timestamp start_time = change.ledger_time.value_or(use.ledger_time);
-      const Timestamp end_time = std::clamp(use.ledger_time, start_time, start_time + max_activation_delay);
-      horizon = std::max(horizon, compute_window_start(end_time, length));
-    }
+    if (change.window_length > length || change.reset_time)
+      horizon = std::max(horizon, compute_window_start(change.ledger_time.value_or(use.ledger_time), length));
     horizon = std::min(horizon, change.reset_time.value_or(horizon));
+    horizon = std::max(horizon, compute_window_start(change.last_pending_time.value_or(0), length));
     length = change.window_length;
   }
   return created_at >= std::max(horizon, compute_window_start(use.ledger_time, length)) &&
          created_at <= std::get<TransferBody>(use.body).fields.created_at + length;
+}
+
+std::optional<LogIndex> WindowHistory::find_undated_change(const Leaf& use, Timestamp created_at) const {
+  // A last_pending_time can only raise the horizon.
+  if (!is_conflicting_use(use, created_at)) return std::nullopt;
+  std::optional<LogIndex> index;
+  Timestamp max_horizon = 0;  // That the undated changes can have left at `use`.
+  for (size_t number = 1; number < changes_.size() && changes_[number].index <= use.id.index; ++number) {
+    const Change& change = changes_[number];
+    const Timestamp previous_length = changes_[number - 1].window_length;
+    if (change.window_length > previous_length && change.ledger_time && !change.last_pending_time) {
+      index = change.index;
+      max_horizon = std::max(max_horizon, compute_window_start(use.ledger_time, previous_length));
+    }
+    if (index) max_horizon = std::max(max_horizon, change.reset_time.value_or(0));
+  }
+  return created_at < max_horizon ? index : std::nullopt;
+}
+
+void WindowHistory::set_last_pending_time(LogIndex governance_index, Timestamp time) {
+  for (Change& change : changes_) {
+    if (change.index == governance_index) change.last_pending_time = time;
+  }
+}
+
+Timestamp read_last_pending_time(const History& history, LogIndex governance_index) {
+  Timestamp time = 0;
+  for (LogIndex index = governance_index;;) {
+    for (const SharedFrame& frame : history.read_frames(index)) {
+      if (index > governance_index) {
+        if (std::ranges::count(frame->control_entries, EntryKind::configuration, &ControlEntry::kind) > 0)
+          return time;
+        time = frame->header.ledger_time;
+      }
+      index = frame->header.get_last_id().index + 1;
+    }
+  }
 }
 
 }  // namespace lemark

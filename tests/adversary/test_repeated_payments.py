@@ -1,7 +1,9 @@
 """One of three replicas is `lemark-adversary`, and tries to pay UUIDs twice through every client."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from datetime import timedelta
 from uuid import uuid4
 
@@ -13,6 +15,7 @@ from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import SubmitRequest
 from support.gateway import Gateway
 from support.governance import run_transfer
+from support.limited_link import LimitedLink
 from support.payments import CSV_HEADER, get_current_time, wait_for_window_to_pass
 from support.programs import wait_until
 from support.raw_client import RawClient
@@ -147,3 +150,52 @@ def test_leader_that_delays_two_attempts_pays_once(start_cluster):
         assert get_paid_amount(cluster) in ("0.00", "-1.00", "-10.00", "-11.00")
     cluster.stop_all()
     assert run_audit(cluster, cluster.directory / "data/r0")["problems"] == []
+
+
+def withhold_batches(patch, batches):
+    """Keeps each signed batch of the Python client instead of sending it, as a bad origin can."""
+
+    def withhold_batch(connections, replica, request, *arguments):
+        batches.append(request.batch)
+        raise InterruptedError
+
+    patch.setattr("lemark.submitter.SubmitStream", withhold_batch)
+
+
+def test_lagging_replica_confirms_no_uuid_that_has_committed(start_cluster, monkeypatch):
+    """The original is unchecked and backdated, so it leaves the window before the retry's check_time does."""
+    window = timedelta(seconds=60)
+    cluster = start_cluster("--duplicate-window", window.seconds, settings={"election_timeout_ms": 4000})
+    batches = []
+    with LimitedLink() as link:
+        link.limit_input(cluster, "r2")
+        link.limit_output(cluster, "r2")
+        with replace_by_adversary(cluster, "deny_used_references"):
+            make_leader(cluster, "r0")
+            client, origin = cluster.connect_client("bank01"), RawClient(cluster, "r0", "bank01")
+            run_transfer(cluster, "bank03", "bank04", check=True)
+            cluster.wait_until_healthy()
+            link.delay_seconds = 8
+            created_at = get_current_time() - window + timedelta(seconds=15)
+            original = replace(create_transfer(str(uuid4())), created_at=created_at)
+            encoded = encode_transfer("bank01", original, created_at)
+            batch = sign_batch(origin.configuration.origin, "bank01", origin.key, [encoded])
+            assert list(origin.send_requests([SubmitRequest(batch=batch, forward=True)]))[-1].receipts
+            time.sleep(1)  # The age of a barrier that a check may use.
+            with monkeypatch.context() as patch, suppress(InterruptedError):
+                withhold_batches(patch, batches)
+                # The client is nearest to r2, and then to r1.
+                patch.setattr(
+                    client._connections.tracker,
+                    "sort_by_distance",
+                    lambda replicas: sorted(replicas, key=lambda replica: -replica.id),
+                )
+                client.submit_transfer(replace(original, created_at=get_current_time()))
+            link.delay_seconds = 0
+            time.sleep(max(0, (created_at + window - get_current_time()).total_seconds() + 1))
+            run_transfer(cluster, "bank03", "bank04", check=True)
+            for batch in batches:
+                requests = [SubmitRequest(batch=batch, forward=True)]
+                list(RawClient(cluster, "r1", "bank01").send_requests(requests))
+            assert get_paid_amount(cluster) == "-1.00"
+        cluster.stop_all()

@@ -66,6 +66,30 @@ LEMARK_SCENARIO(status_finds_conflict_within_lengthened_window, 2) {
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
 }
 
+// The old window lasts until the new leader's first frame, and no longer.
+LEMARK_SCENARIO(status_uses_horizon_of_late_window_change, 2) {
+  script.get_options().replica.genesis.duplicate_window_seconds = 3;
+  script.start_cluster(3);
+  script.drop_messages<FrameDelivery>(all_replicas);
+  Proposal proposal = start_proposal(script.get_cluster().get_configurations().get_latest());
+  proposal.configuration.duplicate_window_seconds = 1000;
+  script.get_cluster().submit_proposal(0, proposal, [](const Result<std::string>&) {});
+  script.run_for(50ms);
+  script.crash_replicas(make_set({1, 2}), CrashKind::kill);
+  script.run_for(80s);
+  const ReferenceKey expired_key{"bank01", "invoice", get_time_after(script, -5s)};
+  script.clear_message_rules();
+  script.start_processes(make_set({1}));
+  script.wait_until([&] { return script.get_status(1).configuration_number == 1; });
+  script.run_for(1s);
+  const ReferenceKey open_key{"bank01", "invoice", get_time_after(script, -2s)};
+  LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
+  script.run_for(10s);
+  script.commit_batch(make_batch("invoice", get_time_after(script, 0s)));
+  LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
+  LEMARK_REQUIRE(script.read_status(1, open_key) == TransferStatus::committed);
+}
+
 LEMARK_SCENARIO(answers_stay_the_same_across_time_reset, 2) {
   script.get_options().replica.snapshots.interval_entry_count = 60;
   script.start_cluster(3);
@@ -82,6 +106,28 @@ LEMARK_SCENARIO(answers_stay_the_same_across_time_reset, 2) {
   const auto retry = script.submit_batch(0, future, /*may_forward=*/true);
   script.wait_until([&] { return retry->final_update.has_value(); });
   LEMARK_REQUIRE(retry->has_receipts() && retry->final_update->receipts.front().is_replay);
+}
+
+// The followers get the leader's heartbeats but not the reset, until after its time.
+LEMARK_SCENARIO(reset_that_commits_late_revives_no_expired_transfer, 2) {
+  script.start_cluster(3);
+  advance_ledger_time(script);
+  const ReplicaId leader = script.get_cluster().find_leader();
+  const ReferenceKey old_key{"bank01", "old", get_time_after(script, 0s)};
+  script.drop_messages<FrameDelivery>(all_replicas);
+  script.drop_messages<PreVoteRequest>(all_replicas & ~to_replica_set(leader));
+  Proposal proposal = start_proposal(script.get_cluster().get_configurations().get_latest());
+  proposal.recovery = TimeReset{get_time_after(script, 5100ms)};
+  script.get_cluster().submit_proposal(leader, proposal, [](const Result<std::string>&) {});
+  script.run_for(5200ms);
+  const SharedBatch batch = make_batch("invoice", get_time_after(script, 0s));
+  for (const ReplicaId replica : {0, 1, 2})
+    LEMARK_REQUIRE(script.read_status(replica, get_reference_key(batch)) != TransferStatus::expired);
+  script.clear_message_rules();
+  script.drop_messages<PreVoteRequest>(all_replicas & ~to_replica_set(leader));
+  script.wait_until([&] { return script.get_status(leader).configuration_number == 1; });
+  LEMARK_REQUIRE(!script.commit_batch(batch).receipts.empty());
+  LEMARK_REQUIRE(script.read_status(leader, old_key) == TransferStatus::expired);
 }
 
 // Trace validation fails the scenario if a replica confirms an absence after the lowered horizon.
