@@ -29,7 +29,7 @@ No step of the protocol changes: a batch whose check has expired is one more kin
 | The origin as one of the two, after signing | It holds the signed batch by then |
 
 **The audit** replays conditions, so it fails a log that ignores one. It does not report every UUID with two entries: clients of earlier releases may legally sign that, and the check would need all keys of the history.
-The execution model reads only leaves, and accepts AM05 until the horizon passes the original's ledger time.
+The execution model is told which entries were checked, and requires exactly their longer retention.
 
 **Regressions of the fix**, both found by an independent tester (a model):
 
@@ -46,7 +46,8 @@ The execution model reads only leaves, and accepts AM05 until the horizon passes
 - A backdated, checked reference stays in the window for longer. The audit's temporary files grow by a sixth.
 
 **What remains.** A client of an earlier release signs no condition, and no replica can add one: its documents allow a UUID to be reused after the window. Other spellings of a reference that is not a UUID are still compared only by the origin,
-because the alternative is the additional round trip for every batch. A reset of ledger time between two withheld attempts' checks and their execution breaks the argument from time.
+because the alternative is the additional round trip for every batch. A reset of ledger time between two withheld attempts' checks and their execution [breaks the argument from time](bug-condition-across-reset.md).
+Before format version 3 no batch has a condition, and a correct leader of release 1.0.0 ignores even the unsigned checks, so the libraries send it no transfer that needs `ANY_AGE`.
 
 **Tests.** `tests/integration/test_batch_conditions.py`, `tests/integration/test_conditions_after_faults.py`, `tests/adversary/test_repeated_payments.py` with the attacks of `reference_attacks.cc`, the scenario `checked_attempts_pay_once_whenever_they_arrive`,
 and in `ledger_test` and `receipt_test` those of `check_time` and the condition.

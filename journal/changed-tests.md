@@ -154,3 +154,22 @@ A developer (a model) who wrote none of these changes read them.
 | `bad_replica/hooks.h` | As strict: five new hooks, and the former three are unchanged |
 | `bad_replica/leader_attacks.cc` | **Weaker, and repaired.** An attempt of `flood_uncommitted_frames` was a withheld certificate notice, and had become either that or a padded frame, so no test required either. Only a padded frame counts, and `FloodAttackTest` requires the notice |
 | `attack_test.cc` | As strict: the table omits only the new attacks on clients, and one exemption has gone |
+
+## The changes after b084140
+
+A reader (a model) who wrote none of them read the tests that 6f48e4d and bccb04b changed.
+
+| Test | Verdict |
+|---|---|
+| `test_an_attack_on_frames_is_attempted_although_blocks_are_shared[deny_certified_branch]` | As strict in its workload, since the relays are back, and eight voters are the documented remedy for the fork. But it did not audit the eighth replica. It does since this reading |
+| `test_a_parent_directory_stands_for_every_source_in_it` | As strict as at first: the audit must name the object. It flips the first byte, so damage in a leader's signature is outside this test |
+| `test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted` | Stricter: the process that saw the empty mount point must upload again |
+| The two tests of `test_validator_history.py` | As strict as their expected failures: 15 s, and 60 s of observation |
+| `StepThatIndexesSegmentsAlsoUploadsTheBacklog` | As strict for the behaviour that remains: it requires a refill, and that one step uploads a backlog of at least two segments. Outside a refill it asserts nothing, which is that commit's intent |
+
+That reader also restored the two forms that had remained weaker. They have had no second reader.
+
+| Test | Strict form |
+|---|---|
+| The execution model | `ReferenceModel` is that of 449eaa9 again. The audit and the simulator tell the model which entries were checked, and it requires their retention from the ledger time, and that of others from `created_at` alone |
+| `lagging_replica_adopts_only_a_certified_catalog` | Four odd seeds deliver the catalog after the snapshot, and four even ones before it, with the same assertions |

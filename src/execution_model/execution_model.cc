@@ -56,9 +56,9 @@ ReferenceUse ExecutionModel::describe_use(const KeyedLeaf& leaf) const {
   return {.key = leaf.reference_key,
           .index = leaf.id.index,
           .original_index = is_duplicate(leaf) ? static_cast<LogIndex>(body.result.detail) : leaf.id.index,
-          .created_at = body.fields.created_at,
-          .retention_horizon = compute_horizon(leaf.ledger_time),
-          .ledger_time = leaf.ledger_time};
+          .created_at =
+              std::max(body.fields.created_at, leaf.is_checked && !is_duplicate(leaf) ? leaf.ledger_time : 0),
+          .retention_horizon = compute_horizon(leaf.ledger_time)};
 }
 
 void ExecutionModel::prefetch_accounts(const KeyedLeaf& leaf) const {

@@ -20,6 +20,7 @@ struct KeyedLeaf : Leaf {
   NameKey reference_key{};
   NameKey debtor_key{};
   NameKey creditor_key{};
+  bool is_checked = false;  // From the BatchCondition, which a leaf does not show.
 };
 
 class ExecutionModel {

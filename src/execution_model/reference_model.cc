@@ -14,10 +14,7 @@ NameKey compute_name_key(std::string_view scope, std::string_view name) {
 void ReferenceModel::check_use(const ReferenceUse& use) {
   const auto [entry, is_new] = references_.try_emplace(use.key);
   Reference& reference = entry->second;
-  const bool is_duplicate = use.index != 0 && use.original_index != use.index;
-  const bool is_retained =
-      !is_new && (reference.latest_created_at >= use.retention_horizon ||
-                  (is_duplicate && reference.original_ledger_time >= use.retention_horizon));
+  const bool is_retained = !is_new && reference.latest_created_at >= use.retention_horizon;
   const LogIndex expected_index = is_retained ? reference.original_index : use.index;
   if (use.index != 0 && use.original_index != expected_index) {
     throw ModelViolation(
@@ -27,18 +24,14 @@ void ReferenceModel::check_use(const ReferenceUse& use) {
                                      use.original_index,
                                      is_retained ? fmt::format("that of entry {}", expected_index) : "new"));
   }
-  reference = std::max(reference, {use.created_at, use.original_index,
-                                   is_duplicate ? reference.original_ledger_time : use.ledger_time});
+  reference = std::max(reference, {use.created_at, use.original_index});
 }
 
 std::vector<ReferenceUse> ReferenceModel::summarize_uses(Timestamp retention_horizon) const {
   std::vector<ReferenceUse> summaries;
   for (const auto& [key, reference] : references_) {
-    if (std::max(reference.latest_created_at, reference.original_ledger_time) < retention_horizon) continue;
-    summaries.push_back({.key = key,
-                         .original_index = reference.original_index,
-                         .created_at = reference.latest_created_at,
-                         .ledger_time = reference.original_ledger_time});
+    if (reference.latest_created_at >= retention_horizon)
+      summaries.push_back({key, 0, reference.original_index, reference.latest_created_at});
   }
   return summaries;
 }

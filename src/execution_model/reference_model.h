@@ -31,13 +31,11 @@ struct ReferenceUse {
   NameKey key{};
   LogIndex index = 0;           // 0 for a summary of earlier uses, which is not checked.
   LogIndex original_index = 0;  // It differs from `index` if the ledger rejected the use as a duplicate.
-  Timestamp created_at = 0;
+  Timestamp created_at = 0;     // For a checked original, at least its ledger time.
   Timestamp retention_horizon = 0;
-  Timestamp ledger_time = 0;  // In a summary, that of the original.
 };
 
-// Checks that a reference executes exactly once while it is retained. A leaf does not show whether its
-// transfer was checked, which retains the reference from the leaf's ledger time, so either is accepted.
+// Checks that a reference executes exactly once while it is retained.
 class ReferenceModel {
  public:
   explicit ReferenceModel(size_t expected_key_count = 0) { references_.reserve(expected_key_count); }
@@ -51,7 +49,6 @@ class ReferenceModel {
   struct Reference {
     Timestamp latest_created_at = 0;
     LogIndex original_index = 0;
-    Timestamp original_ledger_time = 0;
 
     auto operator<=>(const Reference&) const = default;
   };

@@ -44,6 +44,24 @@ std::optional<ElectionCertificate> parse_term_start(const Frame& frame, const Ch
   return election;
 }
 
+std::vector<uint32_t> list_checked_offsets(const Frame& frame, std::span<const SharedBatch> batches) {
+  std::vector<uint32_t> offsets;
+  if (std::ranges::none_of(batches, [](const SharedBatch& batch) { return batch->check_time.has_value(); }))
+    return offsets;
+  const std::vector<TransferResult> results = decode_results(frame.results.get_view());
+  auto result = results.begin();
+  auto offset = static_cast<uint32_t>(frame.control_entries.size());
+  for (const SharedBatch& batch : batches) {
+    for (auto item = batch->items.begin(); item != batch->items.end() && result != results.end();
+         ++item, ++result) {
+      if (result->disposition != Disposition::appended) continue;
+      if (item->is_checked) offsets.push_back(offset);
+      ++offset;
+    }
+  }
+  return offsets;
+}
+
 SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const FramePreparation& preparation) {
   const FrameHeader& header = frame.header;
   const auto& [batches, lookup, transfers, stated_leaves, block_references] = preparation;

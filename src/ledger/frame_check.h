@@ -30,4 +30,8 @@ struct FramePreparation {
 // changes nothing, if the frame states other results or another root.
 SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const FramePreparation& preparation);
 
+// Returns the offsets, among the entries of `frame`, of its checked transfers. `batches` are those of
+// `frame`.
+std::vector<uint32_t> list_checked_offsets(const Frame& frame, std::span<const SharedBatch> batches);
+
 }  // namespace lemark

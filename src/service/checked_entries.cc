@@ -1,6 +1,7 @@
 #include "service/checked_entries.h"
 
 #include "common/codec.h"
+#include "ledger/frame_check.h"
 #include "receipt/receipt.h"
 #include "wire/block.h"
 
@@ -22,17 +23,6 @@ std::vector<SharedFrame> read_frame_range(const History& history, IndexRange ran
     }
   }
   return frames;
-}
-
-bool has_checked_entry(const Frame& frame, const std::vector<TransferResult>& results) {
-  auto result = results.begin();
-  for (const SharedBatch& batch : decompress_batches(frame.batches)) {
-    for (auto item = batch->items.begin(); item != batch->items.end() && result != results.end();
-         ++item, ++result) {
-      if (item->is_checked && result->disposition == Disposition::appended) return true;
-    }
-  }
-  return false;
 }
 
 // Returns the last index in `entries` whose ledger time is at most `max_time`, or the one before `entries`.
@@ -62,7 +52,8 @@ std::optional<Timestamp> search_entries(const History& history, IndexRange entri
       index = frame.header.first_index - 1;
       const std::vector<TransferResult> results = decode_results(frame.results.get_view());
       if (std::ranges::count(results, Disposition::appended, &TransferResult::disposition) == 0) continue;
-      if (has_checked_entry(frame, results)) return frame.header.ledger_time;
+      if (!list_checked_offsets(frame, decompress_batches(frame.batches)).empty())
+        return frame.header.ledger_time;
       if (!latest_time) latest_time = frame.header.ledger_time;
       if (++frame_count > max_searched_frame_count) return latest_time;
     }

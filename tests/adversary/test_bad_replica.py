@@ -220,7 +220,7 @@ def test_an_attack_on_frames_is_attempted_although_blocks_are_shared(start_clust
 
         wait_until(is_attempted, f"r3 has attempted {attack}")
         load.wait_for_batches()
-    load.verify_ledger(CORRECT_NAMES)
+    load.verify_ledger([name for name in cluster.get_replica_names() if name != "r3"])
     verify_traces(cluster)
 
 

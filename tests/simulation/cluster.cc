@@ -111,7 +111,9 @@ void SimulatedCluster::send_request(ReplicaId replica, std::function<void(Replic
 
 void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback,
                                     bool may_forward, std::optional<LogIndex> lookup_index,
-                                    const std::shared_ptr<const std::atomic<bool>>& is_cancelled) {
+                                    const std::shared_ptr<const std::atomic<bool>>& is_cancelled,
+                                    const std::vector<ReferenceCheck>& reference_checks) {
+  checker_.record_condition(*batch);
   const SubmitCallback handle_update = [=, this, callback = std::move(callback)](SubmitUpdate update) {
     context_.log_line("r{} answers the batch of {}: {} pending, {} receipt runs, {} expired, error: {}",
                       replica, batch->items.front().fields.reference, update.pending.size(),
@@ -124,8 +126,15 @@ void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch,
     callback(std::move(update));
   };
   send_request(replica, [=](Replica& target) {
-    target.submit_batch(
-        {batch, handle_update, may_forward, lookup_index, /*omits_pending=*/false, is_cancelled});
+    target.submit_batch({batch, handle_update, may_forward, lookup_index, /*omits_pending=*/false,
+                         is_cancelled, reference_checks});
+  });
+}
+
+void SimulatedCluster::check_references(ReplicaId replica, const std::string& member,
+                                        const ReferenceQuery& query, Callback<ReferenceAnswer> callback) {
+  send_request(replica, [=, callback = std::move(callback)](Replica& target) {
+    target.check_references(member, query, callback);
   });
 }
 

@@ -28,6 +28,8 @@ struct ClusterOptions {
   bool changes_replicas = false;
   // The random simulation reverts the disk of one replica, repeatedly.
   bool reverts_replica = false;
+  // The random simulation adds a CheckedClient for each member.
+  bool has_checked_clients = false;
   bool is_verbose = false;
   // The leaves of the resume checkpoints in `replica`'s history, whose IDs replicas answer as invalid.
   std::vector<Bytes> resume_leaves;
@@ -80,7 +82,10 @@ class SimulatedCluster final : private HostObserver {
   // Client requests. A request arrives after a network delay, and its callback may never run.
   void submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback,
                     bool may_forward = false, std::optional<LogIndex> lookup_index = {},
-                    const std::shared_ptr<const std::atomic<bool>>& is_cancelled = {});
+                    const std::shared_ptr<const std::atomic<bool>>& is_cancelled = {},
+                    const std::vector<ReferenceCheck>& reference_checks = {});
+  void check_references(ReplicaId replica, const std::string& member, const ReferenceQuery& query,
+                        Callback<ReferenceAnswer> callback);
   void read_balance(ReplicaId replica, const BalanceQuery& query, Callback<BalanceAnswer> callback);
   void read_status(ReplicaId replica, const StatusQuery& query, Callback<StatusAnswer> callback);
   void read_feed(ReplicaId replica, const WatchQuery& query, Callback<WatchAnswer> callback);

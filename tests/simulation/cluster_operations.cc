@@ -166,6 +166,12 @@ void audit_ledger(SimulatedCluster& cluster) {
   const auto terms = std::make_shared<std::vector<Term>>(last_index + 1);
   while (fetch_missing_receipts(cluster, terms))
     check_deadline(cluster, start_time, "the receipts of all entries");
+  // A CheckedClient's repeated attempts can still be in flight, and their answers need the later entries.
+  if (cluster.get_options().has_checked_clients) {
+    const ReplicaId leader = cluster.find_leader();
+    if (leader == no_replica || cluster.get_host(leader).get_status().last_index > last_index)
+      return audit_ledger(cluster);
+  }
   cluster.get_checker().check_history(last_index);
 }
 

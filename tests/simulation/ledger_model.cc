@@ -23,7 +23,7 @@ LedgerModel::LedgerModel(const Configuration& genesis)
   leaves_.emplace_back();
 }
 
-void LedgerModel::append_leaf(ByteView encoded) {
+void LedgerModel::append_leaf(ByteView encoded, bool is_checked) {
   const Leaf leaf = parse_leaf(encoded);
   const Leaf& previous = leaves_.back();
   require_condition(leaf.id.index == leaves_.size() && leaf.id.term >= previous.id.term,
@@ -46,12 +46,13 @@ void LedgerModel::append_leaf(ByteView encoded) {
                     leaf.id.index, static_cast<int>(leaf.kind));
   leaves_.push_back(leaf);
   tree_.append_leaf_hash(hash_leaf(encoded));
-  check_execution(leaf);
+  check_execution(leaf, is_checked);
   if (const auto* body = std::get_if<TransferBody>(&leaf.body)) apply_transfer(leaf, *body);
 }
 
-void LedgerModel::check_execution(const Leaf& leaf) {
-  const KeyedLeaf keyed_leaf(leaf);
+void LedgerModel::check_execution(const Leaf& leaf, bool is_checked) {
+  KeyedLeaf keyed_leaf(leaf);
+  keyed_leaf.is_checked = is_checked;
   if (leaf.kind == EntryKind::transfer) {
     const ReferenceUse use = checkers_->execution.describe_use(keyed_leaf);
     const std::string violation = describe_failure([&] { checkers_->references.check_use(use); });

@@ -23,7 +23,7 @@ class LedgerModel {
 
   // `encoded` must outlive the model. Throws SimulationFailure if the leaf is out of order, or
   // ExecutionModel or ReferenceModel gives another result.
-  void append_leaf(ByteView encoded);
+  void append_leaf(ByteView encoded, bool is_checked = false);
 
   LogIndex get_last_index() const { return leaves_.size() - 1; }
   const Leaf& get_leaf(LogIndex index) const { return leaves_.at(index); }
@@ -42,7 +42,7 @@ class LedgerModel {
 
   struct Checkers;
 
-  void check_execution(const Leaf& leaf);
+  void check_execution(const Leaf& leaf, bool is_checked);
   void apply_transfer(const Leaf& leaf, const TransferBody& body);
   void update_balance(NamePair account, int64_t change_minor, uint64_t sequence, LogIndex index);
 

@@ -96,6 +96,20 @@ void PromiseChecker::record_configuration(const Configuration& configuration) {
   configurations_.insert_or_assign(configuration.number, configuration);
 }
 
+void PromiseChecker::record_condition(const SignedBatch& batch) {
+  for (const BatchItem& item : batch.items) {
+    if (item.is_checked)
+      checked_transfers_.emplace(batch.member, item.fields.reference, item.fields.created_at);
+  }
+}
+
+bool PromiseChecker::is_checked(const Leaf& leaf) const {
+  const auto* body = std::get_if<TransferBody>(&leaf.body);
+  return body != nullptr &&
+         checked_transfers_.contains({std::string(body->fields.member), std::string(body->fields.reference),
+                                      body->fields.created_at});
+}
+
 void PromiseChecker::record_submit_update(const SharedBatch& batch, const SubmitUpdate& update) {
   for (const PendingRun& run : update.pending) {
     for (uint32_t offset = 0; offset < run.count; ++offset) {
@@ -201,7 +215,7 @@ void PromiseChecker::check_history(LogIndex last_index) const {
   LedgerModel model(configurations_.at(0));
   for (LogIndex index = 1; index <= last_index; ++index) {
     require_condition(leaves_.contains(index), "P1: no receipt exists for the committed index {}", index);
-    model.append_leaf(leaves_.at(index));
+    model.append_leaf(leaves_.at(index), is_checked(parse_leaf(leaves_.at(index))));
   }
   for (const auto& [index, checkpoint] : checkpoints_) {
     if (index > last_index) break;

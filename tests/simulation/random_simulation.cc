@@ -1,5 +1,6 @@
 #include "simulation/random_simulation.h"
 
+#include "simulation/checked_client.h"
 #include "simulation/client.h"
 #include "simulation/cluster_operations.h"
 #include "simulation/fault_injector.h"
@@ -102,6 +103,9 @@ void run_random_simulation(SimulatedCluster& cluster) {
   std::deque<SimulatedClient> clients;
   for (size_t member_index = 0; member_index < 3; ++member_index)
     clients.emplace_back(cluster, member_index, workload);
+  std::deque<CheckedClient> checked_clients;
+  for (size_t member_index = 0; member_index < 3 && cluster.get_options().has_checked_clients; ++member_index)
+    checked_clients.emplace_back(cluster, member_index);
   FaultInjector injector(cluster);
   ReconfigurationWorkload reconfiguration(cluster, injector);
   context.run_for(random.draw_duration(2s, 10s));
@@ -129,8 +133,11 @@ void run_random_simulation(SimulatedCluster& cluster) {
   supply_missing_histories(cluster, cluster.get_replicas());
   wait_until(
       cluster, [&] { return reconfiguration.is_idle(); }, "the end of the last configuration change");
+  for (CheckedClient& client : checked_clients) client.stop_new_payments();
   finish_workload(cluster, clients);
+  finish_workload(cluster, checked_clients);
   audit_ledger(cluster);
+  for (const CheckedClient& client : checked_clients) client.check_payments();
   cluster.get_trace_monitor().finish_validation();
   // Operators are alerted to these, so a cluster of correct replicas must have none.
   for (const auto& [name, count] : context.get_counters()) {

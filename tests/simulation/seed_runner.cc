@@ -48,6 +48,14 @@ SeedResult run_seed(uint64_t seed, bool is_verbose) {
   return run_simulation(options, run_random_simulation);
 }
 
+SeedResult run_condition_seed(uint64_t seed, bool is_verbose) {
+  ClusterOptions options = draw_cluster_options(seed);
+  options.is_verbose = is_verbose;
+  options.has_checked_clients = true;
+  if (seed % 4 != 0) options.replica.genesis.duplicate_window_seconds = 2 + seed / 4 % 4;
+  return run_simulation(options, run_random_simulation);
+}
+
 SeedResult run_simulation(const ClusterOptions& options, void (*run_workload)(SimulatedCluster&)) {
   SimulatedCluster cluster(options);
   SeedResult result{.seed = options.seed};

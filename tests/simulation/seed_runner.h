@@ -14,6 +14,9 @@ struct SeedResult {
 // Runs the random simulation of `seed` in this process.
 SeedResult run_seed(uint64_t seed, bool is_verbose = false);
 
+// The same with a CheckedClient for each member, and mostly with a short duplicate window.
+SeedResult run_condition_seed(uint64_t seed, bool is_verbose = false);
+
 SeedResult run_simulation(const ClusterOptions& options, void (*run_workload)(SimulatedCluster&));
 
 using SeedFunction = SeedResult (*)(uint64_t seed, bool is_verbose);

@@ -1,5 +1,7 @@
 #include "testing/test_batch.h"
 
+#include <algorithm>
+
 #include "testing/test_genesis.h"
 
 namespace lemark {
@@ -15,7 +17,21 @@ SharedBatch make_test_batch(std::string_view member, const std::vector<TestTrans
                             const BatchCondition& condition) {
   BatchBuilder builder(member, 0);
   for (const TestTransfer& transfer : transfers) builder.add_transfer(transfer.to_transfer());
-  return std::move(builder).sign_batch(test_origin, make_test_key(member), condition);
+  const SigningKey key = make_test_key(member);
+  const SharedBatch batch = std::move(builder).sign_batch(test_origin, key, condition);
+  // A simulation must be repeatable, so the random salt seed is replaced.
+  Bytes encoded = to_bytes(batch->encoded.get_view());
+  const auto find_bytes = [&](ByteView bytes) {
+    return std::search(encoded.begin(), encoded.end(), bytes.begin(), bytes.end());
+  };
+  const auto signature = find_bytes(batch->signature);
+  const auto seed = find_bytes(batch->salt_seed.value());
+  std::copy_n(batch->items.front().transfer_digest.begin(), sizeof(SaltSeed), seed);
+  const SharedBatch unsigned_batch = parse_batch(SharedBytes(encoded));
+  std::ranges::copy(key.sign_message(encode_batch_statement(test_origin, member, unsigned_batch->tree_size,
+                                                            unsigned_batch->root)),
+                    signature);
+  return parse_batch(SharedBytes(std::move(encoded)));
 }
 
 }  // namespace lemark

@@ -166,7 +166,7 @@ class LedgerReplay {
         ++result_.snapshot_count;
       }
     }
-    if (model_) model_->add_frame(std::move(leaves));
+    if (model_) model_->add_frame(*frame, prepared.preparation.batches, std::move(leaves));
   }
 
   void apply_checkpoint(const CheckpointProposal& proposal, uint32_t frame_entry_count) {

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/varint.h"
+#include "ledger/frame_check.h"
 
 namespace lemark {
 namespace {
@@ -16,13 +17,14 @@ constexpr size_t prefetch_distance = 8;
 
 using KeyedFrame = std::vector<KeyedLeaf>;
 
-std::vector<KeyedFrame> parse_frame_leaves(const std::vector<SharedHashedLeaves>& frames) {
+std::vector<KeyedFrame> parse_frame_leaves(const std::vector<ModelFrame>& frames) {
   std::vector<KeyedFrame> keyed_frames;
-  for (const SharedHashedLeaves& frame : frames) {
+  for (const auto& [frame, checked_offsets] : frames) {
     KeyedFrame& leaves = keyed_frames.emplace_back();
     leaves.reserve(frame->leaves.size());
     for (size_t offset = 0; offset < frame->leaves.size(); ++offset)
       leaves.emplace_back(parse_leaf(frame->leaves.get_leaf(offset)));
+    for (const uint32_t offset : checked_offsets) leaves.at(offset).is_checked = true;
   }
   return keyed_frames;
 }
@@ -78,8 +80,10 @@ void ModelCheck::restore_references(const StoredSnapshot& snapshot) {
   }
 }
 
-void ModelCheck::add_frame(SharedHashedLeaves leaves) {
-  leaf_count_ += frames_.emplace_back(std::move(leaves))->leaves.size();
+void ModelCheck::add_frame(const Frame& frame, std::span<const SharedBatch> batches,
+                           SharedHashedLeaves leaves) {
+  leaf_count_ += leaves->leaves.size();
+  frames_.push_back({std::move(leaves), list_checked_offsets(frame, batches)});
   if (leaf_count_ >= group_leaf_count) start_group();
   while (tasks_.size() > max_task_count) finish_oldest_task();
 }

@@ -6,8 +6,14 @@
 #include "execution_model/reference_partitions.h"
 #include "ledger/hashed_leaves.h"
 #include "tools/audit/stored_snapshot.h"
+#include "wire/frame.h"
 
 namespace lemark {
+
+struct ModelFrame {
+  SharedHashedLeaves leaves;
+  std::vector<uint32_t> checked_offsets;  // In `leaves`.
+};
 
 // Runs the execution model behind a replay, on one thread for the accounts and one for the references.
 // Both methods throw the ModelViolation of any frame so far.
@@ -16,7 +22,7 @@ class ModelCheck {
   // Starts at `start`, or at genesis if that is null.
   ModelCheck(WorkerPool& pool, const Configuration& genesis, const SharedStoredSnapshot& start);
 
-  void add_frame(SharedHashedLeaves leaves);
+  void add_frame(const Frame& frame, std::span<const SharedBatch> batches, SharedHashedLeaves leaves);
   void finish_check();
 
  private:
@@ -28,8 +34,8 @@ class ModelCheck {
   WorkerPool& pool_;  // Parses the leaves.
   ExecutionModel model_;
   ReferencePartitions references_;
-  std::vector<SharedHashedLeaves> frames_;  // The next group.
-  size_t leaf_count_ = 0;                   // Of frames_.
+  std::vector<ModelFrame> frames_;  // The next group.
+  size_t leaf_count_ = 0;           // Of frames_.
   std::deque<std::future<void>> tasks_;
   // Last, so that their destructors wait before the models go. A task of the second waits for the first.
   WorkerPool account_thread_{1};

@@ -87,7 +87,7 @@ LEMARK_SCENARIO(crash_at_any_step_of_seal_and_eviction, 60) {
 }
 
 // r0 first offers a catalog whose segments have no creation times, so that searches would skip them.
-LEMARK_SCENARIO(lagging_replica_adopts_only_a_certified_catalog, 4) {
+LEMARK_SCENARIO(lagging_replica_adopts_only_a_certified_catalog, 8) {
   HistoryOptions& options = script.get_options().replica.history;
   options.local_retention_bytes = 0;
   options.catalog_page_entry_count = 4;
@@ -108,18 +108,27 @@ LEMARK_SCENARIO(lagging_replica_adopts_only_a_certified_catalog, 4) {
   script.forge_message(0, 2, CatalogOffer{SharedBytes(encode_certified_catalog(catalog))});
   script.wait_until([&] { return script.get_counter("rejected_catalog_offer_bad_signature") > 0; });
 
-  // The genuine catalog arrives before the snapshot. In the other order, r2 backfills until it has the
-  // catalog.
+  // The genuine catalog arrives before the snapshot in even seeds, and after it in odd ones.
+  const bool is_catalog_first = script.get_options().seed % 2 == 0;
   script.clear_message_rules();
   script.drop_messages<FrameDelivery, SnapshotOffer>(all_replicas, make_set({2}));
   script.hold_messages<CatalogOffer>(all_replicas, make_set({2}));
-  for (const Packet& packet : script.wait_for_held_packets()) script.get_network().inject_packet(packet);
+  const std::vector<Packet> offers = script.wait_for_held_packets();
+  const auto release_offers = [&] {
+    for (const Packet& packet : offers) script.get_network().inject_packet(packet);
+  };
+  if (is_catalog_first) release_offers();
   script.run_for(20ms);
   LEMARK_REQUIRE(script.get_counter("snapshot_installed") == 0);
   script.clear_message_rules();
   script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  if (!is_catalog_first) script.drop_messages<CatalogOffer>(all_replicas, make_set({2}));
   script.wait_until([&] { return script.get_counter("snapshot_installed") > 0; });
   script.clear_message_rules();
+  if (!is_catalog_first) {
+    LEMARK_REQUIRE(script.get_counter("catalog_adopted") == 0);
+    release_offers();
+  }
   script.wait_until_converged();
   LEMARK_REQUIRE(script.get_status(2).history.sealed_segment_count > 30);
   script.wait_until([&] { return script.get_counter("catalog_adopted") > 0; });
