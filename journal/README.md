@@ -259,6 +259,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [shared-balance-reads](bug-shared-balance-reads.md) | Shared balance reads did not resume, and forgot an index |
 | [signed-transfer-unavailable](bug-signed-transfer-unavailable.md) | A committed transfer's signed form was unavailable for a moment |
 | [stale-lookups](bug-stale-lookups.md) | A backlog of UUID payments never drained |
+| [late-window-activation](bug-late-window-activation.md) | `expired` became `committed` after a longer window took effect late |
 | [status-across-window-changes](bug-status-across-window-changes.md) | Status queries assumed one duplicate window and a horizon that never falls |
 | [stream-order](bug-stream-order.md) | One stream's batches executed out of order |
 | [stream-order-after-upgrade](bug-stream-order-after-upgrade.md) | After an upgrade from 1.0.0, a follower reordered a stream |
@@ -289,6 +290,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [clock-step-before-first-commit](bug-clock-step-before-first-commit.md) | A clock step stalled a ledger that had lost its only certificate |
 | [clock-steps](bug-clock-steps.md) | A step of a majority's clocks stopped or expired payments |
 | [empty-frames-block-time-reset](bug-empty-frames-block-time-reset.md) | Frames without a transfer prevented a reset of ledger time |
+| [late-time-reset](bug-late-time-reset.md) | A reset of ledger time that committed late revived `expired` transfers |
 | [expired-before-time-reset](bug-expired-before-time-reset.md) | A transfer that was answered `expired` executed after a reset of ledger time |
 | [fake-clock-stops-timers](bug-fake-clock-stops-timers.md) | A fake clock stopped a replica's timers |
 
@@ -296,6 +298,8 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 
 | Entry | Bug |
 |---|---|
+| [lagging-reference-check](bug-lagging-reference-check.md) | A lagging replica confirmed a UUID that had been paid |
+| [condition-across-reset](bug-condition-across-reset.md) | An attempt that is withheld across a reset of ledger time pays a UUID again (open) |
 | [bad-origin-repeats-payment](bug-bad-origin-repeats-payment.md) | One bad origin or leader paid a UUID twice |
 | [check-stop-ignores-links](bug-check-stop-ignores-links.md) | `check-stop` approved a stop although the remaining voters could not reach each other |
 | [freeze-of-suspended-member](bug-freeze-of-suspended-member.md) | A suspended member's freeze had no effect |
