@@ -25,8 +25,12 @@ std::vector<ReplicaSet> group_voters_by_site(const Configuration& configuration)
 // True if `history` has a disaster recovery that `known` lacks.
 bool has_new_recovery(const ConfigurationHistory& history, const ConfigurationHistory& known) {
   for (uint64_t number = history.get_latest().number; number > 0; --number) {
-    if (history.find_resume_checkpoint(number - 1) == nullptr) continue;
-    return number > known.get_latest().number ||
+    const Checkpoint* resume = history.find_resume_checkpoint(number - 1);
+    if (resume == nullptr) continue;
+    if (number > known.get_latest().number) return true;
+    // A recovery that is prepared again for the same replicas can have the same configuration.
+    const Checkpoint* known_resume = known.find_resume_checkpoint(number - 1);
+    return known_resume == nullptr || *known_resume != *resume ||
            compute_configuration_digest(*history.find_configuration(number)) !=
                compute_configuration_digest(*known.find_configuration(number));
   }

@@ -9,10 +9,10 @@ import pytest
 from lemark import Client, PermissionDeniedError, Transfer
 from support.client_proxy import start_client_proxies
 from support.gateway import Gateway
-from support.governance import apply_change, generate_party_key, run_transfer
+from support.governance import apply_change, generate_party_key, run_transfer, sign_proposal
 from support.payments import CSV_HEADER, get_current_time
-from support.programs import find_free_ports, run_lemark
-from support.recovery import recover_ledger
+from support.programs import find_free_ports, run_lemark, wait_until
+from support.recovery import back_up_replica, create_replica, finish_recovery, recover_ledger
 
 
 def post_transfer(gateway, reference, currency="EUR"):
@@ -91,6 +91,37 @@ def test_running_clients_adopt_a_disaster_recovery(cluster, tmp_path):
     assert not post_transfer(gateway, "lost")["is_replay"]
     assert client.submit_transfer(Transfer("lost-0", "bank01", "bank02", 100, "EUR")).is_settled
     assert read_gateway_balance(gateway) == -300
+
+
+def test_gateway_adopts_a_recovery_that_is_prepared_again_for_the_same_replicas(cluster, tmp_path):
+    gateway = Gateway(cluster, "bank02", tmp_path / "token", "--timeout", 2)
+    client = cluster.connect_client("bank01")
+    for backup_name in ("older", "newer"):
+        receipt = client.submit_transfer(Transfer(backup_name, "bank01", "bank02", 100, "EUR")).receipt
+        back_up_replica(cluster, "r0", tmp_path / backup_name, receipt.index)
+    cursor = receipt.cursor
+    cluster.stop_all()
+    public_paths = [create_replica(cluster, f"r{3 + index}", f"site{index}") for index in range(3)]
+
+    def write_history(source_name):
+        (cluster.directory / "history.txt").unlink(missing_ok=True)
+        proposal_path = cluster.directory / f"recovery-{source_name}.toml"
+        run_lemark(
+            *("recovery", "prepare", "--genesis", cluster.genesis_path, "--replica", *public_paths),
+            *("--source", tmp_path / source_name, "--output", proposal_path),
+            *("--data-directory", tmp_path / f"recovered-{source_name}"),
+        )
+        sign_proposal(cluster, proposal_path, ["governor1", "governor2"])
+        assert finish_recovery(cluster, source_name).returncode == 0
+
+    def read_status_code(feed_cursor):
+        return gateway.send_request("GET", f"/v1/incoming-payments?cursor={feed_cursor}")[0]
+
+    write_history("newer")
+    wait_until(lambda: read_status_code(cursor + 1000) == 409, "the gateway adopts the first recovery")
+    assert read_status_code(cursor) == 503
+    write_history("older")
+    wait_until(lambda: read_status_code(cursor) == 409, "the gateway reports the cursor as revoked")
 
 
 def test_clients_replace_half_open_connections(cluster, tmp_path):
