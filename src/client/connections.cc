@@ -36,6 +36,20 @@ http2::TlsContext get_tls_context(const SigningKey& key) {
   return context;
 }
 
+void schedule_idle_check(TimePoint time, const std::shared_ptr<http2::Stream>& stream,
+                         const http2::ClientConnection& connection) {
+  if (!stream->is_open()) return;
+  // `connection` exists for as long as `stream` is open.
+  stream->get_loop().schedule_task(time, [weak_stream = std::weak_ptr(stream), &connection] {
+    const auto call = weak_stream.lock();
+    if (!call || !call->is_open()) return;
+    const TimePoint now = Clock::now();
+    if (connection.get_download_progress().is_active(now))
+      return schedule_idle_check(now + http2::upload_report_interval, call, connection);
+    call->cancel_stream({http2::StatusCode::deadline_exceeded, "Deadline Exceeded"});
+  });
+}
+
 }  // namespace
 
 Connections::Connections(ClientContext& context, std::string name, const SigningKey& key,
@@ -89,8 +103,8 @@ http2::CallHeaders Connections::create_headers(std::string_view method,
 }
 
 void Connections::start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
-                                     TimePoint deadline, Callback<ByteView> callback,
-                                     bool is_method_optional) {
+                                     TimePoint deadline, Callback<ByteView> callback, bool is_method_optional,
+                                     TimePoint idle_deadline) {
   if (is_closed_) return callback(create_closed_error());
   const auto connection = capture_error([&] { return get_connection(replica); });
   if (const auto* error = std::get_if<Error>(&connection)) return callback(*error);
@@ -108,6 +122,7 @@ void Connections::start_encoded_call(ReplicaId replica, std::string_view method,
   std::get<0>(connection)->start_call(create_headers(method, deadline), stream);
   stream->send_message(to_byte_view(request));
   stream->finish_output();
+  if (idle_deadline < deadline) schedule_idle_check(idle_deadline, stream, *std::get<0>(connection));
 }
 
 void Connections::request_replica_status(ReplicaId replica, TimePoint deadline,

@@ -12,6 +12,11 @@
 
 namespace lemark {
 
+// The slowest supported link. It bounds the time for which a replica can hold its client by slow messages.
+constexpr size_t min_link_bytes_per_millisecond = 16;
+// Allows for a receipt with its own certificate and proof.
+constexpr size_t max_expected_receipt_bytes = 2048;
+
 // One client's identity and its connections to the replicas.
 // Methods run on the executor's thread, unless they are marked as thread-safe.
 class Connections {
@@ -24,6 +29,12 @@ class Connections {
   const SigningKey& get_key() const { return key_; }
   const ClientOptions& get_options() const { return options_; }
   Executor& get_executor() { return executor_; }
+  // For how long responses of `byte_count` bytes may extend a timeout while they arrive. Half of the option
+  // `timeout` remains for other replicas.
+  Duration get_download_allowance(size_t byte_count) const {
+    return std::min<Duration>(std::chrono::milliseconds(byte_count / min_link_bytes_per_millisecond),
+                              options_.timeout / 2);
+  }
   // Selects among the nearest replicas.
   uint64_t get_spread_index() const { return spread_index_; }
 
@@ -36,13 +47,15 @@ class Connections {
   // `method` is such as "Ledger/Submit".
   http2::CallHeaders create_headers(std::string_view method, std::optional<TimePoint> deadline = {}) const;
   // Makes one call, and passes its encoded response or its error to `callback`. With `is_method_optional`, a
-  // replica of a release that lacks the method gives an empty response.
+  // replica of a release that lacks the method gives an empty response. From `idle_deadline` until
+  // `deadline`, the call continues only while a response is arriving on its connection.
   void start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
-                          TimePoint deadline, Callback<ByteView> callback, bool is_method_optional = false);
+                          TimePoint deadline, Callback<ByteView> callback, bool is_method_optional = false,
+                          TimePoint idle_deadline = TimePoint::max());
   // The same with a converted response.
   template <typename Answer, typename Response>
   void start_call(ReplicaId replica, std::string_view method, const google::protobuf::MessageLite& request,
-                  TimePoint deadline, Callback<Answer> callback);
+                  TimePoint deadline, Callback<Answer> callback, TimePoint idle_deadline = TimePoint::max());
   void request_replica_status(ReplicaId replica, TimePoint deadline, Callback<ReplicaStatus> callback);
   // Call it while requests wait. One client of the context then polls the status of every voter.
   void track_replicas(TimePoint now);
@@ -93,7 +106,7 @@ class Connections {
 template <typename Answer, typename Response>
 void Connections::start_call(ReplicaId replica, std::string_view method,
                              const google::protobuf::MessageLite& request, TimePoint deadline,
-                             Callback<Answer> callback) {
+                             Callback<Answer> callback, TimePoint idle_deadline) {
   auto convert_response = [replica, callback = std::move(callback)](const Result<ByteView>& response) {
     if (const auto* error = std::get_if<Error>(&response)) return callback(*error);
     Result<Answer> answer =
@@ -101,7 +114,8 @@ void Connections::start_call(ReplicaId replica, std::string_view method,
     if (const auto* error = std::get_if<Error>(&answer)) answer = create_bad_answer_error(replica, *error);
     callback(std::move(answer));
   };
-  start_encoded_call(replica, method, request.SerializeAsString(), deadline, std::move(convert_response));
+  start_encoded_call(replica, method, request.SerializeAsString(), deadline, std::move(convert_response),
+                     /*is_method_optional=*/false, idle_deadline);
 }
 
 }  // namespace lemark

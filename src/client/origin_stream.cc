@@ -13,8 +13,8 @@ constexpr Duration suspicion_timeout = 100ms;
 constexpr Duration probe_timeout = 1s;
 // A batch extends the answer timeout by 1 us for this many bytes.
 constexpr size_t bytes_per_microsecond = 16;
-// Bounds the time for which a replica can hold its client by false reports of an upload.
-constexpr size_t min_upload_bytes_per_millisecond = 16;
+// Allows for the whole leaf that the receipt of a replay has.
+constexpr size_t expected_leaf_bytes = 512;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ void OriginStream::maintain_stream(TimePoint now) {
   next_check_time_ = now + min_check_interval;
   connections_.track_replicas(now);
   if (last_replica_ == no_replica) format_version_ = tracker_.get_format_version();
-  if (is_uploading(now)) {
+  if (is_uploading(now) || is_downloading(now)) {
     silence_start_time_ = now;
     return close_candidate();
   }
@@ -45,7 +45,12 @@ void OriginStream::maintain_stream(TimePoint now) {
 bool OriginStream::is_uploading(TimePoint now) const {
   if (!is_ready_ || unanswered_count_ == 0 || !stream_->get_upload_progress().is_active(now)) return false;
   const size_t message_bytes = std::min(sent_bytes_, max_unanswered_batch_bytes_ + submit_group_bytes);
-  return now - wait_start_time_ < std::chrono::milliseconds(message_bytes / min_upload_bytes_per_millisecond);
+  return now - wait_start_time_ < std::chrono::milliseconds(message_bytes / min_link_bytes_per_millisecond);
+}
+
+bool OriginStream::is_downloading(TimePoint now) const {
+  return is_ready_ && unanswered_count_ > 0 && stream_->is_downloading(now) &&
+         now - wait_start_time_ < connections_.get_download_allowance(expected_response_bytes_);
 }
 
 void OriginStream::open_stream(TimePoint now) {
@@ -158,9 +163,10 @@ void OriginStream::handle_candidate_result(bool is_accepted) {
 void OriginStream::send_batch(SubmitStream::Request request) {
   if (unanswered_count_++ == 0) {
     silence_start_time_ = wait_start_time_ = Clock::now();
-    max_unanswered_batch_bytes_ = sent_bytes_ = 0;
+    max_unanswered_batch_bytes_ = sent_bytes_ = expected_response_bytes_ = 0;
   }
   sent_bytes_ += request.batch->encoded.size();
+  expected_response_bytes_ += max_expected_receipt_bytes + request.batch->items.size() * expected_leaf_bytes;
   max_unanswered_batch_bytes_ = std::max(max_unanswered_batch_bytes_, request.batch->encoded.size());
   request.may_forward = has_origins() || bypass_.is_bypassing();
   stream_->send_request(std::move(request));

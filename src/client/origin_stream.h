@@ -57,6 +57,8 @@ class OriginStream {
   bool retry_refusal(const Error& error);
   // Whether the replica is still receiving a batch, on a slow link.
   bool is_uploading(TimePoint now) const;
+  // Whether its receipts are still arriving, on a slow link.
+  bool is_downloading(TimePoint now) const;
   bool is_suspect(TimePoint time) const;
   void check_stream(TimePoint now);
   void check_origin(TimePoint now);
@@ -79,7 +81,8 @@ class OriginStream {
   FormatVersion format_version_;
   size_t unanswered_count_ = 0;
   size_t max_unanswered_batch_bytes_ = 0;
-  size_t sent_bytes_ = 0;  // Since unanswered_count_ was 0.
+  size_t sent_bytes_ = 0;               // Since unanswered_count_ was 0.
+  size_t expected_response_bytes_ = 0;  // Likewise.
   TimePoint silence_start_time_;
   TimePoint wait_start_time_;  // Unlike silence_start_time_, it ignores the progress of an upload.
   Duration answer_timeout_{};

@@ -22,12 +22,15 @@ void ReadStream::send_attempts(std::vector<ReadAttempt> attempts, bool has_other
     smoothed_latency_ = {};  // That of an earlier backlog says nothing about an idle stream.
     silence_start_time_ = now;
   }
+  const Duration download_allowance = connections_.get_download_allowance(
+      (open_queries_.size() + attempts.size()) * max_expected_receipt_bytes);
   v1::ReadRequest request;
   request.set_first_query_id(next_query_id_);
   for (ReadAttempt& attempt : attempts) {
     *request.add_queries() = to_read_proto(attempt.query);
     const Duration timeout = std::max(attempt.timeout, latency_timeout_factor * smoothed_latency_);
     open_queries_[next_query_id_++] = {now, std::min(attempt.deadline, now + timeout),
+                                       std::min(attempt.deadline, now + timeout + download_allowance),
                                        has_other_replica ? std::optional(timeout) : std::nullopt,
                                        std::move(attempt.handle_answer)};
   }
@@ -39,11 +42,14 @@ bool ReadStream::expire_attempts(TimePoint now, bool is_failing) {
   next_scan_time_ = now + scan_interval_per_query * std::ssize(open_queries_);
   std::vector<decltype(OpenQuery::handle_answer)> handlers;
   bool has_attempt = false;
+  const bool has_download = is_downloading(now);
   for (auto entry = open_queries_.lower_bound(first_attempt_id_); entry != open_queries_.end(); ++entry) {
     auto& [id, query] = *entry;
     const bool is_silent =
         query.max_silence && (is_failing || now - silence_start_time_ >= *query.max_silence);
-    if (query.handle_answer && (now >= query.deadline || is_silent)) {
+    const bool is_expired =
+        has_download ? now >= query.download_deadline : now >= query.deadline || is_silent;
+    if (query.handle_answer && is_expired) {
       handlers.push_back(std::exchange(query.handle_answer, {}));
     }
     has_attempt = has_attempt || query.handle_answer;

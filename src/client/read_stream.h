@@ -42,6 +42,7 @@ class ReadStream final : public StreamCall<v1::ReadResponse> {
   struct OpenQuery {
     TimePoint send_time;
     TimePoint deadline;
+    TimePoint download_deadline;  // The only limit while answers are arriving slowly.
     std::optional<Duration> max_silence;
     decltype(ReadAttempt::handle_answer) handle_answer;  // Empty after a timeout.
   };

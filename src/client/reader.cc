@@ -197,7 +197,9 @@ template <typename ReadType>
 void Reader::start_call(std::shared_ptr<ReadType> read) {
   using Call = ReadCall<decltype(read->query)>;
   auto query = read->query;
+  Duration download_allowance{};
   if constexpr (std::is_same_v<ReadType, FeedRead>) {
+    download_allowance = connections_.get_download_allowance(query.max_count * max_expected_receipt_bytes);
     // The history can gain a disaster recovery between two attempts.
     read->cursor_codec.emplace(*connections_.get_context().get_configurations());
     try {
@@ -216,10 +218,11 @@ void Reader::start_call(std::shared_ptr<ReadType> read) {
                                                               read->get_excluded_replicas(), now);
   const TimePoint deadline = std::min(read->deadline, now + read->attempt_timeout);
   connections_.start_call<typename Call::Answer, typename Call::Response>(
-      replica, Call::method, to_proto(query), deadline,
+      replica, Call::method, to_proto(query), std::min(read->deadline, deadline + download_allowance),
       [this, read, replica, deadline](Result<typename Call::Answer> result) {
         handle_result(read, replica, deadline, std::move(result));
-      });
+      },
+      /*idle_deadline=*/deadline);
 }
 
 template <typename ReadType, typename Answer>

@@ -213,7 +213,7 @@ void Connection::process_input() {
     if (quota_ && input_cost_bytes_ > max_read_cost_bytes) close_connection("the peer sent too many frames");
   }
   tls_.set_input({});
-  if (quota_ && has_input) report_upload_progress(has_incomplete_record || has_incomplete_message_);
+  if (has_input) report_upload_progress(has_incomplete_record || has_incomplete_message_);
   if (nghttp2_session_want_write(session_) != 0 || nghttp2_session_want_read(session_) == 0) request_flush();
   if (quota_) throttle_input();
 }
@@ -223,7 +223,11 @@ void Connection::report_upload_progress(bool is_input_incomplete) {
   const TimePoint now = Clock::now();
   if (next_upload_report_time_) {
     if (now < *next_upload_report_time_) return;
-    nghttp2_submit_window_update(session_, NGHTTP2_FLAG_NONE, 0, upload_report_increment);
+    if (quota_) {
+      nghttp2_submit_window_update(session_, NGHTTP2_FLAG_NONE, 0, upload_report_increment);
+    } else {
+      download_progress_.record_report(now);
+    }
   }
   next_upload_report_time_ = now + upload_report_interval;
 }

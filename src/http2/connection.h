@@ -54,6 +54,8 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
   // On a client: the latest series of the server's reports that the bytes of an incomplete message are
   // arriving.
   const UploadProgress& get_upload_progress() const { return upload_progress_; }
+  // On a client: the same for the server's messages, as this end observes them.
+  const UploadProgress& get_download_progress() const { return download_progress_; }
   size_t get_stream_count() const { return streams_.size(); }
 
  protected:
@@ -117,6 +119,7 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
   EventLoop::TimerId timer_;
   Bytes early_input_;  // Ciphertext that arrived with the end of the handshake.
   UploadProgress upload_progress_;
+  UploadProgress download_progress_;
   std::optional<TimePoint> next_upload_report_time_;  // Set while the input is incomplete.
   bool has_incomplete_message_ = false;               // Of the stream that has last received data.
   size_t input_cost_bytes_ = 0;

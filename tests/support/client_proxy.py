@@ -61,6 +61,15 @@ def start_client_proxies(stack, cluster):
     return proxies
 
 
+def limit_member_link(stack, cluster, bytes_per_second):
+    """All connections of all clients share one link with this rate, until `stack` ends."""
+    proxies = start_client_proxies(stack, cluster)
+    cluster.wait_until_healthy()
+    for proxy in proxies.values():
+        proxy.bytes_per_second, proxy.link_lock = bytes_per_second, proxies["r0"].link_lock
+        proxy.is_duplex = True
+
+
 def start_peer_proxy(stack, cluster, name):
     """Restarts the replica behind a proxy for the connections of its peers, which ends with `stack`."""
     replicas = cluster.connect_client("bank01").configuration.replicas

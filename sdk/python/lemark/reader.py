@@ -4,15 +4,17 @@ At most one replica is bad, so whatever no receipt proves must come from two.
 """
 
 import sys
+import threading
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import grpc
 
 from .answers import Answer, Status
 from .configuration import Replica
-from .connections import Connections, RetrySchedule
+from .connections import AttemptTimeoutError, Connections, RetrySchedule
 from .encoding import to_microseconds
 from .errors import LemarkError, UnavailableError, VerificationError
 from .leaf import ExecutedTransfer, Outcome, TransactionId
@@ -25,6 +27,9 @@ Value = TypeVar("Value")
 
 MAX_QUERY_COUNT = 256
 _CONFIRMATION_RETRY_SECONDS = 0.02
+_EXPECTED_ANSWER_BYTES = 1024
+# The time for such an answer on the slowest supported link. It limits the delay that a bad replica can cause.
+_MAX_ANSWER_SECONDS = 0.064
 
 
 def read_with_retries(
@@ -157,6 +162,48 @@ def _confirm_status(
     return None
 
 
+def _query_replica(
+    connections: Connections,
+    replica: Replica,
+    request: ledger_pb2.ReadRequest,
+    timeout: float,
+    deadline: float,
+) -> dict[int, Any]:
+    """Returns the answers by query ID. `timeout` restarts while they are arriving."""
+    tracker = connections.tracker
+    query_count = len(request.queries)
+    progress_time = time.monotonic()
+    spare_seconds = max(deadline - progress_time - timeout, 0)
+    max_timeout = timeout + min(query_count * _MAX_ANSWER_SECONDS, spare_seconds / 2)
+    read = connections.get_method(replica, "stream_stream", "Read", ledger_pb2.ReadResponse)
+    responses = connections.start_call(read, iter([request]), max_timeout, connections.get_metadata())
+    is_finished = threading.Event()
+
+    def get_remaining_seconds() -> float:
+        return max(progress_time, tracker.get_link_activity_time(replica)) + timeout - time.monotonic()
+
+    def cancel_after_timeout() -> None:
+        while (seconds := get_remaining_seconds()) > 0:
+            if is_finished.wait(seconds):
+                return
+        responses.cancel()
+
+    threading.Thread(target=cancel_after_timeout, name="lemark-timeout", daemon=True).start()
+    messages: dict[int, Any] = {}
+    try:
+        with tracker.track_call(replica, responses, 0, query_count * _EXPECTED_ANSWER_BYTES, is_upload=True):
+            for response in responses:
+                progress_time = time.monotonic()
+                messages.update((message.query_id, message) for message in response.answers)
+    except grpc.RpcError as error:
+        if error.code() == grpc.StatusCode.CANCELLED and get_remaining_seconds() <= 0:
+            raise AttemptTimeoutError("Deadline Exceeded") from None
+        raise
+    finally:
+        is_finished.set()
+    return messages
+
+
 def read_references(
     connections: Connections, member: str, references: list[str], deadline: float
 ) -> list[Answer]:
@@ -177,10 +224,7 @@ def read_references(
         for reference in unconfirmed_answers:
             queries[reference].min_commit_index = connections.commit_index
             request.queries.add(status=queries[reference])
-        read = connections.get_method(replica, "stream_stream", "Read", ledger_pb2.ReadResponse)
-        responses = connections.start_call(read, iter([request]), timeout, connections.get_metadata())
-        with connections.tracker.track_call(replica, responses):
-            messages = {message.query_id: message for response in responses for message in response.answers}
+        messages = _query_replica(connections, replica, request, timeout, deadline)
         answers = {}
         for query_id, query in enumerate(entry.status for entry in request.queries):
             if query_id in messages and messages[query_id].HasField("status"):

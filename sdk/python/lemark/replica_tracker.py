@@ -169,7 +169,10 @@ class ReplicaTracker:
         byte_count: int = 0,
         is_upload: bool = False,
     ) -> Iterator[None]:
-        """`wait_seconds` is how long a healthy replica may hold the call, and `byte_count` is its size."""
+        """`wait_seconds` is how long a healthy replica may hold the call, and `byte_count` is its size.
+
+        With `is_upload`, polls observe whether the bytes of a large call are moving, in either direction.
+        """
         start_time = time.monotonic()
         with self._lock:
             end_time = start_time + self.estimate_transfer_seconds(byte_count)

@@ -6,6 +6,8 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_request_count = 7;
+// Concurrent pages share the link, so a slower page halves their number, and a faster one doubles it.
+constexpr Duration max_page_latency = std::chrono::seconds(2);
 // A page ends with its segment, unless it is empty.
 constexpr uint64_t max_request_entry_count = 262'144;
 
@@ -27,8 +29,17 @@ TransferPage FeedReader::read_page() {
   if (requests_.empty()) requests_.push_back(request_page(query_.cursor, std::nullopt));
   PageRequest request = std::move(requests_.front());
   requests_.pop_front();
-  Result<TransferPage> result = request.result.get();
-  if (const auto* error = std::get_if<Error>(&result)) throw *error;
+  auto [result, latency] = request.response.get();
+  if (const auto* error = std::get_if<Error>(&result)) {
+    if (error->get_code() != ErrorCode::unavailable || requests_.empty()) throw *error;
+    // The concurrent pages may have occupied the link, so this one is repeated alone.
+    requests_.clear();
+    request_count_limit_ = 1;
+    query_.cursor = request.cursor;
+    return read_page();
+  }
+  request_count_limit_ = std::clamp<size_t>(
+      latency > max_page_latency ? request_count_limit_ / 2 : request_count_limit_ * 2, 1, max_request_count);
   auto& page = std::get<TransferPage>(result);
   const CursorCodec& codec = page.cursor_codec;
   const LogIndex end_index = codec.decode_cursor(page.next_cursor);
@@ -52,7 +63,7 @@ TransferPage FeedReader::read_page() {
 // The last part of the backlog is left to a request without last_index, since only that can reach the end.
 void FeedReader::request_backlog(uint64_t entries_per_page) {
   FeedCursor& cursor = *query_.cursor;
-  while (requests_.size() < max_request_count) {
+  while (requests_.size() < request_count_limit_) {
     const LogIndex last_index = cursor_codec_.decode_cursor(cursor) + entries_per_page;
     if (last_index >= backlog_end_index_) break;
     requests_.push_back(request_page(cursor, last_index));
@@ -66,10 +77,12 @@ FeedReader::PageRequest FeedReader::request_page(std::optional<FeedCursor> curso
   WatchQuery query = query_;
   query.cursor = cursor;
   query.last_index = last_index;
-  const auto promise = std::make_shared<std::promise<Result<TransferPage>>>();
+  const auto promise = std::make_shared<std::promise<PageResponse>>();
   PageRequest request{cursor, last_index, promise->get_future()};
-  client_.read_transfers_async(
-      std::move(query), [promise](Result<TransferPage> result) { promise->set_value(std::move(result)); });
+  client_.read_transfers_async(std::move(query), [promise, start_time = std::chrono::steady_clock::now()](
+                                                     Result<TransferPage> result) {
+    promise->set_value({std::move(result), std::chrono::steady_clock::now() - start_time});
+  });
   return request;
 }
 

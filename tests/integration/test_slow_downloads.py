@@ -1,0 +1,53 @@
+"""A client does not take a response that is still arriving on a slow link for a replica's silence."""
+
+import uuid
+from contextlib import ExitStack
+
+import pytest
+
+from lemark import Transfer
+from support.client_proxy import limit_member_link
+from support.gateway import Gateway
+from support.payments import CSV_HEADER, get_current_time
+
+BYTES_PER_MEGABIT = 125_000
+
+
+def format_payments(references):
+    created_at = get_current_time().isoformat()
+    return CSV_HEADER + "".join(f"{text},{created_at},bank01,bank02,0.01,EUR\n" for text in references)
+
+
+def test_backlog_is_read_at_3_mbit_per_second(cluster, tmp_path):
+    """The link carries the pages of two replicas in 16 s."""
+    references, path = [f"INV-{index}" for index in range(16_000)], tmp_path / "payments.csv"
+    path.write_text(format_payments(references))
+    cluster.run_command("submit", path, "--member", "bank01")
+    with ExitStack() as stack:
+        limit_member_link(stack, cluster, 3 * BYTES_PER_MEGABIT)
+        result = cluster.run_command("watch", "--member", "bank02", "--no-follow", "--json", check=False)
+        assert result.returncode == 0, result.stderr
+        assert len(set(result.stdout.splitlines())) == result.stdout.count("\n") == len(references)
+
+
+@pytest.mark.parametrize("has_uuids", [False, True], ids=["replays", "lookups"])
+def test_repeated_file_is_answered_at_1_mbit_per_second(cluster, tmp_path, has_uuids):
+    """The link carries the replays in 3 s, and the lookups in 11 s."""
+    body = format_payments(uuid.uuid4() if has_uuids else f"INV-{index}" for index in range(1500))
+    with ExitStack() as stack:
+        limit_member_link(stack, cluster, BYTES_PER_MEGABIT)
+        gateway = Gateway(cluster, "bank01", tmp_path / "token")
+        for attempt in ("first", "repeated"):
+            status, report = gateway.send_request("POST", "/v1/transfers", body, "text/csv")
+            assert status == 200, f"the {attempt} request got {report}"
+        assert cluster.connect_client("bank02").get_balance("bank02", "EUR").balance_minor == 1500
+
+
+def test_repeated_list_is_answered_at_1_mbit_per_second(cluster):
+    """The link carries the lookups in 11 s."""
+    transfers = [Transfer(str(uuid.uuid4()), "bank01", "bank02", 1, "EUR") for _ in range(1500)]
+    cluster.connect_client("bank01").submit_transfers(transfers)
+    with ExitStack() as stack:
+        limit_member_link(stack, cluster, BYTES_PER_MEGABIT)
+        answers = cluster.connect_client("bank01", timeout=30).submit_transfers(transfers)
+        assert all(answer.is_settled and answer.is_replay for answer in answers)
