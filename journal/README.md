@@ -157,6 +157,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [local-error-ends-backfill](bug-local-error-ends-backfill.md) | A local disk error counted as a lost archive object |
 | [outage-stops-uploads](bug-outage-stops-uploads.md) | One archive's outage stopped the uploads to the other |
 | [reference-check-reads-archive](bug-reference-check-reads-archive.md) | The check of references read catalog pages from the archives |
+| [refill-ends-with-replicas](bug-refill-ends-with-replicas.md) | A pending refill ended with the replicas that held it |
 | [refill-stalls](bug-refill-stalls.md) | One outage or one unreadable segment stopped the refill of a new archive |
 | [refill-starves-uploads](bug-refill-starves-uploads.md) | A refill made uploads fall behind |
 | [removed-catalog-file](bug-removed-catalog-file.md) | A catalog file that was removed from a running replica stopped its sealing |

@@ -171,7 +171,7 @@ class S3Archive final : public Archive {
 
   std::string find_foreign_object() override {
     static const std::regex expected_keys(
-        R"((^|/)((claims|identity|(catalog|checks)-[0-9a-f]+)/[0-9a-f]{32}|generations/\d{8}/|\d+/\d{20}-\d{20}-))");
+        R"((^|/)((claims|identity|(catalog|checks)-[0-9a-f]+)/[0-9a-f]{32}|(generations|refills)/\d{8}[/-]|\d+/\d{20}-\d{20}-))");
     for (const std::string& key : sample_bucket_keys()) {
       if (!std::regex_search(key, expected_keys)) return key;
     }

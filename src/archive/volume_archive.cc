@@ -86,7 +86,7 @@ class VolumeArchive final : public ForwardingArchive {
   }
   std::string find_foreign_object() override {
     static const std::regex expected_names(
-        R"(\d+|claims|identity|generations|(catalog|checks)-[0-9a-f]+|lost\+found|\..*)");
+        R"(\d+|claims|identity|generations|refills|(catalog|checks)-[0-9a-f]+|lost\+found|\..*)");
     for (const std::string& name :
          call_bound_volume([](const path& root) { return get_posix_file_system().list_directory(root); })) {
       if (!std::regex_match(name, expected_names)) return name;

@@ -4,6 +4,8 @@
 
 #include <sstream>
 
+#include "history/refill_notices.h"
+
 namespace lemark {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr const char* request_file_name = "refill-request";
 constexpr const char* progress_file_name = "refill-progress";
 constexpr size_t max_step_position_count = 4;
 constexpr uint64_t positions_per_save = 64;
+constexpr uint64_t notice_retry_step_count = 16;
 
 // The first line of both files is the request's ID. Each further line of the request is a target's location,
 // and each further line of the progress is the positions and a location.
@@ -141,9 +144,38 @@ ArchiverStep ArchiveRefill::fill_target(Target& target) {
   return total;
 }
 
+// A failure is no error of the pass, since a full or read-only archive may lack nothing.
+void ArchiveRefill::publish_state(Target& target) {
+  const bool is_finished = std::ranges::all_of(target.queues, &PositionQueue::empty);
+  if (target.is_finish_published == is_finished || step_count_ < target.next_notice_step) return;
+  const std::string error = describe_failure([&] {
+    verify_archive_(*target.archive);
+    publish_refill_state(*target.archive, saved_progress_.request_id, is_finished);
+    target.is_finish_published = is_finished;
+  });
+  if (!error.empty()) target.next_notice_step = step_count_ + notice_retry_step_count;
+}
+
+// Scrubbing reports an archive that cannot be inspected.
+void ArchiveRefill::inherit_passes(const std::function<void(const Archive&)>& request_pass) {
+  load_request();
+  for (const auto& archive : archives_) {
+    if (inspected_archives_.contains(archive.get()) ||
+        saved_progress_.positions.contains(archive->get_location()))
+      continue;
+    describe_failure([&] {
+      verify_archive_(*archive);
+      if (has_unfinished_refill(*archive)) request_pass(*archive);
+      inspected_archives_.insert(archive.get());
+    });
+  }
+}
+
 ArchiverStep ArchiveRefill::run_step(bool should_copy) {
   load_request();
   update_remaining_count();
+  ++step_count_;
+  for (Target& target : targets_) publish_state(target);
   if (!should_copy) return {};
   ArchiverStep total;
   for (Target& target : targets_) total.add_step(fill_target(target));

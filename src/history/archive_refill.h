@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <set>
 
 #include "history/archiver.h"
 
@@ -53,6 +54,9 @@ class ArchiveRefill {
   // Handles a few positions of each target. Unless `should_copy`, it only updates the remaining count. Pass
   // false while a source has a gap, which shifts its positions.
   ArchiverStep run_step(bool should_copy);
+  // Calls `request_pass` for each archive in which another replica's pass is unfinished, unless this replica
+  // has a pass for it. Each archive is inspected until that has succeeded once.
+  void inherit_passes(const std::function<void(const Archive&)>& request_pass);
   // The number of positions that remain for the target that is furthest behind. Thread-safe.
   uint64_t get_remaining_count() const { return remaining_count_; }
 
@@ -66,11 +70,14 @@ class ArchiveRefill {
   struct Target {
     Archive* archive = nullptr;
     std::array<PositionQueue, refill_source_count> queues;
+    std::optional<bool> is_finish_published;  // Absent until the archive has a notice of this pass.
+    uint64_t next_notice_step = 0;
   };
 
   void load_request();
   ArchiverStep fill_target(Target& target);
   ArchiverStep copy_elements(const RefillSource& source, PositionQueue& queue, Archive& archive);
+  void publish_state(Target& target);
   void save_progress();
   void update_remaining_count();
 
@@ -81,6 +88,8 @@ class ArchiveRefill {
   const std::array<RefillSource, refill_source_count> sources_;
   RefillProgress saved_progress_;
   std::vector<Target> targets_;  // Only configured archives.
+  std::set<const Archive*> inspected_archives_;
+  uint64_t step_count_ = 0;
   std::atomic<uint64_t> remaining_count_ = 0;
 };
 

@@ -192,6 +192,12 @@ void ArchiveRegistry::record_marker(const Archive& archive, Marker marker, bool 
   write_marker_names(names);
 }
 
+void ArchiveRegistry::request_refill(const Archive& archive) {
+  const auto lock = lock_files();
+  request_archive_refill(file_system_, get_signer_directory(), fmt::format("{:016x}", next_marker_number_++),
+                         {archive.get_location()});
+}
+
 void ArchiveRegistry::register_archive(Archive& archive, bool needs_refill) {
   Marker marker = write_marker(archive, fmt::format("{}/{}-", archive_marker_directory, ledger_id_));
   record_marker(archive, std::move(marker), needs_refill);

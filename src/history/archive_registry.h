@@ -41,6 +41,9 @@ class ArchiveRegistry {
   // Requests a refill if the locations differ from those that the previous process has recorded. An archive
   // that returns to the configuration still has its marker, but lacks the segments since its removal.
   void record_configured_locations();
+  void request_refill(const Archive& archive);
+  // A replica that has joined a running ledger expects to find what its peers have archived.
+  bool has_joined_running_ledger() const;
 
   FileSystem& get_file_system() const { return file_system_; }
   std::filesystem::path get_signer_directory() const { return path_.parent_path(); }
@@ -65,8 +68,6 @@ class ArchiveRegistry {
   // segments near index 0 and near `recent_index` decide.
   bool holds_own_ledger(Archive& archive, LogIndex recent_index) const;
   LedgerMatch match_segments(Archive& archive, LogIndex index) const;
-  // A replica that has joined a running ledger expects to find what its peers have archived.
-  bool has_joined_running_ledger() const;
   // Throws unless the empty `archive` may become a new archive.
   void claim_empty_archive(Archive& archive, const MarkerNames& names);
   // The marker's name starts with `prefix`.

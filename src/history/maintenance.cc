@@ -90,6 +90,10 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   }
   // The history of a wiped replica is empty until it has a snapshot.
   const auto run_refill_step = [&] {
+    // The replicas that began a pass may all be replaced before it ends. A certified catalog shows that this
+    // one has the segments of the whole ledger, and without one it adopts none.
+    if (registry_.has_joined_running_ledger() && !certified_root_->segments.empty())
+      refill_.inherit_passes([&](const Archive& archive) { registry_.request_refill(archive); });
     return refill_.run_step(!is_refill_deferred && history_.get_missing_ranges().empty() &&
                             segment_archiver_.get_segment_count() > 0);
   };

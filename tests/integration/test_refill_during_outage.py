@@ -39,6 +39,40 @@ def test_replacement_is_filled_while_a_third_archive_is_down(start_cluster, tmp_
     wait_until(lambda: expected_objects <= list_objects(replacement), "the replacement is filled")
 
 
+def test_new_replica_continues_an_unfinished_refill_only(start_cluster, archives):
+    settings = SMALL_HISTORY | {"history.scrub_interval_ms": 3_600_000}
+    cluster = start_cluster(format_directories_option(archives), replicas=1, settings=settings)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=20)
+    wait_until_evicted(cluster)
+    wait_until(lambda: get_history_metric(cluster, "r0", "certified_index") >= 400, "it is certified")
+    log_directory = cluster.directory / "data/r0/log"
+    wait_until(lambda: min(int(path.stem) for path in log_directory.glob("*.log")) > 400, "it is trimmed")
+    expected_objects = {name for name in list_objects(archives[1]) if int(name[21:41]) < 400}
+    for name in expected_objects:
+        (archives[1] / f"{0:013}" / name).unlink()
+    # No pass can finish while the write of this object fails with EISDIR.
+    path = archives[1] / f"{0:013}" / min(expected_objects)
+    path.mkdir()
+    run_program("lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive", archives[1])
+    wait_until(lambda: get_history_metric(cluster, "r0", "unarchived_segments"), "r0 has begun its pass")
+
+    def replace_replica(name):
+        cluster.stopped_names.add(name)
+        return cluster.run_json("cluster", "replace", "--replica", name)["new_replica"]
+
+    name = replace_replica("r0")
+    wait_until(lambda: get_history_metric(cluster, name, "evicted_segments") > 5, "it has adopted segments")
+    wait_until((cluster.directory / "signers" / name / "refill-progress").exists, "it has a pass", 30)
+    wait_until(lambda: get_history_metric(cluster, name, "unarchived_segments"), "it reports the pass")
+    path.rmdir()
+    wait_until(lambda: max(archives[1].glob("refills/*")).name.endswith("finished"), "the pass has finished")
+    assert expected_objects <= list_objects(archives[1])
+
+    name = replace_replica(name)
+    wait_until(lambda: get_history_metric(cluster, name, "evicted_segments") > 5, "it has adopted segments")
+    assert not is_true_within(3, (cluster.directory / "signers" / name / "refill-request").exists)
+
+
 def test_progress_of_a_refill_does_not_clear_the_error_of_another_archive(start_cluster, tmp_path):
     directories = [tmp_path / name for name in ("first", "second", "third")]
     for archive in directories:
