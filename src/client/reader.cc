@@ -330,9 +330,16 @@ void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId r
 
 void Reader::compare_balances(const std::shared_ptr<BalanceRead>& read, size_t end_offset) {
   const auto [replica, answer] = read->answers.back();
-  if (end_offset == 0)
-    return request_confirmation(read, replica, create_unconfirmed_error(replica, "balance"));
-  advance_comparison(read, end_offset - 1, {read->query, read->answers[end_offset - 1].second, answer});
+  if (end_offset > 0) {
+    return advance_comparison(read, end_offset - 1,
+                              {read->query, read->answers[end_offset - 1].second, answer});
+  }
+  // While the receipts were read, a busy account may have moved as far again, so two new answers are needed.
+  const auto has_other_sequence = [sequence = answer.sequence](const auto& entry) {
+    return entry.second.sequence != sequence;
+  };
+  if (std::ranges::any_of(read->answers, has_other_sequence)) read->answers.clear();
+  request_confirmation(read, replica, create_unconfirmed_error(replica, "balance"));
 }
 
 void Reader::advance_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset,

@@ -1,11 +1,15 @@
 """Concurrent reads of one account share a confirmed read, and each keeps its own terms."""
 
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import lemark.balance
+from lemark.connections import Connections
 from support.gateway import Gateway
 from support.history import submit_history
 from support.limited_link import LimitedLink
+from support.payments import create_transfers
 from support.recovery import back_up_replica, recover_ledger
 
 READS_PER_SECOND = 30
@@ -25,6 +29,30 @@ def test_waiting_read_refuses_an_index_that_a_recovery_has_revoked(cluster, tmp_
         future = executor.submit(gateway.send_request, "GET", path)
         recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
         assert future.result()[0] == 400
+
+
+def test_python_reads_a_balance_that_outruns_the_comparison(cluster, monkeypatch):
+    """After the first answer, and during a comparison, the account gains more transfers than are read."""
+    payer, numbers = cluster.connect_client("bank01"), itertools.count()
+    client = cluster.connect_client("bank02", timeout=20)
+    read_page, call_replica = lemark.balance.read_page, Connections.call_replica
+    initial_transfers = create_transfers("initial", 32)
+
+    def read_short_page(connections, request, *arguments, **options):
+        payer.submit_transfers(create_transfers(f"page{next(numbers)}-", 2))
+        request.max_count = 1
+        return read_page(connections, request, *arguments, **options)
+
+    def pay_after_first_balance(connections, replica, method, *arguments):
+        response = call_replica(connections, replica, method, *arguments)
+        if method == "GetBalance":
+            monkeypatch.setattr(Connections, "call_replica", call_replica)
+            payer.submit_transfers(initial_transfers)
+        return response
+
+    monkeypatch.setattr(lemark.balance, "read_page", read_short_page)
+    monkeypatch.setattr(Connections, "call_replica", pay_after_first_balance)
+    assert client.get_balance("bank02", "EUR").sequence == 64
 
 
 def test_reads_resume_after_an_outage_that_outlasts_their_timeout(cluster, tmp_path):

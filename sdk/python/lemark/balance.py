@@ -89,7 +89,10 @@ def _read_balance(connections: Connections, account: str, currency: str, deadlin
         for other in reversed(balances.values()):
             if confirmed := compare_balances(other, balance):
                 return confirmed
-        balances[replica] = balance
+        if all(other.sequence == balance.sequence for other in balances.values()):
+            balances[replica] = balance
+        else:  # While the receipts were read, a busy account may have moved as far again.
+            balances.clear()
         return None
 
     return read_with_confirmation(connections, deadline, read_replica, confirm_balance)

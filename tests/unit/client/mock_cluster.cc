@@ -78,6 +78,13 @@ class MockCluster::Service {
       return false;
     } else if (path.ends_with("/Read")) {
       stream.send_proto(answer_reads(http2::parse_proto<v1::ReadRequest>(encoded)));
+    } else if (path.ends_with("/Watch") && behavior.on_watch) {
+      behavior.on_watch();
+      v1::WatchResponse response;
+      response.set_next_cursor(get_commit_index());
+      response.set_commit_index(get_commit_index());
+      stream.send_proto(response);
+      stream.finish_output();
     } else if (path.ends_with("/GetReplicaStatus")) {
       const auto response =
           to_proto(ReplicaStatus{.id = id_,

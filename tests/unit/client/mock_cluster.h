@@ -22,6 +22,7 @@ struct MockBehavior {
   std::function<void(v1::GetBalanceResponse&)> edit_balance_response;
   std::function<void(v1::GetStatusResponse&)> edit_status_response;
   std::function<void(v1::ReadResponse&)> edit_read_response;
+  std::function<void()> on_watch;  // If set, it precedes an empty page at the end of the feed.
 };
 
 struct MockLog {

@@ -133,6 +133,19 @@ TEST_F(ReadTest, ConcurrentReadsOfOneAccountShareAConfirmation) {
   EXPECT_LT(query_count, read_count / 10);
 }
 
+// The account moves after the first answer, and during each comparison, by more than the pages show.
+TEST_F(ReadTest, FailedComparisonIsFollowedByTwoNewBalances) {
+  const auto sequence = std::make_shared<uint64_t>(1);
+  const auto set_sequence = [sequence](v1::GetBalanceResponse& response) {
+    response.set_sequence(*sequence == 1 ? (*sequence)++ : *sequence);
+  };
+  for (ReplicaId replica = 0; replica < replica_count; ++replica) {
+    cluster_.set_behavior(replica,
+                          {.edit_balance_response = set_sequence, .on_watch = [sequence] { ++*sequence; }});
+  }
+  EXPECT_GT(client_->get_balance({"bank01", "EUR"}).sequence, 2);
+}
+
 TEST_F(ReadTest, SelectedReplicaIsTheOnlyOneAsked) {
   cluster_.stop_replica(1);
   const auto client = cluster_.create_client({.timeout = std::chrono::milliseconds(100)});
