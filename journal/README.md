@@ -291,6 +291,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [clock-step-before-first-commit](bug-clock-step-before-first-commit.md) | A clock step stalled a ledger that had lost its only certificate |
 | [clock-steps](bug-clock-steps.md) | A step of a majority's clocks stopped or expired payments |
 | [empty-frames-block-time-reset](bug-empty-frames-block-time-reset.md) | Frames without a transfer prevented a reset of ledger time |
+| [slow-leader-accepts-passed-reset](bug-slow-leader-accepts-passed-reset.md) | A leader with a slow clock executed a reset of ledger time to a time that had passed |
 | [late-time-reset](bug-late-time-reset.md) | A reset of ledger time that committed late revived `expired` transfers |
 | [expired-before-time-reset](bug-expired-before-time-reset.md) | A transfer that was answered `expired` executed after a reset of ledger time |
 | [fake-clock-stops-timers](bug-fake-clock-stops-timers.md) | A fake clock stopped a replica's timers |

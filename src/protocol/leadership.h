@@ -46,6 +46,9 @@ class Leadership : public Component {
 
   // Returns the ledger time for a frame with `batches`, or an earlier time if it must not advance.
   Timestamp select_frame_time(std::span<const MemberTime> member_times);
+  // The latest time that the clocks of a majority have reached, or 0 if too few are known. Requires
+  // leadership.
+  Timestamp get_majority_time() const { return get_supported_times().majority_time; }
   // The followers that are not recovering and lag by at most a few heartbeats, or by less than `max_lag`. A
   // lag includes the round trip. Requires leadership.
   ReplicaSet get_caught_up_followers(Duration max_lag = {}) const;

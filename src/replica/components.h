@@ -192,7 +192,7 @@ struct ReplicaComponents final : LocalConditions {
   StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
-  ProposalIntake proposal_intake{runtime, *this, ledger, consensus, governance, history_queries};
+  ProposalIntake proposal_intake{runtime, *this, ledger, consensus, leadership, governance, history_queries};
   ProposalForwarder proposal_forwarder{runtime,        *this,           ledger,     consensus,      messenger,
                                        leader_monitor, backlog_monitor, governance, proposal_intake};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};

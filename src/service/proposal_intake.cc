@@ -7,8 +7,15 @@ namespace lemark {
 void ProposalIntake::check_time_reset(const TimeReset& reset, std::optional<Timestamp> forgotten_time) const {
   if (conditions_.get_format_version() == initial_format_version)
     throw_error(ErrorCode::invalid_argument, "upgrade every replica before resetting ledger time");
+  Timestamp time = runtime_.environment.get_wall_time();
+  if (consensus_.is_leader()) {
+    // Its own clock may be slow, and the followers answer `expired` by theirs.
+    const Timestamp majority_time = leadership_.get_majority_time();
+    if (majority_time == 0) throw_error(ErrorCode::overloaded, "no majority has reported its clocks");
+    time = std::max(time, majority_time);
+  }
   // A transfer that is created before the reset commits is answered `expired`, which is final.
-  if (reset.time <= runtime_.environment.get_wall_time() + max_clock_skew.count()) {
+  if (reset.time <= time + max_clock_skew.count()) {
     throw_error(ErrorCode::invalid_argument,
                 "the new ledger time must be more than {} s in the future; propose a later one",
                 max_clock_skew / std::chrono::seconds(1));

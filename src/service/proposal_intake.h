@@ -10,11 +10,13 @@ namespace lemark {
 class ProposalIntake {
  public:
   ProposalIntake(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-                 const Consensus& consensus, Governance& governance, HistoryQueries& history_queries)
+                 const Consensus& consensus, const Leadership& leadership, Governance& governance,
+                 HistoryQueries& history_queries)
       : runtime_(runtime),
         conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
+        leadership_(leadership),
         governance_(governance),
         history_queries_(history_queries) {}
 
@@ -28,6 +30,7 @@ class ProposalIntake {
   const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
+  const Leadership& leadership_;
   Governance& governance_;
   HistoryQueries& history_queries_;
 };

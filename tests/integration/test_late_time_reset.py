@@ -1,4 +1,4 @@
-"""A reset of ledger time that a replica commits only after the time that it names."""
+"""A reset of ledger time that is appended or committed only after the time that it names."""
 
 import math
 import os
@@ -7,11 +7,12 @@ from datetime import timedelta
 
 import grpc
 
-from lemark import Transfer
+from lemark import Status, Transfer
 from lemark.encoding import to_microseconds
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import GetStatusResponse, SubmitRequest
 from support.clock_steps import restart_with_fake_clock, send_future_transfer
+from support.fake_clock import FakeClock
 from support.governance import propose_change, reset_ledger_time, select_leader
 from support.limited_link import LimitedLink
 from support.payments import create_large_transfers, get_current_time
@@ -96,3 +97,18 @@ def test_origin_that_is_paused_across_a_reset_answers_no_settled_transfer_expire
     finally:
         cluster.resume_replica("r2")
     assert not (list(responses)[-1].expired_offsets and retry.receipts)
+
+
+def test_leader_with_a_slow_clock_refuses_a_reset_whose_time_has_passed(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"election_timeout_ms": 2000})
+    advance_ledger_time(cluster)
+    cluster.stop_replica("r0")
+    FakeClock(tmp_path / "slow_offset", "-600").start_replica(cluster, "r0")
+    select_leader(cluster, "r0")
+    reset_time = get_current_time()
+    client = cluster.connect_client("bank01")
+    transfer = Transfer("invoice", "bank01", "bank02", 1, "EUR", get_current_time())
+    assert client.submit_transfer(transfer).status == Status.EXPIRED
+    path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
+    assert "propose a later one" in cluster.run_command("governance", "submit", path, check=False).stderr
+    assert client.submit_transfer(transfer).status == Status.EXPIRED
