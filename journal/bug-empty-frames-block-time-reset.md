@@ -11,3 +11,6 @@
 **What remains.** The search is still linear in the frames that have left the window, and each retry of the proposal starts another. Millions of them were not tried.
 
 **Test.** `test_frames_without_a_transfer_do_not_prevent_a_reset`, which fails without the fix.
+
+**Review.** A second reader (a model) found no wrong result by reading. The search decides only whether a proposal is appended, so it cannot make replicas diverge. Each read advances by at least one frame, so it ends.
+Evicted frames come from an archive, and frames that cannot be read, as after a snapshot until the backfill, give a retryable error and never a permit.

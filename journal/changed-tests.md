@@ -171,5 +171,5 @@ That reader also restored the two forms that had remained weaker. They have had 
 
 | Test | Strict form |
 |---|---|
-| The execution model | `ReferenceModel` is that of 449eaa9 again. The audit and the simulator tell the model which entries were checked, and it requires their retention from the ledger time, and that of others from `created_at` alone |
+| The execution model | `ReferenceModel` is that of 449eaa9 again. The audit and the simulator tell the model which entries were checked, and it requires their retention from the ledger time, and that of others from `created_at` alone. Two execution mutants break one rule each, and both the audit and the simulator find them |
 | `lagging_replica_adopts_only_a_certified_catalog` | Four odd seeds deliver the catalog after the snapshot, and four even ones before it, with the same assertions |

@@ -16,3 +16,6 @@ Independent testers (models) of the clients and of recorded runs read these in t
 | `~Client` does not return if a callback resubmits without end; each stage of a call gets a new `timeout` | True by reading, and unchanged. Neither gives a wrong answer |
 | A lookup is queued under the member that it names; all parties share the limit on waiting reads | Reproduced, and fixed with [bug-one-party-displaces-reads](bug-one-party-displaces-reads.md) |
 | The client port accepts TLS 1.2 | Fixed with [bug-client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) |
+| A peer's copy of a batch that is still queued goes to the next leader; an executed batch is "cancelled before it was ordered" | By reading, fixed with [bug-abandoned-batches](bug-abandoned-batches.md): a copy names its leader from its arrival on, and only a batch that was never sent gets that text |
+| An origin that is one snapshot ahead of the leader answers `is_lookup_stale` for a batch that still executes | True by reading, and no wrong answer. The error is retryable and denies no execution, and the repeated check or attempt finds the entry |
+| A UUID with a `created_at` before its paid use is a replay in `submit`, and `expired` as a status | Intended. That `created_at` has no entry, and a later use must not change a final status. No resend of the UUID pays |

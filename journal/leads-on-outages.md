@@ -22,3 +22,5 @@ Independent testers (models) of the protocol, of storage, of stress and of the e
 | A key cannot be rotated on the same ports | True, and no bug. The proposal is refused for its duplicate address, and the documented procedure uses a new host |
 | A small Btrfs volume stayed "nearly full" after its 14th full disk | Not reproduced. Refusing writes loses nothing |
 | Two histories that each removed another governor leave a lower threshold in a recovery's proposal | True by reading. The alternative revives a removed key, and the governors see the change before they sign |
+| An idle ledger or a leader's pause during a backward clock step adds lag | By reading, fixed with [clock-steps](bug-clock-steps.md): the elapsed time counts pauses and is rebased only upward. A restart with slow clocks is a known issue |
+| After a followed forward step, one member's fast clock keeps ledger time ahead | True by reading, and not run. Ledger time then keeps the lead that it has, which is that of a confirmed step or at most 5 s. It can delay payments, and changes no answer |

@@ -11,6 +11,12 @@ in the ordinary runs would have changed every seed.
 
 The first version reported a fifth of all seeds out of order, because a simulated host shuffles its tasks after a pause. Each task now takes its stream's oldest call.
 
-The rule on abandoned batches has not failed on 1.1.0, whose bug needs an origin to time its leader for longer than these faults last. So only scenarios show that bug.
+The rule on abandoned batches has not failed on 1.1.0, whose bug needs an origin to time its leader for longer than these faults last. So `lemark-sim --outages` runs the same clients into an outage of over a minute, and checks the limit of 60 s.
+With that checker added, 1.1.0 fails 12 of the first 200 seeds, by batches that execute 68 to 85 s after they were abandoned, and this release none. A first version also filled the leader's disk, and failed 1 of 450.
 A planted bug shows that the rule can fail: with the mutant `abandoned_batch_reaches_new_leader`, whose origin sends a delivered and abandoned batch to the next leader,
 `lemark-mutant-sim --streams --seed 1001 --count 300` fails 117 seeds, all by this rule.
+
+## Batches of version 3
+
+`lemark-sim --conditions` is a further mode for the same reason. Its first version was not repeatable, because the salt seed of such a batch is random, so the test helper derives it from the content.
+Six of its first 300 seeds failed by a race in the checker: in the one that was examined, a withheld batch expired in a frame after the audited end of the ledger. The audit repeats until no entry has followed.

@@ -17,6 +17,7 @@ struct Arguments {
   bool has_disasters = false;
   bool has_streams = false;
   bool has_conditions = false;
+  bool has_outages = false;
   bool is_verbose = false;
   bool prints_coverage = false;
   bool requires_coverage = false;
@@ -41,6 +42,7 @@ Summary run_requested_seeds(const Arguments& arguments) {
   SeedFunction run_function = arguments.has_disasters ? run_disaster_seed : run_seed;
   if (arguments.has_streams) run_function = run_stream_seed;
   if (arguments.has_conditions) run_function = run_condition_seed;
+  if (arguments.has_outages) run_function = run_outage_seed;
   if (arguments.seed_count == 1) {
     add_result(run_function(arguments.first_seed, arguments.is_verbose));
   } else {
@@ -90,6 +92,9 @@ int main(int argc, char** argv) {
       ->excludes("--disasters");
   app.add_flag("--conditions", arguments.has_conditions, "Add clients that pay UUIDs in batches of version 3")
       ->excludes("--disasters", "--streams");
+  app.add_flag("--outages", arguments.has_outages,
+               "Check the time limit on abandoned batches in a long outage")
+      ->excludes("--disasters", "--streams", "--conditions");
   app.add_flag("--verbose", arguments.is_verbose, "Print every fault, message and step of one seed")
       ->excludes(count);
   app.add_flag("--coverage", arguments.prints_coverage, "Print how often each fault, step and rare path ran");

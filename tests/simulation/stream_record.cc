@@ -3,6 +3,8 @@
 namespace lemark::simulation {
 namespace {
 
+constexpr Duration max_abandoned_duration = 60s;
+
 struct TransferRecord {
   std::optional<EntryId> id;
   size_t call_count = 0;
@@ -64,6 +66,18 @@ void check_stream_record(SimulatedCluster& cluster, const std::deque<StreamCall>
     require_condition(previous_index < transfer.id->index,
                       "transfer {} executed at index {}, but its predecessor in the stream at index {}",
                       reference, transfer.id->index, previous_index);
+  }
+}
+
+void check_abandonment_limit(SimulatedCluster& cluster, const std::deque<StreamCall>& calls) {
+  const TransferRecords transfers = collect_transfers(cluster.get_checker(), calls);
+  for (const StreamCall& call : calls) {
+    const TransferRecord& transfer = transfers.at(get_reference(call));
+    if (!transfer.id || transfer.call_count > 1 || !call.possible_leaders) continue;
+    const Timestamp time = cluster.get_checker().find_leaf(transfer.id->index).value().ledger_time;
+    require_condition(time <= call.abandonment_time + max_abandoned_duration.count(),
+                      "C32: the transfer {} executed {} s after it was abandoned", get_reference(call),
+                      Duration(time - call.abandonment_time) / 1s);
   }
 }
 

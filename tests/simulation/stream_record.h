@@ -17,10 +17,14 @@ struct StreamCall {
       false;  // Its origin had format version 3, without which is_replay can be missing.
   // For a batch that was abandoned unanswered: the replicas that it may have been sent to.
   std::optional<ReplicaSet> possible_leaders;
+  Timestamp abandonment_time = 0;  // With possible_leaders.
 };
 
 // Checks `calls`, which are in the order of sending, against the audited ledger of `cluster`: the order of
 // each stream, is_replay (K5) and the leader of each abandoned batch (C32). Throws SimulationFailure.
 void check_stream_record(SimulatedCluster& cluster, const std::deque<StreamCall>& calls);
+// Checks the time limit on abandoned batches (C32). It requires the default timeouts, correct clocks, and
+// that no replica has paused.
+void check_abandonment_limit(SimulatedCluster& cluster, const std::deque<StreamCall>& calls);
 
 }  // namespace lemark::simulation

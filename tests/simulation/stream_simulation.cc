@@ -2,6 +2,7 @@
 
 #include "simulation/cluster_operations.h"
 #include "simulation/fault_injector.h"
+#include "simulation/messages.h"
 #include "simulation/random_simulation.h"
 #include "simulation/stream_record.h"
 #include "testing/test_batch.h"
@@ -23,6 +24,11 @@ class StreamWorkload {
   }
 
   void stop_new_batches() { is_stopped_ = true; }
+  void abandon_streams() {
+    for (Stream& stream : streams_) {
+      if (!*stream.is_cancelled) abandon_stream(stream);
+    }
+  }
   // Whether every batch of a stream that is still open has its final update.
   bool is_answered() {
     return std::ranges::all_of(calls_, [this](const StreamCall& call) {
@@ -62,9 +68,11 @@ class StreamWorkload {
           // A candidate that takes over from its leader already queues its own clients' batches.
           const SimulatedHost& host = cluster_.get_host(origin);
           const bool is_candidate = host.is_running() && host.get_status().role == "candidate";
-          for (const auto& [call, term] : open_calls)
+          for (const auto& [call, term] : open_calls) {
             call->possible_leaders =
                 cluster_.get_leaders(term, Term(UINT64_MAX)) | (is_candidate ? to_replica_set(origin) : 0);
+            call->abandonment_time = context_.get_wall_time();
+          }
         });
   }
 
@@ -151,6 +159,59 @@ void run_stream_simulation(SimulatedCluster& cluster) {
   cluster.get_trace_monitor().finish_validation();
 }
 
+// Adds full disks, or links that lose forwarded batches, to those of the earlier calls.
+void extend_outage(SimulatedCluster& cluster,
+                   const std::shared_ptr<std::array<ReplicaSet, max_replica_count>>& blocked_receivers) {
+  RandomSource& random = cluster.get_context().get_random();
+  const bool fills_disks = random.draw_percent(70);
+  const uint64_t percent = random.draw_in_range(30, 80);
+  const ReplicaId leader = cluster.find_leader();
+  for (const ReplicaId replica : list_replica_ids(cluster.get_replicas())) {
+    if (replica == leader || !random.draw_percent(percent)) continue;
+    if (fills_disks) {
+      cluster.get_host(replica).limit_available_bytes(cluster.get_options().replica.min_available_disk_bytes -
+                                                      1);
+    } else {
+      blocked_receivers->at(replica) |=
+          leader != no_replica && random.draw_percent(70) ? to_replica_set(leader) : cluster.get_replicas();
+    }
+  }
+}
+
+void run_outage_simulation(SimulatedCluster& cluster) {
+  SimulationContext& context = cluster.get_context();
+  RandomSource& random = context.get_random();
+  const auto blocked_receivers = std::make_shared<std::array<ReplicaSet, max_replica_count>>();
+  cluster.get_network().set_filter([blocked_receivers](const Packet& packet) {
+    return contains_replica(blocked_receivers->at(packet.sender), packet.receiver) &&
+                   is_message<BatchGroup, ForwardedBatch, AddressedBatch>(packet)
+               ? FilterAction::drop
+               : FilterAction::deliver;
+  });
+  const auto run_faults = [&] {
+    for (uint64_t count = random.draw_in_range(1, 2); count > 0; --count) {
+      extend_outage(cluster, blocked_receivers);
+      context.run_for(random.draw_duration(0s, 4s));
+    }
+  };
+  wait_until_converged(cluster, cluster.get_replicas());
+  StreamWorkload workload(cluster);
+  run_faults();
+  workload.stop_new_batches();
+  context.run_for(1s);  // For the second calls.
+  workload.abandon_streams();
+  run_faults();
+  context.run_for(random.draw_duration(62s, 80s));
+  cluster.get_network().heal_network();
+  for (const ReplicaId replica : list_replica_ids(cluster.get_replicas()))
+    cluster.get_host(replica).clear_faults();
+  context.run_for(10s);
+  audit_ledger(cluster);
+  check_abandonment_limit(cluster, workload.get_calls());
+  check_stream_record(cluster, workload.get_calls());
+  cluster.get_trace_monitor().finish_validation();
+}
+
 }  // namespace
 
 SeedResult run_stream_seed(uint64_t seed, bool is_verbose) {
@@ -158,6 +219,13 @@ SeedResult run_stream_seed(uint64_t seed, bool is_verbose) {
   options.is_verbose = is_verbose;
   options.changes_replicas = options.damages_majority = false;
   return run_simulation(options, run_stream_simulation);
+}
+
+SeedResult run_outage_seed(uint64_t seed, bool is_verbose) {
+  ClusterOptions options = make_cluster_options(3 + seed % 3 * 2);
+  options.seed = seed;
+  options.is_verbose = is_verbose;
+  return run_simulation(options, run_outage_simulation);
 }
 
 }  // namespace lemark::simulation

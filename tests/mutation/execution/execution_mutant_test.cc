@@ -63,6 +63,7 @@ class ExecutionModelTest : public testing::Test {
       commit_transfers(
           {make_transfer("twice", "bank01/a", "bank02"), make_transfer(reference, "bank01/a", "bank02")});
     }
+    reuse_backdated_references();
     TestTransfer expired = make_transfer("expired", "bank01/a", "bank02");
     expired.created_at = old_time;
     commit_transfers({make_transfer("last", "bank01/a", "bank02"), expired});
@@ -96,6 +97,20 @@ class ExecutionModelTest : public testing::Test {
       if (transfer.created_at == test_time) transfer.created_at = get_time();
     }
     commit_batch(cluster_, make_test_batch("bank01", transfers), cluster_.get_replicas());
+  }
+
+  // Both originals are reused after the window of their created_at, and within that of their ledger time.
+  void reuse_backdated_references() {
+    std::vector transfers{make_transfer("checked", "bank01/a", "bank02"),
+                          make_transfer("unchecked", "bank01/a", "bank02")};
+    for (TestTransfer& transfer : transfers)
+      transfer.created_at = get_time() - Duration(duplicate_window - 1s).count();
+    const Timestamp check_time = get_time() - Duration(duplicate_window / 2).count();
+    commit_batch(cluster_, make_test_batch("bank01", transfers, {check_time, {true, false}}),
+                 cluster_.get_replicas());
+    cluster_.get_context().run_for(2s);
+    for (TestTransfer& transfer : transfers) transfer.created_at = get_time();
+    commit_transfers(transfers);
   }
 
   void change_members() {
