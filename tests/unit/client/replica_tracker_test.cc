@@ -53,6 +53,15 @@ TEST_F(ReplicaTrackerTest, OneReplicaCannotDivertClientsFromTheMajoritysLeader) 
   }
 }
 
+// tests/known_issues/test_client_limits.py runs it.
+TEST_F(ReplicaTrackerTest, DISABLED_ReplicaThatReportsItselfUnhealthyIsNoOrigin) {
+  run_polls(1s, [](ReplicaStatus& status) {
+    status.is_healthy = status.id != 0;
+    return true;
+  });
+  EXPECT_THAT(list_origins(), ElementsAre(1, 1, 1, 1)) << "known issue";
+}
+
 TEST_F(ReplicaTrackerTest, MinorityCountsOnlyAfterADelayAndNotForAnOlderTerm) {
   report_leader({0, 1, 2}, 1, 3);
   now_ += 1s;

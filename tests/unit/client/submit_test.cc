@@ -152,6 +152,21 @@ TEST(RefusedRetryTest, FullQueueLeavesTheOutcomeUnknown) {
   cluster.set_behavior(0, {});
 }
 
+// tests/known_issues/test_client_limits.py runs it.
+TEST_F(SubmitTest, DISABLED_DestructorEndsACallbackThatAlwaysResubmits) {
+  constexpr size_t max_call_count = 1000;
+  cluster_.set_leader(no_replica);
+  size_t call_count = 0;
+  const Callback<TransferAnswer> resubmit = [&,
+                                             client = client_.get()](const Result<TransferAnswer>& result) {
+    if (std::get<Error>(result).get_code() == ErrorCode::unavailable && ++call_count < max_call_count)
+      client->submit_transfer_async(make_transfer("a"), resubmit);
+  };
+  client_->submit_transfer_async(make_transfer("a"), resubmit);
+  client_.reset();
+  EXPECT_LT(call_count, max_call_count) << "known issue";
+}
+
 TEST_F(SubmitTest, FalseRefusalOfTheLeaderIsBypassed) {
   cluster_.set_behavior(0, {.refuse_batch = [] { return Error(ErrorCode::permission_denied, "suspended"); }});
   EXPECT_EQ(client_->submit_transfer(make_transfer("a")).status, TransferStatus::committed);
