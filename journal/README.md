@@ -237,8 +237,10 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 |---|---|
 | [abandoned-batch-in-transit](bug-abandoned-batch-in-transit.md) | An abandoned batch executed after its limit, because time in transit did not count |
 | [abandoned-batches](bug-abandoned-batches.md) | Abandoned batches executed after the documented limits |
+| [balance-comparison-livelock](bug-balance-comparison-livelock.md) | The balance of a busy account was not read after a short fault |
 | [client-configuration-and-outputs](bug-client-configuration-and-outputs.md) | Clients missed later configurations, and output options replaced proofs |
 | [client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) | The client port accepted TLS 1.2 |
+| [client-slow-download](bug-client-slow-download.md) | A client discarded answers that were still arriving |
 | [client-slow-link](bug-client-slow-link.md) | A client took its own upload for a replica's silence |
 | [command-contracts](bug-command-contracts.md) | A command's status or answer disagreed with what it had done |
 | [gateway-mismatched-tls-key](bug-gateway-mismatched-tls-key.md) | The gateway started with a TLS key that was not its certificate's |
@@ -255,6 +257,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [python-long-list-retry](bug-python-long-list-retry.md) | The repetition of a long Python list never finished |
 | [python-postdated-transfer](bug-python-postdated-transfer.md) | One postdated transfer stopped a Python client |
 | [python-slow-link](bug-python-slow-link.md) | A large Python list never settled on a slow link |
+| [recovery-prepared-again](bug-recovery-prepared-again.md) | A running gateway kept a recovery that had been prepared again |
 | [replay-flag-of-lagging-origin](bug-replay-flag-of-lagging-origin.md) | Two calls each claimed to have made one payment |
 | [retry-in-other-spelling](bug-retry-in-other-spelling.md) | A retry paid twice if its original was stored in another spelling |
 | [shared-balance-reads](bug-shared-balance-reads.md) | Shared balance reads did not resume, and forgot an index |

@@ -13,7 +13,10 @@ Independent testers (models) of the clients and of recorded runs read these in t
 | A conflicting status query verifies governance receipts each time | By reading, `WindowHistory` verifies each link once |
 | A status query halts a replica during a reset of ledger time | By reading, `Queries::search_history` fails the query if the horizon has fallen |
 | An error skips the second check of a replaced key | Reproduced, and fixed with [bug-lagging-replica-refusals](bug-lagging-replica-refusals.md) |
-| `~Client` does not return if a callback resubmits without end; each stage of a call gets a new `timeout` | True by reading, and unchanged. Neither gives a wrong answer |
+| `~Client` does not return if a callback resubmits without end; each stage of a call gets a new `timeout` | Reproduced, and open: `tests/known_issues/test_client_limits.py`. Neither gives a wrong answer. Any other error from a closed client would report an unknown outcome as final, and one deadline for all stages would fail long lists that make progress |
+| A running gateway ignores a recovery that was prepared again for the same replicas | Reproduced, and fixed with [bug-recovery-prepared-again](bug-recovery-prepared-again.md) |
+| `send_ordered_call` passes on a lookup's `overloaded` for a transfer that may have executed | Refuted by reading: a call whose transfer has been sent gets there only through `continue_call`, which turns that error into `unavailable`. `RefusedRetryTest.FullQueueLeavesTheOutcomeUnknown` tests that conversion |
+| A command with only `genesis.toml` fails while the founding replicas are down; the C++ client selects a backfilling origin | Reproduced, the second only in a unit test, and open: `tests/known_issues/test_client_limits.py` |
 | A lookup is queued under the member that it names; all parties share the limit on waiting reads | Reproduced, and fixed with [bug-one-party-displaces-reads](bug-one-party-displaces-reads.md) |
 | The client port accepts TLS 1.2 | Fixed with [bug-client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) |
 | A peer's copy of a batch that is still queued goes to the next leader; an executed batch is "cancelled before it was ordered" | By reading, fixed with [bug-abandoned-batches](bug-abandoned-batches.md): a copy names its leader from its arrival on, and only a batch that was never sent gets that text |

@@ -50,7 +50,7 @@ def test_lookup_and_submission_share_one_timeout(cluster):
     assert time.monotonic() - start_time < 17
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="commands save no configuration that they learn")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="commands save no later configuration")
 def test_command_finds_the_majority_without_a_history_file(cluster):
     for name in ("r0", "r1"):
         cluster.stopped_names.add(name)
