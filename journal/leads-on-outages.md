@@ -11,7 +11,7 @@ Independent testers (models) of the protocol, of storage, of stress and of the e
 | `lost+found` in `history/filter` stops each start; SIGTERM fails without the volatile file; no election with syncs of 2.5 s | By reading, fixed: the filter skips such names, the file may be absent, and the election's timeout grows to 32 times |
 | A hung archive leaks 80 threads a week | No bug, by reading. A blocked call cannot be cancelled, and only a new one shows that the archive is back. The interval between probes grows by an eighth each time, so a year adds about 35 threads and ten years 20 more. They end when the calls return |
 | A start waits for the name server | True, documented, and no bug: the configuration names the replica's own address too, and a stored one could be another host's by then. Running replicas keep their addresses, and numeric ones need no server |
-| A resumed audit's memory grows | Not isolated. It grew by 24 MB over three steps, like a whole audit's, and a later tester audited 35 million entries without trouble |
+| A resumed audit's memory grows | Refuted for a fixed set of accounts. Over eight steps of 300,000 transfers with 100 accounts, its peak was 230, 354, 346, 303, 377, 331, 260 and 299 MB, on a loaded host. The earlier 24 MB are within that spread |
 | The C++ client selects an origin that is backfilling | True by reading, and unchanged. It costs time only |
 | A longer duplicate window activates over a minute after its governance entry | Reproduced and [fixed](bug-late-window-activation.md) |
 | A `--rotate-key` back to a key whose freeze a recovery has lost is accepted | True by reading, and no bug. The proposal of the recovery removes that key, and governors who sign its return could as well install any key of a thief |
