@@ -310,7 +310,7 @@ class Client:
         is_first_attempt: bool = False,
     ) -> None:
         resolutions = resolve_transfers(
-            self._connections, self.name, transfers, self._get_deadline(), call_time, is_first_attempt
+            self._connections, self.name, transfers, self._timeout, call_time, is_first_attempt
         )
         submissions, results = [], []
         for key, resolution in zip(keys, resolutions):

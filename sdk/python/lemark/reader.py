@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import grpc
 
@@ -168,8 +168,8 @@ def _query_replica(
     request: ledger_pb2.ReadRequest,
     timeout: float,
     deadline: float,
-) -> dict[int, Any]:
-    """Returns the answers by query ID. `timeout` restarts while they are arriving."""
+) -> dict[int, ledger_pb2.GetStatusResponse]:
+    """Returns the statuses by query ID, even of a failed call. `timeout` restarts while they arrive."""
     tracker = connections.tracker
     query_count = len(request.queries)
     progress_time = time.monotonic()
@@ -189,25 +189,32 @@ def _query_replica(
         responses.cancel()
 
     threading.Thread(target=cancel_after_timeout, name="lemark-timeout", daemon=True).start()
-    messages: dict[int, Any] = {}
+    statuses: dict[int, ledger_pb2.GetStatusResponse] = {}
     try:
         with tracker.track_call(replica, responses, 0, query_count * _EXPECTED_ANSWER_BYTES, is_upload=True):
             for response in responses:
                 progress_time = time.monotonic()
-                messages.update((message.query_id, message) for message in response.answers)
+                for message in response.answers:
+                    if message.HasField("status") and message.query_id < query_count:
+                        statuses[message.query_id] = message.status
     except grpc.RpcError as error:
+        if statuses:
+            return statuses
         if error.code() == grpc.StatusCode.CANCELLED and get_remaining_seconds() <= 0:
             raise AttemptTimeoutError("Deadline Exceeded") from None
         raise
     finally:
         is_finished.set()
-    return messages
+    return statuses
 
 
 def read_references(
-    connections: Connections, member: str, references: list[str], deadline: float
+    connections: Connections, member: str, references: list[str], lookup_timeout: float
 ) -> list[Answer]:
-    """Reads the status of up to MAX_QUERY_COUNT references, in one call per replica."""
+    """Reads the status of up to MAX_QUERY_COUNT references, in one call per replica.
+
+    It fails once a whole `lookup_timeout` has passed without a confirmed answer.
+    """
     queries = {
         reference: ledger_pb2.GetStatusRequest(
             reference=ledger_pb2.GetStatusRequest.Reference(member=member, reference=reference),
@@ -224,11 +231,13 @@ def read_references(
         for reference in unconfirmed_answers:
             queries[reference].min_commit_index = connections.commit_index
             request.queries.add(status=queries[reference])
-        messages = _query_replica(connections, replica, request, timeout, deadline)
+        statuses = _query_replica(connections, replica, request, timeout, deadline)
         answers = {}
         for query_id, query in enumerate(entry.status for entry in request.queries):
-            if query_id in messages and messages[query_id].HasField("status"):
-                status = messages[query_id].status
+            if query_id in statuses:
+                status = statuses[query_id]
+            elif statuses:  # The next replica gets the rest.
+                continue
             else:  # If the query fails again, the call raises its error.
                 status = connections.call_replica(
                     replica, "GetStatus", query, ledger_pb2.GetStatusResponse, timeout
@@ -243,8 +252,18 @@ def read_references(
                 del unconfirmed_answers[reference]
         return None if unconfirmed_answers else confirmed_answers
 
-    answers = read_with_confirmation(connections, deadline, read_replica, confirm_answers)
-    return [answers[reference] for reference in references]
+    while unconfirmed_count := len(unconfirmed_answers):
+        deadline = time.monotonic() + lookup_timeout
+        try:
+            answers = read_with_confirmation(connections, deadline, read_replica, confirm_answers)
+        except UnavailableError:
+            if len(unconfirmed_answers) == unconfirmed_count:
+                raise
+            continue
+        confirmed_answers.update(answers)  # A single voter's answers need no confirmation.
+        for reference in answers:
+            unconfirmed_answers.pop(reference, None)
+    return [confirmed_answers[reference] for reference in references]
 
 
 def read_status(

@@ -7,7 +7,8 @@ any age.
 A first attempt lets replicas check the reference. Only if that finds a possible use is it looked up.
 """
 
-from collections.abc import Iterable
+import time
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from datetime import datetime, timedelta, timezone
 from hashlib import sha256
@@ -66,18 +67,21 @@ def select_answer(answers: Iterable[Answer], created_at: datetime | None, window
 
 
 def _find_originals(
-    connections: Connections, member: str, references: Iterable[str], deadline: float
+    connections: Connections, member: str, references: Iterable[str], timeout: float
 ) -> dict[str, Answer]:
-    """Waits while one is pending."""
+    """Waits while one is pending. Each group of lookups has its own `timeout`, and so has that wait."""
     answers = dict.fromkeys(references, Answer(Status.PENDING))
-    schedule = RetrySchedule(deadline, connections.is_closed)
-    attempts = iter(schedule)
+    attempts: Iterator[float] | None = None
     while pending := [reference for reference, answer in answers.items() if answer.status == Status.PENDING]:
-        next(attempts)
+        if attempts:
+            next(attempts)
         for offset in range(0, len(pending), MAX_QUERY_COUNT):
             group = pending[offset : offset + MAX_QUERY_COUNT]
-            answers.update(zip(group, read_references(connections, member, group, deadline)))
-        schedule.last_failure = "an earlier transfer with the same reference is still pending"
+            answers.update(zip(group, read_references(connections, member, group, timeout)))
+        if not attempts:
+            schedule = RetrySchedule(time.monotonic() + timeout, connections.is_closed)
+            schedule.last_failure = "an earlier transfer with the same reference is still pending"
+            attempts = iter(schedule)
     return answers
 
 
@@ -109,7 +113,7 @@ def has_same_content(transfer: Transfer, original: Receipt) -> bool:
 
 
 def _resolve_used_reference(
-    connections: Connections, transfer: Transfer, original: Receipt, deadline: float
+    connections: Connections, transfer: Transfer, original: Receipt, timeout: float
 ) -> Resolution:
     fields = original.transfer
     transfer = replace(transfer, reference=fields.reference)
@@ -126,7 +130,7 @@ def _resolve_used_reference(
         key = GetStatusRequest.Reference(
             member=fields.member, reference=fields.reference, created_at=to_microseconds(created_at)
         )
-        use = read_status(connections, GetStatusRequest(reference=key), deadline).receipt
+        use = read_status(connections, GetStatusRequest(reference=key), time.monotonic() + timeout).receipt
         if use and has_same_content(transfer, use):
             original = use
     return Answer(Status.COMMITTED, original, is_replay=True)
@@ -143,13 +147,13 @@ def resolve_transfers(
     connections: Connections,
     member: str,
     transfers: list[Transfer],
-    deadline: float,
+    timeout: float,
     call_time: datetime,
     is_first_attempt: bool,
 ) -> list[Resolution]:
     """A use that was inside the duplicate window at `call_time` is that of an earlier attempt."""
     spellings = [_list_lookups(transfer, is_first_attempt) for transfer in transfers]
-    answers = _find_originals(connections, member, (text for texts in spellings for text in texts), deadline)
+    answers = _find_originals(connections, member, (text for texts in spellings for text in texts), timeout)
     now = datetime.now(timezone.utc)
     window = timedelta(seconds=connections.verifier.configuration.duplicate_window_seconds)
 
@@ -163,7 +167,7 @@ def resolve_transfers(
             # Only a first attempt may disregard a use: the replica checks it against the actual window.
             is_checked = is_first_attempt and created_at is not None
             if not (is_checked and is_expired_spelling(original, created_at, now - window)):
-                return _resolve_used_reference(connections, transfer, original, deadline)
+                return _resolve_used_reference(connections, transfer, original, timeout)
         reference = normalize_reference(transfer.reference)
         if reference != transfer.reference:
             transfer = replace(transfer, reference=reference)
