@@ -257,6 +257,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [python-long-list-retry](bug-python-long-list-retry.md) | The repetition of a long Python list never finished |
 | [python-postdated-transfer](bug-python-postdated-transfer.md) | One postdated transfer stopped a Python client |
 | [python-slow-link](bug-python-slow-link.md) | A large Python list never settled on a slow link |
+| [python-slow-lookups](bug-python-slow-lookups.md) | A Python list of archived payments was never answered |
 | [recovery-prepared-again](bug-recovery-prepared-again.md) | A running gateway kept a recovery that had been prepared again |
 | [replay-flag-of-lagging-origin](bug-replay-flag-of-lagging-origin.md) | Two calls each claimed to have made one payment |
 | [retry-in-other-spelling](bug-retry-in-other-spelling.md) | A retry paid twice if its original was stored in another spelling |

@@ -16,6 +16,7 @@ Independent testers (models) of the clients and of recorded runs read these in t
 | `~Client` does not return if a callback resubmits without end; each stage of a call gets a new `timeout` | Reproduced, and open: `tests/known_issues/test_client_limits.py`. Neither gives a wrong answer. Any other error from a closed client would report an unknown outcome as final, and one deadline for all stages would fail long lists that make progress |
 | A running gateway ignores a recovery that was prepared again for the same replicas | Reproduced, and fixed with [bug-recovery-prepared-again](bug-recovery-prepared-again.md) |
 | `send_ordered_call` passes on a lookup's `overloaded` for a transfer that may have executed | Refuted by reading: a call whose transfer has been sent gets there only through `continue_call`, which turns that error into `unavailable`. `RefusedRetryTest.FullQueueLeavesTheOutcomeUnknown` tests that conversion |
+| A Python resubmission of 10,000 transfers, or of 400 old UUIDs, times out completely | Both finish with a `timeout` of 5 s while replicas hold the entries. With slow archives it was reproduced, and fixed with [bug-python-slow-lookups](bug-python-slow-lookups.md) |
 | A command with only `genesis.toml` fails while the founding replicas are down; the C++ client selects a backfilling origin | Reproduced, the second only in a unit test, and open: `tests/known_issues/test_client_limits.py` |
 | A lookup is queued under the member that it names; all parties share the limit on waiting reads | Reproduced, and fixed with [bug-one-party-displaces-reads](bug-one-party-displaces-reads.md) |
 | The client port accepts TLS 1.2 | Fixed with [bug-client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) |
