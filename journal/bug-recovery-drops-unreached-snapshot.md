@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model) of the operator's tools, as a lead.
 
-**How it showed.** The only archive ended before the surviving log began. `prepare` stopped, and with `--allow-damage` it kept 459 of 1,506 entries, although the disk had an intact certified snapshot and every entry after it. Without an archive it could not recover at all.
+**How it showed.** The only archive ended before the surviving log began. `prepare` stopped, and with `--allow-damage` it kept 459 of 1,506 entries, although the disk had an intact certified snapshot and every entry after it. Without an archive it could not recover at all. An archive with a gap, inside a data directory, had the same effect: 85 of 835 entries.
 
 **Cause.** It passed a gap within the archives, but needed an archived frontier after the gap. Without one the snapshot counted as unusable, and the replay began at genesis.
 

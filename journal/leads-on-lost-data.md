@@ -21,7 +21,7 @@ Independent testers (models) of the history, storage, known issues, operator's t
 | `prepare` copies a damaged certificate; `--archive` hides a rollback | [damage-read-as-end](bug-damage-read-as-end.md), [audit-of-archives](bug-audit-of-archives.md) |
 | A restore over existing files | [restore-over-existing-files](bug-restore-over-existing-files.md) |
 | A deposed leader's tail of the size of the damaged records passes as their copy | [stale-tail-replaces-damage](bug-stale-tail-replaces-damage.md) |
-| `--allow-damage` drops a snapshot if the archive ends before the log starts | [recovery-drops-unreached-snapshot](bug-recovery-drops-unreached-snapshot.md) |
+| `--allow-damage` drops a snapshot if the archive ends before the log starts, or has a gap and is inside a data directory | [recovery-drops-unreached-snapshot](bug-recovery-drops-unreached-snapshot.md) |
 | A backup whose gap only an archive fills is `VALID` | [backup-with-gap-valid](bug-backup-with-gap-valid.md) |
 | An S3 server without `Last-Modified` gets no refill after the upgrade | [undated-bucket-not-filled](bug-undated-bucket-not-filled.md) |
 | A local disk error counts as a lost archive object | [local-error-ends-backfill](bug-local-error-ends-backfill.md) |
@@ -56,6 +56,5 @@ Independent testers (models) of the history, storage, known issues, operator's t
 | Lead | Why |
 |---|---|
 | Overwritten bytes of exactly the size of another disk's certificates pass a recovery without consent | [No rule tells](bug-stale-tail-replaces-damage.md) those from a destroyed frame |
-| With an archive inside a data directory, `--allow-damage` kept fewer entries, in 4 of 60 trials | Not examined. `prepare` stopped first, and a separate `--source` avoids it |
 
 The leads on traces are in [leads-on-verdicts](leads-on-verdicts.md), and those on outages in [leads-on-outages](leads-on-outages.md).
