@@ -1,7 +1,5 @@
 #include "service/expiry.h"
 
-#include "service/receipt_lookup.h"
-
 namespace lemark {
 
 std::optional<ExpiryGuard::Sample> ExpiryGuard::create_sample() const {
@@ -36,7 +34,6 @@ std::optional<Error> ExpiryGuard::find_early_expiry_error(Timestamp created_at) 
         "created_at precedes the duplicate window, but is ahead of the replica's clock, apart from its "
         "forward steps; check the clocks and retry. A restart of the replica confirms a step");
   }
-  if (created_at >= ledger_.get_committed_retention_horizon()) return create_reset_error();
   // A reset lowers only a ledger time that is ahead. The initial format version has neither resets nor
   // probes.
   if (ledger_.get_committed_time() <= time + max_clock_skew.count() ||

@@ -28,6 +28,7 @@ class ExpiryGuard {
   // Call it in every tick.
   void sample_leader_log();
   // Returns the error that a transfer gets instead of `expired`, if a reset could still let it execute.
+  // The caller has seen that no committed reset has lowered the horizon.
   std::optional<Error> find_early_expiry_error(Timestamp created_at) const;
 
  private:
