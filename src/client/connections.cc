@@ -36,20 +36,6 @@ http2::TlsContext get_tls_context(const SigningKey& key) {
   return context;
 }
 
-void schedule_idle_check(TimePoint time, const std::shared_ptr<http2::Stream>& stream,
-                         const http2::ClientConnection& connection) {
-  if (!stream->is_open()) return;
-  // `connection` exists for as long as `stream` is open.
-  stream->get_loop().schedule_task(time, [weak_stream = std::weak_ptr(stream), &connection] {
-    const auto call = weak_stream.lock();
-    if (!call || !call->is_open()) return;
-    const TimePoint now = Clock::now();
-    if (connection.get_download_progress().is_active(now))
-      return schedule_idle_check(now + http2::upload_report_interval, call, connection);
-    call->cancel_stream({http2::StatusCode::deadline_exceeded, "Deadline Exceeded"});
-  });
-}
-
 }  // namespace
 
 Connections::Connections(ClientContext& context, std::string name, const SigningKey& key,
@@ -122,7 +108,33 @@ void Connections::start_encoded_call(ReplicaId replica, std::string_view method,
   std::get<0>(connection)->start_call(create_headers(method, deadline), stream);
   stream->send_message(to_byte_view(request));
   stream->finish_output();
-  if (idle_deadline < deadline) schedule_idle_check(idle_deadline, stream, *std::get<0>(connection));
+  if (idle_deadline < deadline) schedule_idle_check(idle_deadline, replica, stream, *std::get<0>(connection));
+}
+
+bool Connections::should_await_download(ReplicaId replica, const http2::ClientConnection& connection,
+                                        TimePoint now) {
+  if (!connection.get_download_progress().is_active(now)) return false;
+  slow_download_times_[replica] = now;
+  const auto is_other_slow = [&](const auto& entry) {
+    return entry.first != replica && now - entry.second < options_.timeout;
+  };
+  return std::ranges::any_of(slow_download_times_, is_other_slow) ||
+         std::popcount(context_.get_tracker().get_voters()) == 1;
+}
+
+void Connections::schedule_idle_check(TimePoint time, ReplicaId replica,
+                                      const std::shared_ptr<http2::Stream>& stream,
+                                      const http2::ClientConnection& connection) {
+  if (!stream->is_open()) return;
+  // This object and `connection` exist for as long as `stream` is open.
+  stream->get_loop().schedule_task(time, [this, replica, weak_stream = std::weak_ptr(stream), &connection] {
+    const auto call = weak_stream.lock();
+    if (!call || !call->is_open()) return;
+    const TimePoint now = Clock::now();
+    if (should_await_download(replica, connection, now))
+      return schedule_idle_check(now + http2::upload_report_interval, replica, call, connection);
+    call->cancel_stream({http2::StatusCode::deadline_exceeded, "Deadline Exceeded"});
+  });
 }
 
 void Connections::request_replica_status(ReplicaId replica, TimePoint deadline,

@@ -38,6 +38,9 @@ class Connections {
   // Selects among the nearest replicas.
   uint64_t get_spread_index() const { return spread_index_; }
 
+  // Returns whether a response is arriving slowly from `replica`, and no other replica would be faster. The
+  // first slow one is left, since its own link may be the cause.
+  bool should_await_download(ReplicaId replica, const http2::ClientConnection& connection, TimePoint now);
   // Opens a connection if there is none. Throws Error(invalid_argument) unless the configuration has
   // `replica`.
   const std::shared_ptr<http2::ClientConnection>& get_connection(ReplicaId replica);
@@ -48,7 +51,7 @@ class Connections {
   http2::CallHeaders create_headers(std::string_view method, std::optional<TimePoint> deadline = {}) const;
   // Makes one call, and passes its encoded response or its error to `callback`. With `is_method_optional`, a
   // replica of a release that lacks the method gives an empty response. From `idle_deadline` until
-  // `deadline`, the call continues only while a response is arriving on its connection.
+  // `deadline`, the call continues only while should_await_download holds.
   void start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
                           TimePoint deadline, Callback<ByteView> callback, bool is_method_optional = false,
                           TimePoint idle_deadline = TimePoint::max());
@@ -85,6 +88,8 @@ class Connections {
     uint64_t max_configuration_number = 0;
   };
 
+  void schedule_idle_check(TimePoint time, ReplicaId replica, const std::shared_ptr<http2::Stream>& stream,
+                           const http2::ClientConnection& connection);
   void poll_replicas();
   void advance_refusal_check(ReplicaId replica, const Result<ReplicaStatus>& result);
 
@@ -97,6 +102,7 @@ class Connections {
   http2::TlsContext tls_context_;
   std::map<ReplicaId, Endpoint> endpoints_;
   std::array<TimePoint, max_replica_count> next_refresh_times_;
+  std::map<ReplicaId, TimePoint> slow_download_times_;  // The latest of each replica.
   RefusalCheck refusal_check_;
   bool is_polling_ = false;
   bool was_poll_denied_ = false;

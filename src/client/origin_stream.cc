@@ -49,7 +49,7 @@ bool OriginStream::is_uploading(TimePoint now) const {
 }
 
 bool OriginStream::is_downloading(TimePoint now) const {
-  return is_ready_ && unanswered_count_ > 0 && stream_->is_downloading(now) &&
+  return is_ready_ && unanswered_count_ > 0 && stream_->should_await_download(now) &&
          now - wait_start_time_ < connections_.get_download_allowance(expected_response_bytes_);
 }
 

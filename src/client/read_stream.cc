@@ -42,7 +42,7 @@ bool ReadStream::expire_attempts(TimePoint now, bool is_failing) {
   next_scan_time_ = now + scan_interval_per_query * std::ssize(open_queries_);
   std::vector<decltype(OpenQuery::handle_answer)> handlers;
   bool has_attempt = false;
-  const bool has_download = is_downloading(now);
+  const bool has_download = should_await_download(now);
   for (auto entry = open_queries_.lower_bound(first_attempt_id_); entry != open_queries_.end(); ++entry) {
     auto& [id, query] = *entry;
     const bool is_silent =

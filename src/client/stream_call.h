@@ -16,9 +16,8 @@ class StreamCall : public http2::Stream {
   http2::UploadProgress get_upload_progress() const {
     return connection_ ? connection_->get_upload_progress() : http2::UploadProgress();
   }
-  // Whether a response is arriving slowly on the call's connection.
-  bool is_downloading(TimePoint now) const {
-    return connection_ && connection_->get_download_progress().is_active(now);
+  bool should_await_download(TimePoint now) const {
+    return connection_ && connections_.should_await_download(replica_, *connection_, now);
   }
   // Closes the connection, unless another call uses it.
   void release_connection() {

@@ -1,12 +1,13 @@
 """A client does not take a response that is still arriving on a slow link for a replica's silence."""
 
+import time
 import uuid
 from contextlib import ExitStack
 
 import pytest
 
 from lemark import Transfer
-from support.client_proxy import limit_member_link
+from support.client_proxy import limit_member_link, start_client_proxies
 from support.gateway import Gateway
 from support.payments import CSV_HEADER, get_current_time
 
@@ -28,6 +29,21 @@ def test_backlog_is_read_at_3_mbit_per_second(cluster, tmp_path):
         result = cluster.run_command("watch", "--member", "bank02", "--no-follow", "--json", check=False)
         assert result.returncode == 0, result.stderr
         assert len(set(result.stdout.splitlines())) == result.stdout.count("\n") == len(references)
+
+
+def test_backlog_does_not_wait_for_the_only_slow_replica(cluster, tmp_path):
+    """A page from r0 takes 25 s, and `--timeout` would allow it."""
+    path = tmp_path / "payments.csv"
+    path.write_text(format_payments(f"INV-{index}" for index in range(16_000)))
+    cluster.run_command("submit", path, "--member", "bank01")
+    with ExitStack() as stack:
+        proxy = start_client_proxies(stack, cluster)["r0"]
+        cluster.wait_until_healthy()
+        proxy.bytes_per_second, proxy.is_duplex = BYTES_PER_MEGABIT / 10, True
+        start_time = time.monotonic()
+        for _ in range(4):
+            cluster.run_command("watch", "--member", "bank02", "--no-follow", "--timeout", 60)
+        assert time.monotonic() - start_time < 24
 
 
 @pytest.mark.parametrize("has_uuids", [False, True], ids=["replays", "lookups"])
