@@ -10,9 +10,12 @@
 
 The C++ client observes a download as a replica observes an upload: a message stays incomplete for over 20 ms. A silent or dead replica sends no such bytes, so failover is unchanged, except for up to 1 s after a slow download.
 
-**Results.** The tester's cases take 17 s for the backlog, whose bytes need 16 s, 2.6 s for the replays, and 15 s for Python's lookups.
+**An attempt that failed.** Awaiting every download. One replica behind a slow link then made a backlog take 8 to 16 s instead of 0.7 s. So the C++ client leaves the first replica whose download is slow,
+and awaits a download only if another replica's was slow within the last `timeout`. That wastes one answer on a slow link.
 
-**Cost.** A replica that sends slowly on purpose, or whose own link is slow, holds a request for longer: for the time that the expected answer takes at 128 kbit/s, and at most about half of `timeout`. That is 128 ms for a single
-balance or status, and 15 s for a page. A backlog reaches seven concurrent pages only after three pages. An outage during a backlog is reported after two timeouts instead of one. Each group of Python's lookups starts a thread.
+**Results.** The tester's cases take about 18 s for the backlog, whose bytes need 16 s, 2.5 to 5 s for the replays, and 15 s for Python's lookups.
+
+**Cost.** A replica that sends slowly on purpose, or whose own link is slow, holds Python's lookups for longer, and a C++ request if a second replica is slow too: for the time that the expected answer takes at 128 kbit/s,
+and at most about half of `timeout`. A backlog reaches seven concurrent pages only after three pages. An outage during a backlog is reported after two timeouts instead of one. Each group of Python's lookups starts a thread.
 
 **Tests.** `tests/integration/test_slow_downloads.py`.
