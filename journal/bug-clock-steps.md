@@ -33,6 +33,11 @@ If at most one voter has not stepped, or the leader has started during the step,
 
 tests/known_issues/test_confirmed_clock_steps.py shows it.
 
+A majority that restarts with slow clocks does not know how long the ledger was idle, so ledger time lags by that long. The same file shows it. In an attempt, a replica whose clock had been behind committed time since its start
+selected and accepted times up to half a day later, if a transfer had them. The test then passed, but one member's five postdated transfers moved ledger time 55 hours ahead, which only governors can undo. So the attempt was removed.
+A lower limit would cover only shorter idle periods, and would still break the bound of 5 s on a bad leader: such a follower receives the same frames from it as from a correct leader after an idle period.
+Storing the elapsed time, or letting followers exchange their clocks, needs a new format or message, and was not tried.
+
 If ledger time follows a step, and the stepped replicas lose their majority before that frame commits, the others hold the frame back, and no leader can drop it. Letting them accept it would let one bad leader and one
 bad member move ledger time. So the leader avoids the frame instead: while the next clock after a majority's agrees with the elapsed time, it follows no time after that of the median active member. One stepped
 member among several and one crash then stop nothing (`test_payments_continue_after_a_confirmed_clock_step_and_a_failure`). Two crashes, or most active members stepped, still do (`test_crash_during_clock_step.py`).

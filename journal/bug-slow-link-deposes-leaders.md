@@ -15,6 +15,7 @@ Four more places had the same mistake:
 
 Two designs were dropped. A limit per frame lets a leader commit one frame just inside each limit for ever, so the limit is on the sum of its delays.
 Counting all time with slow messages would depose a correct leader whose uplink is saturated, so only time without a commit counts.
+A later attempt refunded 8 s of that sum for each committed megabyte. `test_repeated_large_batches.py` then passed, but `leader_that_trickles_one_frame_after_another_is_replaced` exceeded its limit, since a bad leader sends the same bytes. It was removed.
 
 **Cost.** A leader that trickles over 9 KB/s on purpose stops payments for up to about 40 s before it is replaced, instead of 3 s. One that falsely claims a slow link delays the complaint about
 an origin's batches of over 32 KiB from 4.8 to 38 s. The timeouts for a dead or mute leader, and for smaller batches, are unchanged. A frame that needs over 38 s to reach a majority still ends its leader's term.

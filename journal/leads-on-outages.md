@@ -24,3 +24,13 @@ Independent testers (models) of the protocol, of storage, of stress and of the e
 | Two histories that each removed another governor leave a lower threshold in a recovery's proposal | True by reading. The alternative revives a removed key, and the governors see the change before they sign |
 | An idle ledger or a leader's pause during a backward clock step adds lag | By reading, fixed with [clock-steps](bug-clock-steps.md): the elapsed time counts pauses and is rebased only upward. A restart with slow clocks is a known issue |
 | After a followed forward step, one member's fast clock keeps ledger time ahead | True by reading, and not run. Ledger time then keeps the lead that it has, which is that of a confirmed step or at most 5 s. It can delay payments, and changes no answer |
+| A follower times a proposal after its client has given up | Reproduced and fixed: [waiting-demotion](bug-waiting-demotion.md) |
+| A read waits up to half an election timeout for a further voter, which can exceed `read_timeout_ms` | True by reading, and unchanged. It takes an election timeout of over twice the read timeout, 4 s by default, and a shorter wait would let one false reply make a read stale sooner |
+| A proposal of 8 MiB exceeds a frame | Refuted by reading. A configuration has at most 4,096 records and 4,096 debit caps, and a repeated or unknown signer is refused before the append |
+| Snapshot builds that differ by over 4.8 s depose a correct leader that drops a stale batch | Not reproduced, and unchanged |
+| Three connected voters that cannot reach the leader serve no client | True, and unchanged. The leader keeps its majority, the three are unhealthy, and clients change their origin |
+| After a reboot of all three voters, one blocked link stalls them if the log of the third is the shortest | Not reproduced. By reading, an election then needs all three votes, which only the third could collect. `confirm-state` or the link's repair ends it |
+| History queries time out while the processors are saturated | Seen by a tester, and unchanged. Those threads yield to the write path, and the error is retryable |
+| A correct origin is throttled for its members' stale batches | Not seen. By reading, an origin limits its members' waste to a quarter of the leader's allowance, except for batches that a snapshot has made stale |
+| A backfilling leader delays old retries | True, and unchanged. Only its own clients wait, as [history.md](../docs/history.md) says |
+| 24,727 transfers had no answer after 60 s of overlapping faults at 50,000/s | Open. A tester got every receipt for `batched` at that rate. Its run of `bank` missed 45,571, with a saturated load generator, and none has run without that limit |
