@@ -76,6 +76,10 @@ std::optional<Binding> parse_alias_entry(const SignedTransfer& entry,
   return is_expired && stored_binding ? stored_binding : binding;
 }
 
+bool is_alias_of_expired_resend(const SignedTransfer& entry) {
+  return ByteReader(ByteView(entry.payload).subspan(payload_header.size())).read_value<bool>();
+}
+
 std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& resend,
                                                   const InstructionAnswer& answer) {
   const bool is_settled = answer.receipt && answer.receipt->get_transfer().result.outcome == Outcome::settled;

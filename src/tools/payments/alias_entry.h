@@ -18,6 +18,9 @@ bool may_be_alias_entry(const Receipt& receipt);
 std::optional<Binding> parse_alias_entry(const SignedTransfer& entry,
                                          const std::optional<Binding>& stored_binding = std::nullopt);
 
+// True if the resend of `entry`, which must be an alias entry, has got DT01.
+bool is_alias_of_expired_resend(const SignedTransfer& entry);
+
 // Returns nothing unless `answer` is a receipt, AM05 or an expiry. `resend` must be an ISO 20022
 // transaction.
 std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& resend,

@@ -81,7 +81,11 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
   void handle_own_entry(const SignedTransfer& entry) {
     const std::optional<Binding> binding = parse_alias_entry(entry, binding_);
     if (!binding) return callback_(own_answer_);
+    if (own_answer_.status == TransferStatus::expired && is_alias_of_expired_resend(entry))
+      return read_attempt_status(*binding);
     own_answer_ = {.commit_index = own_answer_.commit_index};
+    earlier_use_keys_ =
+        list_earlier_use_keys(client_.get_name(), *binding, entry.receipt.get_transfer().fields.created_at);
     read_payment_status(*binding);
   }
 
@@ -89,6 +93,33 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
     const StatusQuery query = create_bound_query(binding, query_);
     binding_ = std::move(binding);
     client_.get_status_async(query, bind_step(&BoundStatusRead::handle_payment_status), replica_);
+  }
+
+  // The attempt at the query's time stays expired, unless it is the one that has executed.
+  void read_attempt_status(Binding binding) {
+    ReferenceKey key = std::get<ReferenceKey>(query_.key);
+    key.reference = binding.ledger_reference;
+    binding_ = std::move(binding);
+    read_use(std::move(key));
+  }
+
+  void read_earlier_use() {
+    if (earlier_use_keys_.empty()) return callback_(own_answer_);
+    ReferenceKey key = std::move(earlier_use_keys_.back());
+    earlier_use_keys_.pop_back();
+    read_use(std::move(key));
+  }
+
+  void read_use(ReferenceKey key) {
+    StatusQuery query = create_bound_query(binding_.value(), query_);
+    query.key = std::move(key);
+    client_.get_status_async(query, bind_step(&BoundStatusRead::handle_use), replica_);
+  }
+
+  void handle_use(const TransferAnswer& answer) {
+    if (!answer.receipt || answer.receipt->get_transfer().result.outcome == Outcome::duplicate)
+      return read_earlier_use();
+    handle_payment_status(answer);
   }
 
   void handle_payment_status(const TransferAnswer& answer) {
@@ -100,7 +131,7 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
   }
 
   void handle_payment_entry(const SignedTransfer& entry) {
-    callback_(is_entry_of_resend(binding_.value(), entry) ? payment_answer_ : own_answer_);
+    is_entry_of_resend(binding_.value(), entry) ? callback_(payment_answer_) : read_earlier_use();
   }
 
   Client& client_;
@@ -110,9 +141,18 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
   const Callback<TransferAnswer> callback_;
   TransferAnswer own_answer_;
   TransferAnswer payment_answer_;
+  std::vector<ReferenceKey> earlier_use_keys_;
 };
 
 }  // namespace
+
+std::vector<ReferenceKey> list_earlier_use_keys(const std::string& member, const Binding& binding,
+                                                Timestamp created_at) {
+  if (is_uuid(normalize_reference(binding.ledger_reference))) return {};
+  ReferenceKey day_key{member, binding.ledger_reference};
+  day_key.created_day = created_at / Duration(std::chrono::days(1)).count();
+  return {day_key, ReferenceKey{member, binding.ledger_reference, created_at}};
+}
 
 void read_bound_status(Client& client, const StatusQuery& query, const std::optional<Binding>& stored_binding,
                        ReplicaId replica, Callback<TransferAnswer> callback) {

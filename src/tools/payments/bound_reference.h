@@ -22,6 +22,11 @@ inline bool apply_binding(const Binding& binding, TransferRequest& transfer) {
   return is_uuid(transfer.reference);
 }
 
+// A reference that is no UUID can be used again after the duplicate window. Returns the keys that can find
+// the original of a resend with `created_at` behind such a use, of which the last is to be tried first.
+std::vector<ReferenceKey> list_earlier_use_keys(const std::string& member, const Binding& binding,
+                                                Timestamp created_at);
+
 // Reads the status of `query`, which must have a ReferenceKey. If that is the reference of a resend, by its
 // alias entry or else by `stored_binding`, the answer is the status of its payment, with the receipt. A
 // resend that has been refused is `unknown`. Another member's reference has the status of its own entry.

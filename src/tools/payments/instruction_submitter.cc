@@ -7,6 +7,7 @@
 #include "client/send_order.h"
 #include "common/text.h"
 #include "tools/payments/alias_entry.h"
+#include "tools/payments/bound_reference.h"
 #include "tools/payments/payload_read_queue.h"
 #include "tools/payments/payment_payload.h"
 #include "tools/payments/recovery_guard.h"
@@ -76,7 +77,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     SendOrder::Slot slot = nullptr;
     // Of the sends that have come back unexecuted. An earlier attempt of each can still have executed.
     std::vector<std::shared_ptr<BatchAttempts>> attempts;
-    bool has_alias_step = false;  // `callback` submits an alias entry first.
+    bool has_alias_step = false;   // `callback` submits an alias entry first.
+    size_t earlier_use_count = 0;  // Of the keys of list_earlier_use_keys that have been looked up.
   };
   using SharedCall = std::shared_ptr<Call>;
 
@@ -220,7 +222,7 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     const TransferFields original = answer.receipt->get_transfer().fields;
     if (has_same_content(instruction.transfer, original)) return answer_with_original(*call);
     if (!requires_payload_comparison(instruction, original) && original.operation != Operation::open_account)
-      return refuse_possible_resend(*call);
+      return look_up_earlier_use(call);
     payloads_->read_payload(answer.receipt->get_index(), bind_step(call, &Pipeline::compare_identities));
   }
 
@@ -232,7 +234,23 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
       return follow_binding(call);
     }
     if (is_original_of_resend(*call->instruction, original)) return answer_with_original(*call);
-    refuse_possible_resend(*call);
+    look_up_earlier_use(call);
+  }
+
+  // A use of the ledger reference is another payment. An earlier use can still be the original.
+  void look_up_earlier_use(const SharedCall& call) {
+    const PaymentInstruction& instruction = *call->instruction;
+    const std::vector<ReferenceKey> keys =
+        list_earlier_use_keys(client_.get_name(), instruction.binding, instruction.transfer.created_at);
+    if (has_own_reference(instruction) || call->earlier_use_count >= keys.size())
+      return refuse_possible_resend(*call);
+    client_.get_status_async({.key = keys[keys.size() - ++call->earlier_use_count], .include_receipt = true},
+                             bind_step(call, &Pipeline::handle_earlier_use));
+  }
+
+  void handle_earlier_use(const SharedCall& call, const TransferAnswer& answer) {
+    if (!answer.receipt || is_rejected_as_duplicate(answer)) return look_up_earlier_use(call);
+    handle_ledger_status(call, answer);
   }
 
   // The original can be in flight. Both are sent under one reference, so the ledger executes at most one.

@@ -1,0 +1,41 @@
+"""The status of a resend does not leave `expired` or `committed`."""
+
+from datetime import timedelta
+
+from support.governance import apply_change, run_transfer
+from support.messages import MessageSender, create_other_host, format_message, generate_uetr
+from support.payments import get_current_time, wait_for_window_to_pass
+
+
+def read_status(cluster, uetr, created_at=None):
+    options = ("--created-at", created_at.isoformat()) if created_at else ()
+    return cluster.run_json("status", "--member", "bank01", "--reference", uetr, *options)["status"]
+
+
+def send_payment(sender, uetr, created_at):
+    text = format_message("M", [sender.format_transaction(uetr, "RENT")], created_at=created_at)
+    return sender.send_text(text)[0]
+
+
+def test_expired_attempt_of_a_resend_stays_expired(cluster, tmp_path):
+    sender, uetr, time = MessageSender(cluster, tmp_path), generate_uetr(), get_current_time()
+    expired_time, hosts = time - timedelta(days=30), (cluster, create_other_host(cluster))
+    send_payment(sender, generate_uetr(), expired_time)
+    for created_at, expected_code in ((expired_time, "DT01"), (time, "ACSC")):
+        assert send_payment(sender, uetr, created_at).code == expected_code
+        assert [read_status(host, uetr, expired_time) for host in hosts] == ["expired"] * 2
+    assert {read_status(host, uetr, created_at) for host in hosts for created_at in (time, None)} == {
+        "committed"
+    }
+
+
+def test_resend_keeps_its_answer_after_the_transaction_id_of_its_original_is_reused(cluster, tmp_path):
+    sender, uetr, time = MessageSender(cluster, tmp_path), generate_uetr(), get_current_time()
+    replay = send_payment(sender, "", time)._replace(is_replay=True)
+    assert replay.code == "ACSC" and send_payment(sender, uetr, time) == replay
+    apply_change(cluster, "--duplicate-window", 10)
+    wait_for_window_to_pass(cluster)
+    options = ("--reference", "RENT", "--created-at", get_current_time().isoformat())
+    run_transfer(cluster, "bank01", "bank02", *options, check=True)
+    assert [read_status(cluster, uetr, created_at) for created_at in (time, None)] == ["committed"] * 2
+    assert send_payment(sender, uetr, time) == replay
