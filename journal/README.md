@@ -204,6 +204,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [csv-comma-before-reference](bug-csv-comma-before-reference.md) | An unquoted comma in an amount paid a wrong amount |
 | [csv-error-value-as-reference](bug-csv-error-value-as-reference.md) | A spreadsheet's error value settled as a reference |
 | [database-failure-after-opening](bug-database-failure-after-opening.md) | A database that failed after opening stopped payment files |
+| [final-status-of-resend-changes](bug-final-status-of-resend-changes.md) | The final status of a resend changed |
 | [flagged-messages-block-gateway](bug-flagged-messages-block-gateway.md) | Flagged messages stopped a gateway's payment files for minutes |
 | [flagged-resend-after-incomplete-search](bug-flagged-resend-after-incomplete-search.md) | On a busy account, a flagged resend paid twice |
 | [forged-alias-entry](bug-forged-alias-entry.md) | A payer made another party's lookup report an unpaid reference as settled |
