@@ -19,6 +19,7 @@ A later attempt refunded 8 s of that sum for each committed megabyte. `test_repe
 
 **Cost.** A leader that trickles over 9 KB/s on purpose stops payments for up to about 40 s before it is replaced, instead of 3 s. One that falsely claims a slow link delays the complaint about
 an origin's batches of over 32 KiB from 4.8 to 38 s. The timeouts for a dead or mute leader, and for smaller batches, are unchanged. A frame that needs over 38 s to reach a majority still ends its leader's term.
+On slow links, an abandoned batch that has reached the leader can execute for 38 s instead of 20.
 Before format version 3 is active, only the follower's stall timeout counts bytes. The transport stores one atomic value per read.
 
 **Remains.** The tester's script passed four of four runs, with gaps of up to 8 s after the batch. In one, the batch missed its client's 30 s, and the term rose by 5. In two others, single followers

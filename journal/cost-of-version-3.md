@@ -42,3 +42,17 @@ So the earlier 4% did not repeat, and no cost is measurable.
 | | CPU seconds of the replicas | 232 (235) | 234 (234) |
 
 So payments with UUIDs cost the replicas 31% more processor time, and take 2.4 ms longer on one host. The last load has no UUIDs, and the cause of its higher latency was not isolated. The bench does not confirm its reads, so their second replica is not timed.
+
+33d4c66 adds the checks before an answer of `expired`. It ran in the same way, on a noisier host, and missed no transfer. The first load's figures were cut from the output.
+
+| Load | Figure | 1.1.0 | 33d4c66 |
+|---|---|---|---|
+| `--rate 25000 --uuid-references` | Median, ms | 11.6 (12.4) | 15.9 (16.3) |
+| | p99, ms | 34.0 (40.2) | 46.1 (48.4) |
+| | CPU seconds of the replicas | 166 (171) | 201 (204) |
+| | Cores of the clients | 2.0 (2.1) | 3.3 (3.4) |
+| `--rate 150000` | Median, ms | 31.0 (32.3) | 37.1 (52.5) |
+| | p99, ms | 81.9 (109) | 148 (1,028) |
+| | CPU seconds of the replicas | 224 (227) | 230 (233) |
+
+One run at 150,000/s had a p99 of a second, and its cause was not isolated.
