@@ -165,7 +165,7 @@ class FrameReceiver : public Component {
   // Until then, partial input from a relay counts, because another source has been slow too.
   Duration slow_relay_deadline_{};
   // How long this source and commit index have lasted with uncommitted entries, while subscribed.
-  std::pair<ReplicaId, LogIndex> commit_wait_position_;
+  std::pair<ReplicaId, LogIndex> commit_wait_position_{no_replica, 0};
   Duration commit_wait_time_{};
   Duration commit_check_time_{};
   std::optional<std::pair<Term, EntryId>> stalled_position_;  // With the highest certificate at that time.

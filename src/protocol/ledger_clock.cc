@@ -45,7 +45,8 @@ void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, D
   // been level with committed time, a later lead of that time comes from a step of other clocks.
   const Timestamp unstepped_time = unstepped_clock_.extrapolate_to(now);
   if (committed_time_ == 0 || committed_time < committed_time_) {
-    unstepped_clock_ = {wall_time, now};
+    const bool has_started_slow = committed_time_ == 0 && committed_time > wall_time + max_clock_skew.count();
+    unstepped_clock_ = {has_started_slow ? committed_time : wall_time, now};
     is_clock_slow_ = true;
   } else if (wall_time <= unstepped_time + max_clock_skew.count()) {
     unstepped_clock_ = {std::max({unstepped_time, wall_time, is_clock_slow_ ? committed_time : 0}), now};

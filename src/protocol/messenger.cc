@@ -69,10 +69,12 @@ void Messenger::receive_message(ReplicaId sender, const SharedBytes& encoded, co
 void Messenger::reject_message(const Cause& cause, std::string_view message_name, const Error& error) {
   // No message can cause this code, so the sender is not at fault.
   if (error.get_code() == ErrorCode::io_failure) throw LocalFailure(error);
-  if (cause.sender != no_replica) peer_throttle_.charge_rejection(cause.sender);
   // The message names a configuration that this replica lacks, which is no fault of the sender.
-  if (error.get_code() == ErrorCode::not_found && cause.sender != no_replica)
+  if (error.get_code() == ErrorCode::not_found && cause.sender != no_replica) {
+    peer_throttle_.charge_unknown_configuration(cause.sender, configurations_.get_latest()->number);
     return request_configurations(cause.sender);
+  }
+  if (cause.sender != no_replica) peer_throttle_.charge_rejection(cause.sender);
   consensus_.reject_message(cause);
   const std::string_view reason = error.get_code() == ErrorCode::bad_signature       ? "bad_signature"
                                   : error.get_code() == ErrorCode::permission_denied ? "wrong_sender"

@@ -38,6 +38,15 @@ void PeerThrottle::charge_message(ReplicaId peer, const PeerMessage& message, si
 
 void PeerThrottle::charge_rejection(ReplicaId peer) { charge_cost(peer, expensive_message_cost); }
 
+// After a pause, all of a correct peer's waiting messages may name the configuration. The peer has one
+// election timeout to supply it, and gets no further one while `latest_number` is unchanged.
+void PeerThrottle::charge_unknown_configuration(ReplicaId peer, uint64_t latest_number) {
+  Peer& state = peers_.at(peer);
+  if (std::exchange(state.missing_number, latest_number + 1) != latest_number + 1)
+    state.configuration_deadline = runtime_.get_time() + runtime_.options.election_timeout;
+  if (runtime_.get_time() >= state.configuration_deadline) charge_rejection(peer);
+}
+
 void PeerThrottle::charge_cost(ReplicaId peer, Duration cost) {
   Peer& state = peers_.at(peer);
   const Duration now = runtime_.get_time();

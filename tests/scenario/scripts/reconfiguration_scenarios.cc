@@ -366,4 +366,25 @@ LEMARK_SCENARIO(barrier_is_repeated_when_change_is_rolled_back, 1) {
   LEMARK_REQUIRE(script.get_counter("barrier_repeated_for_new_quorum") > 0);
 }
 
+// The heartbeats arrive together, as they do after a pause of r2.
+LEMARK_SCENARIO(sender_of_unknown_configuration_is_throttled_only_if_it_withholds_it, 3) {
+  script.start_cluster(3);
+  script.get_network().isolate_group(make_set({2}));
+  commit_change(script, old_voters, new_voters);
+  script.commit_transfer(make_set({0, 1}));
+  script.run_for(200ms);
+  script.heal_network();
+  script.drop_messages<ConfigurationReply>(all_replicas, make_set({2}));
+  script.hold_messages<Heartbeat>(make_set({0}), make_set({2}));
+  const Packet heartbeat = script.wait_for_held_packets().back();
+  const auto deliver_heartbeats = [&] {
+    for (int count = 0; count < 500; ++count) script.get_network().inject_packet(heartbeat);
+    script.run_for(1s);
+  };
+  deliver_heartbeats();
+  LEMARK_REQUIRE(script.get_counter("peer_throttled") == 0);
+  deliver_heartbeats();
+  LEMARK_REQUIRE(script.get_counter("peer_throttled") == 1);
+}
+
 }  // namespace lemark::simulation
