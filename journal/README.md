@@ -318,6 +318,9 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [replacement-takes-assigned-port](bug-replacement-takes-assigned-port.md) | `cluster replace` chose the port of a stopped process |
 | [reported-margin](bug-reported-margin.md) | Health, an alert and the status page misstated the margin |
 | [revoked-key-reads](bug-revoked-key-reads.md) | A revoked key read later state |
+| [starting-follower-complains](bug-starting-follower-complains.md) | A starting follower complained about its leader at once |
+| [resumed-replica-throttles-leader](bug-resumed-replica-throttles-leader.md) | A replica that resumed after a pause ignored its correct leader |
+| [corrected-clock-never-expires](bug-corrected-clock-never-expires.md) | A replica whose slow clock was corrected at its start never answered `expired` |
 | [slow-link-deposes-leaders](bug-slow-link-deposes-leaders.md) | One large batch on slow links deposed one leader after another |
 | [slow-origin-deposes-leader](bug-slow-origin-deposes-leader.md) | A follower that sent slowly to all peers deposed correct leaders |
 | [slow-origin-shares-blocks](bug-slow-origin-shares-blocks.md) | An origin with a slow uplink sent every block to all peers |

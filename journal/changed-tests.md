@@ -167,9 +167,21 @@ A reader (a model) who wrote none of them read the tests that 6f48e4d and bccb04
 | The two tests of `test_validator_history.py` | As strict as their expected failures: 15 s, and 60 s of observation |
 | `StepThatIndexesSegmentsAlsoUploadsTheBacklog` | As strict for the behaviour that remains: it requires a refill, and that one step uploads a backlog of at least two segments. Outside a refill it asserts nothing, which is that commit's intent |
 
-That reader also restored the two forms that had remained weaker. They have had no second reader.
+That reader also restored the two forms that had remained weaker.
 
 | Test | Strict form |
 |---|---|
 | The execution model | `ReferenceModel` is that of 449eaa9 again. The audit and the simulator tell the model which entries were checked, and it requires their retention from the ledger time, and that of others from `created_at` alone. Two execution mutants break one rule each, and both the audit and the simulator find them |
 | `lagging_replica_adopts_only_a_certified_catalog` | Four odd seeds deliver the catalog after the snapshot, and four even ones before it, with the same assertions |
+
+## From bccb04b to 33d4c66
+
+An independent tester (a model) of the core read every existing test that changed.
+
+| Test | Verdict |
+|---|---|
+| `flood_uncommitted_frames`, `test_an_attack_on_frames_is_attempted_although_blocks_are_shared`, the execution model and its mutants, `lagging_replica_adopts_only_a_certified_catalog` | Stricter |
+| `test_waiting_demotion.py`, `test_overtaking_resends.py` | Stricter: expected failures became tests, with the same bodies |
+| `test_prepare_stops_at_damaged_receipted_entries`, `test_disk_faults.py`, `test_small_member_under_overload.py` | As strict: their setup moved |
+| The simulator's model, checker, audit and seeds, and the mocks of the clients' tests | As strict: new modes only |
+| `test_followers_replace_a_leader_that_omits_a_reset_of_ledger_time` | **Weaker, and repaired.** It required that the reset executes within 100 s, but no longer a majority's complaint within 10 s. It requires both |

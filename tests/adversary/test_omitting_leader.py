@@ -54,6 +54,8 @@ def test_followers_replace_a_leader_that_omits_a_reset_of_ledger_time(cluster):
     reset_time = get_current_time() + timedelta(hours=1)
     path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
     with lead_with_attack(cluster, "postpone_proposals"):
+        cluster.run_command("governance", "submit", path, "--timeout", 10, check=False)
+        assert count_events(cluster, ["r1", "r2"], "leader_ignored_clients")
         assert cluster.run_json("governance", "submit", path, "--timeout", 100)["configuration_number"] == 1
         assert count_events(cluster, ["r0"], "attempted_postpone_proposals")
 

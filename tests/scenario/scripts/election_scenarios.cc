@@ -262,20 +262,22 @@ LEMARK_SCENARIO(former_leader_needs_new_votes, 1) {
   LEMARK_REQUIRE(script.get_status(0).role == "candidate");
 }
 
-// No replica has a certificate after the restart, and r2 learns of its leader before its first tick.
+// Nothing has committed, and r2 learns of its leader before its first tick.
 LEMARK_SCENARIO(starting_follower_does_not_complain_before_the_commit_timeout, 3) {
-  script.start_cluster(3);
+  script.start_replicas(3);
+  script.drop_messages<PreVoteRequest>(all_replicas);
   script.run_for(30s);
-  script.crash_replicas(make_set({0, 1, 2}), CrashKind::kill);
-  script.start_processes(make_set({0, 1, 2}));
+  script.clear_message_rules();
   script.drop_messages<CoSignature>(all_replicas);
   script.elect_leader(0);
+  script.wait_until([&] { return script.get_status(2).durable_index > 0; });
   script.hold_messages<Heartbeat>(make_set({0}), make_set({2}));
   const Packet heartbeat = script.wait_for_held_packets().back();
   script.crash_replicas(make_set({2}), CrashKind::kill);
   script.start_processes(make_set({2}));
   script.get_network().inject_packet(heartbeat);
   script.run_for(200ms);
+  LEMARK_REQUIRE(script.get_status(2).commit_index == 0);
   LEMARK_REQUIRE(script.get_counter("commit_stalled") + script.get_counter("complaint_sent") == 0);
 }
 
