@@ -237,6 +237,7 @@ void MessageMatcher::bind_transactions() {
       while (index < end_index) {
         const Message message = read_message(index);
         bind_message(message);
+        claim_deferred_references();
         index = message.last_index + 1;
         if (index < staged_count_) add_pending_references(message);
       }
@@ -405,6 +406,7 @@ void MessageMatcher::bind_message(Message message) {
        "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND creditor_key = ?7", false},
   };
   connection_.execute_sql("DELETE FROM claims");
+  deferred_claims_.clear();
   match_references(message);
   const bool is_known =
       connection_.execute_sql("SELECT 1 FROM messages WHERE message_key = ?", message.message_key).has_row();
@@ -528,13 +530,27 @@ void MessageMatcher::match_references(Message& message) {
   if (!has_binding) return;
   // A reference belongs to the transaction that has it, before any resend that is bound to it.
   for (SqliteRows rows = connection_.execute_sql(
-           "SELECT file_index, ledger_reference, value_key FROM staged WHERE file_index BETWEEN ? AND ? AND "
+           "SELECT file_index, ledger_reference, value_key, is_certain OR may_execute FROM staged "
+           "WHERE file_index BETWEEN ? AND ? AND "
            "ledger_reference != reference ORDER BY is_certain DESC, file_index",
            message.first_index, message.last_index);
        rows.has_row(); rows.read_next_row()) {
-    if (!claim_reference(rows.get_string(1), rows.get_integer(2)))
-      connection_.execute_sql("UPDATE staged SET is_shared = 1 WHERE file_index = ?", rows.get_integer(0));
+    StoredClaim claim{rows.get_integer(0), rows.get_string(1), rows.get_integer(2)};
+    if (rows.get_integer(3) != 0) {
+      apply_stored_claim(claim);
+    } else {
+      deferred_claims_.push_back(std::move(claim));
+    }
   }
+}
+
+void MessageMatcher::apply_stored_claim(const StoredClaim& claim) {
+  if (!claim_reference(claim.ledger_reference, claim.value_key))
+    connection_.execute_sql("UPDATE staged SET is_shared = 1 WHERE file_index = ?", claim.file_index);
+}
+
+void MessageMatcher::claim_deferred_references() {
+  for (const StoredClaim& claim : deferred_claims_) apply_stored_claim(claim);
 }
 
 void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope) {

@@ -87,6 +87,12 @@ class MessageMatcher {
     bool has_placeholder_id = false;  // Its MsgId is a placeholder.
     int64_t unmatched_count = 0;
   };
+  // The claim of a staged transaction that has a stored binding.
+  struct StoredClaim {
+    int64_t file_index = 0;
+    std::string ledger_reference;
+    int64_t value_key = 0;
+  };
   struct Rule;
   // The recorded payments that a rule searches. `other_than_version_1` is `all_messages` for the
   // transactions without a record of schema version 1. The others are for transactions with a provisional
@@ -110,6 +116,9 @@ class MessageMatcher {
   // A resend has one original, so it returns false for the transactions of any other ledger reference.
   bool claim_earlier_resend(const std::string& resend_reference, int64_t file_index);
   void match_references(Message& message);
+  void apply_stored_claim(const StoredClaim& claim);
+  // A refused doubtful resend claims after all rules, so that it cannot hide an original from its resend.
+  void claim_deferred_references();
   void apply_rule(Message& message, const Rule& rule, Scope scope);
   // Marks the transactions whose ledger reference is provisional, and sets `unmatched_count` to their number.
   void mark_provisional_transactions(Message& message);
@@ -125,6 +134,7 @@ class MessageMatcher {
   int64_t staged_count_ = 0;
   bool has_bindings_ = false;
   std::map<std::string, std::string> originals_by_resend_;  // Of the current bind_transactions.
+  std::vector<StoredClaim> deferred_claims_;                // Of the current bind_message.
   bool includes_earlier_resends_ = false;
   bool includes_adopted_payments_ = false;
   bool is_verified_ = false;

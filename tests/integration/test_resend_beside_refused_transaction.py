@@ -4,10 +4,7 @@ import pytest
 
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
 
-pytestmark = pytest.mark.own_assertion
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a doubtful binding claims the original")
 @pytest.mark.parametrize("variant", ["unflagged", "flagged", "flagged_with_transaction_id"])
 def test_resend_beside_a_refused_transaction_pays_once(start_cluster, tmp_path, variant):
     sender = MessageSender(start_cluster(replicas=1), tmp_path)
