@@ -15,7 +15,7 @@ and awaits a download only if another replica's was slow within the last `timeou
 
 **Results.** The tester's cases take about 18 s for the backlog, whose bytes need 16 s, 2.5 to 5 s for the replays, and 15 s for Python's lookups.
 
-**Cost.** A replica that sends slowly on purpose, or whose own link is slow, holds Python's lookups for longer, and a C++ request if a second replica is slow too: for the time that the expected answer takes at 128 kbit/s,
+**Cost.** A replica that sends slowly on purpose, or whose own link is slow, holds a request for longer if [a second site](bug-slow-site-holds-reads.md) is slow too: for the time that the expected answer takes at 128 kbit/s,
 and at most about half of `timeout`. A backlog reaches seven concurrent pages only after three pages. An outage during a backlog is reported after two timeouts instead of one. Each group of Python's lookups starts a thread.
 
 **Tests.** `tests/integration/test_slow_downloads.py`.

@@ -36,6 +36,17 @@ http2::TlsContext get_tls_context(const SigningKey& key) {
   return context;
 }
 
+// Returns `replica` and the other replicas of its site.
+ReplicaSet get_site_replicas(const Configuration& configuration, ReplicaId replica) {
+  ReplicaSet replicas = to_replica_set(replica);
+  const ReplicaRecord* record = configuration.find_replica(replica);
+  if (record == nullptr) return replicas;
+  for (const ReplicaRecord& other : configuration.replicas) {
+    if (other.site == record->site) replicas |= to_replica_set(other.id);
+  }
+  return replicas;
+}
+
 }  // namespace
 
 Connections::Connections(ClientContext& context, std::string name, const SigningKey& key,
@@ -115,11 +126,14 @@ bool Connections::should_await_download(ReplicaId replica, const http2::ClientCo
                                         TimePoint now) {
   if (!connection.get_download_progress().is_active(now)) return false;
   slow_download_times_[replica] = now;
+  const ReplicaSet voters = context_.get_tracker().get_voters();
+  // The replicas of a site share its link, so only another site shows that the client's own link is slow.
+  ReplicaSet suspected_replicas = get_site_replicas(*context_.get_configuration(), replica);
+  if ((voters & ~suspected_replicas) == 0) suspected_replicas = to_replica_set(replica);
   const auto is_other_slow = [&](const auto& entry) {
-    return entry.first != replica && now - entry.second < options_.timeout;
+    return !contains_replica(suspected_replicas, entry.first) && now - entry.second < options_.timeout;
   };
-  return std::ranges::any_of(slow_download_times_, is_other_slow) ||
-         std::popcount(context_.get_tracker().get_voters()) == 1;
+  return std::ranges::any_of(slow_download_times_, is_other_slow) || std::popcount(voters) == 1;
 }
 
 void Connections::schedule_idle_check(TimePoint time, ReplicaId replica,

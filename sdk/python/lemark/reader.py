@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Sequence
+from contextvars import copy_context
 from dataclasses import replace
 from typing import TypeVar
 
@@ -169,7 +170,10 @@ def _query_replica(
     timeout: float,
     deadline: float,
 ) -> dict[int, ledger_pb2.GetStatusResponse]:
-    """Returns the statuses by query ID, even of a failed call. `timeout` restarts while they arrive."""
+    """Returns the statuses by query ID, even of a failed call.
+
+    `timeout` restarts while they arrive, unless the tracker expects another replica to be faster.
+    """
     tracker = connections.tracker
     query_count = len(request.queries)
     progress_time = time.monotonic()
@@ -177,18 +181,25 @@ def _query_replica(
     max_timeout = timeout + min(query_count * _MAX_ANSWER_SECONDS, spare_seconds / 2)
     read = connections.get_method(replica, "stream_stream", "Read", ledger_pb2.ReadResponse)
     responses = connections.start_call(read, iter([request]), max_timeout, connections.get_metadata())
-    is_finished = threading.Event()
+    is_finished, is_timed_out = threading.Event(), threading.Event()
 
     def get_remaining_seconds() -> float:
         return max(progress_time, tracker.get_link_activity_time(replica)) + timeout - time.monotonic()
 
     def cancel_after_timeout() -> None:
-        while (seconds := get_remaining_seconds()) > 0:
-            if is_finished.wait(seconds):
-                return
+        if is_finished.wait(timeout):
+            return
+        if get_remaining_seconds() > 0 and not tracker.record_slow_download(replica):
+            while (seconds := get_remaining_seconds()) > 0:
+                if is_finished.wait(seconds):
+                    return
+        is_timed_out.set()
         responses.cancel()
 
-    threading.Thread(target=cancel_after_timeout, name="lemark-timeout", daemon=True).start()
+    context = copy_context()  # It holds the argument of exclude_alternative.
+    threading.Thread(
+        target=context.run, args=[cancel_after_timeout], name="lemark-timeout", daemon=True
+    ).start()
     statuses: dict[int, ledger_pb2.GetStatusResponse] = {}
     try:
         with tracker.track_call(replica, responses, 0, query_count * _EXPECTED_ANSWER_BYTES, is_upload=True):
@@ -200,7 +211,7 @@ def _query_replica(
     except grpc.RpcError as error:
         if statuses:
             return statuses
-        if error.code() == grpc.StatusCode.CANCELLED and get_remaining_seconds() <= 0:
+        if error.code() == grpc.StatusCode.CANCELLED and is_timed_out.is_set():
             raise AttemptTimeoutError("Deadline Exceeded") from None
         raise
     finally:

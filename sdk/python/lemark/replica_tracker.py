@@ -42,6 +42,8 @@ _RATE_DIVISOR = 4
 _MIN_LARGE_CALL_BYTES = 16 << 10
 # How long one observation of a busy link counts. Polls repeat it sooner.
 _LINK_ACTIVITY_SECONDS = 0.3
+# How long one observation of a slow download counts.
+_SLOW_DOWNLOAD_SECONDS = 30.0
 
 
 _excluded_replica: ContextVar[Replica | None] = ContextVar("excluded_replica", default=None)
@@ -82,6 +84,7 @@ class ReplicaTracker:
         self._calls: dict[Any, _TrackedCall] = {}
         self._bytes_per_second = _MAX_BYTES_PER_SECOND
         self._link_activity_times: dict[Replica, float] = {}
+        self._slow_download_deadlines: dict[Replica, float] = {}
         self._round_trips: dict[str, float] = {}  # By site.
         self._healthy_replicas: set[Replica] = set()
         self._failure_deadlines: dict[Replica, float] = {}
@@ -148,6 +151,28 @@ class ReplicaTracker:
 
     def get_link_activity_time(self, replica: Replica) -> float:
         return self._link_activity_times.get(replica, -math.inf)
+
+    def record_slow_download(self, replica: Replica) -> bool:
+        """Returns whether to cancel the call to `replica`, whose site then counts as failed.
+
+        A call continues if a second site is slow too, since the client's own link is then the likely cause.
+        If only one site is healthy, its replicas are compared instead.
+        """
+        now = time.monotonic()
+        with self._lock:
+            self._slow_download_deadlines[replica] = now + _SLOW_DOWNLOAD_SECONDS
+            others = {other for other in self._healthy_replicas if other.site != replica.site}
+            others = others or self._healthy_replicas - {replica}
+            suspected_replicas = (self._healthy_replicas - others) | {replica}
+            is_other_slow = any(
+                now < deadline and (other.site != replica.site or other in others)
+                for other, deadline in self._slow_download_deadlines.items()
+            )
+            if is_other_slow or not others - {_excluded_replica.get()}:
+                return False
+            for suspected_replica in suspected_replicas:
+                self.record_failure(suspected_replica, _SUSPENSION_SECONDS)
+            return True
 
     def get_busy_seconds(self, replica: Replica) -> float:
         """For how long the large calls to `replica` may still occupy its connection."""

@@ -1,0 +1,80 @@
+"""A client leaves its nearest site if only that site's responses are slow."""
+
+import time
+import uuid
+from contextlib import ExitStack
+
+from lemark import Transfer
+from support.client_proxy import start_client_proxies
+from support.gateway import Gateway
+from support.payments import CSV_HEADER, get_current_time
+
+
+def start_nearest_site_proxies(stack, cluster):
+    """Returns the proxies of r0's site, and adds latency to all others."""
+    replicas = cluster.connect_client("bank01").configuration.replicas
+    proxies = start_client_proxies(stack, cluster)
+    cluster.wait_until_healthy()
+    for replica in replicas:
+        proxies[replica.name].is_duplex = True
+        proxies[replica.name].delay_seconds = 0 if replica.site == replicas[0].site else 0.01
+    return [proxies[replica.name] for replica in replicas if replica.site == replicas[0].site]
+
+
+def create_transfers(transfer_count):
+    """Upper-case UUIDs need lookups even at the first attempt."""
+    return [Transfer(str(uuid.uuid4()).upper(), "bank01", "bank02", 1, "EUR") for _ in range(transfer_count)]
+
+
+def connect_to_nearest_site(cluster):
+    client = cluster.connect_client("bank01", timeout=30)
+    for _ in range(10):
+        client.submit_transfers(create_transfers(1))
+        time.sleep(0.2)
+    return client
+
+
+def test_feed_leaves_a_slow_site(start_cluster, tmp_path):
+    """A page takes over 15 s from each of the 3 nearest replicas."""
+    cluster = start_cluster(replicas=7, settings={"segment_bytes": 1 << 20})
+    path, now = tmp_path / "payments.csv", get_current_time().isoformat()
+    rows = (f"INV-{index},{now},bank01,bank02,0.01,EUR\n" for index in range(4000))
+    path.write_text(CSV_HEADER + "".join(rows))
+    cluster.run_command("submit", path, "--member", "bank01")
+    with ExitStack() as stack:
+        proxies = start_nearest_site_proxies(stack, cluster)
+        gateway = Gateway(cluster, "bank02", tmp_path / "token")
+        for _ in range(10):
+            gateway.send_request("GET", "/v1/incoming-payments?cursor=0&limit=1")
+            time.sleep(0.2)
+        for proxy in proxies:
+            proxy.bytes_per_second = 16_000
+        start_time = time.monotonic()
+        status, page = gateway.send_request("GET", "/v1/incoming-payments?cursor=0&limit=2048")
+        assert status == 200, page
+        assert time.monotonic() - start_time < 12
+
+
+def test_lookups_leave_a_slow_site(cluster):
+    """The lookups take over 20 s at r0."""
+    transfers = create_transfers(1000)
+    cluster.connect_client("bank01").submit_transfers(transfers)
+    with ExitStack() as stack:
+        (proxy,) = start_nearest_site_proxies(stack, cluster)
+        client = connect_to_nearest_site(cluster)
+        proxy.bytes_per_second = 32_000
+        start_time = time.monotonic()
+        assert all(answer.is_settled and answer.is_replay for answer in client.submit_transfers(transfers))
+        assert time.monotonic() - start_time < 15
+
+
+def test_lookups_leave_a_half_open_connection(cluster):
+    """gRPC's keepalive closes the connection only after 6 to 7 s."""
+    with ExitStack() as stack:
+        (proxy,) = start_nearest_site_proxies(stack, cluster)
+        for _ in range(3):
+            with connect_to_nearest_site(cluster) as client:
+                proxy.generation += 1
+                start_time = time.monotonic()
+                assert all(answer.is_settled for answer in client.submit_transfers(create_transfers(20)))
+                assert time.monotonic() - start_time < 5.5
