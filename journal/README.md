@@ -116,6 +116,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [violation-attribution](violation-attribution.md) | Which replica a violation is charged to |
 | [overlapping-faults](overlapping-faults.md) | Overlapping faults, a power loss of real processes, and ThreadSanitizer's suppressions |
 | [relaxed-tests](relaxed-tests.md) | The strict forms of six relaxed tests |
+| [final-check](final-check.md) | The counts of the final check, and what it left open |
 | [changed-tests](changed-tests.md) | Independent checks of the tests that fixes have changed |
 | [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 
