@@ -14,7 +14,9 @@ pytestmark = pytest.mark.own_assertion
 def test_flagged_rerun_of_an_unpaid_file_pays_each_message(start_cluster, tmp_path):
     sender = MessageSender(start_cluster(replicas=1), tmp_path)
     messages = {
-        f"M{index}": [sender.format_transaction(generate_uetr(), "", "1", "NOTPROVIDED", text=f"Invoice {index}")]
+        f"M{index}": [
+            sender.format_transaction(generate_uetr(), "", "1", "NOTPROVIDED", text=f"Invoice {index}")
+        ]
         for index in range(3)
     }
     expired_time = get_current_time() - timedelta(days=30)
