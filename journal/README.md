@@ -203,6 +203,9 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | Entry | Bug |
 |---|---|
 | [csv-comma-before-reference](bug-csv-comma-before-reference.md) | An unquoted comma in an amount paid a wrong amount |
+| [csv-zero-block](bug-csv-zero-block.md) | A block of zero bytes hid rows of a CSV file |
+| [csv-moved-value-date](bug-csv-moved-value-date.md) | A row without its empty payload settled before its value date |
+| [octal-options](bug-octal-options.md) | An option with a leading zero was read as octal |
 | [csv-error-value-as-reference](bug-csv-error-value-as-reference.md) | A spreadsheet's error value settled as a reference |
 | [database-failure-after-opening](bug-database-failure-after-opening.md) | A database that failed after opening stopped payment files |
 | [final-status-of-resend-changes](bug-final-status-of-resend-changes.md) | The final status of a resend changed |

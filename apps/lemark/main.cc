@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -34,6 +35,16 @@ std::string format_failure(const CLI::App* command, const CLI::Error& error) {
                      fmt::join(names, ", "));
 }
 
+// CLI11 reads an integer with a leading zero as octal, and a negative one as a large unsigned one.
+std::string normalize_integer(const std::string& value, bool is_unsigned) {
+  const size_t offset = std::min(value.find_first_not_of(" \t+-"), value.size());
+  if (is_unsigned && value.find('-') < offset) throw CLI::ValidationError("the value is negative");
+  size_t zero_count = 0;
+  while (value[offset + zero_count] == '0' && absl::ascii_isdigit(value[offset + zero_count + 1]))
+    ++zero_count;
+  return std::string(value).erase(offset, zero_count);
+}
+
 // Commands treat an empty value as an absent option, so an unset shell variable would skip a check
 // (--payload-file) or widen a command (--replica).
 // NOLINTNEXTLINE(misc-no-recursion): the depth is that of the subcommands.
@@ -42,6 +53,16 @@ void reject_empty_values(CLI::App& command) {
     option->check([](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
   }
   for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand);
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): the depth is that of the subcommands.
+void normalize_integer_options(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const bool is_unsigned = option->get_type_name().starts_with("UINT");
+    if (is_unsigned || option->get_type_name().starts_with("INT"))
+      option->transform([=](const std::string& value) { return normalize_integer(value, is_unsigned); });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) normalize_integer_options(*subcommand);
 }
 
 int run_command(int argument_count, char** arguments) {
@@ -63,6 +84,7 @@ int run_command(int argument_count, char** arguments) {
   lemark::register_statement_commands(app);
   lemark::register_evidence_commands(app);
   reject_empty_values(app);
+  normalize_integer_options(app);
 
   try {
     app.parse(argument_count, arguments);

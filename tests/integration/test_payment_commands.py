@@ -214,3 +214,15 @@ def test_other_content_beyond_the_duplicate_window_names_the_original(start_clus
 def test_empty_value_is_not_an_absent_option(arguments):
     result = run_lemark(*arguments, "", check=False)
     assert result.returncode != 0 and f"{arguments[-1]}: the value is empty" in result.stderr
+
+
+def test_integer_option_is_decimal(shared_cluster, tmp_path):
+    path = tmp_path / "payments.csv"
+    rows = [f"decimal-{index},{datetime.utcnow():%Y-%m-%d},bank01,bank02,1,EUR\n" for index in range(8)]
+    path.write_text("reference,created_at,debtor_account,creditor_account,amount,currency\n" + "".join(rows))
+    command = ("submit", path, "--member", "bank01", "--check")
+    for value in ("8", "008", "+08"):
+        shared_cluster.run_command(*command, f"--transfer-count={value}")
+    for value, error in (("010", "--transfer-count is 10, but"), ("-8", "the value is negative")):
+        result = shared_cluster.run_command(*command, f"--transfer-count={value}", check=False)
+        assert result.returncode != 0 and error in result.stderr, result.stderr

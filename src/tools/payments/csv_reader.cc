@@ -154,6 +154,13 @@ CsvHeader read_header(std::string_view text, InstructionChecker& checker) {
   return header;
 }
 
+// A crash or an interrupted copy leaves blocks of zero bytes. One that starts and ends in a text would hide
+// the rows that it has replaced.
+void check_zero_bytes(std::string_view text, uint64_t line_number, InstructionChecker& checker) {
+  if (text.find('\0') != std::string_view::npos)
+    checker.throw_fatal_error(line_number, "the file has a zero byte, and may be damaged");
+}
+
 // Whether a value that has moved into column `index` always fails a check. A reference may be any text.
 bool is_checked_column(const CsvHeader& header, size_t index) {
   const auto required_indexes = std::span(header.field_indexes).first(required_column_count);
@@ -252,6 +259,7 @@ class RowParser {
     if (row.end != RowEnd::line_break) check_last_row(row, currency_record);
     check_decimal_mark(row);
     transfer.payload = get_field(row, payload);
+    check_moved_value_date(row);
     if (const std::string& date = get_field(row, value_date); !date.empty()) {
       check_due_time(column_names[value_date], date, parse_time(row, value_date), options_);
     }
@@ -284,6 +292,32 @@ class RowParser {
                   "--ignore-column \"\"",
                   quote_text(row.fields[index]), index + 1);
     }
+  }
+
+  // An omitted field moves value_date into an earlier text column, where it would not delay the payment.
+  void check_moved_value_date(const CsvRow& row) const {
+    if (row.fields.size() >= header_.names.size()) return;
+    const size_t date_index = header_.field_indexes[value_date].value_or(0);
+    const size_t omitted_count = std::min(header_.names.size() - row.fields.size(), date_index);
+    for (size_t index = date_index - omitted_count; index < std::min(date_index, row.fields.size());
+         ++index) {
+      if (is_checked_column(header_, index) || !is_localized_time(row.fields[index])) continue;
+      throw_error(ErrorCode::invalid_argument,
+                  "the row has {} of {} fields, so {} may be its value_date; add the empty fields",
+                  row.fields.size(), header_.names.size(), quote_text(row.fields[index]));
+    }
+  }
+
+  bool is_localized_time(const std::string& text) const {
+    return std::ranges::any_of(
+        std::array{DateOrder::day_first, DateOrder::month_first}, [&](DateOrder order) {
+          try {
+            parse_localized_time(text, order, options_.time_zone, column_names[value_date]);
+            return true;
+          } catch (const Error&) {
+            return false;
+          }
+        });
   }
 
   template <typename Notation>
@@ -361,6 +395,7 @@ void read_csv_instructions(std::istream& input, InstructionChecker& checker) {
   TextChunkReader reader(input);
   std::string chunk = reader.read_chunk();
   const CsvHeader header = read_header(chunk, checker);
+  check_zero_bytes(std::string_view(chunk).substr(0, header.end_offset), 1, checker);
   chunk.erase(0, header.end_offset);
   if (chunk.empty()) chunk = reader.read_chunk();
 
@@ -370,6 +405,7 @@ void read_csv_instructions(std::istream& input, InstructionChecker& checker) {
   for (;; chunk = reader.read_chunk()) {
     for (const CsvRow& row : parser.parse_chunk(chunk)) {
       if (row.fields == header.names) continue;
+      for (const std::string& field : row.fields) check_zero_bytes(field, row.line_number, checker);
       checker.add_instruction(row.line_number, [&]() -> PaymentInstruction& {
         checker.set_current_transfer(instruction.transfer);
         row_parser.parse_row(row, instruction.transfer);

@@ -147,6 +147,28 @@ TEST_F(CsvReader, RefusesSurplusFieldThatCanHideASplitText) {
   }
 }
 
+TEST_F(CsvReader, RefusesZeroBytesThatReplaceRows) {
+  const std::string text =
+      edit_file({{"currency", "currency,payload"}, {"EUR", "EUR,Rent"}, {"JPY", "JPY,Fee"}});
+  for (size_t start = 0; start < text.size(); start += 3) {
+    for (size_t size = 1; start + size <= text.size(); ++size) {
+      EXPECT_THROW(read_instructions(std::string(text).replace(start, size, size, '\0')), Error)
+          << start << " " << size;
+    }
+  }
+  expect_refusals({{"Title" + std::string(100, '\0') + "\n" + text, "zero byte"}});
+}
+
+TEST_F(CsvReader, RefusesShortRowWhoseValueDateCanHaveMoved) {
+  const std::string start =
+      "reference,created_at,debtor_account,creditor_account,amount,currency,payload,value_date\n"
+      "a,2027-01-05,bank01,bank02,1,EUR";
+  for (const char* end : {",2099-01-01\n", ",01/02/2099\n", ",1/31/2099\n", ",31 Jan 2099\n"})
+    EXPECT_ERROR(read_instructions(start + end), invalid_argument, "may be its value_date");
+  for (const char* end : {"\n", ",\n", ",Rent\n", ",2099-01-01,\n"})
+    EXPECT_EQ(read_instructions(start + end).size(), 1U);
+}
+
 TEST_F(CsvReader, ReportsSeveralErrorsAndStopsAtTheLimit) {
   std::string text = header;
   for (int index = 0; index < 100; ++index) text += "a,never,bank01,bank02,1,EUR\n";
