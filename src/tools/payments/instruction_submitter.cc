@@ -429,6 +429,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
             return is_denied
                        ? call->callback(InstructionAnswer{.receipt = answer->receipt, .is_replay = true})
                        : call->callback(error);
+          // No entry would record this AM05, so the row could execute once the original has left the window.
+          if (is_denied && request.created_at > original.created_at) return call->callback(error);
           call->callback(create_duplicate_answer(*answer->receipt));
         });
   }
