@@ -255,6 +255,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [gateway-outdated-configuration](bug-gateway-outdated-configuration.md) | The gateway judged a request by an outdated configuration |
 | [lagging-replica-refusals](bug-lagging-replica-refusals.md) | A replica that was behind gave final refusals |
 | [one-party-displaces-reads](bug-one-party-displaces-reads.md) | One party's reads displaced those of the others |
+| [own-rejection-as-replay](bug-own-rejection-as-replay.md) | A call marked its own new AM05 entry as a replay |
 | [payload-of-revoked-receipt](bug-payload-of-revoked-receipt.md) | Python returned another payment's payload for a revoked receipt |
 | [payment-missing-from-report](bug-payment-missing-from-report.md) | A client made a payment and reported otherwise |
 | [postdated-transfers-fill-window](bug-postdated-transfers-fill-window.md) | Postdated transfers held up a gateway's other payments |

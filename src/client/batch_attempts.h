@@ -12,6 +12,8 @@ namespace lemark {
 class BatchAttempts {
  public:
   void add_attempt(const Digest& signature_commitment) { commitments_.push_back(signature_commitment); }
+  // Records an entry that a replica has reported without is_replay, but that is no answer yet.
+  void add_executed_entry(LogIndex index) { executed_indexes_.push_back(index); }
 
   // Returns is_replay for an answer with the transfer `leaf`. Of the answers with an entry that one of these
   // attempts has executed, only the first is no replay.
@@ -31,6 +33,7 @@ class BatchAttempts {
 
   // An earlier call can have signed an identical batch, so the replica's word decides after one attempt.
   bool has_executed(const Leaf& leaf) const {
+    if (std::ranges::count(executed_indexes_, leaf.id.index) > 0) return true;
     return commitments_.size() > 1 &&
            std::ranges::count(commitments_, std::get<TransferBody>(leaf.body).signature_commitment) > 0;
   }
@@ -40,7 +43,8 @@ class BatchAttempts {
   }
 
   std::vector<Digest> commitments_;
-  std::vector<Claim> claims_;  // The entries that were answered without is_replay.
+  std::vector<LogIndex> executed_indexes_;  // The entries of add_executed_entry.
+  std::vector<Claim> claims_;               // The entries that were answered without is_replay.
 };
 
 }  // namespace lemark

@@ -451,6 +451,7 @@ void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
       if (batch.callbacks[batch_offset]) stream_.record_receipt();
       if (std::get<TransferBody>(leaf.body).result.outcome == Outcome::duplicate &&
           batch.conditions[batch_offset].requires_unused_reference()) {
+        if (!run.is_replay) batch.attempts->add_executed_entry(leaf.id.index);
         return_transfer(batch, batch_offset);
         continue;
       }

@@ -405,6 +405,8 @@ class Submitter:
             ):
                 is_duplicate = receipt.leaf_bytes[OUTCOME_OFFSET] == _DUPLICATE_OUTCOME
                 if is_duplicate and submission.requires_unused_reference():
+                    if not run.is_replay:
+                        attempts.add_executed_entry(receipt.index)
                     submission.return_transfer(attempts)
                 elif submission.matches_receipt(receipt):
                     is_replay = attempts.resolve_replay(receipt, run.is_replay)
