@@ -233,6 +233,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [revoked-receipts-in-other-journal](bug-revoked-receipts-in-other-journal.md) | A rerun under a new key named no revoked transfer |
 | [search-from-index-forgotten](bug-search-from-index-forgotten.md) | `--search-from-index` did not hold for later runs |
 | [status-of-late-uuid-resend](bug-status-of-late-uuid-resend.md) | A settled UUID had the status `expired` |
+| [status-of-resend-without-uetr](bug-status-of-resend-without-uetr.md) | The status of a resend without its UETR went from `expired` to `committed` |
 | [submit-across-recovery](bug-submit-across-recovery.md) | A run that spanned a disaster recovery reported revoked transfers as settled |
 | [submit-claims-unsent-resend](bug-submit-claims-unsent-resend.md) | `submit` claimed to have resent another file's revoked transfer |
 | [two-unused-references](bug-two-unused-references.md) | A payment with two references without an entry paid under both |

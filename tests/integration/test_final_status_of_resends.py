@@ -1,7 +1,9 @@
 """The status of a resend does not leave `expired` or `committed`."""
 
 from datetime import timedelta
+from urllib.parse import quote
 
+from support.gateway import Gateway
 from support.governance import apply_change, run_transfer
 from support.messages import MessageSender, create_other_host, format_message, generate_uetr
 from support.payments import get_current_time, wait_for_window_to_pass
@@ -39,3 +41,30 @@ def test_resend_keeps_its_answer_after_the_transaction_id_of_its_original_is_reu
     run_transfer(cluster, "bank01", "bank02", *options, check=True)
     assert [read_status(cluster, uetr, created_at) for created_at in (time, None)] == ["committed"] * 2
     assert send_payment(sender, uetr, time) == replay
+
+
+def test_expired_resend_without_uetr_stays_expired(cluster, tmp_path):
+    sender, hosts = MessageSender(cluster, tmp_path), (cluster, create_other_host(cluster))
+    time = get_current_time()
+    expired_time = time - timedelta(days=30)
+    send_payment(sender, generate_uetr(), expired_time)
+    assert send_payment(sender, "", expired_time).code == "DT01"
+    assert [read_status(host, "RENT", expired_time) for host in hosts] == ["expired"] * 2
+    assert send_payment(MessageSender(hosts[1], tmp_path), "", time).code == "ACSC"
+    gateway = Gateway(cluster, "bank01", tmp_path / "token")
+    for created_at, expected_status in ((expired_time, "expired"), (time, "committed"), (None, "committed")):
+        assert [read_status(host, "RENT", created_at) for host in hosts] == [expected_status] * 2
+        query = f"?created_at={quote(created_at.isoformat())}" if created_at else ""
+        assert gateway.send_request("GET", f"/v1/transfers/RENT{query}")[1]["status"] == expected_status
+
+
+def test_late_resend_without_uetr_is_committed_on_every_host(cluster, tmp_path):
+    sender, hosts = MessageSender(cluster, tmp_path), (cluster, create_other_host(cluster))
+    time = get_current_time() - timedelta(hours=1)
+    replay = send_payment(sender, generate_uetr(), time)._replace(is_replay=True)
+    apply_change(cluster, "--duplicate-window", 1800)
+    run_transfer(cluster, "bank03", "bank04", check=True)
+    assert replay.code == "ACSC" and send_payment(sender, "", time) == replay
+    assert [read_status(host, "RENT", time) for host in hosts] == ["committed"] * 2
+    # This can be last month's transfer with that reference.
+    assert read_status(hosts[1], "RENT", time - timedelta(days=30)) == "expired"

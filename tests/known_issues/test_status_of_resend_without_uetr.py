@@ -4,6 +4,7 @@ from datetime import timedelta
 
 import pytest
 
+from support.governance import run_transfer
 from support.messages import MessageSender, create_other_host, format_message, generate_uetr, list_codes
 from support.payments import get_current_time
 
@@ -15,21 +16,7 @@ def read_status(cluster, reference, created_at):
     return cluster.run_json("status", "--member", "bank01", *options)["status"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the query misses the alias entry")
-def test_expired_resend_without_uetr_stays_expired(start_cluster, tmp_path):
-    cluster = start_cluster(replicas=1)
-    sender, hosts = MessageSender(cluster, tmp_path), (cluster, create_other_host(cluster))
-    expired_time = get_current_time() - timedelta(days=30)
-    original, resend = ([sender.format_transaction(value, "T")] for value in (generate_uetr(), ""))
-    sender.send_text(format_message("M", original, created_at=expired_time))
-    assert list_codes(sender.send_text(format_message("M", resend, created_at=expired_time))) == ["DT01"]
-    statuses = [read_status(host, "T", expired_time) for host in hosts]
-    MessageSender(hosts[1], tmp_path).send_text(format_message("M", resend))
-    statuses += [read_status(host, "T", expired_time) for host in hosts]
-    assert statuses == ["expired"] * 4
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the query misses the alias entry")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the alias entry lacks the CreDtTm")
 def test_paid_resend_without_uetr_is_committed_on_every_host(start_cluster, tmp_path):
     cluster = start_cluster(replicas=1)
     sender, hosts = MessageSender(cluster, tmp_path), (cluster, create_other_host(cluster))
@@ -39,3 +26,15 @@ def test_paid_resend_without_uetr_is_committed_on_every_host(start_cluster, tmp_
     assert list_codes(sender.send_text(format_message("M", resend, created_at=old_time))) == ["ACSC replay"]
     statuses = [read_status(host, "T", old_time) for host in hosts]
     assert statuses == ["committed"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the alias entry lacks the CreDtTm")
+def test_expired_transfer_whose_reference_is_the_transaction_id_of_a_resend(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=1)
+    sender, expired_time = MessageSender(cluster, tmp_path), get_current_time() - timedelta(days=30)
+    run_transfer(cluster, "bank01", "bank03", "--reference", "T", "--created-at", expired_time.isoformat())
+    statuses = []
+    for uetr in (generate_uetr(), ""):
+        sender.send_text(format_message("M", [sender.format_transaction(uetr, "T")]))
+        statuses.append(read_status(cluster, "T", expired_time))
+    assert statuses == ["expired"] * 2

@@ -62,7 +62,8 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
     if (answer.id) return callback_(answer);
     StatusQuery query = query_;
     auto& key = std::get<ReferenceKey>(query.key);
-    if (!is_uuid(normalize_reference(key.reference)) || !(key.created_at || key.created_day))
+    if (!(key.created_at || key.created_day) ||
+        (!is_uuid_query() && answer.status != TransferStatus::expired))
       return follow_stored_binding();
     // An alias entry can have a later created_at than its resend.
     key.created_at.reset();
@@ -72,8 +73,24 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
 
   void handle_latest_use(const TransferAnswer& answer) {
     if (!answer.receipt || !may_be_alias_entry(*answer.receipt)) return follow_stored_binding();
-    client_.get_signed_transfer_async(answer.receipt->get_index(),
-                                      bind_step(&BoundStatusRead::handle_own_entry));
+    const auto method =
+        is_uuid_query() ? &BoundStatusRead::handle_own_entry : &BoundStatusRead::handle_reusable_entry;
+    client_.get_signed_transfer_async(answer.receipt->get_index(), bind_step(method));
+  }
+
+  bool is_uuid_query() const {
+    return is_uuid(normalize_reference(std::get<ReferenceKey>(query_.key).reference));
+  }
+
+  // The reference is no UUID, so the expired created_at can be that of another transfer. A later alias entry
+  // therefore gives it only the status that the ledger reference has with that created_at.
+  void handle_reusable_entry(const SignedTransfer& entry) {
+    const std::optional<Binding> binding = parse_alias_entry(entry, binding_);
+    const bool is_later =
+        std::get<ReferenceKey>(query_.key).created_at < entry.receipt.get_transfer().fields.created_at;
+    if (!binding || !is_later || (binding_ && !is_alias_of_expired_resend(entry)))
+      return follow_stored_binding();
+    read_attempt_status(*binding);
   }
 
   void follow_stored_binding() { binding_ ? read_payment_status(*binding_) : callback_(own_answer_); }
