@@ -210,6 +210,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [database-failure-after-opening](bug-database-failure-after-opening.md) | A database that failed after opening stopped payment files |
 | [final-status-of-resend-changes](bug-final-status-of-resend-changes.md) | The final status of a resend changed |
 | [flagged-messages-block-gateway](bug-flagged-messages-block-gateway.md) | Flagged messages stopped a gateway's payment files for minutes |
+| [flagged-rerun-of-unpaid-file](bug-flagged-rerun-of-unpaid-file.md) | The flagged rerun of an unpaid file pays only one of its similar messages (open) |
 | [flagged-resend-after-incomplete-search](bug-flagged-resend-after-incomplete-search.md) | On a busy account, a flagged resend paid twice |
 | [forged-alias-entry](bug-forged-alias-entry.md) | A payer made another party's lookup report an unpaid reference as settled |
 | [full-state-directory](bug-full-state-directory.md) | A full disk under the state directory stopped every command |

@@ -27,3 +27,16 @@ def test_flagged_rerun_of_a_payment_that_a_later_message_can_have_made_pays_only
     new_payment = sender.format_transaction(generate_uetr(), *identifiers, text=text)
     assert list_codes(sender.send_text(format_message("O", [new_payment]))) == ["ACSC"]
     assert sender.get_paid_minor() == 200
+
+
+def test_flagged_file_with_an_unpaid_message_and_its_reissue_pays_once(cluster, tmp_path):
+    sender = MessageSender(cluster, tmp_path)
+    messages = [
+        (message_id, [sender.format_transaction(generate_uetr(), "", "1", "NOTPROVIDED", text=text)])
+        for message_id, text in (("M", "Invoice"), ("N", "Repaired invoice"))
+    ]
+    expired_time = get_current_time() - timedelta(days=30)
+    for message in messages:
+        assert list_codes(sender.send_text(format_message(*message, created_at=expired_time))) == ["DT01"]
+    sender.send_text("".join(format_message(*message, POSSIBLE_DUPLICATE) for message in messages))
+    assert sender.get_paid_minor() == 100
