@@ -278,6 +278,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [late-window-activation](bug-late-window-activation.md) | `expired` became `committed` after a longer window took effect late |
 | [status-across-window-changes](bug-status-across-window-changes.md) | Status queries assumed one duplicate window and a horizon that never falls |
 | [stream-order](bug-stream-order.md) | One stream's batches executed out of order |
+| [stale-batch-after-duplicate](bug-stale-batch-after-duplicate.md) | A duplicate let a dropped batch execute after its successors |
 | [stream-order-after-upgrade](bug-stream-order-after-upgrade.md) | After an upgrade from 1.0.0, a follower reordered a stream |
 | [uncharged-input](bug-uncharged-input.md) | Input that no limit counted |
 | [used-uuid-pays-again](bug-used-uuid-pays-again.md) | A used UUID paid again when its client overestimated the ledger's retention |

@@ -87,6 +87,11 @@ const ReferenceRecord* find_committed_record(const LedgerState& state, const Bat
   return state.references.find_record(lookup, state.references.hash_key(key), key, commit_index);
 }
 
+Timestamp get_initial_retention_time(const LedgerState& state, const ReferenceRecord& record) {
+  const auto entry = state.initial_retention_times.find(record.index);
+  return entry != state.initial_retention_times.end() ? entry->second : record.created_at;
+}
+
 }  // namespace
 
 Ledger::Ledger(const Configuration& genesis, uint64_t hash_seed)
@@ -152,6 +157,8 @@ void Ledger::roll_back_to(LogIndex last_index) {
                "last_index {} does not end a frame at or above commit_index {}", last_index,
                state_->committed.last_id.index);
   state_->variants.remove_after(last_index);
+  auto& initial_times = state_->initial_retention_times;
+  initial_times.erase(initial_times.upper_bound(last_index), initial_times.end());
   state_->tree.truncate_to(std::min(last_index + 1, state_->tree.get_size()));
   if (last_index < state_->substituted_index) {
     state_->substituted_index = 0;
@@ -186,6 +193,8 @@ void Ledger::replace_stored_references(SharedStoredReferences references) {
   // A batch that waits across one snapshot still needs the variants before it.
   state_->variants.remove_through(get_stored_index());
   state_->table_start_indexes.pop_front();
+  auto& initial_times = state_->initial_retention_times;
+  initial_times.erase(initial_times.begin(), initial_times.upper_bound(get_stored_index()));
 }
 
 void Ledger::substitute_stored_references(SharedStoredReferences references, LogIndex snapshot_index) {
@@ -256,7 +265,8 @@ bool Ledger::is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index,
     const ReferenceRecord* record = find_record(
         identity_keys.empty() ? compute_identity_key(fields.member, fields.reference) : identity_keys[offset],
         empty_lookup);
-    if (record != nullptr && record->index > lookup_index && record->created_at < fields.created_at)
+    if (record != nullptr && record->index > lookup_index &&
+        get_initial_retention_time(*state_, *record) < fields.created_at)
       return true;
   }
   return false;

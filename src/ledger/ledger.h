@@ -117,6 +117,7 @@ class Ledger {
                                                             const BatchLookup& lookup = {}) const;
   // True if an entry after `lookup_index` may have used a reference of `batch` with an earlier created_at.
   // That use leaves the duplicate window first, after which the batch's transfer would execute too.
+  // A later duplicate does not change the result, or a dropped batch could execute after its successors.
   // Also true after has_variant_after. `identity_keys` are those of the batch, if the caller has them.
   bool is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index,
                        std::span<const RecordKey> identity_keys = {}) const;

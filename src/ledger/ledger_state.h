@@ -3,6 +3,7 @@
 // The state behind Ledger. Only this directory includes it.
 
 #include <deque>
+#include <map>
 
 #include "ledger/account_table.h"
 #include "ledger/configuration_state.h"
@@ -61,6 +62,9 @@ struct LedgerState {
   AccountTable accounts;
   ReferenceWindow references;
   RecentVariants variants;
+  // The created_at that identity records had before a duplicate extended it, by their index. It is complete
+  // after the stored index. Only is_lookup_stale reads it.
+  std::map<LogIndex, Timestamp> initial_retention_times;
   // The committed snapshot points, or genesis, after which the tables of `references` start.
   std::deque<LogIndex> table_start_indexes = {0};
   // While `references` uses the runs of a later snapshot point: its index, and the runs that they replace.

@@ -1,9 +1,10 @@
-"""A backlog of batches with reference checks drains although snapshots make their lookups stale."""
+"""Batches whose `lookup_index` is stale neither block a stream nor change its order."""
 
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import timedelta
 from uuid import uuid4
 
 import grpc
@@ -52,3 +53,26 @@ def test_backlog_of_new_uuids_drains_while_snapshots_are_taken(start_cluster):
     with client.channel, ThreadPoolExecutor(len(requests)) as executor:
         results = list(executor.map(send_until_receipted, requests))
     assert all(results)
+
+
+def test_stale_batch_is_refused_after_a_duplicate_extends_the_retention(cluster):
+    """If the origin sent the dropped batch again, `funding` would execute after the later batch."""
+
+    def create_batch_request(client, references, created_at, **fields):
+        transfers = (Transfer(reference, client.party, "bank02", 1, "EUR") for reference in references)
+        records = [encode_transfer(client.party, transfer, created_at) for transfer in transfers]
+        batch = sign_batch(client.configuration.origin, client.party, client.key, records)
+        return SubmitRequest(batch=batch, forward=True, **fields)
+
+    for name in cluster.get_replica_names():
+        client, reference, now = RawClient(cluster, name, "bank01"), str(uuid4()), get_current_time()
+        query = {"member": "bank01", "reference": reference}
+        lookup_index = client.start_call("GetStatus", reference=query).result().commit_index
+        original = create_batch_request(client, [reference], now - timedelta(seconds=10))
+        assert list(client.send_requests([original]))[-1].receipts
+        request = create_batch_request(client, [reference, f"funding-{name}"], now, lookup_index=lookup_index)
+        duplicate = create_batch_request(client, [reference], now + timedelta(milliseconds=1), request_id=1)
+        request.further_requests.append(duplicate)
+        responses = {item.request_id: item for item in client.send_requests([request]) if item.is_final}
+        assert responses[1].receipts
+        assert not responses[0].receipts and responses[0].is_lookup_stale
