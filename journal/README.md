@@ -272,6 +272,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [recovery-prepared-again](bug-recovery-prepared-again.md) | A running gateway kept a recovery that had been prepared again |
 | [replay-flag-of-lagging-origin](bug-replay-flag-of-lagging-origin.md) | Two calls each claimed to have made one payment |
 | [retry-in-other-spelling](bug-retry-in-other-spelling.md) | A retry paid twice if its original was stored in another spelling |
+| [status-during-reuse](bug-status-during-reuse.md) | A reference's status returned from `committed` to `pending` |
 | [shared-balance-reads](bug-shared-balance-reads.md) | Shared balance reads did not resume, and forgot an index |
 | [signed-transfer-unavailable](bug-signed-transfer-unavailable.md) | A committed transfer's signed form was unavailable for a moment |
 | [stale-lookups](bug-stale-lookups.md) | A backlog of UUID payments never drained |

@@ -9,6 +9,11 @@ Timestamp get_created_at(const StatusAnswer& answer) {
   return std::get<TransferBody>(parse_leaf(answer.receipt.value().leaves.get_leaf(0)).body).fields.created_at;
 }
 
+bool has_status(const Result<StatusAnswer>& result, TransferStatus status) {
+  const auto* answer = std::get_if<StatusAnswer>(&result);
+  return answer != nullptr && answer->status == status;
+}
+
 }  // namespace
 
 struct StatusReads::Read {
@@ -18,6 +23,7 @@ struct StatusReads::Read {
   StatusAnswer own_answer;  // For the spelling of the query.
   std::vector<Result<StatusAnswer>> results;
   size_t remaining_count = 0;
+  bool is_repeated = false;
 
   const ReferenceKey& get_key() const { return std::get<ReferenceKey>(query.key); }
   bool has_time() const { return get_key().created_at || get_key().created_day; }
@@ -32,8 +38,11 @@ void StatusReads::read_status(StatusQuery query, Callback<StatusAnswer> callback
   const auto* key = std::get_if<ReferenceKey>(&query.key);
   std::string reference = key != nullptr && query.any_spelling ? normalize_reference(key->reference) : "";
   if (reference.empty()) return read_one_spelling(std::move(query), std::move(callback));
-  const auto read = std::make_shared<Read>(Read{query, std::move(callback), std::move(reference)});
-  read_one_spelling(std::move(query), [this, read](Result<StatusAnswer> result) {
+  start_read(std::make_shared<Read>(Read{std::move(query), std::move(callback), std::move(reference)}));
+}
+
+void StatusReads::start_read(const SharedRead& read) {
+  read_one_spelling(read->query, [this, read](Result<StatusAnswer> result) {
     if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
     read->own_answer = std::get<StatusAnswer>(std::move(result));
     knows_spellings(*read) ? read_spellings(read) : wait_for_spellings(read);
@@ -91,9 +100,37 @@ void StatusReads::read_spellings(const SharedRead& read) {
     query.min_commit_index = std::max(query.min_commit_index, read->own_answer.commit_index);
     read_one_spelling(std::move(query), [this, read, position = position++](Result<StatusAnswer> result) {
       read->results[position] = std::move(result);
-      if (--read->remaining_count == 0) read->callback(select_answer(*read));
+      if (--read->remaining_count == 0) finish_read(*read);
     });
   }
+}
+
+// While one spelling is committed and another is pending, neither is a safe answer: `pending` would follow
+// `committed`, and a retry in the committed spelling would pay in addition to the pending transfer.
+void StatusReads::finish_read(Read& read) {
+  const bool has_committed_use = std::ranges::any_of(
+      read.results, [](const auto& result) { return has_status(result, TransferStatus::committed); });
+  Result<StatusAnswer> result = select_answer(read);
+  if (!has_committed_use || !has_status(result, TransferStatus::pending))
+    return read.callback(std::move(result));
+  if (read.is_repeated)
+    return read.callback(Error(ErrorCode::unavailable, "the reference is being reused in another spelling"));
+  repeat_read(read, std::get<StatusAnswer>(result).id.value().index);
+}
+
+void StatusReads::repeat_read(Read& read, LogIndex min_commit_index) {
+  auto callback = [callback = std::move(read.callback)](Result<StatusAnswer> result) {
+    // A disaster recovery can revoke min_commit_index, which is not the caller's argument.
+    const auto* error = std::get_if<Error>(&result);
+    if (error != nullptr && error->get_code() == ErrorCode::invalid_argument)
+      return callback(Error(ErrorCode::unavailable, "a reuse of the reference has not committed"));
+    callback(std::move(result));
+  };
+  const auto repeated =
+      std::make_shared<Read>(Read{read.query, std::move(callback), read.normalized_reference});
+  repeated->query.min_commit_index = min_commit_index;
+  repeated->is_repeated = true;
+  start_read(repeated);
 }
 
 // The first result is for the spelling of the query, and wins a tie.

@@ -25,12 +25,15 @@ class StatusReads {
   using SharedRead = std::shared_ptr<Read>;
 
   void read_one_spelling(StatusQuery query, Callback<StatusAnswer> callback);
+  void start_read(const SharedRead& read);
   // True if the spelling index has every spelling of the reference through the commit index of `read`.
   bool knows_spellings(const Read& read) const;
   void wait_for_spellings(const SharedRead& read);
   // True if no unknown spelling can make the answer of `read` harmful.
   bool can_answer_without_spellings(const Read& read) const;
   void read_spellings(const SharedRead& read);
+  void finish_read(Read& read);
+  void repeat_read(Read& read, LogIndex min_commit_index);
   Result<StatusAnswer> select_answer(Read& read) const;
 
   const Ledger& ledger_;

@@ -19,6 +19,7 @@ from support.history import (
     submit_history,
     wait_until_evicted,
 )
+from support.limited_link import LimitedLink
 from support.programs import wait_until
 from support.raw_client import RawClient
 
@@ -172,3 +173,31 @@ def test_possible_use_of_the_own_spelling_hides_no_other(start_cluster, archives
     assert [used.spelling for used in used_references] == [reference.upper()]
     rename_archives(archives, ".offline", "")
     assert client.submit_transfer(create_transfer(reference, datetime.now(timezone.utc))).is_replay
+
+
+@pytest.mark.parametrize("is_query_padded", [False, True])
+def test_status_stays_committed_during_a_reuse_in_another_spelling(start_cluster, is_query_padded):
+    window_seconds = 5
+    cluster = start_cluster("--duplicate-window", window_seconds, settings={"election_timeout_ms": 1000})
+    references = [f"rent-{index}" for index in range(5)]
+    with LimitedLink() as link:
+        for name in cluster.get_replica_names():
+            link.limit_input(cluster, name)
+        cluster.wait_until_healthy()
+        store_originals(cluster, [reference + " " for reference in references])
+        time.sleep(window_seconds + 1)
+        store_originals(cluster, ["advances-ledger-time"])
+        client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
+        # A reuse that is appended during a query's barrier is still uncommitted at its end.
+        link.delay_seconds = 0.03
+        for reference in references:
+            query = {"member": "bank01", "reference": reference + " " * is_query_padded}
+            calls = []
+            for index in range(20):
+                calls.append(client.start_call("GetStatus", reference=query, any_spelling=True))
+                if index == 10:
+                    request = create_request(client, [reference], datetime.now(timezone.utc))
+                    responses = client.send_requests([request])
+                time.sleep(0.01)
+            assert list(responses)[-1].receipts
+            assert {call.result().status for call in calls} == {ledger_pb2.GetStatusResponse.COMMITTED}
