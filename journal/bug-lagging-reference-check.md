@@ -15,7 +15,7 @@ A follower answered for as long as it believed in its leader, and a bad leader c
 | A barrier for every check | Each UUID payment would wait for one more round trip among the replicas, and under load for a commit. Between sites that exceeds the time after which the clients ask a further replica |
 | Execution retains every UUID from its ledger time | It changes the results of stored frames |
 
-**Cost.** The first check after a second without one takes a round trip among the replicas. While a replica's reads time out, so do its checks.
+**Cost.** The first check after a second without one takes a round trip among the replicas. A replica that reaches no majority [answers no check](bug-checks-without-barriers.md).
 
 **What remains.** The retry is safe from 1 s after the unchecked attempt's commit. Before the commit no check can help, as the README's row on earlier clients says. With an odd number of voters, a misused key can make the barrier stale, like any read.
 

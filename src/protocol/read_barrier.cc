@@ -21,8 +21,8 @@ constexpr LogIndex deferral_entry_count = 768;
 
 }  // namespace
 
-void ReadBarrier::wait_for_barrier(LogIndex min_commit_index, ReadAction action) {
-  const Duration deadline = runtime_.get_time() + runtime_.options.read_timeout;
+void ReadBarrier::wait_for_barrier(LogIndex min_commit_index, ReadAction action, Duration min_timeout) {
+  const Duration deadline = runtime_.get_time() + std::max(runtime_.options.read_timeout, min_timeout);
   if (min_commit_index > consensus_.get_commit_id().index)
     return defer_read({min_commit_index, deadline, std::move(action)});
   size_t read_count = waiting_reads_.size();
@@ -30,7 +30,9 @@ void ReadBarrier::wait_for_barrier(LogIndex min_commit_index, ReadAction action)
   if (read_count >= max_waiting_read_count) {
     return action(Error(ErrorCode::overloaded, fmt::format("{} reads are waiting", read_count)));
   }
-  waiting_reads_.push_back({min_commit_index, deadline, std::move(action)});
+  std::vector<Read>& reads = waiting_reads_;
+  reads.insert(std::ranges::upper_bound(reads, deadline, {}, &Read::deadline),
+               {min_commit_index, deadline, std::move(action)});
 }
 
 // Any party can name an index that never commits, so the highest one makes room.

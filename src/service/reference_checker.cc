@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/backlog_monitor.h"
+
 namespace lemark {
 namespace {
 
@@ -258,13 +260,18 @@ void ReferenceChecker::check_references(std::string member, ReferenceQuery query
 
 void ReferenceChecker::start_barrier(const SharedCheck& check) {
   barrier_request_time_ = runtime_.get_time();
+  // A retry would need a new barrier, so a check waits for as long as slow links may delay a commit.
+  const Duration min_timeout =
+      check != nullptr ? runtime_.options.election_timeout * max_slow_link_duration : Duration::zero();
   read_barrier_.wait_for_barrier(
-      /*min_commit_index=*/0, [this, check, time = barrier_request_time_](const std::optional<Error>& error) {
+      /*min_commit_index=*/0,
+      [this, check, time = barrier_request_time_](const std::optional<Error>& error) {
         if (!error) confirmed_time_ = std::max(confirmed_time_, time);
         if (check == nullptr) return;
         if (error) return check->query_callback(*error);
         unstarted_checks_.push_back(check);
-      });
+      },
+      min_timeout);
 }
 
 void ReferenceChecker::make_progress() {

@@ -2,9 +2,11 @@
 
 import time
 from contextlib import ExitStack
+from uuid import uuid4
 
 from adversary.attack_support import count_events
-from support.governance import select_leader
+from lemark import Transfer
+from support.governance import run_transfer, select_leader
 from support.limited_link import LimitedLink
 from support.payments import create_large_transfers, create_transfers
 from support.programs import wait_until
@@ -32,6 +34,19 @@ def test_large_batch_on_slow_links_does_not_depose_the_leader(start_cluster):
         client.submit_transfers(create_large_transfers("large", 30))
         client.submit_transfers(create_transfers("later", 1))
         assert count_events(cluster, names, "leader_distrusted") == initial_count
+
+
+def test_uuid_settles_although_barriers_exceed_the_read_timeout(start_cluster):
+    cluster = start_cluster(settings=SETTINGS | {"election_timeout_ms": 3000, "read_timeout_ms": 400})
+    with LimitedLink() as link:
+        for name in cluster.get_replica_names():
+            link.limit_input(cluster, name)
+        cluster.wait_until_healthy()
+        client = cluster.connect_client("bank01", timeout=30)
+        link.delay_seconds = 0.4
+        client.submit_transfers(create_transfers("plain", 1))
+        assert client.submit_transfer(Transfer(str(uuid4()), "bank01", "bank02", 1, "EUR")).is_settled
+        run_transfer(cluster, "bank01", "bank02", "--reference", uuid4(), check=True)
 
 
 def test_snapshot_transfer_does_not_fail_on_a_slow_link(start_cluster):
