@@ -248,6 +248,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [abandoned-batches](bug-abandoned-batches.md) | Abandoned batches executed after the documented limits |
 | [balance-comparison-livelock](bug-balance-comparison-livelock.md) | The balance of a busy account was not read after a short fault |
 | [client-configuration-and-outputs](bug-client-configuration-and-outputs.md) | Clients missed later configurations, and output options replaced proofs |
+| [client-destructor-retries](bug-client-destructor-retries.md) | A callback that always retried blocked the C++ client's destructor |
 | [client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) | The client port accepted TLS 1.2 |
 | [client-slow-download](bug-client-slow-download.md) | A client discarded answers that were still arriving |
 | [slow-site-holds-reads](bug-slow-site-holds-reads.md) | A slow site held a client's reads |

@@ -13,7 +13,8 @@ Independent testers (models) of the clients and of recorded runs read these in t
 | A conflicting status query verifies governance receipts each time | By reading, `WindowHistory` verifies each link once |
 | A status query halts a replica during a reset of ledger time | By reading, `Queries::search_history` fails the query if the horizon has fallen |
 | An error skips the second check of a replaced key | Reproduced, and fixed with [bug-lagging-replica-refusals](bug-lagging-replica-refusals.md) |
-| `~Client` does not return if a callback resubmits without end; each stage of a call gets a new `timeout` | Reproduced, and open: `tests/known_issues/test_client_limits.py`. Neither gives a wrong answer. Any other error from a closed client would report an unknown outcome as final, and one deadline for all stages would fail long lists that make progress |
+| `~Client` does not return if a callback resubmits without end | Reproduced, and fixed with [bug-client-destructor-retries](bug-client-destructor-retries.md) |
+| Each stage of a call gets a new `timeout` | Reproduced, and open: `tests/known_issues/test_client_limits.py`. It gives no wrong answer, and one deadline for all stages would fail long lists that make progress |
 | A running gateway ignores a recovery that was prepared again for the same replicas | Reproduced, and fixed with [bug-recovery-prepared-again](bug-recovery-prepared-again.md) |
 | `send_ordered_call` passes on a lookup's `overloaded` for a transfer that may have executed | Refuted by reading: a call whose transfer has been sent gets there only through `continue_call`, which turns that error into `unavailable`. `RefusedRetryTest.FullQueueLeavesTheOutcomeUnknown` tests that conversion |
 | A Python resubmission of 10,000 transfers, or of 400 old UUIDs, times out completely | Both finish with a `timeout` of 5 s while replicas hold the entries. With slow archives it was reproduced, and fixed with [bug-python-slow-lookups](bug-python-slow-lookups.md) |

@@ -10,6 +10,10 @@ namespace {
 
 // Each transfer can need a lookup, so this is below the reader's limit on unanswered reads.
 constexpr size_t max_window_transfer_count = 90'000;
+// In the destructor every request fails at once, so a callback that always retries would never let it return.
+constexpr size_t max_closing_chain_length = 100;
+// While the callback of a request that began in the destructor runs: the number of requests in its chain.
+thread_local size_t closing_chain_length = 0;
 
 // Calls `start` with a callback, and returns the value that the callback gets or throws its error.
 template <typename Value, typename Start>
@@ -60,6 +64,7 @@ Client::Client(std::shared_ptr<ClientContext> context, std::string name, const S
 
 Client::~Client() {
   connections_->get_executor().post_task([this] {
+    is_closing_ = true;
     connections_->close_connections();
     submitter_->close_stream();
     reader_->close_streams();
@@ -68,7 +73,20 @@ Client::~Client() {
   connections_->get_executor().wait_until_idle();
 }
 
+template <typename Value>
+bool Client::admit_request(Callback<Value>& callback) {
+  if (!is_closing_) return true;
+  if (closing_chain_length >= max_closing_chain_length) return false;
+  callback = [length = closing_chain_length + 1, inner = std::move(callback)](Result<Value> result) {
+    const size_t previous_length = std::exchange(closing_chain_length, length);
+    if (inner) inner(std::move(result));
+    closing_chain_length = previous_length;
+  };
+  return true;
+}
+
 void Client::submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback) {
+  if (!admit_request(callback)) return;
   resolver_->submit_transfer(transfer, std::move(callback));
 }
 
@@ -78,6 +96,7 @@ TransferAnswer Client::submit_transfer(const TransferRequest& transfer) {
 }
 
 void Client::submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback) {
+  if (!admit_request(callback)) return;
   resolver_->submit_by_reference(std::move(transfer), std::move(callback));
 }
 
@@ -90,6 +109,7 @@ void Client::submit_unused_reference_async(const TransferRequest& transfer,
                                            std::optional<LogIndex> lookup_index,
                                            Callback<TransferAnswer> callback,
                                            std::optional<uint64_t> recovery_salt) {
+  if (!admit_request(callback)) return;
   SendCondition condition = SendCondition::require_unused_reference(lookup_index);
   condition.recovery_salt = recovery_salt;
   submitter_->submit_transfer(transfer, std::move(callback), condition);
@@ -97,6 +117,7 @@ void Client::submit_unused_reference_async(const TransferRequest& transfer,
 
 void Client::submit_duplicate_async(TransferRequest transfer, const Receipt& original,
                                     Callback<TransferAnswer> callback) {
+  if (!admit_request(callback)) return;
   resolver_->submit_duplicate(std::move(transfer), original, std::move(callback));
 }
 
@@ -131,6 +152,7 @@ std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<T
 }
 
 void Client::get_balance_async(BalanceQuery query, Callback<BalanceAnswer> callback, ReplicaId replica) {
+  if (!admit_request(callback)) return;
   if (replica == no_replica && connections_->get_options().confirms_reads)
     return balance_merger_->read_balance(std::move(query), std::move(callback));
   reader_->read_balance(std::move(query), replica, std::move(callback));
@@ -147,6 +169,7 @@ ConsistencyAnswer Client::get_consistency_proof(const ConsistencyQuery& query, R
 }
 
 void Client::get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica) {
+  if (!admit_request(callback)) return;
   resolver_->read_status(std::move(query), {.replica = replica}, std::move(callback));
 }
 
@@ -156,6 +179,7 @@ TransferAnswer Client::get_status(StatusQuery query, ReplicaId replica) {
 }
 
 void Client::read_transfers_async(WatchQuery query, Callback<TransferPage> callback) {
+  if (!admit_request(callback)) return;
   reader_->read_transfers(std::move(query), std::move(callback));
 }
 
@@ -165,6 +189,7 @@ TransferPage Client::read_transfers(WatchQuery query) {
 }
 
 void Client::get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> callback) {
+  if (!admit_request(callback)) return;
   reader_->read_signed_transfer(index, std::move(callback));
 }
 
@@ -174,10 +199,12 @@ SignedTransfer Client::get_signed_transfer(LogIndex index) {
 }
 
 void Client::find_original_async(std::string reference, Callback<TransferAnswer> callback) {
+  if (!admit_request(callback)) return;
   resolver_->find_original(std::move(reference), std::move(callback));
 }
 
 void Client::resolve_created_at_async(std::string reference, Callback<Timestamp> callback) {
+  if (!admit_request(callback)) return;
   resolver_->find_original(
       std::move(reference), [callback = std::move(callback)](const Result<TransferAnswer>& result) {
         if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
@@ -193,6 +220,7 @@ Timestamp Client::resolve_created_at(std::string reference) {
 
 // The latest certificate verifies only once the context has the configuration that signed it.
 void Client::refresh_configuration_async(Callback<std::shared_ptr<const Configuration>> callback) {
+  if (!admit_request(callback)) return;
   reader_->read_consistency({}, no_replica,
                             [this, callback = std::move(callback)](const Result<ConsistencyAnswer>& result) {
                               if (const auto* error = std::get_if<Error>(&result)) return callback(*error);

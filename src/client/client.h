@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
@@ -28,7 +29,9 @@ class Client {
   // `name` is the party that `key` belongs to. Connections open on first use.
   Client(std::shared_ptr<ClientContext> context, std::string name, const SigningKey& key,
          ClientOptions options = {});
-  // Fails the unanswered requests with `unavailable`, and returns after their callbacks.
+  // Fails the unanswered requests with `unavailable`, and returns after their callbacks. Requests that those
+  // start fail in the same way. After a chain of 100 such requests, the next one is discarded, and its
+  // callback is destroyed without running.
   ~Client();
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
@@ -100,6 +103,11 @@ class Client {
   ClientContext& get_context() const { return *context_; }
 
  private:
+  // Returns false if the request must be discarded, so that the destructor returns.
+  template <typename Value>
+  bool admit_request(Callback<Value>& callback);
+
+  std::atomic<bool> is_closing_ = false;
   std::shared_ptr<ClientContext> context_;
   std::unique_ptr<Connections> connections_;
   std::unique_ptr<Reader> reader_;

@@ -21,11 +21,6 @@ def run_unit_test(name):
     return is_passed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a closed client fails with `unavailable`")
-def test_destructor_ends_a_callback_that_always_resubmits():
-    assert run_unit_test("DestructorEndsACallbackThatAlwaysResubmits")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the C++ client ignores is_healthy")
 def test_client_avoids_an_origin_that_reports_itself_unhealthy():
     assert run_unit_test("ReplicaThatReportsItselfUnhealthyIsNoOrigin")

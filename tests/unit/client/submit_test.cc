@@ -153,7 +153,7 @@ TEST(RefusedRetryTest, FullQueueLeavesTheOutcomeUnknown) {
 }
 
 // tests/known_issues/test_client_limits.py runs it.
-TEST_F(SubmitTest, DISABLED_DestructorEndsACallbackThatAlwaysResubmits) {
+TEST_F(SubmitTest, DestructorEndsACallbackThatAlwaysResubmits) {
   constexpr size_t max_call_count = 1000;
   cluster_.set_leader(no_replica);
   size_t call_count = 0;
@@ -164,7 +164,22 @@ TEST_F(SubmitTest, DISABLED_DestructorEndsACallbackThatAlwaysResubmits) {
   };
   client_->submit_transfer_async(make_transfer("a"), resubmit);
   client_.reset();
-  EXPECT_LT(call_count, max_call_count) << "known issue";
+  EXPECT_EQ(call_count, 101);
+}
+
+TEST_F(SubmitTest, DestructorLimitsEachChainOfRetriesSeparately) {
+  constexpr size_t chain_count = 200;
+  cluster_.set_leader(no_replica);
+  size_t call_count = 0;
+  const Callback<TransferAnswer> query_again = [&, client =
+                                                       client_.get()](const Result<TransferAnswer>& result) {
+    EXPECT_EQ(std::get<Error>(result).get_code(), ErrorCode::unavailable);
+    if (++call_count < chain_count * 1000) client->find_original_async("a", query_again);
+  };
+  for (size_t index = 0; index < chain_count; ++index)
+    client_->submit_transfer_async(make_transfer(std::to_string(index)), query_again);
+  client_.reset();
+  EXPECT_EQ(call_count, chain_count * 101);
 }
 
 TEST_F(SubmitTest, FalseRefusalOfTheLeaderIsBypassed) {
