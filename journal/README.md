@@ -252,6 +252,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) | The client port accepted TLS 1.2 |
 | [client-slow-download](bug-client-slow-download.md) | A client discarded answers that were still arriving |
 | [slow-site-holds-reads](bug-slow-site-holds-reads.md) | A slow site held a client's reads |
+| [two-slow-sites](bug-two-slow-sites.md) | Two slow sites hold a client's reads |
 | [client-slow-link](bug-client-slow-link.md) | A client took its own upload for a replica's silence |
 | [command-contracts](bug-command-contracts.md) | A command's status or answer disagreed with what it had done |
 | [gateway-mismatched-tls-key](bug-gateway-mismatched-tls-key.md) | The gateway started with a TLS key that was not its certificate's |

@@ -11,6 +11,6 @@
 **Fix.** Both libraries await a download only if one from another site was slow too. With a single site, they compare its replicas. Python cancels the first slow call after its attempt's timeout, keeps the answers that have arrived, and avoids that site for 8 s. No attempt failed.
 
 **Cost.** If the client's own link is slow, C++ can discard one answer per replica of the nearest site. With seven replicas, in one run each, the tests of slow links took 0.4 to 5.6 s longer.
-Python's two cases still take a second longer than before it awaited downloads. Two slow sites still hold a request for up to half of `timeout`, although a third may be fast.
+Python's two cases still take a second longer than before it awaited downloads. [Two slow sites](bug-two-slow-sites.md) still hold a request, although a third may be fast.
 
 **Tests.** `tests/integration/test_slow_sites.py`.

@@ -1,13 +1,12 @@
 """A client leaves its nearest site if only that site's responses are slow."""
 
 import time
-import uuid
 from contextlib import ExitStack
 
-from lemark import Transfer
 from support.client_proxy import start_client_proxies
 from support.gateway import Gateway
 from support.payments import CSV_HEADER, get_current_time
+from support.slow_sites import connect_to_nearest_site, create_transfers
 
 
 def start_nearest_site_proxies(stack, cluster):
@@ -19,19 +18,6 @@ def start_nearest_site_proxies(stack, cluster):
         proxies[replica.name].is_duplex = True
         proxies[replica.name].delay_seconds = 0 if replica.site == replicas[0].site else 0.01
     return [proxies[replica.name] for replica in replicas if replica.site == replicas[0].site]
-
-
-def create_transfers(transfer_count):
-    """Upper-case UUIDs need lookups even at the first attempt."""
-    return [Transfer(str(uuid.uuid4()).upper(), "bank01", "bank02", 1, "EUR") for _ in range(transfer_count)]
-
-
-def connect_to_nearest_site(cluster):
-    client = cluster.connect_client("bank01", timeout=30)
-    for _ in range(10):
-        client.submit_transfers(create_transfers(1))
-        time.sleep(0.2)
-    return client
 
 
 def test_feed_leaves_a_slow_site(start_cluster, tmp_path):
