@@ -313,6 +313,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [slow-leader-accepts-passed-reset](bug-slow-leader-accepts-passed-reset.md) | A leader with a slow clock executed a reset of ledger time to a time that had passed |
 | [late-time-reset](bug-late-time-reset.md) | A reset of ledger time that committed late revived `expired` transfers |
 | [expired-before-time-reset](bug-expired-before-time-reset.md) | A transfer that was answered `expired` executed after a reset of ledger time |
+| [silent-replicas-delay-reset](bug-silent-replicas-delay-reset.md) | Silent replicas delayed a reset of ledger time until it was too late |
 | [fake-clock-stops-timers](bug-fake-clock-stops-timers.md) | A fake clock stopped a replica's timers |
 
 ### Elections, slow links, governance and bad replicas

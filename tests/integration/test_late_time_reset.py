@@ -112,3 +112,23 @@ def test_leader_with_a_slow_clock_refuses_a_reset_whose_time_has_passed(start_cl
     path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
     assert "propose a later one" in cluster.run_command("governance", "submit", path, check=False).stderr
     assert client.submit_transfer(transfer).status == Status.EXPIRED
+
+
+def test_silent_replicas_do_not_delay_a_reset_beyond_its_time(start_cluster):
+    """A call to a silent replica takes 3 s, so four of them would precede the leader's by 12 s."""
+    cluster = start_cluster(replicas=9, settings={"election_timeout_ms": 2000})
+    silent_names = ["r0", "r1", "r2", "r3"]
+    select_leader(cluster, "r8")
+
+    def is_reset_applied():
+        reset_time = get_current_time() + timedelta(seconds=16)
+        path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
+        return cluster.run_command("governance", "submit", path, check=False).returncode == 0
+
+    for name in silent_names:
+        cluster.pause_replica(name)
+    try:
+        assert any(is_reset_applied() for _ in range(3))  # A busy host can delay an attempt too.
+    finally:
+        for name in silent_names:
+            cluster.resume_replica(name)

@@ -51,6 +51,7 @@ ConfigurationHistory GovernanceClient::fetch_configurations() {
       }
     }
     if (client_.get_context().get_configurations() != history) continue;
+    responsive_replicas_ = responders;
     if (contains_majority(responders, history->get_latest().get_voters())) return *history;
     std::this_thread::sleep_for(retry_delay);
   }
@@ -93,7 +94,12 @@ void GovernanceClient::submit_proposal(const SignedProposal& step,
     std::optional<Error> refusal;
     ReplicaSet refusing_replicas = 0;
     bool is_forwarded = false;
-    for (const ReplicaRecord& replica : configuration.replicas) {
+    // Each silent replica costs submit_call_timeout, during which the time of a TimeReset can pass.
+    std::vector<ReplicaRecord> replicas = configuration.replicas;
+    std::stable_partition(replicas.begin(), replicas.end(), [this](const ReplicaRecord& replica) {
+      return contains_replica(responsive_replicas_, replica.id);
+    });
+    for (const ReplicaRecord& replica : replicas) {
       try {
         if (!call_submit(replica.id, step) && verify_suspended_freeze(configuration, step) != nullptr)
           confirming_replicas |= to_replica_set(replica.id);

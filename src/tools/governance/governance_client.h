@@ -31,6 +31,7 @@ class GovernanceClient {
 
   Client& client_;
   Duration timeout_;
+  ReplicaSet responsive_replicas_ = 0;  // In the last fetch_configurations.
 };
 
 }  // namespace lemark
