@@ -49,7 +49,9 @@ class ProposalForwarder : public Component {
   // Whether a correct leader could wait for a majority of `voters` to catch up. No copy is sent meanwhile, so
   // that time causes no complaint.
   bool may_leader_postpone(ReplicaSet voters) const;
-  void record_submission(const SignedProposal& signed_proposal);
+  // How long a submission of `proposal` is timed, or zero if a correct leader could refuse it as too late.
+  Duration get_proposal_lifetime(const Proposal& proposal) const;
+  void record_submission(const SignedProposal& signed_proposal, Duration lifetime);
   void forward_proposal(const SignedProposal& signed_proposal);
 
   const LocalConditions& conditions_;

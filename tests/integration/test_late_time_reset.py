@@ -132,3 +132,14 @@ def test_silent_replicas_do_not_delay_a_reset_beyond_its_time(start_cluster):
     finally:
         for name in silent_names:
             cluster.resume_replica(name)
+
+
+def test_followers_do_not_time_a_reset_that_a_correct_leader_refuses(cluster):
+    restart_with_fake_clock(cluster, ["r0"], "+4")
+    select_leader(cluster, "r0")
+    reset_time = get_current_time() + timedelta(seconds=9)
+    path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
+    cluster.run_command("governance", "submit", path, check=False)
+    # A complaint needs forwarded copies. The term is no evidence, since a busy host causes elections too.
+    for name in cluster.get_replica_names():
+        assert not cluster.get_metric(name, "lemark_events_total", event="proposal_forwarded")

@@ -117,4 +117,13 @@ LEMARK_SCENARIO(followers_pass_on_only_a_safe_time_reset, 2) {
   script.run_for(60s);
 }
 
+// The leader's clock is ahead by less than max_clock_skew, so only the followers find the reset timely.
+LEMARK_SCENARIO(leader_that_refuses_a_late_time_reset_stays, 2) {
+  script.start_cluster(3);
+  script.commit_batch(script.make_batch());
+  script.get_host(0).set_wall_clock_offset(4500ms);
+  LEMARK_REQUIRE(!submit_reset_to_followers(script, 9s));
+  LEMARK_REQUIRE(script.get_counter("complaint_sent") == 0 && script.get_status(0).role == "leader");
+}
+
 }  // namespace lemark::simulation
