@@ -10,7 +10,7 @@ The check ran on 33d4c66, on one host with load averages of up to 110. It was **
 | The cases against 1.0.0 | 58 of 58 pass. The six of S3 gained `adopt-archive`. The one that needs XML schemas did not run |
 | `lemark-sim` | 99,997 of 100,000. Seeds [33043](bug-corrected-clock-never-expires.md), [82970](bug-starting-follower-complains.md) and [89173](bug-resumed-replica-throttles-leader.md) pass since their fixes |
 | `--disasters` | 9,981 of 10,000. In the four failures that were read, every replica backfills until the timeout. None was diagnosed |
-| `--conditions` | 2,999 of 3,000. In seed 2602 a transfer gets no final answer. It was not diagnosed |
+| `--conditions` | 2,999 of 3,000. Seed 2602, in which a transfer got no final answer, had the [cause of seed 33043](bug-corrected-clock-never-expires.md) |
 | `--streams`, `--outages` | 1,000 of 1,000 each |
 
 The failing case is [one large batch on slow links](bug-slow-link-deposes-leaders.md): it settled, but with two elections and a gap of 15 s.
@@ -23,7 +23,8 @@ None lost a receipt, paid twice, or gave a stale read. Five of the 14 did not pa
 
 - One failed through a bug of the checker.
 - Two ended unhealthy, because resets of ledger time were refused. One of those also showed the known change of `expired` after a reset.
-- In two, voters that were cut off from a working leader served nobody for 30 s.
+- In two, voters that were cut off from a working leader served nobody for 30 s. That breaks no promise. In a later check, three of seven voters lost their link to the leader for 36 s, in each direction and in both.
+  They answered 503 on `/healthz` and `/readyz`, and every UUID payment and read of the C++ and Python libraries was answered within 0.8 s.
 
 The record did not cover recoveries, upgrades, archives, lost unsynced writes, I/O errors, payment files or the gateway.
 The testers and reviewers of that commit made 19 finds. Four are fixed, and the others are among the README's known issues, ten of them without a test.
