@@ -1,8 +1,11 @@
 """A transaction that got AM05 must not hide its possible original from that original's resend."""
 
+from datetime import timedelta
+
 import pytest
 
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
+from support.payments import get_current_time
 
 
 @pytest.mark.parametrize("variant", ["unflagged", "flagged", "flagged_with_transaction_id"])
@@ -21,3 +24,72 @@ def test_resend_beside_a_refused_transaction_pays_once(start_cluster, tmp_path, 
     statuses = sender.send_text(format_message(message_ids[2], [resend, other], header))
     assert statuses[0] == first_status._replace(is_replay=True)
     assert statuses[1].code == "AM05" and sender.get_paid_minor() == 100
+
+
+def format_dated_payments(sender, identifier, days):
+    """The transactions differ only in their UETRs and in the day of their IntrBkSttlmDt."""
+    return [
+        sender.format_transaction(generate_uetr(), **{identifier: "A"}).replace(
+            "<ChrgsInf>", f"<IntrBkSttlmDt>2020-01-{day:02}</IntrBkSttlmDt><ChrgsInf>"
+        )
+        for day in days
+    ]
+
+
+def send_message(sender, message_id, transactions, header="", age_days=0):
+    created_at = get_current_time() - timedelta(days=age_days)
+    return list_codes(sender.send_text(format_message(message_id, transactions, header, "08", created_at)))
+
+
+@pytest.mark.parametrize("identifier", ["instruction_id", "transaction_id"])
+@pytest.mark.parametrize("step", [1, -1], ids=["resend_first", "resend_last"])
+def test_resend_beside_a_refused_resend_with_another_date_pays_once(cluster, tmp_path, identifier, step):
+    sender = MessageSender(cluster, tmp_path)
+    original, resend, other = format_dated_payments(sender, identifier, (1, 1, 2))
+    assert send_message(sender, "M", [original]) == ["ACSC"]
+    assert send_message(sender, "N", [other], POSSIBLE_DUPLICATE) == ["AM05"]
+    for _ in range(2):
+        codes = send_message(sender, "O", [resend, other][::step], POSSIBLE_DUPLICATE)
+        assert codes == ["ACSC replay", "AM05"][::step]
+    assert sender.get_paid_minor() == 100
+
+
+def test_recorded_resend_beside_a_refused_resend_pays_once(cluster, tmp_path):
+    sender = MessageSender(cluster, tmp_path)
+    original, resend, other = format_dated_payments(sender, "transaction_id", (1, 1, 2))
+    assert send_message(sender, "M", [original]) == ["ACSC"]
+    assert send_message(sender, "N", [other], POSSIBLE_DUPLICATE) == ["AM05"]
+    assert send_message(sender, "O", [resend], age_days=30) == ["DT01"]
+    assert send_message(sender, "P", [resend, other], POSSIBLE_DUPLICATE) == ["ACSC replay", "AM05"]
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("age_days", [0, 30], ids=["settled", "expired"])
+def test_two_resends_of_an_expired_original_pay_once(cluster, tmp_path, age_days):
+    sender = MessageSender(cluster, tmp_path)
+    original, resend, other = format_dated_payments(sender, "transaction_id", (1, 1, 2))
+    assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
+    send_message(sender, "N", [other], POSSIBLE_DUPLICATE, age_days)
+    send_message(sender, "O", [resend, other], POSSIBLE_DUPLICATE)
+    assert sender.get_paid_minor() == 100
+
+
+def test_refused_resend_does_not_hide_a_settled_reissue_from_its_expired_original(cluster, tmp_path):
+    sender = MessageSender(cluster, tmp_path)
+    original, other, reissue = format_dated_payments(sender, "transaction_id", (1, 2, 2))
+    assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
+    assert send_message(sender, "N", [other], POSSIBLE_DUPLICATE, age_days=30) == ["DT01"]
+    assert send_message(sender, "O", [reissue]) == ["ACSC"]
+    send_message(sender, "P", [original, other], POSSIBLE_DUPLICATE)
+    assert sender.get_paid_minor() == 100
+
+
+def test_one_doubtful_resend_does_not_hide_a_settled_reissue_from_another(cluster, tmp_path):
+    sender = MessageSender(cluster, tmp_path)
+    original, first, second, reissue = format_dated_payments(sender, "transaction_id", (1, 2, 3, 3))
+    assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
+    for message_id, resend in (("N", first), ("O", second)):
+        assert send_message(sender, message_id, [resend], POSSIBLE_DUPLICATE, age_days=30) == ["DT01"]
+    assert send_message(sender, "P", [reissue]) == ["ACSC"]
+    send_message(sender, "Q", [first, second], POSSIBLE_DUPLICATE)
+    assert sender.get_paid_minor() == 100

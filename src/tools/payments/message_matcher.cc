@@ -465,6 +465,7 @@ void MessageMatcher::bind_message(Message message) {
 
 void MessageMatcher::mark_provisional_transactions(Message& message) {
   static const std::string sql = fmt::format(mark_provisional_sql, format_shared_key_condition("staged"));
+  mark_shared_deferred_claims();
   message.unmatched_count = 0;
   for (SqliteRows rows =
            connection_.execute_sql("SELECT file_index, ledger_reference, may_be_new, reference FROM staged "
@@ -529,11 +530,12 @@ void MessageMatcher::match_references(Message& message) {
   }
   if (!has_binding) return;
   // A reference belongs to the transaction that has it, before any resend that is bound to it.
-  for (SqliteRows rows = connection_.execute_sql(
-           "SELECT file_index, ledger_reference, value_key, is_certain OR may_execute FROM staged "
-           "WHERE file_index BETWEEN ? AND ? AND "
-           "ledger_reference != reference ORDER BY is_certain DESC, file_index",
-           message.first_index, message.last_index);
+  for (SqliteRows rows =
+           connection_.execute_sql("SELECT file_index, ledger_reference, value_key, is_certain FROM staged "
+                                   "WHERE file_index BETWEEN ? AND ? AND "
+                                   "ledger_reference != reference ORDER BY is_certain DESC, is_certain OR "
+                                   "may_execute DESC, file_index",
+                                   message.first_index, message.last_index);
        rows.has_row(); rows.read_next_row()) {
     StoredClaim claim{rows.get_integer(0), rows.get_string(1), rows.get_integer(2)};
     if (rows.get_integer(3) != 0) {
@@ -547,6 +549,18 @@ void MessageMatcher::match_references(Message& message) {
 void MessageMatcher::apply_stored_claim(const StoredClaim& claim) {
   if (!claim_reference(claim.ledger_reference, claim.value_key))
     connection_.execute_sql("UPDATE staged SET is_shared = 1 WHERE file_index = ?", claim.file_index);
+}
+
+void MessageMatcher::mark_shared_deferred_claims() {
+  std::set<std::pair<std::string, int64_t>> earlier_claims;
+  for (const StoredClaim& claim : deferred_claims_) {
+    const std::string reference = normalize_reference(claim.ledger_reference);
+    const bool is_repeated = !earlier_claims.emplace(reference, claim.value_key).second;
+    connection_.execute_sql(
+        "UPDATE staged SET is_shared = 1 WHERE file_index = ? AND "
+        "(? OR EXISTS(SELECT 1 FROM claims WHERE claims.reference = ? AND claims.value_key = ?))",
+        claim.file_index, is_repeated, reference, claim.value_key);
+  }
 }
 
 void MessageMatcher::claim_deferred_references() {

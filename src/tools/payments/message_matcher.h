@@ -117,7 +117,9 @@ class MessageMatcher {
   bool claim_earlier_resend(const std::string& resend_reference, int64_t file_index);
   void match_references(Message& message);
   void apply_stored_claim(const StoredClaim& claim);
-  // A refused doubtful resend claims after all rules, so that it cannot hide an original from its resend.
+  // A transaction whose deferred claim will fail is never sent, so it must not claim a settled payment.
+  void mark_shared_deferred_claims();
+  // A stored doubtful resend claims after all rules, so that it cannot hide an original from its resend.
   void claim_deferred_references();
   void apply_rule(Message& message, const Rule& rule, Scope scope);
   // Marks the transactions whose ledger reference is provisional, and sets `unmatched_count` to their number.
