@@ -6,7 +6,9 @@ import pytest
 
 from support.change_submitter import ChangeSubmitter
 from support.governance import run_transfer, verify_receipt_file
+from support.known_issues import is_true_within
 from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
+from support.traces import fetch_status, index_replicas
 
 
 def replace_replica(cluster, name):
@@ -94,3 +96,52 @@ def test_new_holder_is_not_charged_with_a_process_of_the_earlier_one(cluster, va
 
     report = wait_for_successor_report(cluster)
     assert report["verdict"] == ("valid" if validator_start == "at_once" else "partial"), report
+
+
+def is_replica_silent(cluster, name):
+    return index_replicas(fetch_status(cluster))[name]["silent"]
+
+
+def reuse_id_after_unread_process(cluster):
+    """While the validator is down, r0 runs another process, and its ID passes to a new replica."""
+    cluster.stop_replica("r0")
+    wait_until(lambda: is_replica_silent(cluster, "r0"), "the validator has read the stop of r0")
+    cluster.stop_replica("validator")
+    cluster.start_replica("r0")
+    cluster.wait_until_healthy()
+    # Without r2, the trace of r1 must cite the new process of r0.
+    cluster.stop_replica("r2")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    cluster.start_replica("r2")
+    cluster.wait_until_healthy()
+    replace_replica(cluster, "r0")
+    ChangeSubmitter(cluster).use_replica_ids(range(4, 64))
+    replace_replica(cluster, "r3")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+
+
+@pytest.mark.parametrize("restarts_validator", [False, True])
+def test_new_holder_is_not_charged_when_its_peers_start_later(cluster, restarts_validator):
+    reuse_id_after_unread_process(cluster)
+    for name in ("r1", "r2"):
+        cluster.stop_replica(name)
+    cluster.start_replica("validator")
+    # Gives the validator time to accept the stream of the new r0.
+    is_true_within(10, lambda: not is_replica_silent(cluster, "r0"))
+    if restarts_validator:
+        cluster.stop_replica("validator")
+        cluster.start_replica("validator")
+    for name in ("r1", "r2"):
+        cluster.start_replica(name)
+    cluster.wait_until_healthy()
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    wait_until(lambda: not is_replica_silent(cluster, "r1"), "r1 streams its trace")
+    assert wait_for_successor_report(cluster)["verdict"] == "partial"
+
+
+def test_new_holder_is_checked_after_the_removal_of_a_silent_peer(cluster):
+    reuse_id_after_unread_process(cluster)
+    cluster.stop_replica("r2")
+    cluster.start_replica("validator")
+    replace_replica(cluster, "r2")
+    assert wait_for_successor_report(cluster)["verdict"] == "partial"

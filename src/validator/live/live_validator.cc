@@ -10,6 +10,16 @@ namespace {
 constexpr size_t lag_bucket_count = 10'000;
 constexpr Duration max_lag_without_wait = std::chrono::seconds(5);
 
+// Returns the replicas that have the same ID and key in both configurations.
+ReplicaSet find_common_replicas(const Configuration& first, const Configuration& second) {
+  ReplicaSet replicas = 0;
+  for (const ReplicaRecord& record : first.replicas) {
+    const ReplicaRecord* other = second.find_replica(record.id);
+    if (other != nullptr && other->public_key == record.public_key) replicas |= to_replica_set(record.id);
+  }
+  return replicas;
+}
+
 }  // namespace
 
 LiveValidator::LiveValidator(LiveValidatorOptions options, const ConfigurationHistory& history,
@@ -42,6 +52,7 @@ void LiveValidator::update_membership(const ConfigurationHistory& history) {
   chunks_.set_validator_keys(keys.validator_keys);
   for (const ReplicaRecord& replica : history.get_latest().replicas) get_stream(replica.id);
   replica_keys_ = keys.replica_keys;
+  update_removals(history);
   for (auto& [replica, stream] : streams_) {
     if (stream.replica_key == PublicKey{} || is_latest_holder(replica, stream.replica_key)) continue;
     // The complete polls of the earlier holder would show that the events of the new one do not exist.
@@ -50,6 +61,33 @@ void LiveValidator::update_membership(const ConfigurationHistory& history) {
     stream.unanswered_time = options_.silence_timeout;
     validator_.set_silent(replica, true);
   }
+}
+
+void LiveValidator::update_removals(const ConfigurationHistory& history) {
+  std::map<ReplicaId, const Configuration*> last_configurations;
+  for (uint64_t number = 0; number < history.get_latest().number; ++number) {
+    const Configuration& configuration = *history.find_configuration(number);
+    const ReplicaSet kept_replicas =
+        find_common_replicas(configuration, *history.find_configuration(number + 1));
+    for (const ReplicaRecord& record : configuration.replicas) {
+      if (!contains_replica(kept_replicas, record.id)) last_configurations[record.id] = &configuration;
+    }
+  }
+  for (const auto& [replica, configuration] : last_configurations) {
+    // These peers have joined before the ID's next holder, so no two new holders wait for each other.
+    const ReplicaSet peers = find_common_replicas(*configuration, history.get_latest());
+    Removal& removal = removals_[replica];
+    if (removal.poll == 0 || removal.last_configuration_number != configuration->number)
+      removal = {configuration->number, validator_.start_poll(), peers & ~to_replica_set(replica)};
+    removal.unread_peers &= peers;
+  }
+}
+
+bool LiveValidator::is_earlier_holder_checked(ReplicaId replica) {
+  const Removal& removal = removals_[replica];
+  const Timestamp lag_limit_time = get_current_timestamp() - max_lag_without_wait.count();
+  return is_silent(get_stream(replica)) && removal.unread_peers == 0 &&
+         has_checked_through(std::max(removal.read_time, lag_limit_time));
 }
 
 bool LiveValidator::is_latest_holder(ReplicaId replica, const PublicKey& key) const {
@@ -72,7 +110,7 @@ uint64_t LiveValidator::open_stream(ReplicaId replica, const PublicKey& replica_
   const TraceDecoder& decoder = chunks_.get_decoder(replica);
   // Only the other traces show whether the earlier holder has started again after that stop.
   if (decoder.get_end() == TraceFileEnd::stopped && decoder.get_header().public_key != replica_key &&
-      !(is_silent(stream) && has_checked_through(get_current_timestamp() - max_lag_without_wait.count()))) {
+      !is_earlier_holder_checked(replica)) {
     throw_error(ErrorCode::unavailable, "the messages of the earlier holder of r{} are not checked yet",
                 replica);
   }
@@ -123,6 +161,11 @@ void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, co
     stream.complete_time = request.start_time;
     stream.has_complete_poll = true;
     validator_.mark_complete(replica, request.poll);
+    for (auto& [removed_replica, removal] : removals_) {
+      if (request.poll < removal.poll || !contains_replica(removal.unread_peers, replica)) continue;
+      removal.unread_peers &= ~to_replica_set(replica);
+      removal.read_time = get_current_timestamp() + 1;
+    }
   }
   replay_global_parts();
 }

@@ -49,7 +49,8 @@ class LiveValidator {
   // holders.
   void update_membership(const ConfigurationHistory& history);
   // Returns the number of a new stream, which replaces the replica's earlier ones. Throws
-  // Error(permission_denied) unless `replica_key` is that of the ID's latest holder.
+  // Error(permission_denied) unless `replica_key` is that of the ID's latest holder, and Error(unavailable)
+  // while unchecked events of other replicas may cite the ID's earlier holder.
   uint64_t open_stream(ReplicaId replica, const PublicKey& replica_key);
   // Waits until the replica's next poll is due. Returns nothing if the stream is replaced or stop_streams
   // ran.
@@ -81,6 +82,16 @@ class LiveValidator {
     Bytes signed_permit;
   };
 
+  // The latest removal of a holder of an ID.
+  struct Removal {
+    uint64_t last_configuration_number = 0;  // Of those that have the holder.
+    uint64_t poll = 0;                       // Later polls have started after the removal.
+    ReplicaSet unread_peers = 0;             // The holder's remaining peers that have completed no such poll.
+    Timestamp read_time = 0;                 // Exceeds the times of the events that those polls have read.
+  };
+
+  void update_removals(const ConfigurationHistory& history);
+  bool is_earlier_holder_checked(ReplicaId replica);
   Stream& get_stream(ReplicaId replica);
   bool is_silent(const Stream& stream) const { return stream.unanswered_time >= options_.silence_timeout; }
   bool is_latest_holder(ReplicaId replica, const PublicKey& key) const;
@@ -100,6 +111,7 @@ class LiveValidator {
   Validator& validator_;
   std::map<ReplicaId, std::vector<PublicKey>> replica_keys_;  // As in TrustedKeys.
   ReplicaSet removed_replicas_ = 0;
+  std::map<ReplicaId, Removal> removals_;
   std::map<ReplicaId, Stream> streams_;
   std::vector<uint64_t> lag_counts_;
   Timestamp replay_time_ = 0;
