@@ -5,16 +5,10 @@ import shutil
 import pytest
 
 from support.change_submitter import ChangeSubmitter
-from support.governance import run_transfer, verify_receipt_file
+from support.governance import replace_replica, run_transfer, verify_receipt_file
 from support.known_issues import is_true_within
-from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
+from support.programs import run_lemark, run_lemark_json, wait_until
 from support.traces import fetch_status, index_replicas
-
-
-def replace_replica(cluster, name):
-    cluster.stopped_names.add(name)
-    cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
-    cluster.stopped_names -= cluster.get_replicas().keys()
 
 
 def test_new_replicas_take_the_ids_of_the_founding_voters(cluster, tmp_path):

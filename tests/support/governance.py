@@ -2,7 +2,7 @@
 
 from datetime import datetime, timedelta, timezone
 
-from support.programs import run_lemark, wait_until
+from support.programs import TIMEOUT_SECONDS, run_lemark, wait_until
 
 
 def generate_party_key(directory, role, name, file_stem=None):
@@ -78,3 +78,9 @@ def select_leader(cluster, name):
         return cluster.wait_for_leader() == name
 
     wait_until(is_leader, f"{name} leads")
+
+
+def replace_replica(cluster, name):
+    cluster.stopped_names.add(name)
+    cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
+    cluster.stopped_names -= cluster.get_replicas().keys()

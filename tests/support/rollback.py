@@ -6,7 +6,9 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
+from support.governance import select_leader
 from support.history import submit_history
+from support.traces import fetch_final_status
 
 
 def list_replica_files(cluster, name):
@@ -93,3 +95,17 @@ def roll_back_after_transfers(cluster, should_reboot, should_move=False, include
     cluster.start_replica("r0", program=program)
     cluster.start_replica("r2")
     return history
+
+
+def restore_machine(cluster, name):
+    """Reverts the disks of `name` to before events that the validator has read, and leaves it stopped."""
+    cluster.stop_replica(name)
+    snapshot = take_snapshot(cluster, name)
+    cluster.start_replica(name)
+    cluster.wait_until_healthy()
+    # The other traces cite the frames of a leader.
+    select_leader(cluster, name)
+    submit_history(cluster.connect_client("bank01"), "reverted", batch_count=1)
+    fetch_final_status(cluster)
+    reboot_replicas(cluster, name)
+    revert_to_snapshot(cluster, name, snapshot)

@@ -78,6 +78,6 @@ def run_validator(cluster, state_directory, *options, genesis_path=None, should_
                     lambda: cluster.run_command("validator", "status", check=False).stdout,
                     "the validator answers",
                 )
-            yield
+            yield validator
         finally:
             validator.terminate()

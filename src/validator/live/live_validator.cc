@@ -125,10 +125,11 @@ std::optional<PollRequest> LiveValidator::wait_for_poll(ReplicaId replica, uint6
   std::unique_lock lock(mutex_);
   Stream& stream = get_stream(replica);
   const auto is_ended = [&] { return is_stopping_ || stream.number != stream_number; };
-  const auto is_full = [&] {
-    return validator_.get_pending_count(replica) >= Validator::max_pending_event_count;
+  const auto is_blocked = [&] {
+    return validator_.get_pending_count(replica) >= Validator::max_pending_event_count ||
+           contains_replica(unsaved_finished_replicas_, replica);
   };
-  for (bool is_due = stream.is_behind && !is_full(); !is_due && !is_ended(); is_due = !is_full()) {
+  for (bool is_due = stream.is_behind && !is_blocked(); !is_due && !is_ended(); is_due = !is_blocked()) {
     stream.unanswered_time = {};
     stopped_.wait_for(lock, options_.poll_interval);
   }
@@ -196,6 +197,7 @@ void LiveValidator::advance_clock() {
   }
   replay_global_parts();
   report_violations();
+  if (unsaved_finished_replicas_ != 0) request_checkpoint();
   lock.unlock();
   time_since_checkpoint_ += options_.poll_interval;
   if (time_since_checkpoint_ >= options_.checkpoint_interval) save_checkpoint();
@@ -203,14 +205,15 @@ void LiveValidator::advance_clock() {
 
 void LiveValidator::replay_global_parts() {
   ReplicaSet stopped_replicas = 0;
+  ReplicaSet unstarted_replicas = 0;
   for (const auto& [replica, stream] : streams_) {
     const TraceDecoder& decoder = chunks_.get_decoder(replica);
-    const bool is_unstarted =
-        decoder.get_position().file_number == 0 && contains_replica(removed_replicas_, replica);
-    if (is_unstarted || decoder.get_end() == TraceFileEnd::stopped)
-      stopped_replicas |= to_replica_set(replica);
+    if (decoder.get_position().file_number == 0) unstarted_replicas |= to_replica_set(replica);
+    if (decoder.get_end() == TraceFileEnd::stopped) stopped_replicas |= to_replica_set(replica);
   }
-  validator_.set_stopped_replicas(stopped_replicas);
+  validator_.set_stopped_replicas(stopped_replicas | (unstarted_replicas & removed_replicas_));
+  const ReplicaSet earlier_replicas = std::exchange(finished_replicas_, stopped_replicas & removed_replicas_);
+  unsaved_finished_replicas_ |= finished_replicas_ & ~earlier_replicas;
   replay_time_ = get_current_timestamp();
   validator_.replay_global_parts();
   replayed_.notify_all();
@@ -223,6 +226,10 @@ void LiveValidator::report_violations() {
     spdlog::error("{}", format_violation(violation));
   }
   logged_violation_count_ = violations.size();
+  request_checkpoint();
+}
+
+void LiveValidator::request_checkpoint() {
   time_since_checkpoint_ = options_.checkpoint_interval;
   has_unsaved_events_ = true;
 }
@@ -232,6 +239,7 @@ void LiveValidator::save_checkpoint() {
   std::unique_lock lock(mutex_);
   if (!std::exchange(has_unsaved_events_, false)) return;
   const Bytes state = chunks_.encode_state();
+  const ReplicaSet saved_replicas = unsaved_finished_replicas_;
   std::map<ReplicaId, PruningPermit> permits;
   for (const auto& [replica, stream] : streams_) {
     const TraceDecoder& decoder = chunks_.get_decoder(replica);
@@ -241,6 +249,7 @@ void LiveValidator::save_checkpoint() {
   lock.unlock();
   ChunkValidator::save_checkpoint(get_checkpoint_path(options_.state_directory), state, key_);
   lock.lock();
+  unsaved_finished_replicas_ &= ~saved_replicas;
   for (const auto& [replica, permit] : permits) {
     streams_[replica].permit = permit;
     streams_[replica].signed_permit = permit.sign_permit(key_);

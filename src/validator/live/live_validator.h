@@ -53,7 +53,7 @@ class LiveValidator {
   // while unchecked events of other replicas may cite the ID's earlier holder.
   uint64_t open_stream(ReplicaId replica, const PublicKey& replica_key);
   // Waits until the replica's next poll is due. Returns nothing if the stream is replaced or stop_streams
-  // ran.
+  // ran. A poll acknowledges the answers before it, so that of a finished replica waits for a checkpoint.
   std::optional<PollRequest> wait_for_poll(ReplicaId replica, uint64_t stream_number);
   void add_answer(ReplicaId replica, const PollRequest& request, const PollAnswer& answer);
   // The replica is then silent without a timeout, unless a later stream has replaced this one.
@@ -97,6 +97,7 @@ class LiveValidator {
   bool is_latest_holder(ReplicaId replica, const PublicKey& key) const;
   void replay_global_parts();
   void report_violations();
+  void request_checkpoint();
   Timestamp get_checked_time() const;
   bool has_checked_through(Timestamp time) const;
 
@@ -111,6 +112,9 @@ class LiveValidator {
   Validator& validator_;
   std::map<ReplicaId, std::vector<PublicKey>> replica_keys_;  // As in TrustedKeys.
   ReplicaSet removed_replicas_ = 0;
+  // The removed replicas whose traces end with a clean stop. They cannot stream those traces again.
+  ReplicaSet finished_replicas_ = 0;
+  ReplicaSet unsaved_finished_replicas_ = 0;  // Those that no checkpoint covers yet.
   std::map<ReplicaId, Removal> removals_;
   std::map<ReplicaId, Stream> streams_;
   std::vector<uint64_t> lag_counts_;
