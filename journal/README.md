@@ -373,6 +373,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [spec-accepted-invalid-checkpoints](bug-spec-accepted-invalid-checkpoints.md) | The specification accepted `invalid` for checkpoints that stay committed |
 | [stopped-replica-explains-messages](bug-stopped-replica-explains-messages.md) | A stopped replica explained any message while the verdict was `valid` |
 | [trace-directory-replaced](bug-trace-directory-replaced.md) | An unmounted or replaced trace volume got its replica charged |
+| [truncated-and-empty-reasons](bug-truncated-and-empty-reasons.md) | Two commands printed a truncated or an empty reason |
 | [validator-killed-after-replacement](bug-validator-killed-after-replacement.md) | A kill of the validator after a replacement made the verdict `partial` |
 | [unpinned-traces-valid](bug-unpinned-traces-valid.md) | Traces without a pinned key were `valid` |
 | [valid-before-catch-up](bug-valid-before-catch-up.md) | The live verdict was `valid` before the validator had read the traces |

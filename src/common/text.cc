@@ -103,9 +103,11 @@ std::string normalize_text_file(std::string_view text) {
   return normalized;
 }
 
-std::string quote_text(std::string_view text) {
-  return fmt::format("\"{}\"{}", absl::CHexEscape(std::string(text.substr(0, max_quoted_bytes))),
-                     text.size() > max_quoted_bytes ? "..." : "");
+std::string quote_text(std::string_view text) { return quote_prefix(text, max_quoted_bytes); }
+
+std::string quote_prefix(std::string_view text, size_t max_bytes) {
+  return fmt::format("\"{}\"{}", absl::CHexEscape(std::string(text.substr(0, max_bytes))),
+                     text.size() > max_bytes ? "..." : "");
 }
 
 bool is_printable_ascii(std::string_view text) {

@@ -51,5 +51,7 @@ std::string normalize_text_file(std::string_view text);
 
 // Quotes untrusted text for a message: escapes control characters and truncates long text.
 std::string quote_text(std::string_view text);
+// As quote_text, but truncates `text` after `max_bytes`.
+std::string quote_prefix(std::string_view text, size_t max_bytes);
 
 }  // namespace lemark

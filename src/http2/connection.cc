@@ -145,9 +145,8 @@ void Connection::receive_call(int32_t stream_id) {
     add_stream(stream_id, *stream, incoming_headers_.deadline);
     return (*stream)->start_stream();
   }
-  const Status status = stream == nullptr
-                            ? to_status(std::get<Error>(result))
-                            : Status{StatusCode::unimplemented, "the server has no such method"};
+  const Status status = stream == nullptr ? to_status(std::get<Error>(result))
+                                          : Status{StatusCode::unimplemented, unknown_method_message};
   SessionCallbacks::submit_response(session_, stream_id, &status);
 }
 

@@ -20,6 +20,13 @@ constexpr std::array<CodePair, 6> code_pairs = {{
     {ErrorCode::overloaded, StatusCode::resource_exhausted},
 }};
 
+// gRPC makes the message optional, and release 1.0.0 sends none for an unknown method.
+std::string format_reason(const Status& status) {
+  if (!status.message.empty()) return status.message;
+  if (status.code == StatusCode::unimplemented) return unknown_method_message;
+  return fmt::format("the call failed with gRPC status {}", static_cast<int>(status.code));
+}
+
 }  // namespace
 
 Status to_status(const Error& error) {
@@ -29,7 +36,7 @@ Status to_status(const Error& error) {
 
 Error to_error(const Status& status) {
   const auto* found = std::ranges::find(code_pairs, status.code, &CodePair::second);
-  return {found == code_pairs.end() ? ErrorCode::unavailable : found->first, status.message};
+  return {found == code_pairs.end() ? ErrorCode::unavailable : found->first, format_reason(status)};
 }
 
 std::string encode_status_message(std::string_view message) {

@@ -20,6 +20,8 @@ enum class StatusCode : uint8_t {
   unauthenticated = 16,
 };
 
+inline constexpr const char* unknown_method_message = "the server has no such method";
+
 struct Status {
   StatusCode code = StatusCode::ok;
   std::string message;

@@ -22,6 +22,7 @@ constexpr std::chrono::milliseconds max_catch_up_timeout = std::chrono::seconds(
 // Each call has a thread.
 constexpr size_t max_calls_per_key = 32;
 constexpr size_t max_answer_bytes = size_t{8} << 20;
+constexpr size_t max_damage_bytes = 1024;
 constexpr size_t max_status_request_bytes = 1024;
 constexpr http2::QuotaLimits replica_limits{.max_connection_count = 4,
                                             .max_buffered_bytes = size_t{16} << 20};
@@ -51,7 +52,8 @@ std::optional<ReplicaId> find_replica(const ConfigurationHistory& history, const
 PollAnswer from_proto(const v1::TraceAnswer& message) {
   PollAnswer answer{.is_complete = message.is_complete(),
                     .pruning_permit = to_bytes(to_byte_view(message.pruning_permit()))};
-  if (!message.damage().empty()) answer.damage = "the replica reports " + quote_text(message.damage());
+  if (!message.damage().empty())
+    answer.damage = "the replica reports " + quote_prefix(message.damage(), max_damage_bytes);
   for (const v1::TraceAnswer::Chunk& chunk : message.chunks()) {
     answer.chunks.push_back(
         {{chunk.segment_number(), chunk.offset()}, to_bytes(to_byte_view(chunk.records()))});
