@@ -15,6 +15,7 @@ Excusing only the citations of peers that were unread needs new state in the che
 
 **Cost.** If a peer has been down since the removal or since the validator's start, the new holder is checked only once that peer returns or is removed. The verdict is `incomplete` until then.
 
-**Limit.** By reading, a removed peer is not awaited, since it may never stream. If it is the only one that cites the missed process, and streams after the ID has passed on, the new holder is still charged.
+**Still open.** A removed peer is not awaited, since it may never stream. If only it cites the missed process, and it streams after the ID has passed on, the new holder is still charged.
+Only the two rejected options would cover that. `tests/known_issues/test_reused_id_with_removed_peer.py` shows it.
 
 **Tests.** `test_new_holder_is_not_charged_when_its_peers_start_later` fails without the fix. `test_new_holder_is_checked_after_the_removal_of_a_silent_peer` shows that the wait ends.
