@@ -155,6 +155,7 @@ void HistoryBackfill::fail_attempt(const Error& error) {
 
 void HistoryBackfill::advance_attempt() {
   Attempt& attempt = *attempt_;
+  if (attempt.start_error && attempt.tasks.empty()) return fail_attempt(Error(*attempt.start_error));
   const bool is_assigned = attempt.unassigned_range.get_entry_count() == 0;
   if (is_assigned && attempt.tasks.empty()) {
     attempt_.reset();
@@ -187,7 +188,7 @@ void HistoryBackfill::find_next_segment() {
   attempt_->is_finding_start = true;
   IndexRange candidates = attempt_->unassigned_range;
   if (attempt_->is_repair) candidates.last_index = candidates.first_index;
-  auto callback = bind_attempt<MerkleFrontier>([this, candidates](const MerkleFrontier& start) {
+  auto add_task = bind_attempt<MerkleFrontier>([this, candidates](const MerkleFrontier& start) {
     if (!candidates.contains_index(start.tree_size)) {
       throw_error(ErrorCode::bad_signature, "segment start {} was not requested", start.tree_size);
     }
@@ -198,6 +199,13 @@ void HistoryBackfill::find_next_segment() {
     attempt_->unassigned_range.last_index = range.first_index - 1;
     attempt_->is_finding_start = false;
   });
+  // A source that lacks an older segment still supplies the newer ones whose tasks have started.
+  const auto callback = [this, number = attempt_number_, add_task](Result<MerkleFrontier> result) {
+    const auto* error = std::get_if<Error>(&result);
+    if (error == nullptr || !attempt_ || number != attempt_number_ || attempt_->tasks.empty())
+      return add_task(std::move(result));
+    attempt_->start_error = *error;
+  };
   if (const auto source = attempt_->local_source) {
     return run_job<MerkleFrontier>([=] { return source->find_segment_start(candidates); }, callback);
   }

@@ -59,6 +59,7 @@ class HistoryBackfill : public Component {
     bool is_repair = false;  // The range must become exactly one segment.
     IndexRange unassigned_range;
     bool is_finding_start = false;
+    std::optional<Error> start_error;  // Of find_next_segment. It fails the attempt once `tasks` is empty.
     bool is_installing = false;
     std::deque<Task> tasks;  // Newest segment first.
   };
