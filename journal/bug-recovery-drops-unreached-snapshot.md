@@ -11,5 +11,6 @@
 **An attempt that failed.** Taking the frontier from a local manifest dropped the frames of a replica that had stopped before it sealed them.
 
 **Cost.** Only checksums verify the frames between the gap and the snapshot, until a replica rebuilds them against the tree. The new replicas need the gap from an archive to be healthy; `--from-genesis` still ends the ledger before it.
+If no archive has the gap, they stay unhealthy for good and pay no UUID. This fix also left out the intact frames before the gap, left every entry before the snapshot without a receipt, and failed seeds of the disaster simulation: see [that regression](bug-recovery-across-unarchived-gap.md).
 
 **Test.** `test_recovery_keeps_a_snapshot_that_the_archives_do_not_reach`.

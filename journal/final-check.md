@@ -9,8 +9,8 @@ The check ran on 33d4c66, on one host with load averages of up to 110. It was **
 | The 13 browser cases against 1.1.0 | The project's 30 tests of them pass. Their manual steps were not repeated |
 | The cases against 1.0.0 | 58 of 58 pass. The six of S3 gained `adopt-archive`. The one that needs XML schemas did not run |
 | `lemark-sim` | 99,997 of 100,000. Seeds [33043](bug-corrected-clock-never-expires.md), [82970](bug-starting-follower-complains.md) and [89173](bug-resumed-replica-throttles-leader.md) pass since their fixes |
-| `--disasters` | 9,981 of 10,000. In the four failures that were read, every replica backfills until the timeout. None was diagnosed |
 | `--conditions` | 2,999 of 3,000. Seed 2602, in which a transfer got no final answer, had the [cause of seed 33043](bug-corrected-clock-never-expires.md) |
+| `--disasters` | 9,981 of 10,000. In the four failures that were read, every replica backfills until the timeout. The cause was [found later](bug-recovery-across-unarchived-gap.md) |
 | `--streams`, `--outages` | 1,000 of 1,000 each |
 
 The failing case is [one large batch on slow links](bug-slow-link-deposes-leaders.md): it settled, but with two elections and a gap of 15 s.

@@ -132,6 +132,15 @@ const Digest* find_tree_node(const std::vector<TreeNode>& nodes, unsigned level,
   return node != nodes.end() && node->level == level && node->position == position ? &node->hash : nullptr;
 }
 
+NodeReader make_manifest_node_reader(const SegmentManifest& manifest) {
+  return [&manifest](unsigned level, uint64_t position) {
+    const Digest* node = find_tree_node(manifest.nodes, level, position);
+    if (node == nullptr)
+      throw_error(ErrorCode::corrupt_data, "node {} of level {} is missing", position, level);
+    return *node;
+  };
+}
+
 std::string_view get_object_extension(ObjectKind kind) {
   constexpr std::array<std::string_view, 3> extensions{".manifest", ".index", ".frames"};
   return extensions.at(static_cast<size_t>(kind));

@@ -130,6 +130,8 @@ void append_covering_nodes(const NodeReader& read_node, uint64_t begin, uint64_t
                            std::vector<TreeNode>& nodes);
 // Searches the sorted `nodes`. Returns nullptr if there is no such node.
 const Digest* find_tree_node(const std::vector<TreeNode>& nodes, unsigned level, uint64_t position);
+// Reads manifest.nodes, which must outlive the reader. It throws Error(corrupt_data) for any other node.
+NodeReader make_manifest_node_reader(const SegmentManifest& manifest);
 
 enum class ObjectKind : uint8_t { manifest, index, frames };
 std::string_view get_object_extension(ObjectKind kind);

@@ -65,23 +65,41 @@ class LogSource final : public HistorySource {
   MerkleFrontier find_segment_start(IndexRange candidates) override {
     const std::lock_guard lock(mutex_);
     if (!starts_.contains(candidates.first_index)) {
-      log_.read_frames(candidates.last_index, 1);  // Fails before the scan if the log lacks the range.
-      compute_starts(candidates);
+      check_file_ends(candidates);
+      compute_starts(read_frontier_(candidates.first_index), candidates.last_index);
     }
     return std::prev(starts_.upper_bound(candidates.last_index))->second;
   }
   std::vector<SharedFrame> read_frames(LogIndex index) override {
     return log_.read_frames(index, read_target_bytes);
   }
+  // Makes find_segment_start accept the candidates that start at `start`.
+  void scan_from(const MerkleFrontier& start, LogIndex last_index) {
+    const std::lock_guard lock(mutex_);
+    check_file_ends({start.tree_size, last_index});
+    compute_starts(start, last_index);
+  }
 
  private:
-  void compute_starts(IndexRange candidates) {
-    MerkleTree tree(read_frontier_(candidates.first_index));
+  // Fails before the scan if the log lacks the end of `range`, or has a gap between its files there.
+  // Newest first, since a backfill that has reached a permanent gap repeats this in every round.
+  void check_file_ends(IndexRange range) const {
+    log_.read_frames(range.last_index, 1);
+    log_.read_frames(range.first_index, 1);
+    std::vector<LogIndex> file_indexes;
+    for (LogIndex index = log_.find_next_file_index(range.first_index); index <= range.last_index;
+         index = log_.find_next_file_index(index))
+      file_indexes.push_back(index);
+    for (; !file_indexes.empty(); file_indexes.pop_back()) log_.read_frames(file_indexes.back() - 1, 1);
+  }
+
+  void compute_starts(const MerkleFrontier& start, LogIndex last_index) {
+    MerkleTree tree(start);
     std::map<LogIndex, MerkleFrontier> starts;
     while (true) {
       starts[tree.get_size()] = build_frontier(tree.get_node_reader(), tree.get_size());
-      const std::vector<SharedFrame> frames = read_log_file_frames(tree.get_size(), candidates.last_index);
-      if (frames.back()->header.get_last_id().index >= candidates.last_index) break;
+      const std::vector<SharedFrame> frames = read_log_file_frames(tree.get_size(), last_index);
+      if (frames.back()->header.get_last_id().index >= last_index) break;
       for (const SharedFrame& frame : frames) append_frame_to_tree(frame, tree);
     }
     starts_.merge(starts);
@@ -104,6 +122,38 @@ class LogSource final : public HistorySource {
   const HistoryOptions options_;
   std::mutex mutex_;
   std::map<LogIndex, MerkleFrontier> starts_;
+};
+
+// After a disaster recovery that lost entries, a missing range starts before the log does, or before a gap in
+// it. This source then yields the entries from the frontier that the recovery has stored.
+class OwnLogSource final : public HistorySource {
+ public:
+  OwnLogSource(const LogSource::FrontierReader& read_frontier, const SegmentStore& store, const LogStore& log,
+               const HistoryOptions& options)
+      : store_(store), log_source_(read_frontier, log, options) {}
+
+  MerkleFrontier find_segment_start(IndexRange candidates) override {
+    if (const LogIndex index = recovered_index_; candidates.contains_index(index))
+      candidates.first_index = index;
+    try {
+      return log_source_.find_segment_start(candidates);
+    } catch (const Error&) {
+      for (const MerkleFrontier& frontier : store_.list_uncataloged_frontiers()) {
+        if (!candidates.contains_index(frontier.tree_size) ||
+            !describe_failure([&] { log_source_.scan_from(frontier, candidates.last_index); }).empty())
+          continue;
+        recovered_index_ = frontier.tree_size;
+        return log_source_.find_segment_start({frontier.tree_size, candidates.last_index});
+      }
+      throw;
+    }
+  }
+  std::vector<SharedFrame> read_frames(LogIndex index) override { return log_source_.read_frames(index); }
+
+ private:
+  const SegmentStore& store_;
+  LogSource log_source_;
+  std::atomic<LogIndex> recovered_index_ = UINT64_MAX;  // The tree size of that frontier, once it is used.
 };
 
 class ArchiveSource final : public HistorySource {
@@ -307,7 +357,7 @@ std::shared_ptr<HistorySource> make_log_source(const History& history, const Log
   const auto read_frontier = [&history, &log](uint64_t tree_size) {
     return compute_log_frontier(history, log, tree_size);
   };
-  return std::make_shared<LogSource>(read_frontier, log, options);
+  return std::make_shared<OwnLogSource>(read_frontier, history.get_store(), log, options);
 }
 
 std::shared_ptr<HistorySource> make_archive_source(const History& history, Archive& archive, uint64_t seed) {

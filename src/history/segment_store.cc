@@ -1,5 +1,8 @@
 #include "history/segment_store.h"
 
+#include <algorithm>
+#include <charconv>
+
 #include "common/codec.h"
 #include "history/leaf_block.h"
 
@@ -106,6 +109,10 @@ std::optional<ByteView> IndexPart::find_extent(const Extent& extent) const {
   return bytes;
 }
 
+std::string format_local_object_name(IndexRange range, ObjectKind kind) {
+  return fmt::format("{:020}{}", range.first_index, get_object_extension(kind));
+}
+
 SegmentStore::SegmentStore(FileSystem& file_system, std::filesystem::path directory, const Digest& mac_key,
                            const HistoryOptions& options, const LogStore& log, unsigned layout_file_shift)
     : file_system_(file_system),
@@ -120,7 +127,27 @@ SegmentStore::SegmentStore(FileSystem& file_system, std::filesystem::path direct
       index_parts_(max_cached_index_part_bytes) {}
 
 std::filesystem::path SegmentStore::get_local_path(IndexRange range, ObjectKind kind) const {
-  return directory_ / fmt::format("{:020}{}", range.first_index, get_object_extension(kind));
+  return directory_ / format_local_object_name(range, kind);
+}
+
+std::vector<MerkleFrontier> SegmentStore::list_uncataloged_frontiers() const {
+  std::vector<MerkleFrontier> frontiers;
+  describe_failure([&] {
+    const std::vector<IndexRange> gaps = catalog_.get_gaps();
+    std::vector<std::string> names = file_system_.list_directory(directory_);
+    std::erase_if(names, [&](const std::string& name) {
+      LogIndex first_index = 0;
+      std::from_chars(name.data(), name.data() + name.size(), first_index);
+      return name != format_local_object_name({first_index}, ObjectKind::manifest) ||
+             std::ranges::none_of(gaps, [&](IndexRange gap) { return gap.contains_index(first_index); });
+    });
+    if (names.empty()) return;
+    const SegmentManifest manifest =
+        parse_segment_manifest(read_file(file_system_, directory_ / std::ranges::min(names)));
+    for (const uint64_t tree_size : {manifest.range.first_index, manifest.range.last_index + 1})
+      frontiers.push_back(build_frontier(make_manifest_node_reader(manifest), tree_size));
+  });
+  return frontiers;
 }
 
 bool SegmentStore::is_current(const SegmentRecord& record) const {

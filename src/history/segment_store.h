@@ -31,6 +31,8 @@ struct IndexPart {
   std::optional<ByteView> find_extent(const Extent& extent) const;
 };
 
+std::string format_local_object_name(IndexRange range, ObjectKind kind);
+
 // The sealed segments: their catalog, and their copies on the local disk and in the archives. A segment
 // that this replica sealed from its log has no local frames file, because the log holds its frames.
 // Thread-safe.
@@ -95,6 +97,9 @@ class SegmentStore {
   void record_check(const SegmentRecord& record, bool has_two_copies);
   bool is_recently_verified(const SegmentRecord& record) const;
   std::filesystem::path get_local_path(IndexRange range, ObjectKind kind) const;
+  // Returns the unverified frontiers at both ends of the earliest local manifest that starts in a gap of the
+  // catalog, if it is readable. A disaster recovery stores such a manifest after lost entries.
+  std::vector<MerkleFrontier> list_uncataloged_frontiers() const;
 
  private:
   // Reads the manifest and, if the segment is evicted, the unverified extent that `select_extent` returns.

@@ -18,20 +18,6 @@ bool is_resume_frame(const Frame& frame, const Recovery& recovery) {
          frame.proposal->checkpoint.root == recovery.resume_root;
 }
 
-// `frame` follows an entry that the recovered ledger has.
-bool is_discarded_frame(const Frame& frame, const Recovery& recovery) {
-  const FrameHeader& header = frame.header;
-  if (header.first_index == recovery.resume_id.index + 1) {
-    return std::ranges::none_of(frame.control_entries, [&](const ControlEntry& entry) {
-      return entry.kind == EntryKind::governance &&
-             compute_recovery_salt(decode_value<SignedProposal>(entry.body).proposal.configuration) ==
-                 recovery.salt;
-    });
-  }
-  return header.first_index <= recovery.resume_id.index &&
-         is_discarded(header.get_last_id(), recovery.resume_id) && !is_resume_frame(frame, recovery);
-}
-
 // Ends read_ledger_records early.
 struct ReadingStop : std::exception {};
 
@@ -423,6 +409,19 @@ class RecordMerger {
 };
 
 }  // namespace
+
+bool is_discarded_frame(const Frame& frame, const Recovery& recovery) {
+  const FrameHeader& header = frame.header;
+  if (header.first_index == recovery.resume_id.index + 1) {
+    return std::ranges::none_of(frame.control_entries, [&](const ControlEntry& entry) {
+      return entry.kind == EntryKind::governance &&
+             compute_recovery_salt(decode_value<SignedProposal>(entry.body).proposal.configuration) ==
+                 recovery.salt;
+    });
+  }
+  return header.first_index <= recovery.resume_id.index &&
+         is_discarded(header.get_last_id(), recovery.resume_id) && !is_resume_frame(frame, recovery);
+}
 
 uint64_t estimate_frame_bytes(const LedgerSource& source, LogIndex last_index) {
   uint64_t byte_count = 0;

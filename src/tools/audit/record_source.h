@@ -35,6 +35,9 @@ struct ReadReport {
   std::optional<IndexRange> unread_range;
 };
 
+// `frame` follows an entry that the recovered ledger has.
+bool is_discarded_frame(const Frame& frame, const Recovery& recovery);
+
 // An upper bound, since log files are preallocated.
 uint64_t estimate_frame_bytes(const LedgerSource& source, LogIndex last_index);
 

@@ -123,13 +123,4 @@ std::filesystem::path get_object_path(std::filesystem::path manifest_path, const
   return manifest_path.parent_path().parent_path() / format_object_name(manifest.range, kind, object.digest);
 }
 
-NodeReader make_manifest_node_reader(const SegmentManifest& manifest) {
-  return [&manifest](unsigned level, uint64_t position) {
-    const Digest* node = find_tree_node(manifest.nodes, level, position);
-    if (node == nullptr)
-      throw_error(ErrorCode::corrupt_data, "node {} of level {} is missing", position, level);
-    return *node;
-  };
-}
-
 }  // namespace lemark

@@ -56,7 +56,4 @@ SegmentManifest read_segment_manifest(const std::filesystem::path& path);
 std::filesystem::path get_object_path(std::filesystem::path manifest_path, const SegmentManifest& manifest,
                                       ObjectKind kind);
 
-// Reads manifest.nodes, which must outlive the reader. It throws Error(corrupt_data) for any other node.
-NodeReader make_manifest_node_reader(const SegmentManifest& manifest);
-
 }  // namespace lemark

@@ -33,6 +33,17 @@ struct RecoveryOptions {
   bool use_json = false;
 };
 
+void print_earlier_entries(const UnarchivedHistory& history) {
+  if (!history.fragments.empty()) {
+    fmt::print("Also copied entries {} to {}, except the listed losses\n",
+               history.fragments.front().range.first_index, history.fragments.back().range.last_index);
+  }
+  for (const IndexRange range : history.list_archived_ranges()) {
+    fmt::print("Entries {} to {} stay in the archives: configure those on every new replica\n",
+               range.first_index, range.last_index);
+  }
+}
+
 void print_copy_summary(const SalvagedLedger& ledger, Timestamp resume_time) {
   if (ledger.base) {
     fmt::print("Copied the snapshot at {} from {}\n", format_transaction_id(ledger.source.start_id),
@@ -41,9 +52,7 @@ void print_copy_summary(const SalvagedLedger& ledger, Timestamp resume_time) {
   const LogIndex first_index = ledger.get_first_copied_index();
   fmt::print("Copied entries {} to {} from {}\n", first_index, ledger.last_index,
              ledger.source.directory.string());
-  if (first_index > 1)
-    fmt::print("Entries 1 to {} stay in the archives: configure those on every new replica\n",
-               first_index - 1);
+  if (ledger.base) print_earlier_entries(ledger.base->unarchived_history);
   fmt::print("Ledger time resumes at {} or later\n", format_timestamp(resume_time));
 }
 

@@ -32,6 +32,21 @@ void add_source_losses(const AuditedLedger& ledger, const AuditedLedger& selecte
   }
 }
 
+void add_history_losses(const UnarchivedHistory& history, Losses& losses) {
+  for (const IndexRange range : history.list_lost_ranges()) {
+    losses.by_damage.push_back(fmt::format(
+        "the snapshot is usable, but the sources lack entries before it: the new replicas need an intact "
+        "archived copy of entries {} to {}",
+        range.first_index, range.last_index));
+  }
+  if (history.first_provable_index == 1) return;
+  losses.by_damage.push_back(fmt::format(
+      "without that copy, expect the new replicas to stay unhealthy, to serve no receipt or feed of entries "
+      "1 to {}, and to settle no payment with a UUID or without created_at; --from-genesis instead ends "
+      "the ledger before the first missing entry",
+      history.first_provable_index - 1));
+}
+
 LogIndex find_common_index(const AuditedLedger& ledger, const StoredSnapshot& snapshot) {
   return std::min(ledger.last_index,
                   ledger.terms.find_common_entry(snapshot.manifest.log.terms.list_run_ends(0)).index);
@@ -67,14 +82,8 @@ Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selecte
                                   !has_further_recoveries(snapshot.get_configurations(), *selected.history);
     if (is_tail_replaced) losses.last_kept_index = std::min(losses.last_kept_index, common_index);
   }
-  if (const auto base = replayed.bases.find(selected.directory); base != replayed.bases.end()) {
-    for (const IndexRange range : base->second.unarchived_history.missing_ranges) {
-      losses.by_damage.push_back(fmt::format(
-          "the snapshot is usable, but the sources lack entries before it: the new replicas need an intact "
-          "archived copy of entries {} to {}",
-          range.first_index, range.last_index));
-    }
-  }
+  if (const auto base = replayed.bases.find(selected.directory); base != replayed.bases.end())
+    add_history_losses(base->second.unarchived_history, losses);
   if (count_common_recoveries(history, *selected.history) < list_recoveries(history).size()) {
     losses.by_disaster.push_back(
         fmt::format("no source holds the earlier recovery from {}, so it is discarded with all later entries",

@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "history/certified_catalog.h"
 #include "history/ledger_match.h"
+#include "history/segment_store.h"
 #include "receipt/merkle.h"
 #include "tools/audit/discarded_entries.h"
 #include "tools/recovery/early_forks.h"
@@ -56,15 +57,16 @@ class LogCopy {
  public:
   LogCopy(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
           const LogStoreOptions& log_options)
-      : store_(get_posix_file_system(), data_directory / "log", log_options),
+      : directory_(data_directory / "log"),
+        log_options_(log_options),
         tree_(ledger.base ? ledger.base->snapshot->manifest.summary.frontier
-                          : MerkleFrontier{1, {compute_genesis_leaf_hash(ledger.history.get_genesis())}}) {
-    store_.replay_records(ledger.get_first_copied_index(), [](const LogRecord& /*record*/) { return false; });
-  }
+                          : MerkleFrontier{1, {compute_genesis_leaf_hash(ledger.history.get_genesis())}}) {}
 
   void append_frame(const SharedFrame& frame) {
     if (frame->header.first_index == tree_.get_size()) hash_frame(*frame);
-    store_.append_record(frame);
+    if (!last_frame_ || frame->header.first_index > last_frame_->header.get_last_id().index + 1)
+      open_store(frame->header.first_index);
+    store_->append_record(frame);
     last_frame_ = frame;
   }
 
@@ -80,12 +82,19 @@ class LogCopy {
     content.proposal->checkpoint.root = compute_root(tree_.get_node_reader(), tree_.get_size());
     content.proposal->checkpoint.configuration_number = configuration_number;
     last_frame_ = encode_frame(content);
-    store_.append_record(last_frame_);
-    store_.sync_records();
+    store_->append_record(last_frame_);
+    store_->sync_records();
     return last_frame_->proposal->checkpoint;
   }
 
  private:
+  // Continues the log in a new file at `first_index`. LogStore::restart_at would drop uncertified frames.
+  void open_store(LogIndex first_index) {
+    if (store_) store_->sync_records();
+    store_ = std::make_unique<LogStore>(get_posix_file_system(), directory_, log_options_);
+    store_->replay_records(first_index, [](const LogRecord& /*record*/) { return false; });
+  }
+
   void hash_frame(const Frame& frame) {
     tree_.prune_below(tree_.get_size());
     const LeafList leaves = build_frame_leaves(frame);
@@ -93,7 +102,9 @@ class LogCopy {
       tree_.append_leaf_hash(hash_leaf(leaves.get_leaf(offset)));
   }
 
-  LogStore store_;
+  const std::filesystem::path directory_;
+  const LogStoreOptions log_options_;
+  std::unique_ptr<LogStore> store_;
   MerkleTree tree_;
   SharedFrame last_frame_;
 };
@@ -114,6 +125,12 @@ void copy_snapshot(const RecoveryBase& base, const std::filesystem::path& direct
   WorkerPool pool(std::thread::hardware_concurrency());
   copy_pieces(pool, *base.snapshot, directory / "pieces");
   SnapshotStore(get_posix_file_system(), directory).save_certified({base.snapshot, base.proof});
+}
+
+void write_history_file(const std::filesystem::path& data_directory, std::string_view name,
+                        ByteView content) {
+  get_posix_file_system().create_directories(data_directory / "history");
+  replace_file(get_posix_file_system(), data_directory / "history" / name, content);
 }
 
 }  // namespace
@@ -203,14 +220,16 @@ void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data
   };
   if (ledger.base) {
     copy_snapshot(*ledger.base, data_directory / "snapshots");
-    read_ledger_frames(ledger.base->unarchived_history.source, ledger.source.start_id.index, append_frame);
+    const UnarchivedHistory& history = ledger.base->unarchived_history;
+    history.read_frames(ledger.source.start_id.index, append_frame);
+    if (const auto& manifest = history.frontier_manifest) {
+      write_history_file(data_directory, format_local_object_name(manifest->range, ObjectKind::manifest),
+                         encode_segment_manifest(*manifest));
+    }
   }
   read_ledger_frames(ledger.source, ledger.last_index, append_frame);
-  if (!ledger.certified_catalog.empty()) {
-    get_posix_file_system().create_directories(data_directory / "history");
-    replace_file(get_posix_file_system(), data_directory / "history" / certified_catalog_file_name,
-                 ledger.certified_catalog);
-  }
+  if (!ledger.certified_catalog.empty())
+    write_history_file(data_directory, certified_catalog_file_name, ledger.certified_catalog);
   const Checkpoint resume = copy.close_log(ledger.history.get_latest().number, resume_time);
   proposal.recovery = resume;
   if (ledger.certified_index + 1 < resume.id.index)

@@ -13,6 +13,7 @@ namespace {
 
 // Only hashing shows that a manifest is false, and then the copy starts a segment earlier.
 constexpr size_t max_start_count = 4;
+constexpr size_t max_frontier_attempt_count = 16;
 constexpr size_t max_hashing_frame_count = 128;
 
 // Throws an Error unless the manifest is intact, and has a valid certificate for an entry of `terms`.
@@ -112,7 +113,7 @@ bool try_select_start(const StoredSnapshot& snapshot, LogIndex first_index, Ledg
   return false;
 }
 
-void verify_frames(WorkerPool& pool, const LedgerSource& source, const MerkleFrontier& start,
+void verify_frames(WorkerPool& pool, const UnarchivedHistory& history, const MerkleFrontier& start,
                    const Checkpoint& end) {
   MerkleTree tree(start);
   std::deque<std::future<SharedHashedLeaves>> frames;
@@ -123,7 +124,10 @@ void verify_frames(WorkerPool& pool, const LedgerSource& source, const MerkleFro
     tree.prune_below(tree.get_size());
     tree.append_range(leaves->nodes);
   };
-  read_ledger_frames(source, end.id.index, [&](const SharedFrame& frame) {
+  history.read_frames(end.id.index, [&](const SharedFrame& frame) {
+    if (frame->header.get_last_id().index < start.tree_size) return;
+    if (frame->header.first_index < start.tree_size)
+      throw_error(ErrorCode::corrupt_data, "no frame starts at index {}", start.tree_size);
     if (frames.size() == max_hashing_frame_count) append_oldest_frame();
     frames.push_back(run_on_pool(
         pool, [frame] { return hash_stated_leaves(*frame, decompress_batches(frame->batches)); }));
@@ -131,11 +135,90 @@ void verify_frames(WorkerPool& pool, const LedgerSource& source, const MerkleFro
   while (!frames.empty()) append_oldest_frame();
   if (compute_root(tree.get_node_reader(), tree.get_size()) != end.root) {
     throw_error(ErrorCode::corrupt_data, "entries {} to {} of {} do not hash to the snapshot's root",
-                start.tree_size, end.id.index, source.directory.string());
+                start.tree_size, end.id.index, history.source.directory.string());
+  }
+}
+
+// `excluded_ranges` are disjoint and in index order.
+void append_range_difference(IndexRange range, const std::vector<IndexRange>& excluded_ranges,
+                             std::vector<IndexRange>& parts) {
+  for (const IndexRange excluded : excluded_ranges) {
+    if (excluded.last_index < range.first_index || excluded.first_index > range.last_index) continue;
+    if (excluded.first_index > range.first_index)
+      parts.push_back({range.first_index, excluded.first_index - 1});
+    range.first_index = excluded.last_index + 1;
+  }
+  if (range.first_index <= range.last_index) parts.push_back(range);
+}
+
+// Returns the manifests with a valid certificate that have a frontier at an index of `range`, by that index.
+std::multimap<LogIndex, std::filesystem::path> list_frontier_manifests(
+    const AuditContext& context, const ConfigurationHistory& configurations, IndexRange range) {
+  std::multimap<LogIndex, std::filesystem::path> paths;
+  const auto add_manifest = [&](const SegmentFile& file) {
+    const SegmentManifest manifest = read_segment_manifest(file.path);
+    verify_commit_certificate(configurations.get_certifying_configuration(manifest.certificate.checkpoint),
+                              manifest.certificate);
+    for (const LogIndex index : {manifest.range.first_index, manifest.range.last_index + 1}) {
+      // The segment that starts at `index` comes first, since a replica replaces its manifest.
+      if (range.contains_index(index)) paths.emplace_hint(paths.lower_bound(index), index, file.path);
+    }
+  };
+  for (const std::filesystem::path& source : context.archives) {
+    SegmentFiles(source, ObjectKind::manifest)
+        .visit_files({range.first_index - 1, range.last_index},
+                     [&](const SegmentFile& file) { describe_failure([&] { add_manifest(file); }); });
+  }
+  return paths;
+}
+
+// A replica rebuilds its history by hashing the copied frames forwards from a frontier, and a log has none.
+// Selects the earliest one after the lost ranges from which those frames hash to the root of `snapshot`.
+void select_frontier_manifest(const AuditContext& context, const StoredSnapshot& snapshot,
+                              UnarchivedHistory& history) {
+  const std::vector<IndexRange> lost_ranges = history.list_lost_ranges();
+  if (lost_ranges.empty()) return;
+  history.first_provable_index = lost_ranges.back().last_index + 1;
+  const std::vector<IndexRange> archived_ranges = history.list_archived_ranges();
+  if (!archived_ranges.empty() && archived_ranges.back().last_index >= history.first_provable_index) return;
+
+  const IndexRange range{history.first_provable_index, snapshot.id.last_id.index};
+  history.first_provable_index = range.last_index + 1;
+  const auto try_manifest = [&](LogIndex index, const std::filesystem::path& path) {
+    SegmentManifest manifest = read_segment_manifest(path);
+    verify_frames(context.pool, history, build_frontier(make_manifest_node_reader(manifest), index),
+                  snapshot.get_checkpoint());
+    history.first_provable_index = index;
+    history.frontier_manifest = std::move(manifest);
+  };
+  size_t attempt_count = 0;
+  for (const auto& entry : list_frontier_manifests(context, snapshot.get_configurations(), range)) {
+    if (history.frontier_manifest || attempt_count++ == max_frontier_attempt_count) break;
+    describe_failure([&] { try_manifest(entry.first, entry.second); });
   }
 }
 
 }  // namespace
+
+std::vector<IndexRange> UnarchivedHistory::list_lost_ranges() const {
+  std::vector<IndexRange> copied_ranges;
+  std::ranges::transform(fragments, std::back_inserter(copied_ranges), &FrameFragment::range);
+  std::vector<IndexRange> ranges;
+  for (const IndexRange range : missing_ranges) append_range_difference(range, copied_ranges, ranges);
+  return ranges;
+}
+
+std::vector<IndexRange> UnarchivedHistory::list_archived_ranges() const {
+  std::vector<IndexRange> ranges;
+  append_range_difference({1, source.start_id.index}, missing_ranges, ranges);
+  return ranges;
+}
+
+void UnarchivedHistory::read_frames(LogIndex last_index,
+                                    const std::function<void(const SharedFrame&)>& visit_frame) const {
+  for (const FrameFragment& fragment : fragments) read_fragment_frames(fragment, visit_frame);
+  read_ledger_frames(source, last_index, visit_frame);
+}
 
 UnarchivedHistory find_unarchived_history(const AuditContext& context, const StoredSnapshot& snapshot) {
   const TermRuns& terms = snapshot.manifest.log.terms;
@@ -148,9 +231,9 @@ UnarchivedHistory find_unarchived_history(const AuditContext& context, const Sto
     source.recoveries = context.known_recoveries;
   std::string first_error;
   const std::set<LogIndex> start_indexes = list_local_start_indexes(context);
-  const std::vector<ArchivedRun> runs =
-      list_archived_runs(context, terms, snapshot.get_configurations(),
-                         {find_first_checked_index(start_indexes, snapshot_index), snapshot_index});
+  const LogIndex first_checked_index = find_first_checked_index(start_indexes, snapshot_index);
+  const std::vector<ArchivedRun> runs = list_archived_runs(context, terms, snapshot.get_configurations(),
+                                                           {first_checked_index, snapshot_index});
   for (const ArchivedRun& run : runs) {
     if (run.preceding_gap) history.missing_ranges.push_back(*run.preceding_gap);
     for (const MerkleFrontier& start : run.ends) {
@@ -158,8 +241,11 @@ UnarchivedHistory find_unarchived_history(const AuditContext& context, const Sto
       for (const std::filesystem::path& directory : context.archives) {
         source.directory = directory;
         const std::string error =
-            describe_failure([&] { verify_frames(context.pool, source, start, snapshot.get_checkpoint()); });
-        if (error.empty()) return history;
+            describe_failure([&] { verify_frames(context.pool, history, start, snapshot.get_checkpoint()); });
+        if (error.empty()) {
+          select_frontier_manifest(context, snapshot, history);
+          return history;
+        }
         if (first_error.empty()) first_error = error;
       }
     }
@@ -174,6 +260,13 @@ UnarchivedHistory find_unarchived_history(const AuditContext& context, const Sto
       std::partition_point(start_indexes.upper_bound(gap_index), start_indexes.upper_bound(snapshot_index),
                            [&](LogIndex index) { return !try_select_start(snapshot, index, source); });
   history.missing_ranges.push_back({gap_index, source.start_id.index});
+  history.fragments =
+      list_frame_fragments(context.archives, snapshot, history.missing_ranges.back(), first_checked_index);
+  // Fragments that close the gap leave no loss to consent to, so they must pass the same check as a whole
+  // log.
+  if (const auto lost = history.list_lost_ranges(); lost.empty() || lost.back().last_index < gap_index)
+    verify_frames(context.pool, history, runs.back().ends.front(), snapshot.get_checkpoint());
+  select_frontier_manifest(context, snapshot, history);
   return history;
 }
 

@@ -1,6 +1,7 @@
 #include "simulation/recovery/disaster.h"
 
 #include <regex>
+#include <set>
 
 #include "client/cursor_codec.h"
 #include "common/codec.h"
@@ -9,6 +10,7 @@
 #include "testing/test_history.h"
 #include "tools/audit/comparison.h"
 #include "tools/audit/ledger_ranges.h"
+#include "tools/audit/segment_objects.h"
 #include "tools/audit/snapshot_directory.h"
 #include "tools/recovery/salvage.h"
 
@@ -62,6 +64,12 @@ Bytes encode_entry(const PromiseChecker& checker, LogIndex index) {
   return encoded;
 }
 
+bool has_receipt(SimulatedCluster& cluster, ReplicaId replica, EntryId id) {
+  const Result<StatusAnswer> result = query_status(cluster, replica, {id, true});
+  const auto* answer = std::get_if<StatusAnswer>(&result);
+  return answer != nullptr && answer->receipt.has_value();
+}
+
 Bytes read_last_leaf(const std::filesystem::path& data_directory, EntryId id) {
   Bytes leaf;
   LogStore(get_posix_file_system(), data_directory / "log", {})
@@ -72,6 +80,32 @@ Bytes read_last_leaf(const std::filesystem::path& data_directory, EntryId id) {
         return true;
       });
   return leaf;
+}
+
+// Whether no log file or frames object in `directory_lists` has some entry before `snapshot`. It does not
+// use the result of the salvage, so a frame that the salvage overlooks excuses nothing.
+bool has_unstored_entry(const StoredSnapshot& snapshot, const std::vector<Paths>& directory_lists) {
+  std::set<LogIndex> stored_indexes;
+  const auto add_record = [&](const LogRecord& record) {
+    const auto* frame = std::get_if<SharedFrame>(&record);
+    if (frame == nullptr || !snapshot.manifest.log.terms.holds_entry((*frame)->header.get_last_id()))
+      return true;
+    for (uint64_t offset = 0; offset < (*frame)->header.entry_count; ++offset)
+      stored_indexes.insert((*frame)->header.first_index + offset);
+    return true;
+  };
+  for (const Paths& directories : directory_lists) {
+    for (const std::filesystem::path& directory : directories) {
+      for (const auto& files : {list_stored_log_files(directory), list_quarantined_log_files(directory)}) {
+        for (const StoredLogFile& file : files) scan_stored_log_file(file, add_record);
+      }
+      SegmentFiles(directory, ObjectKind::frames).visit_files({1, UINT64_MAX}, [&](const SegmentFile& file) {
+        if (const FramesObject object = read_frames_object(file); object.error.empty())
+          std::ranges::for_each(object.frames, add_record);
+      });
+    }
+  }
+  return stored_indexes.size() < snapshot.id.last_id.index;
 }
 
 // Splits the audit of the last ledger at the snapshots of all, of which some are on other branches.
@@ -126,13 +160,17 @@ Paths Disaster::export_archives(SimulatedCluster& cluster) const {
   return directories;
 }
 
-bool Disaster::prepare_recovery(ReplicaSet survivors, bool uses_archives, size_t new_replica_count) {
+bool Disaster::prepare_recovery(ReplicaSet survivors, bool uses_archives, size_t new_replica_count,
+                                bool starts_at_genesis) {
+  std::filesystem::remove_all(directory_.get_path() / "salvaged");
+  required_index_ = 0;
   Paths sources = export_disks(cluster_, survivors);
   if (uses_archives) std::ranges::copy(export_archives(cluster_), std::back_inserter(sources));
   std::string warnings;
-  const SalvageOptions options{.allow_damage = true, .report_warning = [&](const std::string& warning) {
-                                 warnings += warning + "\n";
-                               }};
+  const SalvageOptions options{
+      .allow_damage = true,
+      .starts_at_genesis = starts_at_genesis,
+      .report_warning = [&](const std::string& warning) { warnings += warning + "\n"; }};
   const auto result =
       capture_error([&] { return select_ledger(cluster_.get_configurations(), sources, options); });
   if (const auto* error = std::get_if<Error>(&result)) {
@@ -147,6 +185,9 @@ bool Disaster::prepare_recovery(ReplicaSet survivors, bool uses_archives, size_t
     if (!has_missing_segment(warnings, id) && !cluster_.get_host(id).is_damaged())
       required_index_ = std::max(required_index_, cluster_.get_checker().get_certified_index(id));
   }
+  base_ = ledger.base;
+  has_lost_history_ = base_ && !base_->unarchived_history.missing_ranges.empty() &&
+                      has_unstored_entry(*base_->snapshot, {sources, export_archives(cluster_)});
 
   Proposal proposal = start_proposal(ledger.history.get_latest());
   proposal.configuration.replicas.clear();
@@ -217,6 +258,33 @@ void Disaster::check_lost_entries(SimulatedCluster& recovered) const {
                       "P2: the history {} the certificate of {}, contrary to the recovered ledger",
                       is_accepted ? "accepts" : "refuses", format_transaction_id(checkpoint.id));
   }
+}
+
+void Disaster::check_partial_history(SimulatedCluster& recovered) const {
+  const LogIndex first_index = base_->unarchived_history.first_provable_index;
+  require_condition(first_index > 1, "the salvage does not list the lost history");
+  require_condition(get_recovery().resume_id.index >= required_index_,
+                    "P1: the ledger resumes at index {}, but a survivor co-signed index {}",
+                    get_recovery().resume_id.index, required_index_);
+  commit_batch(recovered, make_transfer_batch(recovered, "after-loss"), recovered.get_replicas());
+  for (const ReplicaId replica : list_replica_ids(recovered.get_replicas())) {
+    const Duration deadline = recovered.get_context().get_time() + progress_timeout;
+    for (LogIndex index = first_index; index <= base_->snapshot->id.last_id.index; ++index) {
+      const EntryId id = base_->snapshot->manifest.log.terms.get_entry_id(index);
+      // Replicas report the ID of a resume checkpoint as invalid.
+      if (std::ranges::count(list_recoveries(history_), id, &Recovery::resume_id) > 0) continue;
+      while (!has_receipt(recovered, replica, id)) {
+        require_condition(recovered.get_context().get_time() < deadline, "r{} has no receipt of entry {}",
+                          replica, format_transaction_id(id));
+        recovered.get_context().run_for(100ms);
+      }
+      require_condition(
+          !cluster_.get_checker().find_leaf(index) ||
+              encode_entry(cluster_.get_checker(), index) == encode_entry(recovered.get_checker(), index),
+          "P1: entry {} has changed", format_transaction_id(id));
+    }
+  }
+  recovered.get_trace_monitor().finish_validation();
 }
 
 void Disaster::resubmit_batches(SimulatedCluster& recovered) const {

@@ -75,7 +75,16 @@ void run_disasters(const ClusterOptions& options, SeedResult& result) {
     Disaster disaster(*cluster);
     add_result(*cluster, result);
     const size_t replica_count = random.draw_percent(70) ? 3 : 5;
-    if (!disaster.prepare_recovery(survivors, random.draw_percent(70), replica_count)) return;
+    const bool uses_archives = random.draw_percent(70);
+    if (!disaster.prepare_recovery(survivors, uses_archives, replica_count)) return;
+    // No replica can serve entries that nothing stores. Both recoveries that the operator then has are
+    // checked.
+    if (disaster.has_lost_history()) {
+      ++result.counters["recovery.lost_history"];
+      disaster.check_partial_history(*start_with_power_losses(disaster, 1));
+      if (!disaster.prepare_recovery(survivors, uses_archives, replica_count, /*starts_at_genesis=*/true))
+        return;
+    }
     ++result.counters["recovery.prepared"];
     auto recovered = start_with_power_losses(disaster, random.draw_in_range(1, replica_count));
     audit_ledger(*recovered);
