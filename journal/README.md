@@ -192,6 +192,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [backfill-drops-started-segments](bug-backfill-drops-started-segments.md) | A backfill never installed the segments after a lost one |
 | [lost-segment-stops-payments](bug-lost-segment-stops-payments.md) | After a recovery without one old segment, no payment with a UUID settled |
 | [overlapping-backup-valid](bug-overlapping-backup-valid.md) | The audit called a backup `VALID` from which no ledger could start |
+| [recovery-by-first-release](bug-recovery-by-first-release.md) | Every entry after a recovery by release 1.0.0 counted as discarded |
 | [recovery-leaves-archive-empty](bug-recovery-leaves-archive-empty.md) | After a disaster recovery, a replaced archive stayed incomplete |
 | [recovery-misses-other-branch](bug-recovery-misses-other-branch.md) | A recovery overlooked proof of another branch |
 | [recovery-revives-revoked-key](bug-recovery-revives-revoked-key.md) | A disaster recovery brought a revoked key back |

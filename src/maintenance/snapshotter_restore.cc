@@ -12,8 +12,14 @@ namespace {
 constexpr size_t filter_loader_count = 8;
 
 // A data directory from before a disaster recovery may hold a snapshot that is not part of the ledger.
-void reject_discarded_certificate(const ConfigurationHistory& known, const Checkpoint& checkpoint) {
+void reject_discarded_certificate(const ConfigurationHistory& known, const CertifiedSnapshot& certified) {
+  const Checkpoint& checkpoint = certified.proof.certificate.checkpoint;
+  const std::vector<Recovery> executed_recoveries =
+      list_recoveries(certified.snapshot->manifest.summary.configuration_state.history);
   for (const Recovery& recovery : list_recoveries(known)) {
+    if (std::ranges::count(executed_recoveries, recovery.salt, &Recovery::salt) > 0 ||
+        recovery.is_unskipped_certificate(certified.proof.certificate))
+      continue;
     if (!recovery.has_discarded_entry(checkpoint.id) || known.is_resume_checkpoint(checkpoint)) continue;
     throw_error(ErrorCode::bad_signature,
                 "its certificate of {} was discarded by the recovery that resumed from {}",
@@ -83,7 +89,7 @@ void Snapshotter::restore_snapshot(const ConfigurationHistory& known) {
       has_unusable_snapshot_ = store_.get_pieces().has_any_piece();
       return;
     }
-    reject_discarded_certificate(known, certified->proof.certificate.checkpoint);
+    reject_discarded_certificate(known, *certified);
     loaded = store_.load_snapshot(certified->snapshot, runtime_.environment.draw_random_number());
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::io_failure) throw;

@@ -19,7 +19,7 @@ std::vector<Recovery> list_recoveries(const ConfigurationHistory& history) {
     const auto* uncertified = std::get_if<UncertifiedRecovery>(&proposal.recovery);
     recoveries.push_back({number, resume->id,
                           uncertified != nullptr ? uncertified->certified_index : resume->id.index - 1, salt,
-                          resume->root});
+                          resume->root, history.find_configuration(number)->get_voters()});
   }
   return recoveries;
 }

@@ -25,10 +25,22 @@ struct Recovery {
   // that it discarded, and that the history therefore lacks.
   uint64_t salt = 0;
   Digest resume_root{};  // Recoveries from the same entries differ in the time of their resume checkpoints.
+  ReplicaSet voters = 0;
 
-  // The new replicas hold their first election above this term.
-  Term get_base_term() const { return Term(resume_id.term.get_number() + (1U << 20) + salt % (1U << 26)); }
-  // Whether `id` is an entry of the earlier replicas that the recovered ledger lacks.
+  static constexpr uint32_t min_skipped_term_count = 1U << 20;
+
+  // The new replicas hold their first election above this term. Those of release 1.0.0 skipped no term.
+  Term get_base_term() const {
+    return Term(resume_id.term.get_number() + min_skipped_term_count + salt % (1U << 26));
+  }
+  // Whether the new replicas made `certificate` without having skipped to the base term. Does not verify it.
+  bool is_unskipped_certificate(const CommitCertificate& certificate) const {
+    return certificate.checkpoint.id.term.get_number() < min_skipped_term_count &&
+           certificate.checkpoint.configuration_number >= configuration_number &&
+           (collect_replicas(certificate.signatures) & ~voters) == 0;
+  }
+  // Whether `id` is an entry of the earlier replicas that the recovered ledger lacks. After a recovery by
+  // release 1.0.0 it is also true of the new replicas' entries, so callers must exclude those.
   bool has_discarded_entry(EntryId id) const {
     return is_discarded(id, resume_id) && id.term <= get_base_term();
   }

@@ -9,9 +9,14 @@ namespace lemark {
 
 KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id) {
   KnownEntries known{last_id.index, last_id.index};
-  const auto add_entry = [&](EntryId id, LogIndex& last_index) {
+  const auto add_entry = [&](EntryId id, LogIndex& last_index,
+                             const CommitCertificate* certificate = nullptr) {
     const auto has_discarded_entry = [&](const Recovery& recovery) {
-      return recovery.has_discarded_entry(id);
+      // The terms cannot tell the branches apart if the ledger that was read has not skipped them.
+      const bool is_unskipped =
+          (last_id.index > recovery.resume_id.index && recovery.has_discarded_entry(last_id)) ||
+          (certificate != nullptr && recovery.is_unskipped_certificate(*certificate));
+      return recovery.has_discarded_entry(id) && !is_unskipped;
     };
     if (id.term >= last_id.term && std::ranges::none_of(source.recoveries, has_discarded_entry))
       last_index = std::max(last_index, id.index);
@@ -29,7 +34,7 @@ KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id) {
       const auto* frame = std::get_if<SharedFrame>(&record);
       add_entry(frame != nullptr ? (*frame)->header.get_last_id()
                                  : std::get<CommitCertificate>(record).checkpoint.id,
-                known.last_index);
+                known.last_index, std::get_if<CommitCertificate>(&record));
       return true;
     });
   }
@@ -44,7 +49,7 @@ KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id) {
     const bool may_be_uploading =
         is_archived_object(file.path) && file.range.contains_index(later_range.first_index);
     add_entry({manifest->certificate.checkpoint.id.term, manifest->range.last_index},
-              may_be_uploading ? known.last_sealed_index : known.last_index);
+              may_be_uploading ? known.last_sealed_index : known.last_index, &manifest->certificate);
   });
   SegmentFiles(source.directory, ObjectKind::frames).visit_files(later_range, [&](const SegmentFile& file) {
     const LogIndex named_index =
