@@ -404,3 +404,20 @@ def test_files_of_the_file_system_are_ignored(retained, tmp_path):
     finally:
         for directory in (disk, archive, receipts):
             (directory / "lost+found").chmod(0o700)
+
+
+@pytest.mark.parametrize("name", ["1799477285000", "0000000000007"])
+@pytest.mark.parametrize("child_name", ["r1", ""])
+def test_a_source_under_a_name_of_13_digits_is_not_skipped(retained, tmp_path, name, child_name):
+    parent = tmp_path / "backups"
+    (parent / name).mkdir(parents=True)
+    [archive] = retained.copy_sources(parent, "a0")
+    for path in list_segment_objects(archive, -1, "*"):
+        path.unlink()
+    # An unrelated subdirectory does not hide the objects beside it.
+    (archive / "0000000000000/@eaDir").mkdir()
+    disk = copy_directory(retained.paths["r1"], parent / name / child_name)
+
+    assert retained.prepare_recovery(tmp_path, [parent]).resume_index == get_end_index(disk)
+    directories = retained.run_audit(parent)["directories"]
+    assert {entry["directory"] for entry in directories} == {str(archive), str(disk)}

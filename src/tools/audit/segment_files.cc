@@ -21,7 +21,8 @@ LogIndex parse_index(const std::filesystem::path& path, size_t offset) {
 
 bool is_archive_subdirectory(const std::filesystem::path& path) {
   const std::string name = path.filename();
-  return name.size() == format_archive_directory(0).size() &&
+  // Another first digit, as in a Unix time in milliseconds, would stand for an index of at least 10^19.
+  return name.size() == format_archive_directory(0).size() && name.starts_with('0') &&
          name.find_first_not_of("0123456789") == std::string::npos;
 }
 

@@ -19,6 +19,22 @@ bool is_replica_subdirectory(const std::filesystem::path& path) {
          path.filename() == tool_guard_directory_name;
 }
 
+// Whether `path` has a subdirectory and no archived object, so that only its name resembles an archive's
+// part.
+bool is_parent_directory(const std::filesystem::path& path) {
+  bool has_subdirectory = false;
+  std::error_code error;  // The reader of an archive reports it, if it needs that subdirectory.
+  for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
+    if (is_foreign_entry(entry)) continue;
+    if (entry.is_directory(error)) {
+      has_subdirectory = true;
+    } else if (is_archived_object(entry)) {
+      return false;
+    }
+  }
+  return has_subdirectory;
+}
+
 // Symbolic links can form a cycle, so `visited_paths` has the canonical path of each searched directory.
 void add_source_directories(const std::filesystem::path& directory,
                             std::set<std::filesystem::path>& visited_paths, Paths& sources) {
@@ -28,7 +44,7 @@ void add_source_directories(const std::filesystem::path& directory,
   Paths children;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     if (is_foreign_entry(entry) || (has_replica_files && is_replica_subdirectory(entry))) continue;
-    if (is_archive_subdirectory(entry) ||
+    if ((is_archive_subdirectory(entry) && !is_parent_directory(entry)) ||
         entry.path().extension() == get_object_extension(ObjectKind::frames)) {
       has_objects = true;
     } else if (entry.is_directory()) {
