@@ -1,5 +1,6 @@
 """A recovery proposal revives no key that either its sources or its history file have revoked."""
 
+import os
 import shutil
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from lemark import Transfer
 from support.governance import apply_change, generate_party_key, reset_ledger_time, run_transfer
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
+from support.stored_frames import list_log_frames
 
 
 def back_up_ledger(cluster, directory):
@@ -90,3 +92,31 @@ def test_proposal_lists_a_lost_reset_of_ledger_time(cluster, tmp_path):
     prepare_recovery(cluster, [backup], ["r3", "r4", "r5"]).check_returncode()
     proposal_text = (cluster.directory / "recovery-r3.toml").read_text()
     assert "the reset of ledger time in configuration 1" in proposal_text
+
+
+@pytest.mark.parametrize("has_link", [False, True])
+@pytest.mark.parametrize("change", ["freeze", "rotation"])
+def test_recovery_repeats_a_change_without_its_configuration_entry(cluster, tmp_path, change, has_link):
+    key_path, public_path = generate_party_key(tmp_path, "member", "bank01")
+    if change == "freeze":
+        cluster.run_command("governance", "freeze", "--as", "bank01")
+    else:
+        apply_change(cluster, "--rotate-key", public_path)
+    backup = back_up_ledger(cluster, tmp_path / "backup")
+    cluster.stop_all()
+    # The body of a configuration entry is a receipt, which has this line.
+    path, frame = next(entry for entry in list_log_frames(backup) if b"\nextra " in entry[1].content)
+    os.truncate(path, frame.offset)
+    if not has_link:
+        (cluster.directory / "history.txt").write_text("lemark/history/v1\n")
+
+    result = recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    run_transfer(cluster, "bank03", "bank04", check=True)
+    assert run_transfer(cluster, "bank01", "bank02").returncode != 0
+    assert "ends during the change to configuration 1" in result.stdout
+    if change == "freeze":
+        apply_change(cluster, "--resume-member", "bank01")
+        assert run_transfer(cluster, "bank01", "bank02").returncode != 0
+        apply_change(cluster, "--rotate-key", public_path)
+    shutil.copy(key_path, cluster.directory / "keys/bank01.pem")
+    run_transfer(cluster, "bank01", "bank02", check=True)

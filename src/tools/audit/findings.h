@@ -35,6 +35,7 @@ struct AuditedCheckpoint {
 struct AuditedLedger {
   std::filesystem::path directory;
   std::optional<ConfigurationHistory> history;
+  std::optional<PendingChange> pending_change;  // Where the execution ended, which may be after last_index.
   FileBackedVector<AuditedCheckpoint> checkpoints;  // The first is genesis, or that of the starting snapshot.
   FileBackedVector<SnapshotId> snapshots;           // The starting one, and those that execution gives.
   FileBackedVector<LogIndex> transfer_indexes;      // Of the last transfer of each frame that has one.

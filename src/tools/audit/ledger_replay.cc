@@ -90,6 +90,7 @@ class LedgerReplay {
     if (reached_end_) result_.attested_snapshot = reached_end_;
     result_.terms = terms_;
     result_.history = ledger_.get_configuration_state()->history;
+    result_.pending_change = ledger_.get_configuration_state()->pending;
     std::ranges::stable_sort(result_.problems, {},
                              [](const Finding& problem) { return problem.index.value_or(UINT64_MAX); });
     // Execution may have run past a bad signature. What follows it is not evidence against anyone.

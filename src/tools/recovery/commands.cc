@@ -85,7 +85,7 @@ void run_prepare_command(const RecoveryOptions& options) {
   const SalvagedLedger ledger = select_ledger(known_configurations, sources, options.salvage);
 
   // The new replicas are checked before the copy, which can be long.
-  Proposal proposal = repeat_lost_changes(known_configurations, ledger.history);
+  Proposal proposal = repeat_lost_changes(known_configurations, ledger.history, ledger.pending_proposal);
   proposal.configuration.replicas = replicas;
   proposal.recovery = Checkpoint{.configuration_number = ledger.history.get_latest().number};
   ledger.history.validate_proposal(proposal);

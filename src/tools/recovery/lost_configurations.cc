@@ -100,22 +100,35 @@ std::vector<const Configuration*> list_lost_configurations(const ConfigurationHi
 }
 
 Proposal repeat_lost_changes(const ConfigurationHistory& known_configurations,
-                             const ConfigurationHistory& salvaged) {
-  Proposal proposal = start_proposal(salvaged.get_latest());
-  const std::vector<const Configuration*> lost = list_lost_configurations(known_configurations, salvaged);
-  if (lost.empty()) return proposal;
+                             const ConfigurationHistory& salvaged,
+                             const std::optional<SignedProposal>& pending_proposal) {
+  const Configuration& base = salvaged.get_latest();
+  Proposal proposal = start_proposal(base);
   Configuration& next = proposal.configuration;
-  const uint64_t common_number = lost.front()->number - 1;
-  merge_branches(list_branch(salvaged, common_number), list_branch(known_configurations, common_number),
-                 next);
+  std::vector<const Configuration*> lost = list_lost_configurations(known_configurations, salvaged);
+  const Configuration* pending = pending_proposal ? &pending_proposal->proposal.configuration : nullptr;
+  const bool is_pending_unknown = pending != nullptr && (lost.empty() || *lost.front() != *pending);
+  if (is_pending_unknown) merge_branches({&base}, {&base, pending}, next);
+  if (!lost.empty()) {
+    const uint64_t common_number = lost.front()->number - 1;
+    Branch kept = list_branch(salvaged, common_number);
+    if (is_pending_unknown) kept.push_back(pending);
+    merge_branches(kept, list_branch(known_configurations, common_number), next);
+  }
+  if (is_pending_unknown) lost.push_back(pending);
+  if (lost.empty()) return proposal;
   // A longer window would revive the transfers that had expired.
   for (const Configuration* configuration : lost)
     next.duplicate_window_seconds =
         std::min(next.duplicate_window_seconds, configuration->duplicate_window_seconds);
+  const MemberRecord* freezing_member =
+      pending_proposal ? find_freezing_member(base, *pending_proposal) : nullptr;
   // The link that shows such a freeze is discarded, so the member gets a key whose private half nobody has.
   for (MemberRecord& member : next.members) {
-    if (is_key_frozen(known_configurations, member.public_key) &&
-        !is_key_frozen(salvaged, member.public_key) && member.is_suspended)
+    const bool is_freeze_pending =
+        freezing_member != nullptr && freezing_member->public_key == member.public_key;
+    if (is_freeze_pending || (is_key_frozen(known_configurations, member.public_key) &&
+                              !is_key_frozen(salvaged, member.public_key) && member.is_suspended))
       member.public_key = SigningKey::generate_key().get_public_key();
   }
   return proposal;

@@ -12,7 +12,9 @@ std::vector<const Configuration*> list_lost_configurations(const ConfigurationHi
 
 // Returns a proposal on `salvaged` that repeats those changes, or a revoked key would pay again. It has
 // no key that either history has revoked. Otherwise `salvaged` takes precedence where both changed a record.
+// `pending_proposal` is repeated too, as the last change of `salvaged`.
 Proposal repeat_lost_changes(const ConfigurationHistory& known_configurations,
-                             const ConfigurationHistory& salvaged);
+                             const ConfigurationHistory& salvaged,
+                             const std::optional<SignedProposal>& pending_proposal);
 
 }  // namespace lemark

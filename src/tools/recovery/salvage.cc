@@ -2,11 +2,13 @@
 
 #include <thread>
 
+#include "common/codec.h"
 #include "common/error.h"
 #include "history/certified_catalog.h"
 #include "history/ledger_match.h"
 #include "history/segment_store.h"
 #include "receipt/merkle.h"
+#include "receipt/shortcut.h"
 #include "tools/audit/discarded_entries.h"
 #include "tools/recovery/early_forks.h"
 #include "tools/recovery/losses.h"
@@ -50,6 +52,17 @@ void check_branch(const AuditedLedger& selected, const AuditedLedger& other,
     report_warning(fmt::format("{}: entries {} to {} are left out, because a later term replaced them",
                                other.directory.string(), common_index + 1, other.last_index));
   }
+}
+
+// `salvaged` is a prefix of `selected`.
+std::optional<SignedProposal> find_pending_proposal(const AuditedLedger& selected,
+                                                    const SalvagedLedger& salvaged) {
+  const uint64_t next_number = salvaged.history.get_latest().number + 1;
+  if (selected.history->find_resume_checkpoint(next_number - 1) != nullptr) return std::nullopt;
+  if (selected.history->find_configuration(next_number) != nullptr)
+    return get_link_proposal(*selected.history, next_number);
+  if (!selected.pending_change || selected.pending_change->index > salvaged.last_index) return std::nullopt;
+  return decode_value<SignedProposal>(std::get<ByteView>(parse_leaf(selected.pending_change->leaf).body));
 }
 
 // Appends frames to a new log, and tracks the root.
@@ -201,6 +214,13 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
   // The source may be the output of an earlier attempt, whose resume checkpoint is replaced.
   if (!selected.resume_indexes.empty() && selected.resume_indexes.back() == salvaged.last_index)
     --salvaged.last_index;
+  salvaged.pending_proposal = find_pending_proposal(selected, salvaged);
+  if (salvaged.pending_proposal) {
+    report_warning(salvaged.losses.emplace_back(fmt::format(
+        "the ledger ends during the change to configuration {}, which may have committed; the proposal "
+        "repeats it, except for replicas, a longer duplicate window and a reset of ledger time",
+        salvaged.pending_proposal->proposal.configuration.number)));
+  }
   if (const LogIndex first_index = salvaged.get_first_copied_index(); first_index > 1) {
     salvaged.certified_catalog =
         select_certified_catalog(context, snapshot_directories, selected, first_index);

@@ -24,6 +24,8 @@ struct SalvagedLedger {
 
   Bytes certified_catalog;  // With it, the new replicas adopt the archived entries instead of reading them.
   std::vector<std::string> losses;  // What the sources hold or show, and the ledger lacks.
+  // Of a governance entry whose configuration entry the ledger lacks.
+  std::optional<SignedProposal> pending_proposal;
 
   // The earlier entries stay in the archives.
   LogIndex get_first_copied_index() const {
