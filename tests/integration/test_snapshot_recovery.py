@@ -6,7 +6,13 @@ from datetime import datetime, timezone
 import pytest
 
 from support.audit import copy_directory, flip_byte, run_audit, submit_archived_history
-from support.history import SMALL_HISTORY, check_receipts, format_directories_option, submit_history
+from support.history import (
+    SMALL_HISTORY,
+    check_receipts,
+    format_directories_option,
+    get_history_metric,
+    submit_history,
+)
 from support.programs import run_lemark, wait_until
 from support.recovery import prepare_recovery, recover_ledger
 
@@ -188,3 +194,34 @@ def test_audit_resumes_across_a_recovery_unless_it_discarded_the_result(archived
     arguments = ("--genesis", cluster.genesis_path, cluster.directory / "data", *options)
     result = run_lemark("audit", *arguments, "--resume", tmp_path / "discarded", check=False)
     assert result.returncode != 0 and "a disaster recovery has discarded its snapshot" in result.stderr
+
+
+@pytest.mark.parametrize("is_configuration_known", [True, False])
+def test_recovery_from_sources_that_end_before_a_certified_catalog_needs_consent(
+    archived_cluster, archives, tmp_path, is_configuration_known
+):
+    cluster, backup = archived_cluster, tmp_path / "backup"
+    submit_archived_history(cluster, "first")
+    (backup / "history").mkdir(parents=True)
+    disk = stop_after_replication(cluster)[0]
+    copy_directory(disk / "snapshots", backup / "snapshots")
+    cluster.start_all()
+    submit_archived_history(cluster, "second")
+    cluster.stop_all()
+    old_archive = copy_directory(archives[0], tmp_path / "archive")
+    cluster.start_all()
+    if not is_configuration_known:
+        cluster.run_command("governance", "freeze", "--as", "bank03")
+    index = submit_archived_history(cluster, "third")[0][1].index
+    wait_until(lambda: get_history_metric(cluster, "r0", "certified_index") > index, "r0 has a new catalog")
+    cluster.stop_all()
+    (cluster.directory / "history.txt").write_text("lemark/history/v1\n")
+    shutil.copy(disk / "history/certified-catalog", backup / "history")
+    options, loss = ("--snapshot", backup), f"the certified catalog of {backup}"
+
+    result = prepare_recovery(cluster, [old_archive], NEW_NAMES, *options)
+    assert result.returncode != 0 and loss in result.stderr
+    result = prepare_recovery(cluster, archives, ["r6", "r7", "r8"], *options)
+    assert result.returncode == 0 and loss not in result.stderr
+    result = prepare_recovery(cluster, [old_archive], ["r9", "r10", "r11"], *options, "--allow-damage")
+    assert result.returncode == 0 and loss in (cluster.directory / "recovery-r9.toml").read_text()

@@ -1,6 +1,7 @@
 #include "tools/recovery/losses.h"
 
 #include "common/error.h"
+#include "history/certified_catalog.h"
 #include "receipt/shortcut.h"
 #include "tools/audit/discarded_entries.h"
 #include "tools/audit/known_entries.h"
@@ -47,6 +48,35 @@ void add_history_losses(const UnarchivedHistory& history, Losses& losses) {
       history.first_provable_index - 1));
 }
 
+// Throws an Error if `directory` has no valid certified catalog.
+void add_catalog_loss(const std::filesystem::path& directory, const AuditedLedger& selected,
+                      const ConfigurationHistory& history, Losses& losses) {
+  const CertifiedCatalog catalog = parse_certified_catalog(
+      read_file(get_posix_file_system(), directory / "history" / certified_catalog_file_name));
+  const CatalogRoot& root = catalog.root;
+  const EntryId id = root.checkpoint.id;
+  const bool is_other_branch = id.index <= selected.last_index && !selected.terms.holds_entry(id);
+  if (root.get_last_index() <= selected.last_index && !is_other_branch) return;
+  if (find_discarding_recovery(history, root.checkpoint)) return;
+  if (root.configuration_number >
+      std::max(history.get_latest().number, selected.history->get_latest().number)) {
+    // Terms never decrease along a branch, so an earlier one is of a branch that a recovery discarded.
+    if (id.term < selected.get_last_checkpoint().id.term) return;
+    losses.by_damage.push_back(fmt::format(
+        "the certified catalog of {} states that entries through {} are archived, but no source holds them "
+        "all, nor configuration {}, which is needed to verify it",
+        directory.string(), root.get_last_index(), root.configuration_number));
+    return;
+  }
+  if (!describe_failure([&] { verify_certified_catalog(history, catalog); }).empty())
+    verify_certified_catalog(*selected.history, catalog);
+  losses.by_damage.push_back(fmt::format(
+      "the certified catalog of {} shows that entries through {} are archived, but {}", directory.string(),
+      root.get_last_index(),
+      is_other_branch ? fmt::format("the sources lack its checkpoint {}", format_transaction_id(id))
+                      : fmt::format("the recovery loses those from {} on", losses.last_kept_index + 1)));
+}
+
 LogIndex find_common_index(const AuditedLedger& ledger, const StoredSnapshot& snapshot) {
   return std::min(ledger.last_index,
                   ledger.terms.find_common_entry(snapshot.manifest.log.terms.list_run_ends(0)).index);
@@ -55,7 +85,8 @@ LogIndex find_common_index(const AuditedLedger& ledger, const StoredSnapshot& sn
 }  // namespace
 
 Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selected,
-                   const ConfigurationHistory& history) {
+                   const ConfigurationHistory& history,
+                   const std::vector<std::filesystem::path>& snapshot_backups) {
   Losses losses{.last_kept_index = selected.last_index};
   for (const AuditedLedger& ledger : replayed.ledgers) add_source_losses(ledger, selected, history, losses);
   for (const RecoveryBase& candidate : replayed.snapshots) {
@@ -82,6 +113,10 @@ Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selecte
                                   !has_further_recoveries(snapshot.get_configurations(), *selected.history);
     if (is_tail_replaced) losses.last_kept_index = std::min(losses.last_kept_index, common_index);
   }
+  std::vector<std::filesystem::path> directories = snapshot_backups;
+  std::ranges::transform(replayed.ledgers, std::back_inserter(directories), &AuditedLedger::directory);
+  for (const std::filesystem::path& directory : directories)
+    describe_failure([&] { add_catalog_loss(directory, selected, history, losses); });
   if (const auto base = replayed.bases.find(selected.directory); base != replayed.bases.end())
     add_history_losses(base->second.unarchived_history, losses);
   if (count_common_recoveries(history, *selected.history) < list_recoveries(history).size()) {

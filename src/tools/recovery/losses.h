@@ -13,6 +13,7 @@ struct Losses {
 
 // `selected` is one of replayed.ledgers, and `history` has every known recovery.
 Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selected,
-                   const ConfigurationHistory& history);
+                   const ConfigurationHistory& history,
+                   const std::vector<std::filesystem::path>& snapshot_backups);
 
 }  // namespace lemark

@@ -176,7 +176,7 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
     return std::pair(count_common_recoveries(history, *ledger.history), get_last_id(ledger));
   };
   const AuditedLedger& selected = *std::ranges::max_element(ledgers, {}, get_progress);
-  const Losses losses = list_losses(replayed, selected, history);
+  const Losses losses = list_losses(replayed, selected, history, options.snapshot_backups);
   if (!options.allow_damage && !losses.by_damage.empty()) {
     throw_error(ErrorCode::corrupt_data, "{}; add the missing sources, or pass --allow-damage",
                 fmt::join(losses.by_damage, "; "));
