@@ -193,6 +193,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [recovery-drops-pending-change](bug-recovery-drops-pending-change.md) | A recovery kept the governance entry of a freeze, but dropped the freeze |
 | [recovery-skips-sources](bug-recovery-skips-sources.md) | Audit and recovery skipped a source below a name of 13 digits |
 | [backfill-drops-started-segments](bug-backfill-drops-started-segments.md) | A backfill never installed the segments after a lost one |
+| [recovery-ignores-newer-manifests](bug-recovery-ignores-newer-manifests.md) | A second recovery across a gap ignored every manifest |
 | [lost-segment-stops-payments](bug-lost-segment-stops-payments.md) | After a recovery without one old segment, no payment with a UUID settled |
 | [overlapping-backup-valid](bug-overlapping-backup-valid.md) | The audit called a backup `VALID` from which no ledger could start |
 | [recovery-by-first-release](bug-recovery-by-first-release.md) | Every entry after a recovery by release 1.0.0 counted as discarded |

@@ -1,9 +1,12 @@
 """A disaster recovery passes a damaged frame that precedes the snapshot, and that no archive has."""
 
 import re
+import shutil
 
 import pytest
 
+from support.audit import copy_directory
+from support.history import submit_history
 from support.programs import wait_until
 from support.recovery import prepare_recovery
 from support.stored_frames import list_log_frames
@@ -49,6 +52,29 @@ def test_copied_entry_stays_provable_after_an_unarchived_gap(start_cluster, has_
         check_receipts_after(cluster, names, history, next_start - 1)
         assert parse_last_unserved_index(output) == next_start - 1
         cluster.stop_all()
+
+
+def test_prepare_uses_a_manifest_of_a_later_configuration_than_the_snapshot(start_cluster):
+    cluster, history, *_ = create_damaged_ledger(start_cluster)
+    first_disk, second_disk = (cluster.directory / "data" / name for name in ("r0", "r5"))
+    unserved_index = parse_last_unserved_index(recover_without_health_check(cluster, first_disk, NEW_NAMES))
+    check_receipts_after(cluster, ["r5"], history, unserved_index)
+
+    # r5 repeats its backfill from a newer snapshot, so each manifest has a certificate of configuration 1.
+    submit_history(cluster.connect_client("bank01"), "new")
+    old_proof = (first_disk / "snapshots/certified").read_bytes()
+    wait_until(lambda: (second_disk / "snapshots/certified").read_bytes() != old_proof, "r5 saves a snapshot")
+    cluster.stop_replica("r5")
+    shutil.rmtree(second_disk / "history")
+    (cluster.directory / "logs/r5.log").rename(cluster.directory / "logs/r5-first-run.log")
+    cluster.start_replica("r5")
+    check_receipts_after(cluster, ["r5"], history, unserved_index)
+    cluster.stop_all()
+
+    copy_directory(first_disk / "snapshots", second_disk / "snapshots")
+    output = recover_without_health_check(cluster, second_disk, ["r6", "r7", "r8"])
+    assert parse_last_unserved_index(output) == unserved_index
+    check_receipts_after(cluster, ["r6", "r7", "r8"], history, unserved_index)
 
 
 def test_prepare_copies_every_intact_frame_and_lists_only_the_damaged_one(start_cluster):

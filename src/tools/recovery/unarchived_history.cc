@@ -151,14 +151,19 @@ void append_range_difference(IndexRange range, const std::vector<IndexRange>& ex
   if (range.first_index <= range.last_index) parts.push_back(range);
 }
 
-// Returns the manifests with a valid certificate that have a frontier at an index of `range`, by that index.
+// Returns the manifests that have a frontier at an index of `range`, by that index, except those whose
+// certificate `configurations` refutes.
 std::multimap<LogIndex, std::filesystem::path> list_frontier_manifests(
     const AuditContext& context, const ConfigurationHistory& configurations, IndexRange range) {
   std::multimap<LogIndex, std::filesystem::path> paths;
   const auto add_manifest = [&](const SegmentFile& file) {
     const SegmentManifest manifest = read_segment_manifest(file.path);
-    verify_commit_certificate(configurations.get_certifying_configuration(manifest.certificate.checkpoint),
-                              manifest.certificate);
+    // A rebuilt segment has the certificate of its successor, which may follow a change of configuration.
+    const Checkpoint& checkpoint = manifest.certificate.checkpoint;
+    if (checkpoint.configuration_number <= configurations.get_latest().number) {
+      verify_commit_certificate(configurations.get_certifying_configuration(checkpoint),
+                                manifest.certificate);
+    }
     for (const LogIndex index : {manifest.range.first_index, manifest.range.last_index + 1}) {
       // The segment that starts at `index` comes first, since a replica replaces its manifest.
       if (range.contains_index(index)) paths.emplace_hint(paths.lower_bound(index), index, file.path);
