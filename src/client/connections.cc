@@ -126,14 +126,15 @@ bool Connections::should_await_download(ReplicaId replica, const http2::ClientCo
                                         TimePoint now) {
   if (!connection.get_download_progress().is_active(now)) return false;
   slow_download_times_[replica] = now;
-  const ReplicaSet voters = context_.get_tracker().get_voters();
+  const ReplicaSet other_voters = context_.get_tracker().get_healthy_voters(now) & ~to_replica_set(replica);
   // The replicas of a site share its link, so only another site shows that the client's own link is slow.
+  // If no other site is healthy, the replicas of this one are compared instead.
   ReplicaSet suspected_replicas = get_site_replicas(*context_.get_configuration(), replica);
-  if ((voters & ~suspected_replicas) == 0) suspected_replicas = to_replica_set(replica);
+  if ((other_voters & ~suspected_replicas) == 0) suspected_replicas = to_replica_set(replica);
   const auto is_other_slow = [&](const auto& entry) {
     return !contains_replica(suspected_replicas, entry.first) && now - entry.second < options_.timeout;
   };
-  return std::ranges::any_of(slow_download_times_, is_other_slow) || std::popcount(voters) == 1;
+  return std::ranges::any_of(slow_download_times_, is_other_slow) || other_voters == 0;
 }
 
 void Connections::schedule_idle_check(TimePoint time, ReplicaId replica,

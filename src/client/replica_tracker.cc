@@ -206,8 +206,12 @@ bool ReplicaTracker::record_delay(ReplicaId replica, TimePoint start_time, TimeP
 }
 
 bool ReplicaTracker::is_failing(ReplicaId replica, TimePoint now) const {
+  return !contains_replica(get_healthy_voters(now), replica);
+}
+
+ReplicaSet ReplicaTracker::get_healthy_voters(TimePoint now) const {
   const std::lock_guard lock(mutex_);
-  return !contains_replica(voters_ & ~health_.get_failing_voters(now), replica);
+  return voters_ & ~health_.get_failing_voters(now);
 }
 
 ReplicaId ReplicaTracker::find_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas,

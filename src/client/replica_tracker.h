@@ -68,6 +68,7 @@ class ReplicaTracker {
   void record_refusal(ReplicaId replica, TimePoint now);
   bool record_delay(ReplicaId replica, TimePoint start_time, TimePoint now);
   bool is_failing(ReplicaId replica, TimePoint now) const;
+  ReplicaSet get_healthy_voters(TimePoint now) const;
 
   // A healthy voter of the nearest site that has one outside `excluded_replicas`, or no_replica. Sites at
   // about the same distance count as one. A failure within a site moves only the clients of that replica.

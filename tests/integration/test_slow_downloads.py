@@ -7,6 +7,9 @@ from contextlib import ExitStack
 import pytest
 
 from lemark import Transfer
+from lemark.configuration import Replica
+from lemark.replica_tracker import ReplicaTracker
+from lemark.v1 import ledger_pb2
 from support.client_proxy import limit_member_link, start_client_proxies
 from support.gateway import Gateway
 from support.payments import CSV_HEADER, get_current_time
@@ -67,3 +70,40 @@ def test_repeated_list_is_answered_at_1_mbit_per_second(cluster):
         limit_member_link(stack, cluster, BYTES_PER_MEGABIT)
         answers = cluster.connect_client("bank01", timeout=30).submit_transfers(transfers)
         assert all(answer.is_settled and answer.is_replay for answer in answers)
+
+
+def list_other_site_replicas(cluster):
+    """Returns the names of the replicas outside r0's site."""
+    replicas = cluster.connect_client("bank01").configuration.replicas
+    return [replica.name for replica in replicas if replica.site != replicas[0].site]
+
+
+def test_repeated_file_is_answered_while_the_other_site_is_down(start_cluster, tmp_path):
+    """The link carries the replays in 3 s."""
+    cluster = start_cluster("--sites", 2, replicas=5)
+    body, path = format_payments(f"INV-{index}" for index in range(1500)), tmp_path / "payments.csv"
+    path.write_text(body)
+    cluster.run_command("submit", path, "--member", "bank01")
+    names = list_other_site_replicas(cluster)
+    with ExitStack() as stack:
+        limit_member_link(stack, cluster, BYTES_PER_MEGABIT)
+        for name in names:
+            cluster.stop_replica(name)
+        cluster.wait_for_leader()
+        gateway = Gateway(cluster, "bank01", tmp_path / "token")
+        status, report = gateway.send_request("POST", "/v1/transfers", body, "text/csv")
+        assert status == 200, report
+
+
+@pytest.mark.parametrize("missed_poll_count", [1, 2])
+def test_python_awaits_a_download_once_the_other_sites_are_unreachable(missed_poll_count):
+    """Only 3 of 7 replicas answer. The first missed poll has a short timeout, and does not count."""
+    replicas = [Replica(index, site, "", b"", "", "", True) for index, site in enumerate("aaabbcc")]
+    statuses = dict.fromkeys(replicas, ledger_pb2.GetReplicaStatusResponse(leader_id=0))
+    tracker = ReplicaTracker(lambda _: ((replica, status, 0.001) for replica, status in statuses.items()))
+    tracker._measure_replicas()
+    statuses.update(dict.fromkeys(replicas[3:]))
+    for _ in range(missed_poll_count):
+        tracker._measure_replicas()
+    assert tracker.record_slow_download(replicas[0])
+    assert tracker.record_slow_download(replicas[1]) == (missed_poll_count == 1)

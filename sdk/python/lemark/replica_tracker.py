@@ -87,6 +87,8 @@ class ReplicaTracker:
         self._slow_download_deadlines: dict[Replica, float] = {}
         self._round_trips: dict[str, float] = {}  # By site.
         self._healthy_replicas: set[Replica] = set()
+        # They have missed the latest poll. Set only while no majority answers, so that the above is stale.
+        self._unreachable_replicas: set[Replica] = set()
         self._failure_deadlines: dict[Replica, float] = {}
         self._check_failure_deadlines: dict[Replica, float] = {}
         self._order_seed = random.getrandbits(32)
@@ -161,9 +163,9 @@ class ReplicaTracker:
         now = time.monotonic()
         with self._lock:
             self._slow_download_deadlines[replica] = now + _SLOW_DOWNLOAD_SECONDS
-            others = {other for other in self._healthy_replicas if other.site != replica.site}
-            others = others or self._healthy_replicas - {replica}
-            suspected_replicas = (self._healthy_replicas - others) | {replica}
+            candidates = self._healthy_replicas - self._unreachable_replicas
+            others = {other for other in candidates if other.site != replica.site} or candidates - {replica}
+            suspected_replicas = (candidates - others) | {replica}
             is_other_slow = any(
                 now < deadline and (other.site != replica.site or other in others)
                 for other, deadline in self._slow_download_deadlines.items()
@@ -247,8 +249,11 @@ class ReplicaTracker:
         self._poll_time = start_time
         minority_count = len(results) // 2
         if len(answers) <= minority_count:
+            if self._poll_timeout >= _MAX_POLL_SECONDS:
+                self._unreachable_replicas = {replica for replica, status, _ in results if status is None}
             self._poll_timeout, self._progress_count = _MAX_POLL_SECONDS, 0
             return
+        self._unreachable_replicas = set()
         self._poll_count += 1
         self._poll_timeout = _MIN_TIMEOUT_SECONDS + 2 * answers[minority_count][2]
         commit_index = sorted(status.commit_index for _, status, _ in answers)[-1 - minority_count]
