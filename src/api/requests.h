@@ -114,6 +114,8 @@ struct StatusAnswer {
   std::optional<EntryId> id;
   std::optional<ReceiptRange> receipt;  // One leaf. The server checks that the caller may read it.
   LogIndex commit_index = 0;
+  // Of an uncommitted use of the same spelling, for a query by reference alone, or 0. It is not sent.
+  LogIndex pending_reuse_index = 0;
 };
 
 // Only the tree sizes of the checkpoints are sent. Without them, the query asks only for the certificate.

@@ -56,11 +56,15 @@ Callback<TransferAnswer> continue_call(const TransferAnswer& unsent, Callback<Tr
 
 }  // namespace
 
-bool ReferenceResolver::is_expired_spelling(const Receipt& original) const {
+bool ReferenceResolver::is_expired_use(const Receipt& original) const {
   const TransferFields fields = original.get_transfer().fields;
   const std::chrono::seconds window(connections_.get_context().get_configuration()->duplicate_window_seconds);
-  return !is_normalized_reference(fields.reference) && !is_uuid(normalize_reference(fields.reference)) &&
+  return !is_uuid(normalize_reference(fields.reference)) &&
          fields.created_at + Duration(window).count() < get_current_timestamp();
+}
+
+bool ReferenceResolver::is_expired_spelling(const Receipt& original) const {
+  return !is_normalized_reference(original.get_transfer().fields.reference) && is_expired_use(original);
 }
 
 void ReferenceResolver::read_status(StatusQuery query, Reader::StatusOptions options,
@@ -169,7 +173,7 @@ void ReferenceResolver::send_ordered_call(const SharedOrderedCall& call,
   // Only a first attempt may disregard a use, since the origin checks it against the actual duplicate window.
   if (answer.receipt && (call->attempt_count > 0 ||
                          call->transfer.created_at <= answer.receipt->get_transfer().fields.created_at ||
-                         !is_expired_spelling(*answer.receipt)))
+                         !is_expired_use(*answer.receipt)))
     return submit_used_reference(*call, *answer.receipt);
   call->transfer.reference = normalize_reference(call->transfer.reference);
   if (call->attempt_count == 0) return send_first_attempt(call->transfer, std::move(call->callback));

@@ -51,8 +51,9 @@ class ReferenceResolver {
   };
   using SharedOrderedCall = std::shared_ptr<OrderedCall>;
 
-  // True if `original` has a reusable reference in an unnormalised spelling, and has left the duplicate
-  // window by this client's clock. That spelling then no longer takes precedence.
+  // True if `original` has a reusable reference, and has left the duplicate window by this client's clock.
+  bool is_expired_use(const Receipt& original) const;
+  // True for an expired use in an unnormalised spelling. That spelling no longer takes precedence.
   bool is_expired_spelling(const Receipt& original) const;
   void send_first_attempt(const TransferRequest& transfer, Callback<TransferAnswer> callback);
   void create_ordered_call(const TransferRequest& transfer, Callback<TransferAnswer> callback,

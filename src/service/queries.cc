@@ -37,6 +37,14 @@ bool matches_time(const ReferenceKey& key, ByteView encoded_leaf) {
   return get_created_at_range(key).overlaps_range({created_at, created_at});
 }
 
+// The committed answer for an earlier use would otherwise hide the pending reuse at `index`.
+Callback<StatusAnswer> add_pending_reuse_index(LogIndex index, Callback<StatusAnswer> callback) {
+  return [index, callback = std::move(callback)](Result<StatusAnswer> result) {
+    if (auto* answer = std::get_if<StatusAnswer>(&result)) answer->pending_reuse_index = index;
+    callback(std::move(result));
+  };
+}
+
 }  // namespace
 
 struct Queries::ReferenceRead {
@@ -197,6 +205,7 @@ void Queries::resolve_current_reference(const SharedRead& read) {
     if (matches_time(key, frame.leaves->get_leaf(id->index - frame.frame->header.first_index))) {
       answer.status = to_transfer_status(consensus_.get_entry_status(*id));
       answer.id = id;
+      if (!has_time(key)) read->callback = add_pending_reuse_index(id->index, std::move(read->callback));
     }
   } else if (key.created_at && precedes_window(key)) {
     answer.status = TransferStatus::expired;

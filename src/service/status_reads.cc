@@ -14,6 +14,21 @@ bool has_status(const Result<StatusAnswer>& result, TransferStatus status) {
   return answer != nullptr && answer->status == status;
 }
 
+// Returns the index of `selected` if it is pending, or else that of a pending reuse in another spelling, or
+// 0.
+LogIndex find_pending_index(const Result<StatusAnswer>& selected,
+                            std::span<const Result<StatusAnswer>> results) {
+  const auto* answer = std::get_if<StatusAnswer>(&selected);
+  if (answer == nullptr) return 0;
+  if (answer->status == TransferStatus::pending) return answer->id.value().index;
+  LogIndex index = 0;
+  for (const Result<StatusAnswer>& result : results) {
+    const auto* other = std::get_if<StatusAnswer>(&result);
+    if (other != nullptr && other->id != answer->id) index = std::max(index, other->pending_reuse_index);
+  }
+  return index;
+}
+
 }  // namespace
 
 struct StatusReads::Read {
@@ -111,11 +126,11 @@ void StatusReads::finish_read(Read& read) {
   const bool has_committed_use = std::ranges::any_of(
       read.results, [](const auto& result) { return has_status(result, TransferStatus::committed); });
   Result<StatusAnswer> result = select_answer(read);
-  if (!has_committed_use || !has_status(result, TransferStatus::pending))
-    return read.callback(std::move(result));
+  const LogIndex pending_index = find_pending_index(result, read.results);
+  if (!has_committed_use || pending_index == 0) return read.callback(std::move(result));
   if (read.is_repeated)
     return read.callback(Error(ErrorCode::unavailable, "the reference is being reused in another spelling"));
-  repeat_read(read, std::get<StatusAnswer>(result).id.value().index);
+  repeat_read(read, pending_index);
 }
 
 void StatusReads::repeat_read(Read& read, LogIndex min_commit_index) {

@@ -11,6 +11,7 @@ from lemark import Status, Transfer
 from lemark.encoding import to_microseconds
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1 import ledger_pb2
+from support.gateway import Gateway
 from support.governance import run_transfer
 from support.history import (
     SMALL_HISTORY,
@@ -20,7 +21,7 @@ from support.history import (
     wait_until_evicted,
 )
 from support.limited_link import LimitedLink
-from support.programs import wait_until
+from support.programs import BIN_DIRECTORY, wait_until
 from support.raw_client import RawClient
 
 
@@ -201,3 +202,43 @@ def test_status_stays_committed_during_a_reuse_in_another_spelling(start_cluster
                 time.sleep(0.01)
             assert list(responses)[-1].receipts
             assert {call.result().status for call in calls} == {ledger_pb2.GetStatusResponse.COMMITTED}
+
+
+@pytest.mark.parametrize("uses_gateway", [False, True], ids=["python", "gateway"])
+@pytest.mark.parametrize(
+    "old_formats, retry_format",
+    [(["{} ", "{}"], "{} "), (["{} ", " {}"], "{}"), (["{}"], " {}")],
+    ids=["same_spelling", "normalized_spelling", "third_spelling"],
+)
+def test_retry_of_a_pending_reuse_pays_once(
+    start_cluster, tmp_path, monkeypatch, old_formats, retry_format, uses_gateway
+):
+    """The reuse has a trailing space, and the latest committed use has another spelling."""
+    window_seconds, slow_sync_path = 5, tmp_path / "slow-sync"
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(BIN_DIRECTORY / "libslow_sync.so"))
+        patch.setenv("LEMARK_SLOW_SYNC_FILE", str(slow_sync_path))
+        cluster = start_cluster("--duplicate-window", window_seconds, settings={"election_timeout_ms": 1000})
+    references = [f"rent-{index}" for index in range(5)]
+    for old_format in old_formats:
+        store_originals(cluster, [old_format.format(reference) for reference in references])
+    time.sleep(window_seconds + 1)
+    store_originals(cluster, ["advances-ledger-time"])
+    raw_client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
+    client, gateway = cluster.connect_client("bank01"), Gateway(cluster, "bank01", tmp_path / "token")
+    old_payment_count = client.get_balance("bank01", "EUR").sequence
+    slow_sync_path.touch()
+    for reference in references:
+        created_at, spelling = datetime.now(timezone.utc), retry_format.format(reference)
+        responses = raw_client.send_requests([create_request(raw_client, [reference + " "], created_at)])
+        assert next(responses).pending
+        if uses_gateway:
+            body = {"creditor_account": "bank03", "amount": "1.00", "currency": "EUR"}
+            body |= {"reference": spelling, "created_at": created_at.isoformat()}
+            status, answer = gateway.send_request("POST", "/v1/transfers", body)
+            assert status == 200, answer
+        else:
+            assert client.submit_transfer(create_transfer(spelling, created_at)).is_settled
+        assert list(responses)[-1].receipts
+    slow_sync_path.unlink()
+    assert client.get_balance("bank01", "EUR").sequence == old_payment_count + len(references)

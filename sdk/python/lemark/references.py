@@ -44,15 +44,17 @@ def list_spellings(reference: str) -> list[str]:
     return [reference, normalized] if reference != normalized and is_valid_name(reference) else [normalized]
 
 
+def _is_expired_use(original: Receipt, created_at: datetime | None, window_start: datetime) -> bool:
+    """True if the use at `created_at`, or else the latest, can be a later one than `original`."""
+    fields = original.transfer
+    is_reusable = not is_uuid(normalize_reference(fields.reference))
+    return is_reusable and fields.created_at < min(window_start, created_at or window_start)
+
+
 def is_expired_spelling(original: Receipt, created_at: datetime | None, window_start: datetime) -> bool:
     """True if the use at `created_at`, or else the latest, can be a later one in the normalised spelling."""
-    fields = original.transfer
-    reference = normalize_reference(fields.reference)
-    return (
-        reference != fields.reference
-        and not is_uuid(reference)
-        and fields.created_at < min(window_start, created_at or window_start)
-    )
+    spelling = original.transfer.reference
+    return spelling != normalize_reference(spelling) and _is_expired_use(original, created_at, window_start)
 
 
 def select_answer(answers: Iterable[Answer], created_at: datetime | None, window_start: datetime) -> Answer:
@@ -166,7 +168,7 @@ def resolve_transfers(
                 return _create_reused_reference_error(original)
             # Only a first attempt may disregard a use: the replica checks it against the actual window.
             is_checked = is_first_attempt and created_at is not None
-            if not (is_checked and is_expired_spelling(original, created_at, now - window)):
+            if not (is_checked and _is_expired_use(original, created_at, now - window)):
                 return _resolve_used_reference(connections, transfer, original, timeout)
         reference = normalize_reference(transfer.reference)
         if reference != transfer.reference:
