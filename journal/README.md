@@ -260,7 +260,9 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) | The client port accepted TLS 1.2 |
 | [client-slow-download](bug-client-slow-download.md) | A client discarded answers that were still arriving |
 | [slow-site-holds-reads](bug-slow-site-holds-reads.md) | A slow site held a client's reads |
+| [slow-link-to-one-site](bug-slow-link-to-one-site.md) | A client on a slow link discarded every answer while it reached only one site |
 | [two-slow-sites](bug-two-slow-sites.md) | Two slow sites hold a client's reads |
+| [cancelled-pages-on-slow-link](bug-cancelled-pages-on-slow-link.md) | A feed's page times out on a slow link that could carry it |
 | [client-slow-link](bug-client-slow-link.md) | A client took its own upload for a replica's silence |
 | [command-contracts](bug-command-contracts.md) | A command's status or answer disagreed with what it had done |
 | [gateway-mismatched-tls-key](bug-gateway-mismatched-tls-key.md) | The gateway started with a TLS key that was not its certificate's |
@@ -283,6 +285,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [replay-flag-of-lagging-origin](bug-replay-flag-of-lagging-origin.md) | Two calls each claimed to have made one payment |
 | [retry-in-other-spelling](bug-retry-in-other-spelling.md) | A retry paid twice if its original was stored in another spelling |
 | [status-during-reuse](bug-status-during-reuse.md) | A reference's status returned from `committed` to `pending` |
+| [retry-of-pending-reuse](bug-retry-of-pending-reuse.md) | The retry of a pending reuse paid again in an earlier spelling |
 | [shared-balance-reads](bug-shared-balance-reads.md) | Shared balance reads did not resume, and forgot an index |
 | [signed-transfer-unavailable](bug-signed-transfer-unavailable.md) | A committed transfer's signed form was unavailable for a moment |
 | [stale-lookups](bug-stale-lookups.md) | A backlog of UUID payments never drained |
