@@ -6,6 +6,10 @@
 
 #include <algorithm>
 
+#include "common/codec.h"
+#include "receipt/leaf.h"
+#include "receipt/shortcut.h"
+
 namespace lemark {
 namespace {
 
@@ -48,9 +52,29 @@ Timestamp Leadership::get_reference_time() const {
   return committed_time != 0 ? committed_time : inherited_ledger_time_;
 }
 
+// A reset takes effect at its governance entry, so the pending change counts too.
+void Leadership::update_reset_time() {
+  const ConfigurationState& state = *ledger_.get_committed_configuration_state();
+  while (scanned_configuration_number_ < state.configuration.number + (state.pending ? 1 : 0)) {
+    const uint64_t number = ++scanned_configuration_number_;
+    const SignedProposal signed_proposal =
+        state.pending && number > state.configuration.number
+            ? decode_value<SignedProposal>(std::get<ByteView>(parse_leaf(state.pending->leaf).body))
+            : get_link_proposal(state.history, number);
+    if (const auto* reset = std::get_if<TimeReset>(&signed_proposal.proposal.recovery))
+      reset_time_ = reset->time;
+  }
+}
+
+void Leadership::update_ledger_clock(Duration monotonic_time) {
+  update_reset_time();
+  ledger_clock_.observe_times(get_reference_time(), runtime_.environment.get_wall_time(), monotonic_time,
+                              reset_time_);
+}
+
 Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times) {
   const Duration now = runtime_.environment.get_monotonic_time();
-  ledger_clock_.observe_times(get_reference_time(), runtime_.environment.get_wall_time(), now);
+  update_ledger_clock(now);
   const VoterTimes voters = get_supported_times();
   const Timestamp time = ledger_clock_.select_frame_time(
       voters, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
@@ -196,8 +220,7 @@ void Leadership::send_heartbeats() {
 }
 
 void Leadership::handle_tick() {
-  ledger_clock_.observe_times(get_reference_time(), runtime_.environment.get_wall_time(),
-                              runtime_.environment.get_monotonic_time());
+  update_ledger_clock(runtime_.environment.get_monotonic_time());
   if (!consensus_.is_leader()) return;
   if (runtime_.get_time() >= next_heartbeat_time_ || successor_ != no_replica) send_heartbeats();
   check_health();

@@ -94,6 +94,8 @@ class Leadership : public Component {
   ReplicaId select_successor() const;
   void send_heartbeats();
   Timestamp get_reference_time() const;
+  void update_reset_time();
+  void update_ledger_clock(Duration monotonic_time);
   void check_health();
   void advance_handover();
   void resign_leadership(ReplicaId successor);
@@ -114,7 +116,9 @@ class Leadership : public Component {
   ReplicaSet slow_clock_starts_ = 0;  // The followers that take_slow_clock_start has yet to examine.
   RelayPlan relay_plan_;
   TopologySelector topology_selector_;
-  Timestamp inherited_ledger_time_ = 0;  // Of the log at the start of the latest term.
+  Timestamp inherited_ledger_time_ = 0;        // Of the log at the start of the latest term.
+  Timestamp reset_time_ = 0;                   // Of the latest committed TimeReset.
+  uint64_t scanned_configuration_number_ = 0;  // The last whose proposal update_reset_time has read.
   Duration term_start_time_{};
   Duration next_heartbeat_time_{};
   // The last index of recent heartbeats, oldest first.

@@ -35,8 +35,9 @@ class LedgerClock {
         own_clock_{wall_time},
         unstepped_clock_{wall_time, now} {}
 
-  // Call these in every role: the first regularly, and the second for each new frame.
-  void observe_times(Timestamp committed_time, Timestamp wall_time, Duration now);
+  // Call these in every role: the first regularly, and the second for each new frame. `reset_time` is that of
+  // the latest committed TimeReset, or 0.
+  void observe_times(Timestamp committed_time, Timestamp wall_time, Duration now, Timestamp reset_time = 0);
   void record_member_times(std::span<const MemberTime> member_times);
   // The latest time that a follower accepts in an uncertified frame.
   Timestamp get_max_frame_time(Timestamp wall_time, Duration now) const;

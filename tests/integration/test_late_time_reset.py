@@ -13,7 +13,7 @@ from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import GetStatusResponse, SubmitRequest
 from support.clock_steps import restart_with_fake_clock, send_future_transfer
 from support.fake_clock import FakeClock
-from support.governance import propose_change, reset_ledger_time, select_leader
+from support.governance import apply_change, propose_change, reset_ledger_time, select_leader
 from support.limited_link import LimitedLink
 from support.payments import create_large_transfers, get_current_time
 from support.programs import wait_until
@@ -112,6 +112,21 @@ def test_leader_with_a_slow_clock_refuses_a_reset_whose_time_has_passed(start_cl
     path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
     assert "propose a later one" in cluster.run_command("governance", "submit", path, check=False).stderr
     assert client.submit_transfer(transfer).status == Status.EXPIRED
+
+
+def test_replicas_that_start_before_the_reset_time_refuse_a_future_transfer(start_cluster):
+    cluster = start_cluster(settings={"election_timeout_ms": 2000})
+    advance_ledger_time(cluster)
+    reset_time = get_current_time() + timedelta(hours=1)
+    apply_change(cluster, "--reset-ledger-time", reset_time.isoformat())
+    for name in cluster.get_replica_names():
+        cluster.stop_replica(name)
+        cluster.start_replica(name)
+    select_leader(cluster, "r0")
+    time.sleep(3)  # Extrapolated from reset_time, ledger time would now be within 5 s of created_at.
+    created_at = reset_time + timedelta(seconds=6)
+    response = list(send_future_transfer(cluster, created_at - get_current_time()))[-1]
+    assert not response.receipts and "ahead" in response.error.message, response
 
 
 def test_silent_replicas_do_not_delay_a_reset_beyond_its_time(start_cluster):

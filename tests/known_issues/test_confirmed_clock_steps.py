@@ -43,3 +43,15 @@ def test_payments_continue_after_a_majority_of_an_idle_ledger_restarts_with_slow
     cluster.wait_until_healthy()
     cluster.run_command("replica", "transfer-leadership", "--to", "r0")
     assert run_transfer(cluster, "bank01", "bank02", "--timeout", 3).returncode == 0
+
+
+@pytest.mark.own_assertion
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a correction counts as a backward step")
+def test_future_transfer_is_refused_after_a_followed_step_is_corrected(start_cluster):
+    cluster = start_cluster(replicas=1)
+    clock = restart_with_fake_clock(cluster, ["r0"], "+15")
+    list(send_future_transfer(cluster, timedelta(seconds=15)))
+    clock.set_offset("+0")
+    time.sleep(15)
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    assert not list(send_future_transfer(cluster, timedelta(seconds=15), reference="second"))[-1].receipts

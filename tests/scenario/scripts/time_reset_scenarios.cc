@@ -78,6 +78,26 @@ LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
   LEMARK_REQUIRE(script.read_settled_count(1) == 4);
 }
 
+// With an even seed, r1 is down from before the step until the reset has committed.
+LEMARK_SCENARIO(start_before_reset_time_admits_no_future_transfer, 6) {
+  script.start_cluster(3);
+  const bool is_absent = script.get_options().seed % 2 == 0;
+  if (is_absent) script.crash_replicas(make_set({1}));
+  step_all_clocks(script, year);
+  LEMARK_REQUIRE(std::holds_alternative<std::string>(reset_time(script, 50s)));
+  if (!is_absent) script.crash_replicas(make_set({1}));
+  script.start_processes(make_set({1}));
+  script.run_for(51s);
+  script.crash_replicas(make_set({0}));
+  script.elect_leader(1);
+  script.commit_transfer();
+  const auto record =
+      script.submit_batch(1, make_test_batch("bank01", {{.created_at = get_time_after(script, 40s)}}));
+  script.run_for(1s);
+  LEMARK_REQUIRE(script.get_status(1).ledger_time <= get_time_after(script, 5s));
+  LEMARK_REQUIRE(record->final_update && !record->has_receipts());
+}
+
 // The transfer is dated after the time that governors then reset ledger time to.
 LEMARK_SCENARIO(transfer_that_a_reset_can_revive_is_not_expired, 2) {
   script.start_cluster(3);

@@ -25,5 +25,13 @@ TEST(LedgerClockTest, ForwardStepAfterTheFirstCommitIsExcluded) {
   EXPECT_LT(clock.get_unstepped_time(stepped_time, 1s + 10ms), committed_time + microseconds_per_day / 2);
 }
 
+TEST(LedgerClockTest, ForwardStepBeforeTheResetTimeIsExcluded) {
+  const Timestamp wall_time = committed_time - microseconds_per_day;
+  LedgerClock clock(wall_time, 1s);
+  clock.observe_times(committed_time, wall_time, 1s, committed_time);
+  clock.observe_times(committed_time, wall_time, 1s, committed_time);
+  EXPECT_EQ(clock.get_unstepped_time(committed_time, 1s), wall_time);
+}
+
 }  // namespace
 }  // namespace lemark
