@@ -56,3 +56,5 @@ So payments with UUIDs cost the replicas 31% more processor time, and take 2.4 m
 | | CPU seconds of the replicas | 224 (227) | 230 (233) |
 
 One run at 150,000/s had a p99 of a second, and its cause was not isolated.
+
+That did not repeat at 0b75f17, whose figures are in [performance.md](../docs/performance.md#version-120).

@@ -29,6 +29,7 @@ constexpr std::array<std::string_view, 8> column_names = {"reference",        "c
 constexpr std::array delimiters = {',', ';', '\t', '|'};
 constexpr size_t required_column_count = 6;
 constexpr size_t max_header_line_number = 100;
+constexpr size_t max_date_bytes = 32;
 constexpr size_t max_row_bytes = size_t{256} * 1024;
 
 // "Debtor Account", "debtorAccount" and "debtor_account" name the same column.
@@ -301,22 +302,27 @@ class RowParser {
     const size_t omitted_count = std::min(header_.names.size() - row.fields.size(), date_index);
     for (size_t index = date_index - omitted_count; index < std::min(date_index, row.fields.size());
          ++index) {
-      if (is_checked_column(header_, index) || !is_localized_time(row.fields[index])) continue;
+      if (is_checked_column(header_, index) || !is_future_date(row.fields[index])) continue;
       throw_error(ErrorCode::invalid_argument,
                   "the row has {} of {} fields, so {} may be its value_date; add the empty fields",
                   row.fields.size(), header_.names.size(), quote_text(row.fields[index]));
     }
   }
 
-  bool is_localized_time(const std::string& text) const {
+  bool is_future_date(const std::string& text) const {
+    // A failed parse tries every format, which takes as long as reading 30 rows.
+    static const std::regex date_prefix(
+        R"(\d{1,4}[-/. ]+\w{1,9}[-/. ]+\d|[A-Za-z]{3,9} +\d{1,2},? +\d{4}|2\d{3}[01]\d[0-3]\d(?!\d))");
+    if (!std::regex_search(text.substr(0, max_date_bytes), date_prefix,
+                           std::regex_constants::match_continuous))
+      return false;
     return std::ranges::any_of(
         std::array{DateOrder::day_first, DateOrder::month_first}, [&](DateOrder order) {
-          try {
-            parse_localized_time(text, order, options_.time_zone, column_names[value_date]);
-            return true;
-          } catch (const Error&) {
-            return false;
-          }
+          Timestamp time = 0;
+          return describe_failure([&] {
+                   time = parse_localized_time(text, order, options_.time_zone, "");
+                 }).empty() &&
+                 !describe_failure([&] { check_due_time("", text, time, options_); }).empty();
         });
   }
 

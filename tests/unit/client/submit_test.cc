@@ -152,7 +152,6 @@ TEST(RefusedRetryTest, FullQueueLeavesTheOutcomeUnknown) {
   cluster.set_behavior(0, {});
 }
 
-// tests/known_issues/test_client_limits.py runs it.
 TEST_F(SubmitTest, DestructorEndsACallbackThatAlwaysResubmits) {
   constexpr size_t max_call_count = 1000;
   cluster_.set_leader(no_replica);
