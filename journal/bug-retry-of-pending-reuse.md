@@ -14,6 +14,7 @@ No attempt failed.
 **Cost.** Such a lookup waits for one commit, or gets `unavailable`.
 
 **A remaining lead.** After a refused first attempt, the second has no condition. It relies on one of the replicas of its lookup having the pending entry that caused the refusal.
-With seven replicas and slow disks, 120 retries paid nothing twice; slow links between followers were not tried. A `lookup_index` on the second attempt would remove that dependence.
+With seven replicas and slow disks, 120 retries paid nothing twice, and neither did 80 with delayed links to five followers.
+A `lookup_index` on the second attempt would remove that dependence, but both libraries take it to mean that the reference must be unused at any age.
 
 **Test.** `test_retry_of_a_pending_reuse_pays_once` in `tests/integration/test_spellings.py`.
