@@ -185,3 +185,25 @@ An independent tester (a model) of the core read every existing test that change
 | `test_prepare_stops_at_damaged_receipted_entries`, `test_disk_faults.py`, `test_small_member_under_overload.py` | As strict: their setup moved |
 | The simulator's model, checker, audit and seeds, and the mocks of the clients' tests | As strict: new modes only |
 | `test_followers_replace_a_leader_that_omits_a_reset_of_ledger_time` | **Weaker, and repaired.** It required that the reset executes within 100 s, but no longer a majority's complaint within 10 s. It requires both |
+
+## The changes of 15589e3
+
+A developer (a model) who wrote neither 15589e3 nor 50362f6 read both.
+
+| Test | Verdict |
+|---|---|
+| `test_unarchived_recovery_gap.py` | The old test was right, and an expected failure. The new one is stricter: each replica must have every segment after the gap, over two recoveries. Its setup now waits for sealed segments. Without any, a separate test requires only that the proposal admits the loss |
+| `lemark-sim --disasters`, where every entry is stored | As strict: the same random draws and the same checks |
+| The same, where nothing stores a frame before the snapshot | The old test was wrong to require health and every receipt from a recovery that keeps the snapshot. The recovery from genesis gets all of the old checks. The one that keeps the snapshot was **weaker than the loss requires, and is partly repaired**: it resubmitted no batch, and read no receipt after the snapshot. It does both now |
+
+That recovery still omits three checks: the revocation of discarded receipts and cursors, the audit of the disks, and the replay by the model. Only one replica gets the salvaged directory.
+It also takes the first provable index from the salvage, so it accepts [a salvage that gives up too much](bug-recovery-ignores-newer-manifests.md). Only the Python test derives that index itself.
+None of CI's 150 seeds loses history. Seeds 2336, 8608 and 9096 do, and pass, as do seeds 1 to 1,650. The check of resubmissions fails in seed 2336 if it counts the discarded transfers as kept.
+
+The reader found no regression of an ordinary backfill. Each of these cases ran twice on real processes, from a script that is not kept.
+
+| Case | Result |
+|---|---|
+| The source of a backfill is paused or killed after a few of about 165 segments | The next peer supplies the rest within 7 s |
+| The catalog and the first log files are lost, and the earliest manifest is intact, damaged or of another ledger | The replica becomes healthy, serves the sampled receipts, and passes the audit |
+| Two frames of a recovered ledger are damaged, and another source has the discarded branch at those indexes | The salvaged log has exactly the other frames of the recovered ledger |

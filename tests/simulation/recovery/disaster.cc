@@ -70,6 +70,31 @@ bool has_receipt(SimulatedCluster& cluster, ReplicaId replica, EntryId id) {
   return answer != nullptr && answer->receipt.has_value();
 }
 
+std::vector<SharedBatch> list_resubmitted_batches(const PromiseChecker& checker) {
+  const std::vector<SharedBatch> batches = checker.list_appended_batches();
+  const auto last_batches = std::span(batches).last(std::min(batches.size(), max_resubmitted_batch_count));
+  return {last_batches.begin(), last_batches.end()};
+}
+
+// No transfer that settled through `kept_index` may settle again after `resume_index`.
+void check_no_repeated_settlement(const PromiseChecker& before, LogIndex kept_index,
+                                  const PromiseChecker& after, LogIndex resume_index) {
+  const auto list_settlements = [](const PromiseChecker& checker, IndexRange range) {
+    std::vector<TransferFields> settlements;
+    for (LogIndex index = range.first_index; index <= range.last_index; ++index) {
+      if (const std::optional<Leaf> leaf = checker.find_leaf(index); leaf && is_settled_transfer(*leaf))
+        settlements.push_back(std::get<TransferBody>(leaf->body).fields);
+    }
+    return settlements;
+  };
+  const std::vector<TransferFields> kept = list_settlements(before, {1, kept_index});
+  for (const TransferFields& fields :
+       list_settlements(after, {resume_index + 1, after.get_known_commit_index()})) {
+    require_condition(std::ranges::count(kept, fields) == 0, "P4: reference {} settled twice",
+                      fields.reference);
+  }
+}
+
 Bytes read_last_leaf(const std::filesystem::path& data_directory, EntryId id) {
   Bytes leaf;
   LogStore(get_posix_file_system(), data_directory / "log", {})
@@ -267,10 +292,16 @@ void Disaster::check_partial_history(SimulatedCluster& recovered) const {
                     "P1: the ledger resumes at index {}, but a survivor co-signed index {}",
                     get_recovery().resume_id.index, required_index_);
   commit_batch(recovered, make_transfer_batch(recovered, "after-loss"), recovered.get_replicas());
+  const PromiseChecker& before = cluster_.get_checker();
+  const PromiseChecker& after = recovered.get_checker();
+  const LogIndex snapshot_index = base_->snapshot->id.last_id.index;
   for (const ReplicaId replica : list_replica_ids(recovered.get_replicas())) {
     const Duration deadline = recovered.get_context().get_time() + progress_timeout;
-    for (LogIndex index = first_index; index <= base_->snapshot->id.last_id.index; ++index) {
-      const EntryId id = base_->snapshot->manifest.log.terms.get_entry_id(index);
+    for (LogIndex index = first_index; index <= std::max(snapshot_index, required_index_); ++index) {
+      const std::optional<Leaf> leaf = before.find_leaf(index);
+      if (index > snapshot_index && !leaf) continue;
+      const EntryId id =
+          index > snapshot_index ? leaf->id : base_->snapshot->manifest.log.terms.get_entry_id(index);
       // Replicas report the ID of a resume checkpoint as invalid.
       if (std::ranges::count(list_recoveries(history_), id, &Recovery::resume_id) > 0) continue;
       while (!has_receipt(recovered, replica, id)) {
@@ -278,19 +309,23 @@ void Disaster::check_partial_history(SimulatedCluster& recovered) const {
                           replica, format_transaction_id(id));
         recovered.get_context().run_for(100ms);
       }
-      require_condition(
-          !cluster_.get_checker().find_leaf(index) ||
-              encode_entry(cluster_.get_checker(), index) == encode_entry(recovered.get_checker(), index),
-          "P1: entry {} has changed", format_transaction_id(id));
+      require_condition(!leaf || encode_entry(before, index) == encode_entry(after, index),
+                        "P1: entry {} has changed", format_transaction_id(id));
     }
   }
+  // A batch whose answer needs the unavailable range executes, but ends with an error.
+  for (const SharedBatch& batch : list_resubmitted_batches(before)) {
+    if (const ReplicaId leader = recovered.find_leader(); leader != no_replica)
+      recovered.submit_batch(leader, batch, [](const SubmitUpdate& /*update*/) {});
+    recovered.get_context().run_for(200ms);
+  }
+  commit_batch(recovered, make_transfer_batch(recovered, "after-resubmission"), recovered.get_replicas());
+  check_no_repeated_settlement(before, required_index_, after, get_recovery().resume_id.index);
   recovered.get_trace_monitor().finish_validation();
 }
 
 void Disaster::resubmit_batches(SimulatedCluster& recovered) const {
-  const std::vector<SharedBatch> batches = cluster_.get_checker().list_appended_batches();
-  for (const SharedBatch& batch :
-       std::span(batches).last(std::min(batches.size(), max_resubmitted_batch_count)))
+  for (const SharedBatch& batch : list_resubmitted_batches(cluster_.get_checker()))
     commit_batch(recovered, batch, recovered.get_replicas());
   audit_ledger(recovered);
 }

@@ -27,7 +27,7 @@ class Disaster {
   // co-signed is lost, and the history revokes the receipt, cursor and ID of everything that is.
   void check_lost_entries(SimulatedCluster& recovered) const;
   // With lost history: `recovered` commits, keeps what a survivor co-signed, and each replica serves every
-  // receipt before the snapshot that the proposal does not list as unavailable.
+  // such receipt that the proposal does not list as unavailable. No resubmitted transfer settles twice.
   void check_partial_history(SimulatedCluster& recovered) const;
   // Submits the earlier batches again, as members do, and checks that none executes twice.
   void resubmit_batches(SimulatedCluster& recovered) const;
