@@ -1,4 +1,4 @@
-# A voter that started with a slow clock on an idle ledger could not co-sign
+# A voter that started with a slow clock on an idle ledger cannot co-sign (open)
 
 **Found by** an independent tester (a model) of the [quorum alert](bug-reported-margin.md).
 
@@ -10,12 +10,16 @@ and `check-stop` approved the stop of another. The next transfer then timed out.
 **Options.** The replica cannot report the condition: no message tells it the present time, and a clock that is behind by less than the idle period looks right.
 A new gauge would have corrected the alert alone, and `check-stop` would have needed a new field. Neither would have let the voter co-sign.
 
-**Fix.** Heartbeat replies carry the follower's clock and incarnation. If the first reply of a process is over `max_clock_skew` behind the leader's clock, the leader appends one checkpoint, whose frame has the current time.
-It waits until the ledger has been idle for 5 s, the follower has the whole log, and its clock is behind the majority's too. Otherwise the others could not certify that time without it.
-The frame's time is selected as for a nonce, which a replica requests after every reboot. No message or format changes.
+**Failed attempt.** Heartbeat replies carry the follower's clock and incarnation. In commit bbf6c07c, if the first reply of a process was over `max_clock_skew` behind the leader's clock, the leader appended one checkpoint with the current time.
+It waited until the ledger had been idle for 5 s, the follower had the whole log, and its clock was behind the majority's too. The test below passed, but an independent tester (a model) of that commit found two faults:
 
-**Cost.** One entry for each such start and each leader that sees it.
+| Trigger | Result | Cause |
+|---|---|---|
+| Three of five voters run on a ledger that is idle for 25 s. One is killed, and another starts at once with a slow clock | Reads failed for 24.5 s, and the term reached 12, without any write. Before the commit, they succeeded at once | `get_majority_time` counts a dead voter's clock for two election timeouts. Only the slow voter could complete the checkpoint, which it held back, and barriers waited for it |
+| The voter with the slow clock wins the election | The original symptom | Only followers were compared with the leader's clock |
 
-**What remains.** The voter is counted during those 5 s. If the other voters are no majority, nothing can certify the time, and payments [wait](../README.md#known-issues).
+Requiring newer clock reports would narrow the first window but not close it, since a voter can fail just after its report. An outage of reads is worse than the original bug, so the commit was reverted.
 
-**Test.** `test_counted_voter_cosigns_after_a_restart_with_a_slow_clock_on_an_idle_ledger`, which fails without the fix.
+**State.** Open, and a [known issue](../README.md#known-issues). Correcting the clock ends the wait.
+
+**Test.** `tests/known_issues/test_slow_start_on_idle_ledger.py`, which is expected to fail.

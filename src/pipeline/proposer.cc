@@ -131,15 +131,6 @@ bool Proposer::is_checkpoint_due() const {
   return runtime_.get_time() >= next_checkpoint_time_ || leadership_.get_successor() != no_replica;
 }
 
-// A follower that starts with a slow clock accepts only the last committed time plus its elapsed time. On an
-// idle ledger, it could not co-sign the next transfer until a frame with the current time has committed.
-bool Proposer::take_time_refresh() {
-  return runtime_.get_time() >= next_checkpoint_time_ + max_clock_skew &&
-         consensus_.get_commit_id() == consensus_.get_last_id() &&
-         leadership_.get_successor() == no_replica && log_writer_.has_capacity() &&
-         log_writer_.has_space_for_writes() && leadership_.take_slow_clock_start();
-}
-
 bool Proposer::should_close_frame() const {
   const ReplicaOptions& options = runtime_.options;
   if (queue_.empty() || pending_frames_.size() >= max_pending_frame_count ||
@@ -305,7 +296,7 @@ void Proposer::make_progress() {
   const bool needs_checkpoint = frame_log_.needs_checkpoint();
   if (!is_checkpoint_due()) {
     if (needs_checkpoint || !queue_.empty()) timer_.schedule_wakeup(runtime_, next_checkpoint_time_);
-  } else if (pending_frames_.empty() && (needs_checkpoint || take_time_refresh())) {
+  } else if (needs_checkpoint && pending_frames_.empty()) {
     append_draft({.ends_with_checkpoint = true});
   }
 }

@@ -78,8 +78,6 @@ class Proposer : public Component {
   QueuedGroup pop_group();
   void drop_waiting_batches();
   bool is_checkpoint_due() const;
-  // Returns true if the caller must append a checkpoint, only to commit the current time.
-  bool take_time_refresh();
   bool should_close_frame() const;
   void remove_copies(QueuedGroup& group);
   void close_frame();

@@ -115,24 +115,6 @@ void Leadership::record_reply(const Cause& cause, const HeartbeatReply& message)
   follower.reply = message;
   follower.reply_time = runtime_.get_time();
   observe_clock(cause.sender, message.wall_time);
-  if (std::exchange(follower.incarnation, cause.stamp.incarnation) != cause.stamp.incarnation &&
-      follower.wall_time + max_clock_skew.count() < runtime_.environment.get_wall_time())
-    slow_clock_starts_ |= to_replica_set(cause.sender);
-}
-
-bool Leadership::take_slow_clock_start() {
-  if (slow_clock_starts_ == 0) return false;
-  const ReplicaSet candidates =
-      slow_clock_starts_ & get_responsive_followers(runtime_.options.election_timeout);
-  ReplicaSet taken = 0;
-  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
-    const Follower& follower = followers_[peer];
-    if (contains_replica(candidates, peer) && follower.reply.last_id == consensus_.get_last_id() &&
-        follower.wall_time + max_clock_skew.count() < get_majority_time())
-      taken |= to_replica_set(peer);
-  }
-  slow_clock_starts_ &= ~taken;
-  return taken != 0;
 }
 
 bool Leadership::resign_for_reelection() {

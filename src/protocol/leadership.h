@@ -52,9 +52,6 @@ class Leadership : public Component {
   // The followers that are not recovering and lag by at most a few heartbeats, or by less than `max_lag`. A
   // lag includes the round trip. Requires leadership.
   ReplicaSet get_caught_up_followers(Duration max_lag = {}) const;
-  // Returns true, once per process, if a follower whose first reply had a slow clock has the whole log and is
-  // still behind the majority's clocks. Requires leadership.
-  bool take_slow_clock_start();
   bool is_backfilling(ReplicaId peer) const { return followers_.at(peer).reply.is_backfilling; }
   // Whether the leader, or a voter that responds, lacks no entry of the history.
   bool has_whole_history() const;
@@ -77,7 +74,6 @@ class Leadership : public Component {
     EntryId cosigned_id;
     Timestamp wall_time = 0;       // The latest that it has reported, or 0.
     Duration wall_time_arrival{};  // On this replica's monotonic clock.
-    uint64_t incarnation = 0;      // Of the process that sent `reply`.
   };
   struct HandoverRequest {
     Callback<ReplicaId> callback;
@@ -113,7 +109,6 @@ class Leadership : public Component {
 
   ElectionCertificate election_;
   std::array<Follower, max_replica_count> followers_{};
-  ReplicaSet slow_clock_starts_ = 0;  // The followers that take_slow_clock_start has yet to examine.
   RelayPlan relay_plan_;
   TopologySelector topology_selector_;
   Timestamp inherited_ledger_time_ = 0;        // Of the log at the start of the latest term.

@@ -3,7 +3,6 @@
 import json
 import os
 import subprocess
-import time
 from contextlib import contextmanager
 
 from prometheus_client.parser import text_string_to_metric_families
@@ -79,21 +78,6 @@ def test_quorum_alert_counts_an_unhealthy_voter_that_can_cosign(cluster):
         return values == [0, 1]
 
     assert is_true_within(30, is_counted)
-
-
-def test_counted_voter_cosigns_after_a_restart_with_a_slow_clock_on_an_idle_ledger(start_cluster):
-    cluster = start_cluster(settings={"election_timeout_ms": 2000})
-    select_leader(cluster, "r0")
-    run_transfer(cluster, "bank01", "bank02", check=True)
-    time.sleep(30)
-    restart_time = int(time.time())
-    restart_with_fake_clock(cluster, ["r1"], "-600")
-    is_true_within(30, lambda: cluster.get_metric("r1", "lemark_ledger_time_seconds") >= restart_time)
-    assert is_true_within(
-        60, lambda: cluster.run_command("replica", "check-stop", "--replica=r2", check=False).returncode == 0
-    )
-    cluster.stop_replica("r2")
-    run_transfer(cluster, "bank01", "bank02", "--timeout=20", check=True)
 
 
 def test_quorum_alert_fires_at_a_bare_majority_with_a_learner(start_cluster, tmp_path):
