@@ -293,6 +293,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [status-across-window-changes](bug-status-across-window-changes.md) | Status queries assumed one duplicate window and a horizon that never falls |
 | [stream-order](bug-stream-order.md) | One stream's batches executed out of order |
 | [stale-batch-after-duplicate](bug-stale-batch-after-duplicate.md) | A duplicate let a dropped batch execute after its successors |
+| [stale-batch-during-upgrade](bug-stale-batch-during-upgrade.md) | An upgraded leader dropped a batch that its origin found current |
 | [stream-order-after-upgrade](bug-stream-order-after-upgrade.md) | After an upgrade from 1.0.0, a follower reordered a stream |
 | [uncharged-input](bug-uncharged-input.md) | Input that no limit counted |
 | [used-uuid-pays-again](bug-used-uuid-pays-again.md) | A used UUID paid again when its client overestimated the ledger's retention |

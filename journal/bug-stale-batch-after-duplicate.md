@@ -15,6 +15,9 @@ every earlier lookup stale. Replay restores them. Execution does not read them, 
 | The origin refuses such a batch instead of sending it again | A copy that is already queued at the leader or held by a peer would still execute |
 | Every use after `lookup_index` makes the batch stale | Concurrent attempts that get a receipt at once would be dropped with their whole batch |
 
-**Cost.** One map entry per extended record. An origin of an earlier release does not notice this drop by an upgraded leader, so it resends the batch until its next snapshot or timeout, and can complain about that leader.
+**Cost.** One map entry per extended record. A batch that got AM05 in the same frame as the original has a stale lookup afterwards, so a retry with that `lookup_index` gets `is_lookup_stale`, as it does after a snapshot.
+That error is retryable, and the retry gets its receipt with a new `lookup_index`. An exception for such transfers would again let a stale lookup become current.
+
+**What remains.** The fix applies [only from format version 3 on](bug-stale-batch-during-upgrade.md).
 
 **Test.** `test_stale_batch_is_refused_after_a_duplicate_extends_the_retention` in `tests/integration/test_stale_lookups.py`.

@@ -178,7 +178,9 @@ TransferResult FrameExecutor::execute_duplicate(const PreparedTransfer& transfer
   store_record(hash, {key, transfer.content_tag, get_next_index(), transfer.created_at});
   // Without the extension, a retry of this transfer would execute once the original has expired.
   if (transfer.created_at > original.created_at) {
-    state_.initial_retention_times.try_emplace(original.index, original.created_at);
+    // An origin of an earlier release judges a lookup by the extended time, and the leader must agree.
+    if (input_.version >= guarded_format_version)
+      state_.initial_retention_times.try_emplace(original.index, original.created_at);
     original.created_at = transfer.created_at;
     store_record(state_.references.hash_key(original.key), original);
   }
