@@ -9,7 +9,7 @@
 
 **Fix.** A check waits for its barrier for 128 election timeouts, which is as long as slow links may delay a commit. The barrier still begins after the call, so the check is as strict as before.
 
-**Cost.** A replica that knows a leader but reaches no majority holds each check for 38 s instead of 2 s. Those calls count toward the member's limit of active calls, even after their cancellation. Clients ask another replica meanwhile.
+**Cost.** A replica that knows a leader but reaches no majority holds each check for 38 s instead of 2 s, up to a [limit per member](bug-held-checks-memory.md). Those calls count toward the member's limit of active calls, even after their cancellation. Clients ask another replica meanwhile.
 
 **What remains.** On slow links, the barrier takes about as long as a commit. With saturated links of 200 kB/s, a plain payment took 12 s, one with a UUID 17 s, and another exceeded its `timeout` of 25 s.
 

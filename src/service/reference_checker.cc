@@ -15,6 +15,8 @@ constexpr Duration min_stored_age = std::chrono::seconds(1);
 // barrier of at most this age. Continuous checks renew it in advance, and so do not wait.
 constexpr Duration max_barrier_age = std::chrono::seconds(1);
 constexpr Duration barrier_renewal_interval = max_barrier_age / 4;
+// Per member, about 18 MiB. Further checks wait for a barrier only for options.read_timeout.
+constexpr size_t max_held_reference_count = 65'536;
 
 // One spelling of the reference of the transfer at `offset`.
 struct Probe {
@@ -261,13 +263,20 @@ void ReferenceChecker::check_references(std::string member, ReferenceQuery query
 void ReferenceChecker::start_barrier(const SharedCheck& check) {
   barrier_request_time_ = runtime_.get_time();
   // A retry would need a new barrier, so a check waits for as long as slow links may delay a commit.
+  size_t held_count = 0;
+  if (check != nullptr) {
+    size_t& total_count = held_reference_counts_[std::string(check->submission.batch->member)];
+    if (total_count < max_held_reference_count) held_count = check->query->items.size();
+    total_count += held_count;
+  }
   const Duration min_timeout =
-      check != nullptr ? runtime_.options.election_timeout * max_slow_link_duration : Duration::zero();
+      held_count > 0 ? runtime_.options.election_timeout * max_slow_link_duration : Duration::zero();
   read_barrier_.wait_for_barrier(
       /*min_commit_index=*/0,
-      [this, check, time = barrier_request_time_](const std::optional<Error>& error) {
+      [this, check, held_count, time = barrier_request_time_](const std::optional<Error>& error) {
         if (!error) confirmed_time_ = std::max(confirmed_time_, time);
         if (check == nullptr) return;
+        held_reference_counts_[std::string(check->submission.batch->member)] -= held_count;
         if (error) return check->query_callback(*error);
         unstarted_checks_.push_back(check);
       },

@@ -80,6 +80,8 @@ class ReferenceChecker : public Component {
   std::map<std::string, std::deque<SharedCheck>, std::less<>> queues_;  // By member.
   std::deque<SharedCheck> unstarted_checks_;
   std::deque<SharedCheck> unstarted_retries_;
+  // By member, the references of the checks that may wait for a barrier beyond options.read_timeout.
+  std::map<std::string, size_t> held_reference_counts_;
   // When the latest barrier was requested, and the latest one that has finished.
   Duration barrier_request_time_ = Duration::min();
   Duration confirmed_time_ = Duration::min();
