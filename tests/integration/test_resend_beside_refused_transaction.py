@@ -93,3 +93,16 @@ def test_one_doubtful_resend_does_not_hide_a_settled_reissue_from_another(cluste
     assert send_message(sender, "P", [reissue]) == ["ACSC"]
     send_message(sender, "Q", [first, second], POSSIBLE_DUPLICATE)
     assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("age_days", [0, 30], ids=["settled", "expired"])
+@pytest.mark.parametrize("step", [1, -1], ids=["resend_first", "resend_last"])
+def test_recorded_resend_keeps_its_original_beside_a_doubtful_match(cluster, tmp_path, age_days, step):
+    sender = MessageSender(cluster, tmp_path)
+    original, resend, other = format_dated_payments(sender, "transaction_id", (1, 2, 3))
+    assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
+    send_message(sender, "N", [resend], POSSIBLE_DUPLICATE, age_days)
+    for expected_code in ("ACSC" if age_days else "ACSC replay", "ACSC replay"):
+        codes = send_message(sender, "O", [resend, other][::step], POSSIBLE_DUPLICATE)
+        assert codes == [expected_code, "AM05"][::step]
+    assert sender.get_paid_minor() == 100

@@ -530,18 +530,19 @@ void MessageMatcher::match_references(Message& message) {
   }
   if (!has_binding) return;
   // A reference belongs to the transaction that has it, before any resend that is bound to it.
-  for (SqliteRows rows =
-           connection_.execute_sql("SELECT file_index, ledger_reference, value_key, is_certain FROM staged "
-                                   "WHERE file_index BETWEEN ? AND ? AND "
-                                   "ledger_reference != reference ORDER BY is_certain DESC, is_certain OR "
-                                   "may_execute DESC, file_index",
-                                   message.first_index, message.last_index);
+  for (SqliteRows rows = connection_.execute_sql(
+           "SELECT file_index, ledger_reference, value_key, is_certain, may_execute FROM staged "
+           "WHERE file_index BETWEEN ? AND ? AND ledger_reference != reference "
+           "ORDER BY is_certain DESC, is_certain OR may_execute DESC, file_index",
+           message.first_index, message.last_index);
        rows.has_row(); rows.read_next_row()) {
-    StoredClaim claim{rows.get_integer(0), rows.get_string(1), rows.get_integer(2)};
+    const StoredClaim claim{rows.get_integer(0), rows.get_string(1), rows.get_integer(2),
+                            rows.get_integer(4) != 0};
     if (rows.get_integer(3) != 0) {
       apply_stored_claim(claim);
     } else {
-      deferred_claims_.push_back(std::move(claim));
+      deferred_claims_.emplace(std::pair(normalize_reference(claim.ledger_reference), claim.value_key),
+                               claim);
     }
   }
 }
@@ -553,18 +554,24 @@ void MessageMatcher::apply_stored_claim(const StoredClaim& claim) {
 
 void MessageMatcher::mark_shared_deferred_claims() {
   std::set<std::pair<std::string, int64_t>> earlier_claims;
-  for (const StoredClaim& claim : deferred_claims_) {
-    const std::string reference = normalize_reference(claim.ledger_reference);
-    const bool is_repeated = !earlier_claims.emplace(reference, claim.value_key).second;
+  for (const auto& [key, claim] : deferred_claims_) {
+    const bool is_repeated = !earlier_claims.insert(key).second;
     connection_.execute_sql(
         "UPDATE staged SET is_shared = 1 WHERE file_index = ? AND "
         "(? OR EXISTS(SELECT 1 FROM claims WHERE claims.reference = ? AND claims.value_key = ?))",
-        claim.file_index, is_repeated, reference, claim.value_key);
+        claim.file_index, is_repeated, key.first, claim.value_key);
   }
 }
 
 void MessageMatcher::claim_deferred_references() {
-  for (const StoredClaim& claim : deferred_claims_) apply_stored_claim(claim);
+  for (const auto& [key, claim] : deferred_claims_) apply_stored_claim(claim);
+}
+
+bool MessageMatcher::grant_deferred_claim(std::string_view ledger_reference, int64_t value_key) {
+  const auto [first, end] = deferred_claims_.equal_range({normalize_reference(ledger_reference), value_key});
+  if (first == end || !first->second.may_execute) return false;
+  deferred_claims_.erase(first);
+  return true;
 }
 
 void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope) {
@@ -726,6 +733,12 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
           rows.get_integer(5) != 0 && is_certain && !is_shared && is_identified &&
               (scope != Scope::settled || candidate.get_integer(11) != 0 || candidate.get_integer(13) != 0),
           rows.get_integer(0));
+      continue;
+    }
+    if (!is_certain && !is_shared && grant_deferred_claim(last_match, identity.value_key)) {
+      connection_.execute_sql(
+          "UPDATE staged SET ledger_reference = ?, is_shared = 1, may_execute = 0 WHERE file_index = ?",
+          last_match, rows.get_integer(0));
       continue;
     }
     // A doubtful pairing is arbitrary unless it is the only possible one. The resend of a settled payment

@@ -92,6 +92,7 @@ class MessageMatcher {
     int64_t file_index = 0;
     std::string ledger_reference;
     int64_t value_key = 0;
+    bool may_execute = false;
   };
   struct Rule;
   // The recorded payments that a rule searches. `other_than_version_1` is `all_messages` for the
@@ -121,6 +122,9 @@ class MessageMatcher {
   void mark_shared_deferred_claims();
   // A stored doubtful resend claims after all rules, so that it cannot hide an original from its resend.
   void claim_deferred_references();
+  // Assigns an existing claim to the first deferred resend that may execute under it, and so can have
+  // settled. Returns false if there is none.
+  bool grant_deferred_claim(std::string_view ledger_reference, int64_t value_key);
   void apply_rule(Message& message, const Rule& rule, Scope scope);
   // Marks the transactions whose ledger reference is provisional, and sets `unmatched_count` to their number.
   void mark_provisional_transactions(Message& message);
@@ -136,7 +140,8 @@ class MessageMatcher {
   int64_t staged_count_ = 0;
   bool has_bindings_ = false;
   std::map<std::string, std::string> originals_by_resend_;  // Of the current bind_transactions.
-  std::vector<StoredClaim> deferred_claims_;                // Of the current bind_message.
+  // Of the current bind_message, by normalized ledger reference and value_key, in the order of precedence.
+  std::multimap<std::pair<std::string, int64_t>, StoredClaim> deferred_claims_;
   bool includes_earlier_resends_ = false;
   bool includes_adopted_payments_ = false;
   bool is_verified_ = false;
