@@ -234,6 +234,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [rerun-after-governance](bug-rerun-after-governance.md) | A paid file could not be rerun after a branch's admission or a suspension |
 | [resend-beside-executable-refusal](bug-resend-beside-executable-refusal.md) | A resend paid twice beside a refused resend with another date |
 | [resend-beside-new-doubtful-match](bug-resend-beside-new-doubtful-match.md) | A settled resend got AM05 beside a transaction that resembled its original |
+| [resend-beside-original-with-other-date](bug-resend-beside-original-with-other-date.md) | An expired original hid its settled resend from that resend's copy |
 | [resend-beside-refused-transaction](bug-resend-beside-refused-transaction.md) | A resend paid twice beside a transaction that had got AM05 |
 | [resend-comparisons](bug-resend-comparisons.md) | Flagged resends got a sibling's receipt, or were refused |
 | [resend-from-another-host](bug-resend-from-another-host.md) | A resend from another host paid twice |

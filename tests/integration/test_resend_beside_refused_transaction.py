@@ -106,3 +106,17 @@ def test_recorded_resend_keeps_its_original_beside_a_doubtful_match(cluster, tmp
         codes = send_message(sender, "O", [resend, other][::step], POSSIBLE_DUPLICATE)
         assert codes == [expected_code, "AM05"][::step]
     assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("keeps_uetr", [True, False], ids=["original", "copy_of_original"])
+@pytest.mark.parametrize("step", [1, -1], ids=["original_first", "original_last"])
+def test_expired_original_does_not_hide_its_settled_resend(cluster, tmp_path, keeps_uetr, step):
+    sender = MessageSender(cluster, tmp_path)
+    original, copy, resend, resend_copy = format_dated_payments(sender, "instruction_id", (1, 1, 2, 2))
+    assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
+    assert send_message(sender, "N", [resend], POSSIBLE_DUPLICATE) == ["ACSC"]
+    transactions = [original if keeps_uetr else copy, resend_copy][::step]
+    codes = send_message(sender, "O", transactions, POSSIBLE_DUPLICATE)
+    assert sorted(codes) == ["ACSC replay", "AM05"]
+    assert send_message(sender, "O", transactions, POSSIBLE_DUPLICATE) == codes
+    assert sender.get_paid_minor() == 100

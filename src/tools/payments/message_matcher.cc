@@ -30,7 +30,7 @@ constexpr const char* temporary_schema = R"(
   CREATE TEMP TABLE IF NOT EXISTS pending_references(reference BLOB PRIMARY KEY) WITHOUT ROWID;
   CREATE TEMP TABLE IF NOT EXISTS original_references(reference_key INTEGER PRIMARY KEY);
   CREATE TEMP TABLE IF NOT EXISTS claims(reference BLOB, value_key INTEGER, is_identified INTEGER,
-      PRIMARY KEY(reference, value_key)) WITHOUT ROWID)";
+      date_key INTEGER, PRIMARY KEY(reference, value_key)) WITHOUT ROWID)";
 
 // True for a row of `staged` whose MsgId and identifiers have a record of schema version 1.
 constexpr std::string_view has_version_1_record =
@@ -129,6 +129,8 @@ struct MessageMatcher::Rule {
   std::string_view condition;
   // Without it, nothing tells which transaction of a group is the resend, so none of them is a new payment.
   bool has_equal_values = true;
+  // If set, a record also matches if a transaction with another date has claimed its reference.
+  bool ignores_claims_of_other_dates = false;
 };
 
 MessageMatcher::MessageMatcher(SentMessages& sent_messages, SqliteConnection& connection, MessageLog& log)
@@ -428,6 +430,15 @@ void MessageMatcher::bind_message(Message message) {
       if (has_imported_record && message.unmatched_count > 0) apply_rule(message, rule, Scope::all_messages);
     }
   }
+  // A reference has records with two dates if a resend has replaced its expired original. A claim for one
+  // date must not make the resend of the other record a new payment.
+  const bool has_claim = connection_.execute_sql("SELECT 1 FROM claims").has_row();
+  for (Rule rule : rules) {
+    if (!has_claim || rule.condition.find("date_key") == std::string_view::npos) continue;
+    rule.ignores_claims_of_other_dates = true;
+    if (is_known && message.unmatched_count > 0) apply_rule(message, rule, Scope::same_message);
+    if (message.is_flagged && message.unmatched_count > 0) apply_rule(message, rule, Scope::all_messages);
+  }
   if (message.is_flagged ||
       connection_
           .execute_sql("SELECT 1 FROM messages WHERE message_key = ? AND has_import", message.message_key)
@@ -497,10 +508,10 @@ Timestamp MessageMatcher::read_last_created_at(std::string_view ledger_reference
       .get_integer(0);
 }
 
-bool MessageMatcher::claim_reference(std::string_view ledger_reference, int64_t value_key,
+bool MessageMatcher::claim_reference(std::string_view ledger_reference, int64_t value_key, int64_t date_key,
                                      bool is_identified) {
-  connection_.execute_sql("INSERT OR IGNORE INTO claims VALUES(?, ?, ?)",
-                          normalize_reference(ledger_reference), value_key, is_identified);
+  connection_.execute_sql("INSERT OR IGNORE INTO claims VALUES(?, ?, ?, ?)",
+                          normalize_reference(ledger_reference), value_key, is_identified, date_key);
   return connection_.get_change_count() > 0;
 }
 
@@ -514,13 +525,13 @@ bool MessageMatcher::claim_earlier_resend(const std::string& resend_reference, i
 void MessageMatcher::match_references(Message& message) {
   bool has_binding = false;
   for (SqliteRows rows = connection_.execute_sql(
-           "SELECT file_index, reference, value_key FROM staged WHERE file_index BETWEEN ? AND ?",
+           "SELECT file_index, reference, value_key, date_key FROM staged WHERE file_index BETWEEN ? AND ?",
            message.first_index, message.last_index);
        rows.has_row(); rows.read_next_row()) {
     const std::string reference = rows.get_string(1);
     const std::optional<Binding> binding = sent_messages_.find_binding(connection_, reference);
     if (!binding && !sent_messages_.has_payment(connection_, reference)) continue;
-    if (!binding) claim_reference(reference, rows.get_integer(2));
+    if (!binding) claim_reference(reference, rows.get_integer(2), rows.get_integer(3));
     has_binding |= binding.has_value();
     --message.unmatched_count;
     connection_.execute_sql(
@@ -531,13 +542,13 @@ void MessageMatcher::match_references(Message& message) {
   if (!has_binding) return;
   // A reference belongs to the transaction that has it, before any resend that is bound to it.
   for (SqliteRows rows = connection_.execute_sql(
-           "SELECT file_index, ledger_reference, value_key, is_certain, may_execute FROM staged "
+           "SELECT file_index, ledger_reference, value_key, is_certain, may_execute, date_key FROM staged "
            "WHERE file_index BETWEEN ? AND ? AND ledger_reference != reference "
            "ORDER BY is_certain DESC, is_certain OR may_execute DESC, file_index",
            message.first_index, message.last_index);
        rows.has_row(); rows.read_next_row()) {
     const StoredClaim claim{rows.get_integer(0), rows.get_string(1), rows.get_integer(2),
-                            rows.get_integer(4) != 0};
+                            rows.get_integer(4) != 0, rows.get_integer(5)};
     if (rows.get_integer(3) != 0) {
       apply_stored_claim(claim);
     } else {
@@ -548,7 +559,7 @@ void MessageMatcher::match_references(Message& message) {
 }
 
 void MessageMatcher::apply_stored_claim(const StoredClaim& claim) {
-  if (!claim_reference(claim.ledger_reference, claim.value_key))
+  if (!claim_reference(claim.ledger_reference, claim.value_key, claim.date_key))
     connection_.execute_sql("UPDATE staged SET is_shared = 1 WHERE file_index = ?", claim.file_index);
 }
 
@@ -707,8 +718,10 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
     const auto is_claimed = [&] {
       return connection_
           .execute_sql(
-              "SELECT 1 FROM claims WHERE reference = ? AND (value_key = ? OR (? AND is_identified))",
-              normalize_reference(candidate.get_string(0)), identity.value_key, !rule.has_equal_values)
+              "SELECT 1 FROM claims WHERE reference = ? AND (value_key = ? OR (? AND is_identified)) "
+              "AND (NOT ? OR date_key = ?)",
+              normalize_reference(candidate.get_string(0)), identity.value_key, !rule.has_equal_values,
+              rule.ignores_claims_of_other_dates, identity.date_key)
           .has_row();
     };
     while (candidate.has_row() && is_claimed()) candidate.read_next_row();
@@ -717,8 +730,9 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
     if (scope == Scope::earlier_resends && !claim_earlier_resend(last_match, rows.get_integer(0))) continue;
     const PaymentIdentity original = candidate.has_row() ? read_identity(candidate, 1) : PaymentIdentity{};
     const bool is_certain = is_same_payment(identity, original);
-    const bool is_shared = !claim_reference(
-        last_match, identity.value_key, !rule.has_equal_values || has_same_identifiers(identity, original));
+    const bool is_shared =
+        !claim_reference(last_match, identity.value_key, identity.date_key,
+                         !rule.has_equal_values || has_same_identifiers(identity, original));
     --message.unmatched_count;
     if (is_settled_scope) {
       has_unverified_match_ |= !is_verified_ && scope != Scope::other_release && candidate.has_row() &&
@@ -735,7 +749,8 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
           rows.get_integer(0));
       continue;
     }
-    if (!is_certain && !is_shared && grant_deferred_claim(last_match, identity.value_key)) {
+    if ((is_shared && rule.ignores_claims_of_other_dates) ||
+        (!is_certain && !is_shared && grant_deferred_claim(last_match, identity.value_key))) {
       connection_.execute_sql(
           "UPDATE staged SET ledger_reference = ?, is_shared = 1, may_execute = 0 WHERE file_index = ?",
           last_match, rows.get_integer(0));

@@ -93,6 +93,7 @@ class MessageMatcher {
     std::string ledger_reference;
     int64_t value_key = 0;
     bool may_execute = false;
+    int64_t date_key = 0;
   };
   struct Rule;
   // The recorded payments that a rule searches. `other_than_version_1` is `all_messages` for the
@@ -130,7 +131,8 @@ class MessageMatcher {
   void mark_provisional_transactions(Message& message);
   // Returns false if an equal transaction of the message has `ledger_reference`. Unless `is_identified`,
   // only its values match, and a transaction with the original's identifiers can still be the resend.
-  bool claim_reference(std::string_view ledger_reference, int64_t value_key, bool is_identified = true);
+  bool claim_reference(std::string_view ledger_reference, int64_t value_key, int64_t date_key,
+                       bool is_identified = true);
   Timestamp read_last_created_at(std::string_view ledger_reference);
   void store_message(const Message& message);
 
