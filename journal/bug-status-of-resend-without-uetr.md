@@ -25,5 +25,7 @@ A host that has the record still follows it, unless the resend got DT01. Only re
 - A later transfer under that `TxId` hides the alias entry from the second query.
 
 `tests/known_issues/test_status_of_resend_without_uetr.py` shows the first two.
+It also shows a regression of this fix: after a DT01, the first holds on the sending host too. No record has the `CreDtTm` that got DT01, so following the host's record would make that attempt `committed` again.
+The fix stays, because the regression needs a second attempt whose `CreDtTm` has expired too.
 
 **Tests.** `test_expired_resend_without_uetr_stays_expired` and `test_late_resend_without_uetr_is_committed_on_every_host` in `tests/integration/test_final_status_of_resends.py`. Both fail without the fix.

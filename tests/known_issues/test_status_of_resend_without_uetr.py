@@ -38,3 +38,14 @@ def test_expired_transfer_whose_reference_is_the_transaction_id_of_a_resend(star
         sender.send_text(format_message("M", [sender.format_transaction(uetr, "T")]))
         statuses.append(read_status(cluster, "T", expired_time))
     assert statuses == ["expired"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record has the CreDtTm that got DT01")
+def test_paid_resend_is_committed_on_its_host_after_an_expired_attempt(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=1)
+    sender, time = MessageSender(cluster, tmp_path), get_current_time()
+    original, resend = ([sender.format_transaction(value, "T")] for value in (generate_uetr(), ""))
+    for transactions, age_days in ((original, 30), (resend, 30), (original, 0), (resend, 20)):
+        created_at = time - timedelta(days=age_days)
+        codes = list_codes(sender.send_text(format_message("M", transactions, created_at=created_at)))
+    assert (codes, read_status(cluster, "T", created_at)) == (["ACSC replay"], "committed")
