@@ -12,3 +12,5 @@
 **Cost.** The search opens each numbered subdirectory once, and stops at its first object.
 
 **Test.** `test_a_source_under_a_name_of_13_digits_is_not_skipped`.
+
+**A regression.** The directory that stops release 1.0.0 had hidden its file behind such a name, so the audit then failed on it. The reader now skips that directory by name. Test: `tests/upgrade/test_first_release_audit.py`.

@@ -2,6 +2,7 @@
 
 #include "common/text.h"
 #include "io/file_system.h"
+#include "storage/tool_guard.h"
 #include "tools/common/foreign_entries.h"
 
 namespace lemark {
@@ -41,7 +42,8 @@ void SegmentFiles::add_directory(const std::filesystem::path& directory) {
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     if (is_archive_subdirectory(entry)) {
       root.directory_numbers.push_back(parse_index(entry, 0));
-    } else if (!is_foreign_entry(entry) && entry.is_directory() && !entry.is_symlink()) {
+    } else if (!is_foreign_entry(entry) && entry.is_directory() && !entry.is_symlink() &&
+               entry.path().filename() != tool_guard_directory_name) {
       children.push_back(entry);
     }
   }
