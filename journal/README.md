@@ -191,6 +191,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [recovery-across-unarchived-gap](bug-recovery-across-unarchived-gap.md) | A recovery across one lost frame served no entry before the snapshot |
 | [recovery-ignores-certified-catalog](bug-recovery-ignores-certified-catalog.md) | A recovery listed no loss although a certified catalog proved one |
 | [recovery-drops-pending-change](bug-recovery-drops-pending-change.md) | A recovery kept the governance entry of a freeze, but dropped the freeze |
+| [recovery-repeats-superseded-change](bug-recovery-repeats-superseded-change.md) | A recovery preferred an uncommitted key rotation to the committed one |
 | [recovery-skips-sources](bug-recovery-skips-sources.md) | Audit and recovery skipped a source below a name of 13 digits |
 | [backfill-drops-started-segments](bug-backfill-drops-started-segments.md) | A backfill never installed the segments after a lost one |
 | [recovery-ignores-newer-manifests](bug-recovery-ignores-newer-manifests.md) | A second recovery across a gap ignored every manifest |

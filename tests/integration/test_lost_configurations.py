@@ -6,7 +6,14 @@ import shutil
 import pytest
 
 from lemark import Transfer
-from support.governance import apply_change, generate_party_key, reset_ledger_time, run_transfer
+from support.governance import (
+    apply_change,
+    generate_party_key,
+    interrupt_change,
+    reset_ledger_time,
+    run_transfer,
+)
+from support.limited_link import LimitedLink
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
 from support.stored_frames import list_log_frames
 
@@ -120,3 +127,25 @@ def test_recovery_repeats_a_change_without_its_configuration_entry(cluster, tmp_
         apply_change(cluster, "--rotate-key", public_path)
     shutil.copy(key_path, cluster.directory / "keys/bank01.pem")
     run_transfer(cluster, "bank01", "bank02", check=True)
+
+
+def test_recovery_drops_a_pending_change_that_a_committed_one_superseded(cluster, tmp_path):
+    keys = {name: generate_party_key(tmp_path, "member", "bank01", name) for name in ("pending", "committed")}
+    config_text = cluster.get_config_path("r0").read_text()
+    with LimitedLink() as link:
+        interrupt_change(cluster, link, "--rotate-key", keys["pending"][1])
+    # The new replicas copy this file, so it must not have the addresses of `link`.
+    cluster.get_config_path("r0").write_text(config_text)
+    for name in ("r1", "r2"):
+        cluster.start_replica(name)
+    cluster.wait_for_leader()
+    assert apply_change(cluster, "--rotate-key", keys["committed"][1]) == 1
+    cluster.stop_all()
+
+    options = ("--history", cluster.directory / "history.txt")
+    result = recover_ledger(cluster, [cluster.directory / "data/r0"], ["r3", "r4", "r5"], *options)
+    shutil.copy(keys["committed"][0], cluster.directory / "keys/bank01.pem")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    shutil.copy(keys["pending"][0], cluster.directory / "keys/bank01.pem")
+    assert run_transfer(cluster, "bank01", "bank02").returncode != 0
+    assert "ends during the change" not in result.stdout

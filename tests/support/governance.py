@@ -84,3 +84,31 @@ def replace_replica(cluster, name):
     cluster.stopped_names.add(name)
     cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
     cluster.stopped_names -= cluster.get_replicas().keys()
+
+
+def interrupt_change(cluster, link, *actions):
+    """Ends all replicas once only r0 has the governance entry."""
+
+    def count_uncommitted_entries():
+        return cluster.get_metric("r0", "lemark_last_index") - cluster.get_metric("r0", "lemark_commit_index")
+
+    link.limit_output(cluster, "r0")
+    link.limit_input(cluster, "r0")
+    # r0 must still lead when the proposal arrives.
+    for name in cluster.get_replica_names():
+        cluster.stop_replica(name)
+        cluster.start_replica(name, {"election_timeout_ms": 10000})
+        cluster.wait_until_healthy()
+    select_leader(cluster, "r0")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    proposal_path = propose_change(cluster, *actions)
+    wait_until(lambda: count_uncommitted_entries() == 0, "r0 is idle")
+    link.delay_seconds = 1000
+    command = cluster.start_command("governance", "submit", proposal_path)
+    wait_until(count_uncommitted_entries, "r0 has appended the proposal")
+    command.kill()
+    for name in ("r1", "r2", "r0"):
+        cluster.stop_replica(name)
+        config_path = cluster.get_config_path(name)
+        config_path.write_text(config_path.read_text().replace("election_timeout_ms = 10000", ""))
+    link.delay_seconds = 0

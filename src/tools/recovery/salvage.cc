@@ -12,6 +12,7 @@
 #include "tools/audit/discarded_entries.h"
 #include "tools/recovery/early_forks.h"
 #include "tools/recovery/losses.h"
+#include "tools/recovery/lost_configurations.h"
 
 namespace lemark {
 namespace {
@@ -63,6 +64,15 @@ std::optional<SignedProposal> find_pending_proposal(const AuditedLedger& selecte
     return get_link_proposal(*selected.history, next_number);
   if (!selected.pending_change || selected.pending_change->index > salvaged.last_index) return std::nullopt;
   return decode_value<SignedProposal>(std::get<ByteView>(parse_leaf(selected.pending_change->leaf).body));
+}
+
+// True if another change of the latest configuration of `salvaged` has committed, so `pending` has not.
+// A recovery proves no such thing, since it may have lost a committed change.
+bool is_change_superseded(const ConfigurationHistory& known_configurations,
+                          const ConfigurationHistory& salvaged, const Configuration& pending) {
+  const auto lost = list_lost_configurations(known_configurations, salvaged);
+  return !lost.empty() && lost.front()->number == pending.number && *lost.front() != pending &&
+         known_configurations.find_resume_checkpoint(salvaged.get_latest().number) == nullptr;
 }
 
 // Appends frames to a new log, and tracks the root.
@@ -215,6 +225,9 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
   if (!selected.resume_indexes.empty() && selected.resume_indexes.back() == salvaged.last_index)
     --salvaged.last_index;
   salvaged.pending_proposal = find_pending_proposal(selected, salvaged);
+  if (salvaged.pending_proposal && is_change_superseded(known_configurations, salvaged.history,
+                                                        salvaged.pending_proposal->proposal.configuration))
+    salvaged.pending_proposal.reset();
   if (salvaged.pending_proposal) {
     report_warning(salvaged.losses.emplace_back(fmt::format(
         "the ledger ends during the change to configuration {}, which may have committed; the proposal "
