@@ -190,6 +190,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [recovery-drops-unreached-snapshot](bug-recovery-drops-unreached-snapshot.md) | A recovery dropped a snapshot that the archives did not reach |
 | [recovery-across-unarchived-gap](bug-recovery-across-unarchived-gap.md) | A recovery across one lost frame served no entry before the snapshot |
 | [recovery-ignores-certified-catalog](bug-recovery-ignores-certified-catalog.md) | A recovery listed no loss although a certified catalog proved one |
+| [snapshot-path-hides-catalog](bug-snapshot-path-hides-catalog.md) | A recovery ignored the catalog beside a snapshot directory |
 | [recovery-drops-pending-change](bug-recovery-drops-pending-change.md) | A recovery kept the governance entry of a freeze, but dropped the freeze |
 | [recovery-repeats-superseded-change](bug-recovery-repeats-superseded-change.md) | A recovery preferred an uncommitted key rotation to the committed one |
 | [recovery-skips-sources](bug-recovery-skips-sources.md) | Audit and recovery skipped a source below a name of 13 digits |

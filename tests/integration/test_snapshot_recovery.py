@@ -221,6 +221,9 @@ def test_recovery_from_sources_that_end_before_a_certified_catalog_needs_consent
 
     result = prepare_recovery(cluster, [old_archive], NEW_NAMES, *options)
     assert result.returncode != 0 and loss in result.stderr
+    snapshots = backup / "snapshots"
+    result = prepare_recovery(cluster, [old_archive], ["r12", "r13", "r14"], "--snapshot", snapshots)
+    assert result.returncode != 0 and f"the certified catalog of {snapshots}" in result.stderr
     result = prepare_recovery(cluster, archives, ["r6", "r7", "r8"], *options)
     assert result.returncode == 0 and loss not in result.stderr
     result = prepare_recovery(cluster, [old_archive], ["r9", "r10", "r11"], *options, "--allow-damage")

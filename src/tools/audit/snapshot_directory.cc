@@ -1,9 +1,16 @@
 #include "tools/audit/snapshot_directory.h"
 
+#include "history/certified_catalog.h"
+
 namespace lemark {
 
 std::filesystem::path locate_snapshot_directory(const std::filesystem::path& directory) {
   return exists(directory / "snapshots") ? directory / "snapshots" : directory;
+}
+
+std::filesystem::path locate_certified_catalog(const std::filesystem::path& directory) {
+  const bool is_in_parent = exists(directory / "certified") && !exists(directory / "history");
+  return (is_in_parent ? directory / ".." : directory) / "history" / certified_catalog_file_name;
 }
 
 SharedStoredSnapshot load_certified_snapshot(WorkerPool& pool, const Configuration& genesis,

@@ -5,6 +5,7 @@
 #include "receipt/shortcut.h"
 #include "tools/audit/discarded_entries.h"
 #include "tools/audit/known_entries.h"
+#include "tools/audit/snapshot_directory.h"
 #include "tools/recovery/lost_configurations.h"
 
 namespace lemark {
@@ -51,8 +52,8 @@ void add_history_losses(const UnarchivedHistory& history, Losses& losses) {
 // Throws an Error if `directory` has no valid certified catalog.
 void add_catalog_loss(const std::filesystem::path& directory, const AuditedLedger& selected,
                       const ConfigurationHistory& history, Losses& losses) {
-  const CertifiedCatalog catalog = parse_certified_catalog(
-      read_file(get_posix_file_system(), directory / "history" / certified_catalog_file_name));
+  const CertifiedCatalog catalog =
+      parse_certified_catalog(read_file(get_posix_file_system(), locate_certified_catalog(directory)));
   const CatalogRoot& root = catalog.root;
   const EntryId id = root.checkpoint.id;
   const bool is_other_branch = id.index <= selected.last_index && !selected.terms.holds_entry(id);

@@ -7,6 +7,7 @@
 #include "history/ledger_match.h"
 #include "ledger/hashed_leaves.h"
 #include "tools/audit/segment_objects.h"
+#include "tools/audit/snapshot_directory.h"
 
 namespace lemark {
 namespace {
@@ -294,7 +295,7 @@ Bytes select_certified_catalog(const AuditContext& context,
     selected_version = version;
   };
   for (const std::filesystem::path& directory : directories)
-    describe_failure([&] { try_catalog(directory / "history" / certified_catalog_file_name); });
+    describe_failure([&] { try_catalog(locate_certified_catalog(directory)); });
   return selected;
 }
 
