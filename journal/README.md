@@ -332,6 +332,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [silent-replicas-delay-reset](bug-silent-replicas-delay-reset.md) | Silent replicas delayed a reset of ledger time until it was too late |
 | [refused-reset-deposes-leader](bug-refused-reset-deposes-leader.md) | A reset of ledger time that was rightly refused deposed the leader |
 | [restart-before-reset-time](bug-restart-before-reset-time.md) | After a restart before a reset's time, one future transfer stopped or expired payments |
+| [recovery-before-reset-time](bug-recovery-before-reset-time.md) | After a recovery before a reset's time, one future transfer expired current ones |
 | [slow-start-on-idle-ledger](bug-slow-start-on-idle-ledger.md) | A voter that started with a slow clock on an idle ledger cannot co-sign (open) |
 | [fake-clock-stops-timers](bug-fake-clock-stops-timers.md) | A fake clock stopped a replica's timers |
 

@@ -68,8 +68,12 @@ void Leadership::update_reset_time() {
 
 void Leadership::update_ledger_clock(Duration monotonic_time) {
   update_reset_time();
-  ledger_clock_.observe_times(get_reference_time(), runtime_.environment.get_wall_time(), monotonic_time,
-                              reset_time_);
+  const Timestamp reference_time = get_reference_time();
+  // Each disaster recovery adds a configuration, and one microsecond to a ledger time that is in the future.
+  const bool is_resumed_reset = reset_time_ != 0 && reference_time > reset_time_ &&
+                                reference_time - reset_time_ <= scanned_configuration_number_;
+  ledger_clock_.observe_times(reference_time, runtime_.environment.get_wall_time(), monotonic_time,
+                              is_resumed_reset ? reference_time : reset_time_);
 }
 
 Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times) {

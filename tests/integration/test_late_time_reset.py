@@ -17,6 +17,7 @@ from support.governance import apply_change, propose_change, reset_ledger_time, 
 from support.limited_link import LimitedLink
 from support.payments import create_large_transfers, get_current_time
 from support.programs import wait_until
+from support.recovery import recover_ledger
 from support.raw_client import RawClient
 
 
@@ -126,6 +127,19 @@ def test_replicas_that_start_before_the_reset_time_refuse_a_future_transfer(star
     time.sleep(3)  # Extrapolated from reset_time, ledger time would now be within 5 s of created_at.
     created_at = reset_time + timedelta(seconds=6)
     response = list(send_future_transfer(cluster, created_at - get_current_time()))[-1]
+    assert not response.receipts and "ahead" in response.error.message, response
+
+
+def test_replicas_that_recover_before_the_reset_time_refuse_a_future_transfer(start_cluster):
+    cluster = start_cluster(settings={"election_timeout_ms": 2000})
+    advance_ledger_time(cluster)
+    reset_time = get_current_time() + timedelta(seconds=45)
+    apply_change(cluster, "--reset-ledger-time", reset_time.isoformat())
+    source = cluster.directory / "data" / cluster.wait_for_leader()
+    cluster.stop_all()
+    recover_ledger(cluster, [source], ["r3", "r4", "r5"])
+    wait_until(lambda: get_current_time() > reset_time, "the clocks have passed reset_time")
+    response = list(send_future_transfer(cluster, timedelta(seconds=25), cluster.wait_for_leader()))[-1]
     assert not response.receipts and "ahead" in response.error.message, response
 
 

@@ -7,6 +7,8 @@ import pytest
 
 from support.clock_steps import get_statuses_around_reset, restart_with_fake_clock, send_future_transfer
 from support.governance import run_transfer
+from support.payments import get_current_time
+from support.recovery import recover_ledger
 
 
 @pytest.mark.own_assertion
@@ -55,3 +57,17 @@ def test_future_transfer_is_refused_after_a_followed_step_is_corrected(start_clu
     time.sleep(15)
     run_transfer(cluster, "bank01", "bank02", check=True)
     assert not list(send_future_transfer(cluster, timedelta(seconds=15), reference="second"))[-1].receipts
+
+
+@pytest.mark.own_assertion
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="--ledger-time counts as the current time")
+def test_future_transfer_is_refused_after_a_recovery_with_a_future_ledger_time(cluster):
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    source = cluster.directory / "data" / cluster.wait_for_leader()
+    cluster.stop_all()
+    resume_time = get_current_time() + timedelta(hours=1)
+    recover_ledger(cluster, [source], ["r3", "r4", "r5"], "--ledger-time", resume_time.isoformat())
+    leader = cluster.wait_for_leader()
+    time.sleep(3)
+    offset = resume_time + timedelta(seconds=6) - get_current_time()
+    assert not list(send_future_transfer(cluster, offset, leader))[-1].receipts
