@@ -1,24 +1,37 @@
 # The final check of version 1.2.0
 
-The check ran on 33d4c66, on one host with load averages of up to 110. It was **not repeated** after the later fixes: three to starting replicas, one to resends, and one to the clients' reads on slow links.
+The check ran on one host, with load averages of up to 110. The last change of code is 2069668, and each row names the commit that it checked.
 
-| Check | Result |
+| Check | Commit | Result |
+|---|---|---|
+| `scripts/test.sh` | 6a55e67 | Passed, with 1,502 Python tests and 61 expected failures |
+| The 136 scripted cases against 1.1.0 | 00525f5 | 127 pass, 6 end in their setup, and 3 fail |
+| The 13 browser cases against 1.1.0 | 6a55e67 | The project's tests of them pass. Their manual steps were not repeated |
+| The cases against 1.0.0 | 00525f5 | 60 of 61 pass, and one timed out in its setup. Those of S3 gained `adopt-archive`. The one that needs XML schemas did not run |
+| `lemark-sim` | 8a5dd6d | 99,999 of 100,000 |
+| `--disasters` | 8a5dd6d | Two failures in an unfinished run of 10,000 |
+| `--conditions` | bbf6c07 | 3,000 of 3,000 |
+| `--streams`, `--outages` | 33d4c66 | 1,000 of 1,000 each |
+
+The failing cases are [one large batch on slow links](bug-slow-link-deposes-leaders.md), which settled with a gap of 15 s, [repeated recoveries](bug-ids-across-recovery.md) that discard one another, and a paused site that lagged on the loaded host.
+The setups wait for a behaviour that a fix has removed, such as format version 2. A further variant of a case against 1.0.0 asks for an evicted receipt while both archives fail, and gets none.
+
+## The failing seeds
+
+No time was left to fix them, or to repeat them on real processes. `tests/known_issues/test_simulator_seeds.py` runs them.
+
+| Seed | Failure |
 |---|---|
-| Each stage of `scripts/test.sh all` | Passed, with 1,423 Python tests and 40 expected failures |
-| The 136 scripted cases against 1.1.0 | 127 pass, 8 end in their setup, and 1 fails |
-| The 13 browser cases against 1.1.0 | The project's 30 tests of them pass. Their manual steps were not repeated |
-| The cases against 1.0.0 | 58 of 58 pass. The six of S3 gained `adopt-archive`. The one that needs XML schemas did not run |
-| `lemark-sim` | 99,997 of 100,000. Seeds [33043](bug-corrected-clock-never-expires.md), [82970](bug-starting-follower-complains.md) and [89173](bug-resumed-replica-throttles-leader.md) pass since their fixes |
-| `--conditions` | 2,999 of 3,000. Seed 2602, in which a transfer got no final answer, had the [cause of seed 33043](bug-corrected-clock-never-expires.md) |
-| `--disasters` | 9,981 of 10,000. In the four failures that were read, every replica backfills until the timeout. The cause was [found later](bug-recovery-across-unarchived-gap.md) |
-| `--streams`, `--outages` | 1,000 of 1,000 each |
-
-The failing case is [one large batch on slow links](bug-slow-link-deposes-leaders.md): it settled, but with two elections and a gap of 15 s.
-Five setups wait for a behaviour that a fix has removed, such as format version 2. One could not create a directory, one did not reach its load, and one did not evict within 60 s.
+| 27507 | A replica with a truncated snapshot piece exits at every start. By the code, `Snapshotter::handle_commit` builds a snapshot during the replay, and nothing repairs a piece that fails there |
+| `--disasters` 3203 | The first recovery resumes from 6.448, so that ID is `invalid`. The second has only an archive of the original ledger, discards the first with a warning, and commits the original 6.448 |
+| `--disasters` 3547 | One recovered replica with a damaged disk backfills until the timeout. It was not diagnosed |
 
 ## The recorded runs
 
-An independent tester (a model) of the core made 14 runs on seven replicas, with 698 faults of 29 kinds, 1,344,987 receipts and 321,870 reads, and one run with three deaths of a leader that had 54,000 uncommitted entries.
+An independent tester (a model) of the core made 12 runs of 4454dd6 on seven replicas, with 651 faults, power losses and reverted disks among them, 228,958 receipts and 134,488 reads. None lost a receipt, paid twice, or gave a stale read.
+Its check of progress failed for four rebooted replicas without `confirm-state`, and for replicas that were cut off from a working leader. Two alarms were attributed to the checker.
+
+Another made 14 runs of 33d4c66 on seven replicas, with 698 faults of 29 kinds, 1,344,987 receipts and 321,870 reads, and one run with three deaths of a leader that had 54,000 uncommitted entries.
 None lost a receipt, paid twice, or gave a stale read. Five of the 14 did not pass:
 
 - One failed through a bug of the checker.
@@ -26,8 +39,7 @@ None lost a receipt, paid twice, or gave a stale read. Five of the 14 did not pa
 - In two, voters that were cut off from a working leader served nobody for 30 s. That breaks no promise. In a later check, three of seven voters lost their link to the leader for 36 s, in each direction and in both.
   They answered 503 on `/healthz` and `/readyz`, and every UUID payment and read of the C++ and Python libraries was answered within 0.8 s.
 
-The record did not cover recoveries, upgrades, archives, lost unsynced writes, I/O errors, payment files or the gateway.
-The testers and reviewers of that commit made 19 finds. Four are fixed, and the others are among the README's known issues, ten of them without a test.
+Neither record covers recoveries, upgrades, archives, I/O errors, payment files or the gateway.
 
 ## Two loads at bccb04b
 
