@@ -5,7 +5,8 @@ The check ran on one host, with load averages of up to 110. The last change of c
 | Check | Commit | Result |
 |---|---|---|
 | `scripts/test.sh` | 6a55e67 | Passed, with 1,502 Python tests and 61 expected failures |
-| The 136 scripted cases against 1.1.0 | 00525f5 | 127 pass, 6 end in their setup, and 3 fail |
+| The 136 scripted cases against 1.1.0 | 6a55e67 | 131 pass, and 5 end in their setup |
+| The same on a busier host | 00525f5 | 127 pass, 6 end in their setup, and 3 fail |
 | The 13 browser cases against 1.1.0 | 6a55e67 | The project's tests of them pass. Their manual steps were not repeated |
 | The cases against 1.0.0 | 00525f5 | 60 of 61 pass, and one timed out in its setup. Those of S3 gained `adopt-archive`. The one that needs XML schemas did not run |
 | `lemark-sim` | 8a5dd6d | 99,999 of 100,000 |
@@ -13,7 +14,7 @@ The check ran on one host, with load averages of up to 110. The last change of c
 | `--conditions` | bbf6c07 | 3,000 of 3,000 |
 | `--streams`, `--outages` | 33d4c66 | 1,000 of 1,000 each |
 
-The failing cases are [one large batch on slow links](bug-slow-link-deposes-leaders.md), which settled with a gap of 15 s, [repeated recoveries](bug-ids-across-recovery.md) that discard one another, and a paused site that lagged on the loaded host.
+No fix between the two runs concerns the three failing cases, so they are intermittent. They are [one large batch on slow links](bug-slow-link-deposes-leaders.md), which settled with a gap of 15 s, [repeated recoveries](bug-ids-across-recovery.md) that discard one another, and a paused site that lagged on the loaded host.
 The setups wait for a behaviour that a fix has removed, such as format version 2. A further variant of a case against 1.0.0 asks for an evicted receipt while both archives fail, and gets none.
 
 ## The failing seeds
