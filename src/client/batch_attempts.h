@@ -12,6 +12,8 @@ namespace lemark {
 class BatchAttempts {
  public:
   void add_attempt(const Digest& signature_commitment) { commitments_.push_back(signature_commitment); }
+  // Records that the attempts so far, if any, can have executed without an answer that says so.
+  void mark_unanswered() { has_unanswered_attempt_ = !commitments_.empty(); }
   // Records an entry that a replica has reported without is_replay, but that is no answer yet.
   void add_executed_entry(LogIndex index) { executed_indexes_.push_back(index); }
 
@@ -31,10 +33,10 @@ class BatchAttempts {
     LogIndex end_index = 0;
   };
 
-  // An earlier call can have signed an identical batch, so the replica's word decides after one attempt.
+  // An earlier call can have signed an identical batch, so the answer to the only attempt decides.
   bool has_executed(const Leaf& leaf) const {
     if (std::ranges::count(executed_indexes_, leaf.id.index) > 0) return true;
-    return commitments_.size() > 1 &&
+    return has_unanswered_attempt_ &&
            std::ranges::count(commitments_, std::get<TransferBody>(leaf.body).signature_commitment) > 0;
   }
   bool is_claimed(LogIndex index) const {
@@ -45,6 +47,7 @@ class BatchAttempts {
   std::vector<Digest> commitments_;
   std::vector<LogIndex> executed_indexes_;  // The entries of add_executed_entry.
   std::vector<Claim> claims_;               // The entries that were answered without is_replay.
+  bool has_unanswered_attempt_ = false;
 };
 
 }  // namespace lemark

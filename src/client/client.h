@@ -100,6 +100,7 @@ class Client {
   Bytes call_method(ReplicaId replica, std::string_view method, std::string_view request, Duration timeout);
 
   const std::string& get_name() const;
+  Duration get_timeout() const;
   ClientContext& get_context() const { return *context_; }
 
  private:

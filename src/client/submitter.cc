@@ -248,6 +248,7 @@ void Submitter::sign_queued_batch(Batch& batch, QueuedBatch queued) {
 void Submitter::send_batch(BatchMap::iterator position) {
   Batch& batch = position->second;
   set_postdated(batch, false);
+  batch.attempts->mark_unanswered();
   bool has_changed = batch.format_version != stream_.get_format_version();
   if (has_changed) batch.is_checked = false;
   // A replica of the initial format version ignores the checks.
@@ -367,6 +368,8 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
   for (ReceiptRun& run : update.receipts) deliver_receipts(batch, std::move(run));
   for (const uint32_t offset : update.expired_offsets) confirm_expiry(batch, offset);
   if (!update.is_final) return;
+  // The origin also refuses a batch that it has sent, and that the leader can have ordered.
+  if (update.is_lookup_stale) batch.attempts->mark_unanswered();
   const bool has_returned_transfer = return_refused_transfers(batch, update);
   if (update.is_lookup_stale) {
     batch.is_checked = false;

@@ -26,7 +26,9 @@ def test_rows_that_are_sent_after_a_lookup_are_no_replays_of_their_own_attempts(
             wait_for_exit(process, 0.4)
             cluster.resume_replica(name)
             wait_for_exit(process, 0.15)
-        summary = json.loads(process.communicate()[0])
+        output, errors = process.communicate()
+        assert process.returncode == 0, errors
+        summary = json.loads(output)
         assert (summary["settled_count"], summary["replayed_count"]) == (ROW_COUNT, 0)
 
 

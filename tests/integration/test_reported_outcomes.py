@@ -94,6 +94,21 @@ def test_one_answer_of_a_retried_batch_is_no_replay(shared_cluster, monkeypatch,
     assert [answer.is_replay for answer in answers] == [False, True][:copy_count]
 
 
+def test_only_attempt_that_executes_despite_a_stale_lookup_is_no_replay(shared_cluster, monkeypatch):
+    client = shared_cluster.connect_client("bank01")
+    client.submit_transfer(create_transfer())
+    send_batch = submitter.Submitter._send_batch
+
+    def refuse_executed_batch(*arguments):
+        monkeypatch.undo()
+        assert send_batch(*arguments).receipts
+        return ledger_pb2.SubmitResponse(error={"code": "UNAVAILABLE"}, is_lookup_stale=True)
+
+    monkeypatch.setattr(submitter.Submitter, "_send_batch", refuse_executed_batch)
+    transfer = create_transfer()
+    assert [client.submit_transfer(transfer).is_replay for _ in range(2)] == [False, True]
+
+
 def test_unusable_receipt_path_is_refused_before_the_payment(shared_cluster, tmp_path):
     (tmp_path / "link").symlink_to(tmp_path / "target")
     os.mkfifo(tmp_path / "fifo")

@@ -12,10 +12,15 @@ class BatchAttempts:
         self._commitments: list[bytes] = []
         self._claimed_indexes: set[int] = set()  # The entries that were answered without is_replay.
         self._executed_indexes: set[int] = set()  # The entries of add_executed_entry.
+        self._has_unanswered_attempt = False
         self._lock = threading.Lock()
 
     def add_attempt(self, signature_commitment: bytes) -> None:
         self._commitments.append(signature_commitment)
+
+    def mark_unanswered(self) -> None:
+        """Records that the attempts so far, if any, can have executed without an answer that says so."""
+        self._has_unanswered_attempt = bool(self._commitments)
 
     def add_executed_entry(self, index: int) -> None:
         """Records an entry that a replica has reported without is_replay, but that is no answer yet."""
@@ -34,7 +39,7 @@ class BatchAttempts:
         return is_claimed
 
     def _has_executed(self, receipt: Receipt) -> bool:
-        # An earlier call can have signed an identical batch, so the replica's word decides after one attempt.
+        # An earlier call can have signed an identical batch, so the answer to the only attempt decides.
         return receipt.index in self._executed_indexes or (
-            len(self._commitments) > 1 and receipt.transfer.signature_commitment in self._commitments
+            self._has_unanswered_attempt and receipt.transfer.signature_commitment in self._commitments
         )

@@ -251,6 +251,7 @@ class Submitter:
         start_time = time.monotonic()
         refusing_replica = None
         for timeout in schedule:
+            attempts.mark_unanswered()
             self._connections.reload_history_file()
             target, should_forward = self._select_origin(refusing_replica, deadline)
             if target is None:
@@ -280,6 +281,8 @@ class Submitter:
                     target, batch, encoded, timeout, deadline, send_turn, should_forward
                 )
                 if response.is_lookup_stale:
+                    # The origin also refuses a batch that it has sent, and that the leader can have ordered.
+                    attempts.mark_unanswered()
                     checked_version = None
                 self._deliver_answers(target, batch, response, deadline, attempts)
             except (grpc.RpcError, LemarkError) as error:

@@ -4,12 +4,13 @@
 #include "common/codec.h"
 #include "tools/payments/payment_payload.h"
 #include "tools/payments/recovery_guard.h"
+#include "tools/payments/retry_limit.h"
 
 namespace lemark {
 namespace {
 
 constexpr std::string_view payload_header = "lemark-alias/1\n";
-constexpr int max_attempt_count = 10;
+constexpr int max_expired_count = 10;
 
 auto tie_stored_fields(Binding& binding, bool& is_expired) {
   return std::tie(is_expired, binding.ledger_reference, binding.is_certain, binding.payload_key,
@@ -21,7 +22,8 @@ struct AliasCall {
   TransferRequest alias;
   int64_t recovery_salt = 0;
   Callback<bool> callback;
-  int attempt_count = 0;
+  int expired_count = 0;
+  RetryLimit retry_limit;
 };
 
 void send_alias(const std::shared_ptr<AliasCall>& call, LogIndex lookup_index);
@@ -36,7 +38,7 @@ void look_up_alias(const std::shared_ptr<AliasCall>& call) {
 
 void send_alias(const std::shared_ptr<AliasCall>& call, LogIndex lookup_index) {
   if (get_recovery_salt(call->client) != call->recovery_salt) return call->callback(create_recovery_error());
-  if (++call->attempt_count > max_attempt_count) {
+  if (call->expired_count >= max_expired_count) {
     return call->callback(
         Error(ErrorCode::unavailable,
               "the ledger did not accept the alias entry of a resend; check the clock of this host"));
@@ -49,7 +51,13 @@ void send_alias(const std::shared_ptr<AliasCall>& call, LogIndex lookup_index) {
     }
     const auto& answer = std::get<TransferAnswer>(result);
     if (answer.receipt) return call->callback(true);
-    if (answer.status == TransferStatus::expired) call->alias.created_at = get_current_timestamp();
+    if (answer.status == TransferStatus::expired) {
+      ++call->expired_count;
+      call->alias.created_at = get_current_timestamp();
+    } else if (!call->retry_limit.try_add_retry(call->client.get_timeout())) {
+      return call->callback(
+          Error(ErrorCode::unavailable, "the lookup of a resend's own reference was repeatedly outdated"));
+    }
     look_up_alias(call);
   };
   call->client.submit_unused_reference_async(call->alias, lookup_index, handle_result, call->recovery_salt);

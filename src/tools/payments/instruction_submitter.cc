@@ -11,11 +11,10 @@
 #include "tools/payments/payload_read_queue.h"
 #include "tools/payments/payment_payload.h"
 #include "tools/payments/recovery_guard.h"
+#include "tools/payments/retry_limit.h"
 
 namespace lemark {
 namespace {
-
-constexpr size_t max_send_count = 10;
 
 bool has_own_reference(const PaymentInstruction& instruction) {
   return instruction.binding.ledger_reference == instruction.transfer.reference;
@@ -74,6 +73,7 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     bool has_followed_alias =
         false;  // Of its ledger reference. The alias of a settled resend names no alias.
     size_t send_count = 0;
+    RetryLimit retry_limit;
     SendOrder::Slot slot = nullptr;
     // Of the sends that have come back unexecuted. An earlier attempt of each can still have executed.
     std::vector<std::shared_ptr<BatchAttempts>> attempts;
@@ -436,13 +436,15 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   }
 
   void restart_call(const Call& call, std::string spelling) {
-    if (call.send_count + 1 >= max_send_count)
+    RetryLimit retry_limit = call.retry_limit;
+    if (!retry_limit.try_add_retry(client_.get_timeout()))
       return call.callback(
           Error(ErrorCode::unavailable, "the lookup of its reference was repeatedly outdated"));
     start_call(std::make_shared<Call>(Call{.instruction = call.instruction,
                                            .callback = call.callback,
                                            .spelling = std::move(spelling),
                                            .send_count = call.send_count + 1,
+                                           .retry_limit = retry_limit,
                                            .attempts = call.attempts,
                                            .has_alias_step = call.has_alias_step}));
   }
