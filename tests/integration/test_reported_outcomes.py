@@ -104,7 +104,11 @@ def test_only_attempt_that_executes_despite_a_stale_lookup_is_no_replay(shared_c
         assert send_batch(*arguments).receipts
         return ledger_pb2.SubmitResponse(error={"code": "UNAVAILABLE"}, is_lookup_stale=True)
 
-    monkeypatch.setattr(submitter.Submitter, "_send_batch", refuse_executed_batch)
+    def require_lookup(*arguments):
+        monkeypatch.setattr(submitter.Submitter, "_send_batch", refuse_executed_batch)
+        return ledger_pb2.SubmitResponse(error={"code": "UNAVAILABLE"}, used_references=[{"offset": 0}])
+
+    monkeypatch.setattr(submitter.Submitter, "_send_batch", require_lookup)
     transfer = create_transfer()
     assert [client.submit_transfer(transfer).is_replay for _ in range(2)] == [False, True]
 
