@@ -19,7 +19,8 @@ The setups wait for a behaviour that a fix has removed, such as format version 2
 
 ## The failing seeds
 
-No time was left to fix them, or to repeat them on real processes. `tests/known_issues/test_simulator_seeds.py` runs them.
+No time was left to fix them, or to repeat them on real processes. Since then, 27507 has been [fixed](bug-snapshot-build-in-replay.md), and 3547 [diagnosed](bug-backfill-under-message-loss.md).
+`tests/known_issues/test_simulator_seeds.py` runs those that still fail.
 
 | Seed | Failure |
 |---|---|

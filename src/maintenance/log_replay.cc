@@ -36,7 +36,6 @@ bool LogReplay::accept_record(const LogRecord& record) {
 }
 
 void LogReplay::finish_replay() {
-  apply_certificate();
   // A certified root covers the members' signatures, so only uncommitted frames need that check.
   for (LogIndex index = consensus_.get_commit_id().index + 1; index <= consensus_.get_last_id().index;) {
     const Frame& frame = *frame_log_.find_frame(index)->frame;
@@ -147,17 +146,19 @@ void LogReplay::replay_log() {
         base_index + 1, [this](const LogRecord& record) { return accept_record(record); },
         [this](std::span<const SharedFrame> frames) { prepare_frames(frames); });
     preparations_.clear();
+    if (const auto& certified = snapshotter_.get_certified()) {
+      // A crash may have interrupted the snapshot's installation, and left a divergent tail below it.
+      if (consensus_.get_last_id().index == base_index) store.restart_at(base_index + 1);
+      certifier_.learn_certificate(certified->proof.certificate, {});
+    }
+    // Like the commit above, this one can build a snapshot, whose compaction reads runs.
+    apply_certificate();
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::corrupt_data || !snapshotter_.is_repairing()) throw;
     snapshotter_.get_store().get_pieces().remove_damaged_pieces();
     runtime_.environment.increment_counter("replay_aborted_by_damaged_run");
     throw ReloadRequired(fmt::format("{}; it was removed from {}, and the next start rebuilds the snapshot",
                                      error.what(), (runtime_.options.data_directory / "snapshots").string()));
-  }
-  if (const auto& certified = snapshotter_.get_certified()) {
-    // A crash may have interrupted the snapshot's installation, and left a divergent tail below it.
-    if (consensus_.get_last_id().index == base_index) store.restart_at(base_index + 1);
-    certifier_.learn_certificate(certified->proof.certificate, {});
   }
   finish_replay();
   frame_log_.set_replaying(false);

@@ -146,6 +146,46 @@ def test_edited_run_is_repaired_from_a_peer_without_a_restart(start_cluster):
     assert_retry_pays_nothing(cluster, client, transfer, receipt)
 
 
+@pytest.mark.parametrize("is_truncated", [True, False])
+def test_replay_that_builds_snapshots_repairs_a_truncated_run(start_cluster, tmp_path, is_truncated):
+    """r2 starts from an old snapshot, so its replay builds the later ones, which compact the first run."""
+    # An installed snapshot would replace the log that r2 must replay.
+    cluster = start_cluster(settings=SETTINGS | {"snapshot_catch_up_entry_count": 1_000_000})
+    client = cluster.connect_client("bank01")
+
+    def submit_and_certify(first_transfer):
+        """Submits only one batch, because the eleventh snapshot deletes the first run."""
+        old_count = count_events(cluster, "r2", "snapshot_certified")
+        answers = client.submit_transfers([first_transfer, *(make_transfer() for _ in range(100))])
+        wait_until(lambda: count_events(cluster, "r2", "snapshot_certified") > old_count, "r2 certifies")
+        return answers[0].receipt
+
+    transfer = make_transfer("bank02")
+    receipt = submit_and_certify(transfer)
+    submit_and_certify(make_transfer())
+    cluster.stop_replica("r2")
+    snapshot_directory = cluster.directory / "data/r2/snapshots"
+    backup_directory = shutil.copytree(snapshot_directory, tmp_path / "snapshot_backup")
+    cluster.start_replica("r2")
+    cluster.wait_until_healthy()
+    certify_snapshots(cluster, client, "r2", 7)
+    cluster.kill_replicas("r2")
+    shutil.rmtree(snapshot_directory)
+    shutil.copytree(backup_directory, snapshot_directory)
+    if is_truncated:
+        created_at = round(transfer.created_at.timestamp() * 1_000_000)
+        record_end = receipt.index.to_bytes(8, "little") + created_at.to_bytes(8, "little")
+        for path in (snapshot_directory / "pieces").iterdir():
+            if record_end in path.read_bytes():
+                path.write_bytes(path.read_bytes()[:RECORD_BYTES])
+
+    cluster.start_replica("r2")
+    cluster.wait_until_healthy()
+    assert ("the next start rebuilds the snapshot" in cluster.read_log("r2")) == is_truncated
+    elect_r2(cluster, client)
+    assert_retry_pays_nothing(cluster, client, transfer, receipt)
+
+
 def run_benchmark(script, directory, *options):
     """Returns the JSON lines. The script itself checks the receipts, the balances and the traces."""
     command = [sys.executable, SOURCE_DIRECTORY / "benchmarks" / script, "--directory", directory]

@@ -10,9 +10,8 @@ from support.programs import run_program
 @pytest.mark.parametrize(
     "options",
     [
-        pytest.param(("--seed", 27507), id="snapshot_build_during_replay_reads_a_truncated_piece"),
         pytest.param(("--disasters", "--seed", 3203), id="second_recovery_revives_discarded_entries"),
-        pytest.param(("--disasters", "--seed", 3547), id="damaged_replica_never_ends_its_backfill"),
+        pytest.param(("--disasters", "--seed", 3547), id="message_loss_delays_a_backfill_past_the_timeout"),
     ],
 )
 def test_seed_passes(options):

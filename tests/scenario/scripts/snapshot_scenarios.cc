@@ -418,6 +418,36 @@ LEMARK_SCENARIO(edited_run_that_the_replay_needs_is_repaired, 3) {
   script.commit_transfer();
 }
 
+// r2 is killed with a full build queue, so the last commit of its replay builds a snapshot. Only the
+// compaction in that build reads the runs.
+LEMARK_SCENARIO(edited_run_that_a_build_in_the_replay_needs_is_repaired, 3) {
+  start_cluster(script);
+  const SharedBatch batch = script.make_batch();
+  const EntryId id = get_first_leaf(script.commit_batch(batch)).id;
+  const auto commit_snapshot_points = [&](int point_count) {
+    for (; point_count > 0; --point_count) {
+      script.commit_batch(script.make_batch(400));
+      script.run_for(1s);
+    }
+  };
+  commit_snapshot_points(3);
+  script.get_host(2).get_queues().set_stalled(JobQueue::snapshot, true);
+  commit_snapshot_points(4);
+  script.crash_replicas(make_set({2}), CrashKind::kill);
+  script.get_host(2).mark_damaged();
+  corrupt_runs(script, 2, &RunDescriptor::records);
+  script.start_processes(make_set({2}));
+  LEMARK_REQUIRE(script.get_counter("fault.stop_on_disk_failure") == 1);
+  LEMARK_REQUIRE(script.get_counter("replay_aborted_by_damaged_run") == 1);
+  script.start_processes(make_set({2}));  // lemarkd reloads itself.
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_counter("fault.stop_on_disk_failure") == 1);
+  LEMARK_REQUIRE(script.read_status(2, get_reference_key(batch)) == TransferStatus::committed);
+  script.crash_replicas(make_set({1}));
+  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(batch)).id == id);
+  script.commit_transfer();
+}
+
 LEMARK_SCENARIO(leader_that_cannot_repair_its_runs_resigns, 3) {
   start_cluster(script);
   const SharedBatch batch = script.make_batch();
