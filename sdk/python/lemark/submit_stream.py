@@ -19,11 +19,9 @@ class Exchange:
     def __init__(self, cancel: Callable[[], object]) -> None:
         self.cancel = cancel
         self.responses: SimpleQueue[SubmitResponse | Exception] = SimpleQueue()
-        self.has_response = threading.Event()
 
     def add_response(self, response: SubmitResponse | Exception) -> None:
         self.responses.put(response)
-        self.has_response.set()
 
     def read_responses(self, get_deadline: Callable[[], float]) -> Iterator[SubmitResponse]:
         """Yields them through the final one. Cancels the stream at the deadline, which may move."""
@@ -46,6 +44,7 @@ class SubmitStream:
     """It takes no request after a refusal, after a quarter of `timeout`, or once all are answered."""
 
     def __init__(self, connections: Connections, replica: Replica, request: SubmitRequest, timeout: float):
+        self.has_failed = False
         self._replica = replica
         self._requests: SimpleQueue[SubmitRequest | None] = SimpleQueue()
         self._exchanges: dict[int, Exchange] = {}
@@ -63,16 +62,14 @@ class SubmitStream:
             is_open = replica == self._replica and self._exchanges and time.monotonic() < self._join_deadline
             return self._add_request(request) if is_open else None
 
-    def wait_until_ordered(self) -> None:
-        """Waits for a response to each request of try_send."""
+    def _cancel_call(self) -> None:
         with self._lock:
-            exchanges = [item for item in self._exchanges.values() if item is not self.first_exchange]
-        for exchange in exchanges:
-            exchange.has_response.wait()
+            self.has_failed, self._join_deadline = True, 0
+        self._call.cancel()
 
     def _add_request(self, request: SubmitRequest) -> Exchange:
         request.request_id = self._request_count = self._request_count + 1
-        exchange = self._exchanges[request.request_id] = Exchange(self._call.cancel)
+        exchange = self._exchanges[request.request_id] = Exchange(self._cancel_call)
         self._requests.put(request)
         return exchange
 
@@ -85,6 +82,7 @@ class SubmitStream:
             failure = error
         with self._lock:
             self._requests.put(None)
+            self.has_failed |= bool(self._exchanges)
             while self._exchanges:
                 self._exchanges.popitem()[1].add_response(failure)
 

@@ -29,6 +29,7 @@ from .reader import read_status
 from .receipt import Receipt
 from .reference_quorum import ReferenceQuorum
 from .references import create_other_content_error, has_same_content
+from .resend_order import OpenBatch, ResendOrder
 from .submit_stream import SubmitStream
 from .transfer import (
     MAX_BATCH_BYTES,
@@ -124,8 +125,9 @@ def _report_used_references(
 class _SendTurn:
     """Keeps batches in order: each waits until the previous one is ordered, or has joined a stream."""
 
-    def __init__(self, previous_end: threading.Event) -> None:
+    def __init__(self, previous_end: threading.Event, open_batch: OpenBatch) -> None:
         self.previous_end = previous_end
+        self.open_batch = open_batch
         self.end = threading.Event()
 
     def wait_for_turn(self) -> None:
@@ -153,6 +155,7 @@ class Submitter:
         self._queue_lock = threading.Lock()
         self._queue_changed = threading.Condition(self._queue_lock)
         self._send_lock = threading.Lock()
+        self._resend_order = ResendOrder()
         self._last_turn_end = threading.Event()
         self._last_turn_end.set()
         self._workers = [
@@ -202,7 +205,7 @@ class Submitter:
     def _run_worker(self) -> None:
         while True:
             with self._send_lock:
-                turn = _SendTurn(self._last_turn_end)
+                turn = _SendTurn(self._last_turn_end, self._resend_order.add_batch())
                 self._last_turn_end = turn.end
                 # A full batch is signed while the previous one is in flight. A smaller one can still grow.
                 if len(self._queue) < MAX_BATCH_TRANSFER_COUNT:
@@ -216,6 +219,7 @@ class Submitter:
                 for submission in batch:
                     submission.set_result(error)
             finally:
+                self._resend_order.remove_batch(turn.open_batch)
                 turn.end_turn()
 
     def _select_origin(self, excluded: Replica | None, deadline: float) -> tuple[Replica | None, bool]:
@@ -276,7 +280,8 @@ class Submitter:
             timeout = min(timeout, max(deadline - time.monotonic(), 0))
             try:
                 # A later batch must not pass one whose check has expired.
-                send_turn = _SendTurn(turn.previous_end) if self._is_old_check(check_time) else turn
+                is_old_check = self._is_old_check(check_time)
+                send_turn = _SendTurn(turn.previous_end, turn.open_batch) if is_old_check else turn
                 response = self._send_batch(
                     target, batch, encoded, timeout, deadline, send_turn, should_forward
                 )
@@ -372,13 +377,15 @@ class Submitter:
             reference_checks=[item.reference_check for item in batch],  # type: ignore[misc]
             batch=encoded,
         )
-        stream = self._stream
-        if stream and should_forward and (exchange := stream.try_send(replica, request)):
+        stream, order = self._stream, self._resend_order
+        can_join = stream and should_forward and order.can_join_stream(turn.open_batch, stream)
+        if stream and can_join and (exchange := stream.try_send(replica, request)):
+            order.record_attempt(turn.open_batch, stream)
             turn.end_turn()
         else:
-            if stream and not turn.end.is_set():
-                stream.wait_until_ordered()
+            order.wait_for_predecessors(turn.open_batch)
             stream = self._stream = SubmitStream(self._connections, replica, request, timeout)
+            order.record_attempt(turn.open_batch, stream)
             exchange = stream.first_exchange
         start_time = time.monotonic()
 
@@ -390,6 +397,8 @@ class Submitter:
         with tracking if should_forward else nullcontext():
             for response in exchange.read_responses(get_attempt_deadline):
                 self._connections.format_version = response.format_version
+                if response.error.code != ledger_pb2.SubmitError.NOT_LEADER:
+                    order.record_response(turn.open_batch, is_refusal=response.HasField("error"))
                 if not response.HasField("error"):
                     turn.end_turn()
         return response
