@@ -193,6 +193,8 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [snapshot-path-hides-catalog](bug-snapshot-path-hides-catalog.md) | A recovery ignored the catalog beside a snapshot directory |
 | [recovery-drops-pending-change](bug-recovery-drops-pending-change.md) | A recovery kept the governance entry of a freeze, but dropped the freeze |
 | [recovery-repeats-superseded-change](bug-recovery-repeats-superseded-change.md) | A recovery preferred an uncommitted key rotation to the committed one |
+| [recovery-drops-changes-of-snapshot](bug-recovery-drops-changes-of-snapshot.md) | A recovery dropped a freeze that only an unreached snapshot showed |
+| [audit-skips-symbolic-links](bug-audit-skips-symbolic-links.md) | Audit and recovery skipped what was behind a symbolic link |
 | [recovery-skips-sources](bug-recovery-skips-sources.md) | Audit and recovery skipped a source below a name of 13 digits |
 | [backfill-drops-started-segments](bug-backfill-drops-started-segments.md) | A backfill never installed the segments after a lost one |
 | [recovery-ignores-newer-manifests](bug-recovery-ignores-newer-manifests.md) | A second recovery across a gap ignored every manifest |
@@ -261,6 +263,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [balance-comparison-livelock](bug-balance-comparison-livelock.md) | The balance of a busy account was not read after a short fault |
 | [client-configuration-and-outputs](bug-client-configuration-and-outputs.md) | Clients missed later configurations, and output options replaced proofs |
 | [client-destructor-retries](bug-client-destructor-retries.md) | A callback that always retried blocked the C++ client's destructor |
+| [client-destructor-branching-retries](bug-client-destructor-branching-retries.md) | A callback that retried twice blocked the C++ client's destructor |
 | [client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) | The client port accepted TLS 1.2 |
 | [client-slow-download](bug-client-slow-download.md) | A client discarded answers that were still arriving |
 | [slow-site-holds-reads](bug-slow-site-holds-reads.md) | A slow site held a client's reads |

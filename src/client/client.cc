@@ -12,8 +12,17 @@ namespace {
 constexpr size_t max_window_transfer_count = 90'000;
 // In the destructor every request fails at once, so a callback that always retries would never let it return.
 constexpr size_t max_closing_chain_length = 100;
-// While the callback of a request that began in the destructor runs: the number of requests in its chain.
-thread_local size_t closing_chain_length = 0;
+// Callbacks that start several requests each make a tree of chains, which grows exponentially. The requests
+// of a tree beyond max_closing_chain_length count toward this limit, which all trees of a client share.
+constexpr size_t max_closing_excess_count = 100'000;
+
+struct ClosingChain {
+  size_t length = 0;
+  std::shared_ptr<std::atomic<size_t>> tree_request_count;
+};
+
+// While the callback of a request that began in the destructor runs: the chain that ends with that request.
+thread_local ClosingChain closing_chain;
 
 // Calls `start` with a callback, and returns the value that the callback gets or throws its error.
 template <typename Value, typename Start>
@@ -76,11 +85,16 @@ Client::~Client() {
 template <typename Value>
 bool Client::admit_request(Callback<Value>& callback) {
   if (!is_closing_) return true;
-  if (closing_chain_length >= max_closing_chain_length) return false;
-  callback = [length = closing_chain_length + 1, inner = std::move(callback)](Result<Value> result) {
-    const size_t previous_length = std::exchange(closing_chain_length, length);
+  ClosingChain chain = closing_chain;
+  if (++chain.length > max_closing_chain_length) return false;
+  if (chain.length == 1) chain.tree_request_count = std::make_shared<std::atomic<size_t>>(0);
+  if (++*chain.tree_request_count > max_closing_chain_length &&
+      ++closing_excess_count_ > max_closing_excess_count)
+    return false;
+  callback = [chain = std::move(chain), inner = std::move(callback)](Result<Value> result) {
+    ClosingChain previous_chain = std::exchange(closing_chain, chain);
     if (inner) inner(std::move(result));
-    closing_chain_length = previous_length;
+    closing_chain = std::move(previous_chain);
   };
   return true;
 }

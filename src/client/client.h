@@ -31,7 +31,7 @@ class Client {
          ClientOptions options = {});
   // Fails the unanswered requests with `unavailable`, and returns after their callbacks. Requests that those
   // start fail in the same way. After a chain of 100 such requests, the next one is discarded, and its
-  // callback is destroyed without running.
+  // callback is destroyed without running. Chains that branch have a further 100,000 requests in total.
   ~Client();
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
@@ -109,6 +109,7 @@ class Client {
   bool admit_request(Callback<Value>& callback);
 
   std::atomic<bool> is_closing_ = false;
+  std::atomic<size_t> closing_excess_count_ = 0;
   std::shared_ptr<ClientContext> context_;
   std::unique_ptr<Connections> connections_;
   std::unique_ptr<Reader> reader_;

@@ -9,6 +9,7 @@ import pytest
 from support.audit import copy_directory, flip_byte
 from support.fixtures import create_cluster_factory
 from support.history import SMALL_HISTORY
+from support.programs import run_lemark
 from support.stopped_ledger import RETAINED_HISTORY, StoppedLedger
 from support.stored_frames import (
     CERTIFICATE_RECORD_TYPE,
@@ -421,3 +422,93 @@ def test_a_source_under_a_name_of_13_digits_is_not_skipped(retained, tmp_path, n
     assert retained.prepare_recovery(tmp_path, [parent]).resume_index == get_end_index(disk)
     directories = retained.run_audit(parent)["directories"]
     assert {entry["directory"] for entry in directories} == {str(archive), str(disk)}
+
+
+def replace_with_link(path, target):
+    path.symlink_to(path.rename(target))
+    return target
+
+
+@pytest.mark.parametrize(
+    ("name", "pattern"),
+    [
+        ("history", "*.index"),
+        ("history/references", "*.index"),
+        ("log", "*.log"),
+        ("snapshots", "certified"),
+        ("snapshots/pieces", "[0-9a-f]*"),
+    ],
+)
+def test_audit_reads_a_subdirectory_that_is_a_symbolic_link(retained, tmp_path, name, pattern):
+    [disk] = retained.copy_sources(tmp_path, "r0")
+    if name == "history/references":
+        # The ledger is too short for a table of references.
+        (disk / name).mkdir(exist_ok=True)
+        for path in disk.glob(f"history/{1:020}.*"):
+            shutil.copy(path, disk / name)
+    target = replace_with_link(disk / name, tmp_path / "volume")
+    (target / "cycle").symlink_to(target)
+    assert retained.run_audit(disk)["problems"] == []
+    flip_byte(min(target.glob(pattern)), 0)
+    assert not retained.run_audit(disk)["valid"]
+
+
+def test_recovery_reads_a_history_directory_that_is_a_symbolic_link(retained, tmp_path):
+    [disk] = retained.copy_sources(tmp_path, "r0")
+    shutil.rmtree(disk / "snapshots")
+    for path in sorted(disk.glob("log/*.log"))[1:]:
+        path.unlink()
+    # As after a backfill, which stores frames in history/ instead of the log.
+    for path in retained.paths["a0"].glob("0*/*.frames"):
+        shutil.copy(path, disk / "history" / f"{path.name[:20]}.frames")
+    expected_index = retained.prepare_recovery(tmp_path, [disk], "--allow-damage").resume_index
+    assert expected_index > get_end_index(disk)
+    replace_with_link(disk / "history", tmp_path / "volume")
+    assert retained.prepare_recovery(tmp_path, [disk], "--allow-damage").resume_index == expected_index
+
+
+@pytest.mark.parametrize(
+    "name", ["r1", "r1/log", "r1/log/damaged", "r1/history", "r1/snapshots", "r1/snapshots/certified"]
+)
+def test_a_dangling_symbolic_link_is_not_skipped(retained, tmp_path, name):
+    parent = tmp_path / "survivors"
+    parent.mkdir()
+    retained.copy_sources(parent, "r0", "r1")
+    (parent / "r1/log/damaged").mkdir(exist_ok=True)
+    # A signer directory has these dangling links until format version 3 is active.
+    (parent / "signer").mkdir()
+    (parent / "signer/identity").symlink_to("lemarkd-1.0.0/must-not-start")
+    (parent / "signer/trace-anchor.tmp").symlink_to("identity")
+    target = replace_with_link(parent / name, tmp_path / "volume")
+    assert retained.run_audit(parent)["problems"] == []
+
+    target.rename(tmp_path / "unmounted")
+    audit = run_lemark("audit", "--genesis", retained.cluster.genesis_path, parent, check=False)
+    for result in (audit, retained.prepare_recovery(tmp_path, [parent])):
+        assert result.returncode != 0 and f"{parent / name} is a symbolic link to {target}" in result.stderr
+
+
+def test_recovery_finds_the_catalog_beside_a_snapshot_that_is_a_symbolic_link(retained, tmp_path):
+    old_disk, disk = retained.copy_sources(tmp_path, "r1", "r0")
+    for name in ("history", "snapshots"):
+        shutil.rmtree(old_disk / name)
+    for path in sorted(old_disk.glob("log/*.log"))[1:]:
+        path.unlink()
+    path, frame = next(entry for entry in list_log_frames(old_disk) if entry[1].indexes.start > 100)
+    os.truncate(path, frame.offset)
+    (tmp_path / "volume").mkdir()
+    replace_with_link(disk / "snapshots", tmp_path / "volume/snapshots")
+    result = retained.prepare_recovery(tmp_path, [old_disk], "--snapshot", disk / "snapshots")
+    assert f"the certified catalog of {disk}" in result.stderr
+
+
+def test_receipts_behind_a_symbolic_link_are_not_skipped(retained, tmp_path):
+    receipts, volume, disk = tmp_path / "receipts", tmp_path / "volume", retained.paths["r0"]
+    for directory, (_, receipt) in zip((receipts, volume), retained.history):
+        directory.mkdir()
+        (directory / "receipt").write_text(receipt.format_text())
+    (receipts / "moved").symlink_to(volume)
+    (volume / "cycle").symlink_to(receipts)
+    assert retained.run_audit(disk, "--receipts", receipts)["receipt_count"] == 2
+    volume.rename(tmp_path / "unmounted")
+    assert not retained.run_audit(disk, "--receipts", receipts)["valid"]

@@ -2,10 +2,12 @@
 
 import os
 import shutil
+import uuid
 
 import pytest
 
 from lemark import Transfer
+from support.audit import copy_directory
 from support.governance import (
     apply_change,
     generate_party_key,
@@ -14,6 +16,7 @@ from support.governance import (
     run_transfer,
 )
 from support.limited_link import LimitedLink
+from support.programs import wait_until
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
 from support.stored_frames import list_log_frames
 
@@ -149,3 +152,73 @@ def test_recovery_drops_a_pending_change_that_a_committed_one_superseded(cluster
     shutil.copy(keys["pending"][0], cluster.directory / "keys/bank01.pem")
     assert run_transfer(cluster, "bank01", "bank02").returncode != 0
     assert "ends during the change" not in result.stdout
+
+
+def stop_after_new_snapshot(cluster, name):
+    """Returns the data directory of replica `name`, whose snapshot follows every earlier request."""
+    client = cluster.connect_client("bank03")
+
+    def count_snapshots():
+        return cluster.get_metric(name, "lemark_events_total", event="snapshot_certified")
+
+    def submit_and_check():
+        client.submit_transfers(Transfer(uuid.uuid4().hex, "bank03", "bank04", 1, "EUR") for _ in range(100))
+        return count_snapshots() >= expected_count
+
+    # The read makes the replica catch up. The next snapshot that is certified may have begun earlier.
+    cluster.run_command("balance", "--account", "bank03", "--currency", "EUR", "--replica", name)
+    expected_count = count_snapshots() + 3
+    wait_until(submit_and_check, f"{name} has certified three snapshots")
+    cluster.stop_all()
+    return cluster.directory / "data" / name
+
+
+@pytest.mark.parametrize("change", ["freeze", "rotation", "suspended_freeze", "freeze_from_genesis"])
+def test_recovery_repeats_a_change_that_only_an_unreached_snapshot_shows(start_cluster, tmp_path, change):
+    cluster = start_cluster(settings={"snapshot_interval_entry_count": 100})
+    key_path, public_path = generate_party_key(tmp_path, "member", "bank01")
+    if change == "suspended_freeze":
+        apply_change(cluster, "--suspend-member", "bank01")
+    backup = back_up_ledger(cluster, tmp_path / "backup")
+    if change == "rotation":
+        apply_change(cluster, "--rotate-key", public_path)
+    else:
+        cluster.run_command("governance", "freeze", "--as", "bank01")
+    snapshots = stop_after_new_snapshot(cluster, "r0") / "snapshots"
+    (cluster.directory / "history.txt").write_text("lemark/history/v1\n")
+    options = ("--snapshot", snapshots)
+    if change == "freeze_from_genesis":
+        copy_directory(snapshots, backup / "snapshots")
+        options = ("--from-genesis",)
+
+    result = recover_ledger(cluster, [backup], ["r3", "r4", "r5"], "--allow-damage", *options)
+    run_transfer(cluster, "bank03", "bank04", check=True)
+    assert run_transfer(cluster, "bank01", "bank02").returncode != 0
+    if change != "rotation":
+        apply_change(cluster, "--resume-member", "bank01")
+        assert run_transfer(cluster, "bank01", "bank02").returncode != 0
+        apply_change(cluster, "--rotate-key", public_path)
+    shutil.copy(key_path, cluster.directory / "keys/bank01.pem")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    loss = "a freeze by bank01" if change == "suspended_freeze" else "configuration 1; the proposal repeats"
+    assert loss in result.stdout
+
+
+def test_proposal_lists_the_changes_of_a_snapshot_on_another_branch_than_the_history(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"snapshot_interval_entry_count": 100})
+    history_path = cluster.directory / "history.txt"
+    backup = back_up_ledger(cluster, tmp_path / "backup")
+    apply_change(cluster, "--suspend-member", "bank02")
+    cluster.stop_all()
+    old_history_path = shutil.copy(history_path, tmp_path / "old-history.txt")
+    history_path.write_text("lemark/history/v1\n")
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    cluster.run_command("governance", "freeze", "--as", "bank01")
+    snapshots = stop_after_new_snapshot(cluster, "r3") / "snapshots"
+    options = ("--allow-damage", "--snapshot", snapshots, "--history", old_history_path)
+
+    result = prepare_recovery(cluster, [backup], ["r6", "r7", "r8"], *options)
+    assert "configuration 2; the proposal does NOT repeat them" in result.stdout, result.stderr
+    old_history_path.write_text("lemark/history/v1\n")
+    result = prepare_recovery(cluster, [backup], ["r9", "r10", "r11"], *options)
+    assert "configuration 2; the proposal repeats them" in result.stdout, result.stderr

@@ -26,6 +26,11 @@ def test_client_avoids_an_origin_that_reports_itself_unhealthy():
     assert run_unit_test("ReplicaThatReportsItselfUnhealthyIsNoOrigin")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="~Client limits each chain to 100 requests")
+def test_destructor_runs_every_callback_of_a_long_finite_chain():
+    assert run_unit_test("DestructorAnswersEveryRequestOfALongFiniteChain")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the submission gets a new timeout")
 def test_lookup_and_submission_share_one_timeout(cluster):
     """An outage delays the lookup of the spelling by 3 s, and the postdated transfer never executes."""

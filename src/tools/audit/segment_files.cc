@@ -33,16 +33,25 @@ bool is_archived_object(const std::filesystem::path& path) {
 
 SegmentFiles::SegmentFiles(const std::filesystem::path& directory, ObjectKind kind)
     : extension_(get_object_extension(kind)) {
-  add_directory(directory);
+  std::set<std::filesystem::path> visited_paths;
+  add_directory(directory, directory.filename() == "history", visited_paths);
 }
 
-void SegmentFiles::add_directory(const std::filesystem::path& directory) {
+// Follows the symbolic links at and below `history`. Any other one leads to a source of its own, which
+// find_source_directories reports. Links can form a cycle, so `visited_paths` has canonical paths.
+void SegmentFiles::add_directory(const std::filesystem::path& directory, bool is_in_history,
+                                 std::set<std::filesystem::path>& visited_paths) {
+  if (!visited_paths.insert(canonical(directory)).second) return;
+  const auto is_history_path = [&](const std::filesystem::path& path) {
+    return is_in_history || path.filename() == "history";
+  };
   std::vector<std::filesystem::path> children;
   ArchiveRoot root{directory};
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     if (is_archive_subdirectory(entry)) {
       root.directory_numbers.push_back(parse_index(entry, 0));
-    } else if (!is_foreign_entry(entry) && entry.is_directory() && !entry.is_symlink() &&
+    } else if (!is_foreign_entry(entry) && entry.is_directory() &&
+               (!entry.is_symlink() || is_history_path(entry)) &&
                entry.path().filename() != tool_guard_directory_name) {
       children.push_back(entry);
     }
@@ -51,7 +60,8 @@ void SegmentFiles::add_directory(const std::filesystem::path& directory) {
   if (!root.directory_numbers.empty()) return archive_roots_.push_back(std::move(root));
   std::ranges::copy(list_directory(directory), std::back_inserter(local_files_));
   std::ranges::sort(children);
-  for (const std::filesystem::path& child : children) add_directory(child);
+  for (const std::filesystem::path& child : children)
+    add_directory(child, is_history_path(child), visited_paths);
 }
 
 std::vector<SegmentFile> SegmentFiles::list_directory(const std::filesystem::path& directory) const {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 
 #include "history/manifest.h"
 
@@ -31,7 +32,8 @@ class SegmentFiles {
     std::vector<LogIndex> directory_numbers;  // Sorted.
   };
 
-  void add_directory(const std::filesystem::path& directory);
+  void add_directory(const std::filesystem::path& directory, bool is_in_history,
+                     std::set<std::filesystem::path>& visited_paths);
   std::vector<SegmentFile> list_directory(const std::filesystem::path& directory) const;
   void fill_cache(LogIndex directory_number);
 

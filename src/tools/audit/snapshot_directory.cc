@@ -10,7 +10,11 @@ std::filesystem::path locate_snapshot_directory(const std::filesystem::path& dir
 
 std::filesystem::path locate_certified_catalog(const std::filesystem::path& directory) {
   const bool is_in_parent = exists(directory / "certified") && !exists(directory / "history");
-  return (is_in_parent ? directory / ".." : directory) / "history" / certified_catalog_file_name;
+  if (!is_in_parent) return directory / "history" / certified_catalog_file_name;
+  // If `directory` is a symbolic link, ".." is the parent of its target, and not the data directory.
+  const std::filesystem::path link_parent = (directory / "..").lexically_normal();
+  return (exists(link_parent / "history") ? link_parent : directory / "..") / "history" /
+         certified_catalog_file_name;
 }
 
 SharedStoredSnapshot load_certified_snapshot(WorkerPool& pool, const Configuration& genesis,

@@ -35,10 +35,22 @@ bool is_parent_directory(const std::filesystem::path& path) {
   return has_subdirectory;
 }
 
+void reject_dangling_replica_links(const std::filesystem::path& directory) {
+  for (const char* name : {"log", "log/damaged", "history", "history/catalog", "history/certified-catalog",
+                           "history/references", "snapshots", "snapshots/certified", "snapshots/pieces"})
+    reject_dangling_link(directory / name);
+}
+
+// FormatGuard puts these dangling links into a signer directory.
+bool is_format_guard_link(const std::filesystem::path& path) {
+  return path.filename() == "identity" || path.filename() == "trace-anchor.tmp";
+}
+
 // Symbolic links can form a cycle, so `visited_paths` has the canonical path of each searched directory.
 void add_source_directories(const std::filesystem::path& directory,
                             std::set<std::filesystem::path>& visited_paths, Paths& sources) {
   if (!visited_paths.insert(canonical(directory)).second) return;
+  reject_dangling_replica_links(directory);
   const bool has_replica_files = is_data_directory(directory);
   bool has_objects = false;
   Paths children;
@@ -49,6 +61,8 @@ void add_source_directories(const std::filesystem::path& directory,
       has_objects = true;
     } else if (entry.is_directory()) {
       children.push_back(entry);
+    } else if (!is_format_guard_link(entry) && !is_archived_object(entry)) {
+      reject_dangling_link(entry);
     }
   }
   std::ranges::sort(children);
@@ -76,6 +90,15 @@ void add_source_directories(const std::filesystem::path& directory,
 }
 
 }  // namespace
+
+void reject_dangling_link(const std::filesystem::path& path) {
+  std::error_code error;
+  if (!is_symlink(path, error) || exists(path, error)) return;
+  throw_error(ErrorCode::invalid_argument,
+              "{} is a symbolic link to {}, which is missing or inaccessible and may hold entries; restore "
+              "the target, or remove the link",
+              path.string(), read_symlink(path).string());
+}
 
 bool is_data_directory(const std::filesystem::path& directory) {
   return is_directory(directory / "log") || exists(directory / "history/catalog") ||

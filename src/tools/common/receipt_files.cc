@@ -1,6 +1,7 @@
 #include "tools/common/receipt_files.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/codec.h"
 #include "rpc/conversions.h"
@@ -77,10 +78,17 @@ std::vector<std::filesystem::path> list_receipt_files(const std::vector<std::fil
       continue;
     }
     const auto first_index = std::ssize(files);
-    for (std::filesystem::recursive_directory_iterator entry(path); entry != end(entry); ++entry) {
-      if (is_foreign_entry(*entry)) {
+    // Symbolic links can form a cycle.
+    std::set<std::filesystem::path> visited_paths{canonical(path)};
+    for (std::filesystem::recursive_directory_iterator entry(
+             path, std::filesystem::directory_options::follow_directory_symlink);
+         entry != end(entry); ++entry) {
+      // The reader reports a dangling link.
+      const bool is_file = entry->is_regular_file() || (entry->is_symlink() && !entry->exists());
+      if (is_foreign_entry(*entry) ||
+          (entry->is_directory() && !visited_paths.insert(canonical(entry->path())).second)) {
         entry.disable_recursion_pending();
-      } else if (entry->is_regular_file() && !is_report_path(*entry) && !is_revoked_journal_path(*entry)) {
+      } else if (is_file && !is_report_path(*entry) && !is_revoked_journal_path(*entry)) {
         files.push_back(*entry);
       }
     }

@@ -3,6 +3,7 @@
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/text.h"
+#include "tools/audit/snapshot_directory.h"
 #include "tools/audit/source_directories.h"
 #include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
@@ -65,8 +66,8 @@ void reject_discarded_keys(const ConfigurationHistory& known_configurations,
         continue;
       throw_error(
           ErrorCode::invalid_argument,
-          "new replica {} reuses a key of configuration {} of --history; a key is never reused, so run "
-          "`lemark keygen replica` again",
+          "new replica {} reuses a key of configuration {} of --history or of a snapshot; a key is never "
+          "reused, so run `lemark keygen replica` again",
           format_replica_name(replica.id), configuration->number);
     }
   }
@@ -81,19 +82,31 @@ void run_prepare_command(const RecoveryOptions& options) {
       options.ledger_time.empty() ? get_current_timestamp() : parse_timestamp(options.ledger_time);
   const std::vector<ReplicaRecord> replicas = load_public_files(options.replica_paths).replicas;
   const Paths sources = expand_directories(options.sources);
+  for (const std::filesystem::path& backup : options.salvage.snapshot_backups) {
+    const std::filesystem::path catalog_path = locate_certified_catalog(backup);
+    reject_dangling_link(catalog_path.parent_path());
+    reject_dangling_link(catalog_path);
+  }
   const ConfigurationHistory known_configurations = load_offline_configurations(options.offline);
   const SalvagedLedger ledger = select_ledger(known_configurations, sources, options.salvage);
 
   // The new replicas are checked before the copy, which can be long.
-  Proposal proposal = repeat_lost_changes(known_configurations, ledger.history, ledger.pending_proposal);
+  Proposal proposal =
+      repeat_lost_changes(ledger.known_configurations, ledger.history, ledger.pending_proposal);
+  for (MemberRecord& member : proposal.configuration.members) {
+    if (std::ranges::count(ledger.lost_frozen_keys, member.public_key) == 0) continue;
+    member.public_key = SigningKey::generate_key().get_public_key();
+    member.is_suspended = true;
+  }
   proposal.configuration.replicas = replicas;
   proposal.recovery = Checkpoint{.configuration_number = ledger.history.get_latest().number};
   ledger.history.validate_proposal(proposal);
   reject_discarded_keys(known_configurations, replicas);
+  reject_discarded_keys(ledger.known_configurations, replicas);
   if (!options.allow_site_majority) reject_site_majority(proposal.configuration);
 
   copy_ledger(ledger, options.data_directory, resume_time, proposal);
-  raise_first_term(known_configurations, ledger.history, proposal, options.salvage.report_warning);
+  raise_first_term(ledger.known_configurations, ledger.history, proposal, options.salvage.report_warning);
   ProposalFile file = make_proposal_file(ledger.history, {proposal});
   file.losses = ledger.losses;
   create_new_file(options.output_path, format_proposal_file(file), public_file_mode);

@@ -75,6 +75,42 @@ bool is_change_superseded(const ConfigurationHistory& known_configurations,
          known_configurations.find_resume_checkpoint(salvaged.get_latest().number) == nullptr;
 }
 
+// True if `history` has every configuration that `other` has and `salvaged` lacks.
+bool has_lost_configurations(const ConfigurationHistory& history, const ConfigurationHistory& other,
+                             const ConfigurationHistory& salvaged) {
+  return std::ranges::all_of(list_lost_configurations(other, salvaged), [&](const Configuration* lost) {
+    const Configuration* configuration = history.find_configuration(lost->number);
+    return configuration != nullptr && *configuration == *lost;
+  });
+}
+
+// Records the governance changes of `base`, a snapshot that `salvaged` does not reach.
+void add_snapshot_changes(const RecoveryBase& base, const WarningHandler& report_warning,
+                          SalvagedLedger& salvaged) {
+  const ConfigurationState& state = base.snapshot->manifest.summary.configuration_state;
+  for (const MemberRecord& member : state.configuration.members) {
+    if (!state.has_frozen_key(member.public_key) ||
+        std::ranges::count(salvaged.lost_frozen_keys, member.public_key) > 0)
+      continue;
+    report_warning(salvaged.losses.emplace_back(
+        fmt::format("the snapshot of {} shows a freeze by {}, so the proposal does not keep that key",
+                    base.directory.string(), member.name)));
+  }
+  std::ranges::copy(state.frozen_keys, std::back_inserter(salvaged.lost_frozen_keys));
+  if (has_lost_configurations(salvaged.known_configurations, state.history, salvaged.history)) return;
+  const bool is_repeated =
+      has_lost_configurations(state.history, salvaged.known_configurations, salvaged.history);
+  if (is_repeated) salvaged.known_configurations = state.history;
+  report_warning(salvaged.losses.emplace_back(fmt::format(
+      "only the snapshot of {} shows the changes through configuration {}; {}", base.directory.string(),
+      state.configuration.number,
+      is_repeated
+          ? "the proposal repeats them, except for replicas, a longer duplicate window and a reset of "
+            "ledger time"
+          : "the proposal does NOT repeat them, because --history or another snapshot is on another "
+            "branch, so repeat each freeze and revocation")));
+}
+
 // Appends frames to a new log, and tracks the root.
 class LogCopy {
  public:
@@ -224,8 +260,19 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
   // The source may be the output of an earlier attempt, whose resume checkpoint is replaced.
   if (!selected.resume_indexes.empty() && selected.resume_indexes.back() == salvaged.last_index)
     --salvaged.last_index;
+  salvaged.known_configurations = known_configurations;
+  // The links of a snapshot prove its configurations, even if no replay may start at it.
+  for (const RecoveryBase& candidate : options.starts_at_genesis
+                                           ? list_snapshots(context, sources, [](const std::string&) {})
+                                           : replayed.snapshots) {
+    const StoredSnapshot& snapshot = *candidate.snapshot;
+    if (!selected.contains_checkpoint(snapshot.get_checkpoint()) &&
+        !is_discarded_snapshot(history, snapshot) &&
+        !is_discarded_snapshot(salvaged.known_configurations, snapshot))
+      add_snapshot_changes(candidate, report_warning, salvaged);
+  }
   salvaged.pending_proposal = find_pending_proposal(selected, salvaged);
-  if (salvaged.pending_proposal && is_change_superseded(known_configurations, salvaged.history,
+  if (salvaged.pending_proposal && is_change_superseded(salvaged.known_configurations, salvaged.history,
                                                         salvaged.pending_proposal->proposal.configuration))
     salvaged.pending_proposal.reset();
   if (salvaged.pending_proposal) {

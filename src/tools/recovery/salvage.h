@@ -26,6 +26,10 @@ struct SalvagedLedger {
   std::vector<std::string> losses;  // What the sources hold or show, and the ledger lacks.
   // Of a governance entry whose configuration entry the ledger lacks.
   std::optional<SignedProposal> pending_proposal;
+  // The history whose changes the proposal repeats: that of --history, or a snapshot's that has more of them.
+  ConfigurationHistory known_configurations;
+  // Those that suspended members have frozen, according to snapshots that the ledger does not reach.
+  std::vector<PublicKey> lost_frozen_keys;
 
   // The earlier entries stay in the archives.
   LogIndex get_first_copied_index() const {

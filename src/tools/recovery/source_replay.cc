@@ -18,26 +18,6 @@ void try_snapshot(const std::filesystem::path& directory, const WarningHandler& 
   }
 }
 
-// The latest first. Only their manifests are verified.
-std::vector<RecoveryBase> list_snapshots(const AuditContext& context, const Paths& directories,
-                                         const WarningHandler& report_warning) {
-  std::vector<RecoveryBase> bases;
-  for (const std::filesystem::path& source : directories) {
-    const std::filesystem::path directory = locate_snapshot_directory(source);
-    // A replica may have no snapshot yet, but a backup must have one.
-    if (!exists(directory / "certified") && std::ranges::count(context.archives, source) > 0) continue;
-    try_snapshot(source, report_warning, [&] {
-      const SnapshotProof proof = read_snapshot_proof(get_posix_file_system(), directory);
-      auto snapshot = std::make_shared<StoredSnapshot>(
-          open_certified_snapshot(context.genesis, proof, directory / "pieces"));
-      bases.push_back({source, proof, std::move(snapshot)});
-    });
-  }
-  std::ranges::stable_sort(bases, std::greater(),
-                           [](const RecoveryBase& base) { return base.snapshot->id.last_id; });
-  return bases;
-}
-
 // A log that ends before a snapshot adds nothing to it, unless a recovery has discarded that snapshot.
 bool can_start_at(const AuditContext& context, const std::filesystem::path& source, const RecoveryBase& base,
                   bool is_base_discarded) {
@@ -87,6 +67,25 @@ void replay_from_snapshot(const AuditContext& context, RecoveryBase base, const 
 }
 
 }  // namespace
+
+std::vector<RecoveryBase> list_snapshots(const AuditContext& context, const Paths& directories,
+                                         const WarningHandler& report_warning) {
+  std::vector<RecoveryBase> bases;
+  for (const std::filesystem::path& source : directories) {
+    const std::filesystem::path directory = locate_snapshot_directory(source);
+    // A replica may have no snapshot yet, but a backup must have one.
+    if (!exists(directory / "certified") && std::ranges::count(context.archives, source) > 0) continue;
+    try_snapshot(source, report_warning, [&] {
+      const SnapshotProof proof = read_snapshot_proof(get_posix_file_system(), directory);
+      auto snapshot = std::make_shared<StoredSnapshot>(
+          open_certified_snapshot(context.genesis, proof, directory / "pieces"));
+      bases.push_back({source, proof, std::move(snapshot)});
+    });
+  }
+  std::ranges::stable_sort(bases, std::greater(),
+                           [](const RecoveryBase& base) { return base.snapshot->id.last_id; });
+  return bases;
+}
 
 ReplayedSources replay_sources(const AuditContext& context, const ConfigurationHistory& known_configurations,
                                const Paths& snapshot_directories, const WarningHandler& report_warning) {

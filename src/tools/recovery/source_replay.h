@@ -20,6 +20,11 @@ struct ReplayedSources {
   std::map<std::filesystem::path, RecoveryBase> bases;  // By source, unless its replay started at genesis.
 };
 
+// The certified snapshots of `directories`, the latest first. Only their manifests are verified.
+std::vector<RecoveryBase> list_snapshots(const AuditContext& context,
+                                         const std::vector<std::filesystem::path>& directories,
+                                         const WarningHandler& report_warning);
+
 // Replays each of context.archives from the latest usable snapshot on its branch among
 // `snapshot_directories`, or else from genesis.
 ReplayedSources replay_sources(const AuditContext& context, const ConfigurationHistory& known_configurations,

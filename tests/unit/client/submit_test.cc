@@ -181,6 +181,41 @@ TEST_F(SubmitTest, DestructorLimitsEachChainOfRetriesSeparately) {
   EXPECT_EQ(call_count, chain_count * 101);
 }
 
+TEST_F(SubmitTest, DestructorEndsACallbackThatResubmitsTwice) {
+  constexpr size_t max_call_count = 300'000;
+  cluster_.set_leader(no_replica);
+  Client* const client = client_.get();
+  size_t branching_call_count = 0;
+  const Callback<TransferAnswer> resubmit_twice = [&](const Result<TransferAnswer>&) {
+    if (++branching_call_count >= max_call_count) return;
+    client->submit_transfer_async(make_transfer("a"), resubmit_twice);
+    client->submit_transfer_async(make_transfer("a"), resubmit_twice);
+  };
+  size_t linear_call_count = 0;
+  const Callback<TransferAnswer> resubmit_once = [&](const Result<TransferAnswer>&) {
+    ++linear_call_count;
+    client->submit_transfer_async(make_transfer("b"), resubmit_once);
+  };
+  client->submit_transfer_async(make_transfer("a"), resubmit_twice);
+  client->submit_transfer_async(make_transfer("b"), resubmit_once);
+  client_.reset();
+  EXPECT_EQ(branching_call_count, 1 + 2 * 100 + 100'000);
+  EXPECT_EQ(linear_call_count, 101);
+}
+
+TEST_F(SubmitTest, DISABLED_DestructorAnswersEveryRequestOfALongFiniteChain) {
+  constexpr size_t request_count = 200;
+  cluster_.set_leader(no_replica);
+  size_t call_count = 0;
+  const Callback<TransferAnswer> submit_next = [&, client = client_.get()](const Result<TransferAnswer>&) {
+    if (++call_count < request_count)
+      client->submit_transfer_async(make_transfer(std::to_string(call_count)), submit_next);
+  };
+  client_->submit_transfer_async(make_transfer("0"), submit_next);
+  client_.reset();
+  EXPECT_EQ(call_count, request_count) << "known issue";
+}
+
 TEST_F(SubmitTest, FalseRefusalOfTheLeaderIsBypassed) {
   cluster_.set_behavior(0, {.refuse_batch = [] { return Error(ErrorCode::permission_denied, "suspended"); }});
   EXPECT_EQ(client_->submit_transfer(make_transfer("a")).status, TransferStatus::committed);
