@@ -87,6 +87,7 @@ SentMessages::SentMessages(const std::function<std::filesystem::path()>& get_sta
     check_writable(directory);
     check_writable(path_);
     create_schema();
+    has_file_ = true;
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::unavailable) throw;
     open_memory_database(path_, error);
@@ -172,6 +173,9 @@ SentMessages::Connection SentMessages::acquire_connection() {
     idle_connections_.pop_back();
   }
   if (!connection) {
+    // A new connection would create a database without the schema.
+    if (has_file_ && access(path_.c_str(), F_OK) != 0 && errno == ENOENT)
+      throw_error(ErrorCode::corrupt_data, "{} has been removed", path_);
     connection = std::make_unique<SqliteConnection>(path_, lock_timeout_);
     connection->execute_script(
         "PRAGMA synchronous = FULL; PRAGMA cache_size = -16384; PRAGMA temp.cache_size = -8192; "

@@ -107,6 +107,7 @@ class SentMessages {
   const Duration lock_timeout_;
   std::string path_;
   bool is_in_memory_ = false;
+  bool has_file_ = false;  // The constructor has created or found the file at path_.
   std::mutex fallback_mutex_;
   std::unique_ptr<SentMessages> fallback_;
   std::timed_mutex write_mutex_;  // SQLite polls for its own lock.
