@@ -179,6 +179,11 @@ bool Leadership::has_disk_space() const {
     const HeartbeatReply& reply = followers_[peer].reply;
     if (reply.has_disk_space || reply.term != election_.ballot.term) replicas |= to_replica_set(peer);
   }
+  // A silent voter stores no frame, so its space does not count while the others can commit without it.
+  const ReplicaSet responsive_replicas =
+      get_responsive_followers(runtime_.options.election_timeout * check_quorum_timeout) |
+      to_replica_set(runtime_.get_self());
+  if (consensus_.has_quorum(responsive_replicas)) replicas &= responsive_replicas;
   return conditions_.has_space_for_writes() && consensus_.has_quorum(replicas);
 }
 

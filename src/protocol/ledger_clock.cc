@@ -90,7 +90,7 @@ Timestamp LedgerClock::get_expected_time(uint64_t window_microseconds, Duration 
 }
 
 // Half of the members, whose clocks have made the same step, must not expire the others' transfers.
-Timestamp LedgerClock::get_confirmed_time(Timestamp max_lead, Timestamp expected_time,
+Timestamp LedgerClock::get_confirmed_time(Timestamp max_lead, Timestamp base_time,
                                           bool includes_inactive) const {
   const auto is_active = [this](const Observation& member) {
     return elapsed_time_ - member.elapsed_time <= member_activity_timeout;
@@ -101,7 +101,7 @@ Timestamp LedgerClock::get_confirmed_time(Timestamp max_lead, Timestamp expected
   }
   if (times.empty()) return 0;
   std::ranges::sort(times);
-  const Timestamp max_time = std::max(expected_time, times[(times.size() - 1) / 2]) + max_lead;
+  const Timestamp max_time = std::max(base_time, times[(times.size() - 1) / 2]) + max_lead;
   Timestamp confirmed_time = 0;
   for (const auto& [name, member] : members_) {
     if (is_active(member) && member.time <= max_time) confirmed_time = std::max(confirmed_time, member.time);
@@ -121,7 +121,12 @@ Timestamp LedgerClock::select_frame_time(const VoterTimes& voters, std::span<con
   if (majority_time > expected_time + max_clock_skew.count()) {
     // An outage advances every clock, so one that lags shows a step, however long the other members are idle.
     const bool is_step = earliest_time <= expected_time + window / 2;
-    Timestamp confirmed_time = get_confirmed_time(window / 2, expected_time, is_step);
+    // expected_time follows each confirmed created_at, so it is the base of the next limit only as far as an
+    // unstepped clock has reached it.
+    const Timestamp own_time = get_own_time(now);
+    const Timestamp base_time = std::max(own_time <= expected_time ? own_time : 0,
+                                         is_step ? std::min(earliest_time, expected_time) : 0);
+    Timestamp confirmed_time = get_confirmed_time(window / 2, base_time, is_step);
     // If a bare majority has stepped, one failure would leave a frame with its time uncommitted for good. The
     // step may be a correction, so idle members must not hold it back.
     if (std::chrono::abs(Duration(spare_time - expected_time)) <= max_clock_skew)

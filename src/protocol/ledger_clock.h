@@ -62,9 +62,9 @@ class LedgerClock {
   // The time of this replica's clock, without the steps that no committed frame has followed.
   Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(get_elapsed_time(now)); }
   Timestamp get_expected_time(uint64_t window_microseconds, Duration now) const;
-  // The latest time of a recently active member that is at most `max_lead` after `expected_time` or the
+  // The latest time of a recently active member that is at most `max_lead` after `base_time` or the
   // members' median, or 0. Unless `includes_inactive`, the median is of the active ones too.
-  Timestamp get_confirmed_time(Timestamp max_lead, Timestamp expected_time, bool includes_inactive) const;
+  Timestamp get_confirmed_time(Timestamp max_lead, Timestamp base_time, bool includes_inactive) const;
 
   Duration last_observation_time_;
   Timestamp last_wall_time_;

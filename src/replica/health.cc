@@ -7,6 +7,7 @@ namespace {
 constexpr uint64_t max_healthy_lag_factor = 2;
 constexpr Duration max_healthy_read_duration = std::chrono::seconds(2);
 constexpr Duration max_healthy_sync_duration = std::chrono::seconds(3);
+constexpr const char* full_disk_problem = "the data directory's disk is nearly full";
 
 }  // namespace
 
@@ -16,7 +17,7 @@ std::string describe_write_problem(const ReplicaComponents& components) {
     return fmt::format("ledger time is {} s ahead of this replica's clock, by which new transfers expire",
                        Duration(components.ledger.get_time() - wall_time) / std::chrono::seconds(1));
   }
-  if (!components.log_writer.has_space_for_writes()) return "the data directory's disk is nearly full";
+  if (!components.log_writer.has_space_for_writes()) return full_disk_problem;
   return "";
 }
 
@@ -65,6 +66,8 @@ static std::string describe_replication_problem(const ReplicaComponents& compone
         "--no-disk-was-restored",
         format_replica_name(consensus.get_self()));
   }
+  // Such a replica stores no transfer, which causes the problems below.
+  if (!components.log_writer.has_space_for_frames()) return full_disk_problem;
   if (components.leader_monitor.get_leader() == no_replica) return "no leader is known";
   if (!consensus.can_answer() || consensus.get_commit_id().term < consensus.get_term()) {
     return fmt::format("no checkpoint of term {} has committed here yet", consensus.get_term());

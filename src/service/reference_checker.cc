@@ -254,14 +254,15 @@ void ReferenceChecker::check_references(std::string member, ReferenceQuery query
       Check{.submission = {.batch = {owner, &owner->batch}, .reference_checks = checks},
             .query = &owner->query,
             .query_callback = std::move(callback)});
-  const Duration now = runtime_.get_time();
+  // A barrier also ages while this replica is paused, which runtime_.get_time() omits.
+  const Duration now = runtime_.environment.get_monotonic_time();
   if (confirmed_time_ < now - max_barrier_age) return start_barrier(check);
   unstarted_checks_.push_back(check);
   if (barrier_request_time_ < now - barrier_renewal_interval) start_barrier(nullptr);
 }
 
 void ReferenceChecker::start_barrier(const SharedCheck& check) {
-  barrier_request_time_ = runtime_.get_time();
+  barrier_request_time_ = runtime_.environment.get_monotonic_time();
   // A retry would need a new barrier, so a check waits for as long as slow links may delay a commit.
   size_t held_count = 0;
   if (check != nullptr) {

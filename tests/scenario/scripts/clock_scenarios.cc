@@ -186,6 +186,59 @@ LEMARK_SCENARIO(idle_members_still_outvote_one_member_during_clock_step, 2) {
   set_clock_offsets(script, all_replicas, {});
 }
 
+// Each created_at of bank03 is less than half the window after the previous one. The leader's clock is right
+// with seed 1. With seed 2 it has stepped, with seed 3 the leader has also started since, and with seed 4 all
+// other clocks have stepped too.
+LEMARK_SCENARIO(postdated_transfers_do_not_raise_their_own_limit, 4) {
+  const uint64_t seed = script.get_options().seed;
+  script.get_options().replica.genesis.duplicate_window_seconds = std::chrono::days(5) / 1s;
+  script.start_cluster(7);
+  const ReplicaId leader = seed == 1 ? 0 : 1;
+  set_clock_offsets(script, seed == 4 ? all_replicas : make_set({1, 2, 3, 4, 5}), month);
+  if (seed >= 3) {
+    script.crash_replicas(make_set({1}), CrashKind::kill);
+    script.start_processes(make_set({1}));
+  }
+  script.run_for(1s);
+  if (leader != 0) {
+    script.crash_replicas(make_set({0}), CrashKind::kill);
+    script.start_processes(make_set({0}));
+    script.elect_leader(leader);
+  }
+  script.run_for(1s);
+  const auto is_settled = [&](const std::string& member, Duration clock_offset) {
+    const auto record = script.submit_batch(leader, make_member_batch(script, member, clock_offset));
+    script.wait_until([&] { return record->final_update.has_value(); });
+    return record->has_receipts();
+  };
+  for (const int day_count : {2, 4, 6}) {
+    LEMARK_REQUIRE(is_settled("bank01", {}) && is_settled("bank02", {}));
+    LEMARK_REQUIRE(is_settled("bank03", std::chrono::days(day_count)) == (day_count == 2));
+  }
+  set_clock_offsets(script, all_replicas, {});
+  script.run_for(1s);
+  LEMARK_REQUIRE(is_settled("bank01", {}));
+}
+
+// The hosts are suspended for a month, while the idle members' times stay old. The first transfer afterwards
+// is two days old, so the clocks then look like a step.
+LEMARK_SCENARIO(old_transfer_after_suspension_stops_no_current_one, 2) {
+  script.start_replicas(3);
+  script.crash_replicas(all_replicas);
+  set_clock_offsets(script, all_replicas, -month);
+  script.start_processes(all_replicas);
+  for (const char* member : {"bank02", "bank03"})
+    script.commit_batch(make_member_batch(script, member, -month));
+  script.run_for(11s);
+  set_clock_offsets(script, all_replicas, {});
+  script.run_for(1s);
+  script.commit_batch(make_member_batch(script, "bank01", -std::chrono::days(2)));
+  script.run_for(1s);
+  const auto record = script.submit_batch(1, make_member_batch(script, "bank01", {}), /*may_forward=*/true);
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(record->has_receipts());
+}
+
 // With seed 1, the idle member's last transfer is three days old. With seed 2, the hosts are suspended for a
 // month.
 LEMARK_SCENARIO(idle_member_does_not_block_time_after_long_pause, 2) {

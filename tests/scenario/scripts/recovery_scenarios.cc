@@ -239,6 +239,55 @@ LEMARK_SCENARIO(full_disks_refuse_writes_but_serve_reads_and_elect, 3) {
   LEMARK_REQUIRE(script.read_settled_count(leader) == 1);
 }
 
+// With seed 1, the two replicas that are down have reported free space in the leader's term. With seed 2,
+// they have never replied in it.
+LEMARK_SCENARIO(filling_disk_in_bare_majority_stops_no_read, 2) {
+  script.start_cluster(5);
+  script.crash_replicas(make_set({3, 4}), CrashKind::kill);
+  const ReplicaId leader = script.get_options().seed == 1 ? 0 : 1;
+  if (leader != 0) {
+    script.crash_replicas(make_set({0}), CrashKind::kill);
+    script.start_processes(make_set({0}));
+    script.elect_leader(leader);
+  }
+  const uint64_t min_available_bytes = script.get_options().replica.min_available_disk_bytes;
+  for (const uint64_t available_bytes : {min_available_bytes - 1, min_available_bytes / 4}) {
+    script.get_host(2).limit_available_bytes(available_bytes);
+    script.run_for(2s);
+    const auto record = script.submit_batch(leader, script.make_batch());
+    script.run_for(1s);
+    for (const ReplicaId replica : {0, 1, 2}) LEMARK_REQUIRE(script.read_settled_count(replica) == 1);
+    LEMARK_REQUIRE(record->final_update && record->final_update->error);
+  }
+  script.start_processes(make_set({3}));
+  script.commit_transfer();
+}
+
+LEMARK_SCENARIO(replica_that_lags_for_full_disk_names_it_in_its_health, 2) {
+  script.start_cluster(3);
+  script.get_host(2).limit_available_bytes(script.get_options().replica.min_available_disk_bytes / 4);
+  script.run_for(1s);
+  script.commit_transfer(make_set({0, 1}));
+  script.run_for(script.get_options().replica.read_timeout + 1s);
+  LEMARK_REQUIRE(script.get_status(2).health_detail.ends_with("disk is nearly full"));
+}
+
+// tests/known_issues runs it. The leader appends a frame just before the third of five disks fills.
+LEMARK_SCENARIO(DISABLED_suddenly_full_majority_stops_no_read, 1) {
+  script.start_cluster(5);
+  const uint64_t available_bytes = script.get_options().replica.min_available_disk_bytes / 4;
+  for (const ReplicaId replica : {3, 4}) script.get_host(replica).limit_available_bytes(available_bytes);
+  script.run_for(1s);
+  script.commit_transfer(make_set({0, 1, 2}));
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  script.append_batch(0, script.make_batch());
+  script.get_host(2).limit_available_bytes(available_bytes);
+  script.run_for(500ms);
+  script.clear_message_rules();
+  script.run_for(1s);
+  require_condition(script.read_settled_count(1).has_value(), "r{} has free space, but serves no read", 1);
+}
+
 // A rollback in place keeps the file's identity, so after a reboot only a certificate reveals it.
 LEMARK_SCENARIO(signer_behind_its_own_cosignature_is_lost, 3) {
   script.start_cluster(3);

@@ -72,17 +72,42 @@ void check_late_attempt(Script& script, const std::function<void()>& advance_led
   LEMARK_REQUIRE(script.read_settled_count(1) == settled_count.value() + 1);
 }
 
-ReferenceAnswer check_reference(Script& script, ReplicaId replica, const std::string& reference) {
+auto start_reference_check(Script& script, ReplicaId replica, const std::string& reference) {
   const auto answer = std::make_shared<std::optional<Result<ReferenceAnswer>>>();
   script.get_host(replica).post_call([=](Replica& target) {
     target.check_references("bank01", {{{reference}}},
                             [=](Result<ReferenceAnswer> result) { *answer = std::move(result); });
   });
+  return answer;
+}
+
+ReferenceAnswer check_reference(Script& script, ReplicaId replica, const std::string& reference) {
+  const auto answer = start_reference_check(script, replica, reference);
   script.wait_until([&] { return answer->has_value(); });
   return std::get<ReferenceAnswer>(answer->value());
 }
 
 }  // namespace
+
+LEMARK_SCENARIO(paused_replica_does_not_confirm_used_reference, 3) {
+  start_cluster(script);
+  script.commit_batch(script.make_batch());
+  script.run_for(1s);
+  const ReferenceAnswer answer = check_reference(script, 2, "invoice");
+  LEMARK_REQUIRE(answer.format_version == guarded_format_version && answer.used_references.empty());
+  script.get_network().isolate_group(make_set({2}));
+  script.get_host(2).set_paused(true);
+  script.run_for(100ms);
+  script.commit_batch(make_batch(script, "invoice"), make_set({0, 1}));
+  script.run_for(2s);
+  script.get_host(2).set_paused(false);
+  const auto late_answer = start_reference_check(script, 2, "invoice");
+  script.run_for(1s);
+  LEMARK_REQUIRE(!late_answer->has_value());
+  script.heal_network();
+  script.wait_until([&] { return late_answer->has_value(); });
+  LEMARK_REQUIRE(std::get<ReferenceAnswer>(late_answer->value()).used_references.size() == 1);
+}
 
 // A bad replica holds two attempts that were checked together, and sends the second at some later time,
 // without reference_checks and lookup_index. Snapshots and a restart lie between the two.
