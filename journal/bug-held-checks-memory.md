@@ -10,7 +10,7 @@
 
 **Cost.** On slow links, a larger backlog is checked in several rounds.
 
-**What remains.** By reading, a member that sends such a replica about 2,000 of these calls per second still reaches the limit of calls within `read_timeout_ms`, as it could before the longer timeout.
-A call's weight follows its bytes, not its references.
+**The first fix was incomplete.** Another independent tester (a model) kept 4,000 such calls in progress, which added 1.1 GiB within `read_timeout_ms`, and 1.5 GiB if it cancelled them.
+So a replica now refuses a check as overloaded while 262,144 references of its member wait for a barrier, about 70 MiB. Cancelled calls count until their barrier ends. A check that needs no new barrier is not limited.
 
-**Test.** `tests/integration/test_held_checks.py`.
+**Tests.** `tests/integration/test_held_checks.py`, and the scenario `checks_that_wait_for_a_barrier_are_limited_per_member`.

@@ -17,6 +17,8 @@ constexpr Duration max_barrier_age = std::chrono::seconds(1);
 constexpr Duration barrier_renewal_interval = max_barrier_age / 4;
 // Per member, about 18 MiB. Further checks wait for a barrier only for options.read_timeout.
 constexpr size_t max_held_reference_count = 65'536;
+// Per member, about 70 MiB. Further checks that would wait for a barrier are refused.
+constexpr size_t max_waiting_reference_count = 4 * max_held_reference_count;
 
 // One spelling of the reference of the transfer at `offset`.
 struct Probe {
@@ -256,7 +258,16 @@ void ReferenceChecker::check_references(std::string member, ReferenceQuery query
             .query_callback = std::move(callback)});
   // A barrier also ages while this replica is paused, which runtime_.get_time() omits.
   const Duration now = runtime_.environment.get_monotonic_time();
-  if (confirmed_time_ < now - max_barrier_age) return start_barrier(check);
+  if (confirmed_time_ < now - max_barrier_age) {
+    size_t& waiting_count = waiting_reference_counts_[owner->member];
+    if (waiting_count >= max_waiting_reference_count) {
+      return check->query_callback(Error(
+          ErrorCode::overloaded,
+          fmt::format("{} references from {} are waiting for a majority", waiting_count, owner->member)));
+    }
+    waiting_count += owner->query.items.size();
+    return start_barrier(check);
+  }
   unstarted_checks_.push_back(check);
   if (barrier_request_time_ < now - barrier_renewal_interval) start_barrier(nullptr);
 }
@@ -277,7 +288,9 @@ void ReferenceChecker::start_barrier(const SharedCheck& check) {
       [this, check, held_count, time = barrier_request_time_](const std::optional<Error>& error) {
         if (!error) confirmed_time_ = std::max(confirmed_time_, time);
         if (check == nullptr) return;
-        held_reference_counts_[std::string(check->submission.batch->member)] -= held_count;
+        const std::string member(check->submission.batch->member);
+        held_reference_counts_[member] -= held_count;
+        waiting_reference_counts_[member] -= check->query->items.size();
         if (error) return check->query_callback(*error);
         unstarted_checks_.push_back(check);
       },

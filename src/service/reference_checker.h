@@ -82,6 +82,8 @@ class ReferenceChecker : public Component {
   std::deque<SharedCheck> unstarted_retries_;
   // By member, the references of the checks that may wait for a barrier beyond options.read_timeout.
   std::map<std::string, size_t> held_reference_counts_;
+  // By member, the references of all checks that wait for a barrier.
+  std::map<std::string, size_t> waiting_reference_counts_;
   // When the latest barrier was requested, and the latest one that has finished, on the monotonic clock.
   Duration barrier_request_time_ = Duration::min();
   Duration confirmed_time_ = Duration::min();

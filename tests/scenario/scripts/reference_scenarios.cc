@@ -109,6 +109,35 @@ LEMARK_SCENARIO(paused_replica_does_not_confirm_used_reference, 3) {
   LEMARK_REQUIRE(std::get<ReferenceAnswer>(late_answer->value()).used_references.size() == 1);
 }
 
+// The second round shows that finished checks no longer count.
+LEMARK_SCENARIO(checks_that_wait_for_a_barrier_are_limited_per_member, 1) {
+  constexpr size_t max_call_count = 256;
+  start_cluster(script);
+  script.commit_batch(script.make_batch());
+  ReferenceQuery query;
+  for (int index = 0; index < 1024; ++index) query.items.push_back({std::to_string(index)});
+  std::vector<std::string> members(max_call_count + 2, "bank01");
+  members.back() = "bank02";
+  for (int round = 0; round < 2; ++round) {
+    script.drop_messages<BarrierReply>(all_replicas);
+    script.run_for(2s);
+    const auto results = std::make_shared<std::map<size_t, Result<ReferenceAnswer>>>();
+    script.get_host(1).post_call([=](Replica& target) {
+      for (size_t index = 0; index < members.size(); ++index) {
+        target.check_references(members[index], query, [=](Result<ReferenceAnswer> result) {
+          results->emplace(index, std::move(result));
+        });
+      }
+    });
+    script.run_for(100ms);
+    LEMARK_REQUIRE(results->size() == 1 && results->contains(max_call_count));
+    LEMARK_REQUIRE(std::get<Error>(results->at(max_call_count)).get_code() == ErrorCode::overloaded);
+    script.clear_message_rules();
+    script.wait_until([&] { return results->size() == members.size(); });
+    LEMARK_REQUIRE(std::holds_alternative<ReferenceAnswer>(results->at(max_call_count - 1)));
+  }
+}
+
 // A bad replica holds two attempts that were checked together, and sends the second at some later time,
 // without reference_checks and lookup_index. Snapshots and a restart lie between the two.
 LEMARK_SCENARIO(checked_attempts_pay_once_whenever_they_arrive, 10) {
