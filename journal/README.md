@@ -217,6 +217,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [csv-comma-before-reference](bug-csv-comma-before-reference.md) | An unquoted comma in an amount paid a wrong amount |
 | [csv-zero-block](bug-csv-zero-block.md) | A block of zero bytes hid rows of a CSV file |
 | [csv-moved-value-date](bug-csv-moved-value-date.md) | A row without its empty payload settled before its value date |
+| [csv-compact-date-in-short-row](bug-csv-compact-date-in-short-row.md) | A short row with the date `31JAN2099` settled before that date |
 | [octal-options](bug-octal-options.md) | An option with a leading zero was read as octal |
 | [csv-error-value-as-reference](bug-csv-error-value-as-reference.md) | A spreadsheet's error value settled as a reference |
 | [database-failure-after-opening](bug-database-failure-after-opening.md) | A database that failed after opening stopped payment files |
@@ -224,6 +225,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [flagged-messages-block-gateway](bug-flagged-messages-block-gateway.md) | Flagged messages stopped a gateway's payment files for minutes |
 | [flagged-rerun-of-unpaid-file](bug-flagged-rerun-of-unpaid-file.md) | The flagged rerun of an unpaid file pays only one of its similar messages (open) |
 | [flagged-resend-after-incomplete-search](bug-flagged-resend-after-incomplete-search.md) | On a busy account, a flagged resend paid twice |
+| [one-entry-twice-in-report](bug-one-entry-twice-in-report.md) | Two transactions of one message got `ACSC` with one entry |
 | [forged-alias-entry](bug-forged-alias-entry.md) | A payer made another party's lookup report an unpaid reference as settled |
 | [full-state-directory](bug-full-state-directory.md) | A full disk under the state directory stopped every command |
 | [gateway-healthy-with-one-replica](bug-gateway-healthy-with-one-replica.md) | The gateway was healthy while its reads failed |
@@ -242,12 +244,16 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [resend-beside-original-with-other-date](bug-resend-beside-original-with-other-date.md) | An expired original hid its settled resend from that resend's copy |
 | [resend-beside-refused-transaction](bug-resend-beside-refused-transaction.md) | A resend paid twice beside a transaction that had got AM05 |
 | [resend-comparisons](bug-resend-comparisons.md) | Flagged resends got a sibling's receipt, or were refused |
+| [resend-date-under-original-message-id](bug-resend-date-under-original-message-id.md) | A resend under its expired original's `MsgId` left no record of its date |
 | [resend-from-another-host](bug-resend-from-another-host.md) | A resend from another host paid twice |
 | [resend-identity](bug-resend-identity.md) | ISO 20022 resends paid twice, or got another payment's answer |
+| [resend-paired-with-other-creditor](bug-resend-paired-with-other-creditor.md) | A resend was paired with an equal transaction of another creditor |
 | [resends-across-recovery](bug-resends-across-recovery.md) | Resends paid twice after a disaster recovery |
 | [revoked-copies-cancel-each-other](bug-revoked-copies-cancel-each-other.md) | After a recovery, two flagged copies cancelled each other |
 | [revoked-receipts-in-other-journal](bug-revoked-receipts-in-other-journal.md) | A rerun under a new key named no revoked transfer |
 | [search-from-index-forgotten](bug-search-from-index-forgotten.md) | `--search-from-index` did not hold for later runs |
+| [sibling-claims-original](bug-sibling-claims-original.md) | A resend with a new date paid twice beside another payment with equal values |
+| [status-after-expired-doubtful-resend](bug-status-after-expired-doubtful-resend.md) | A paid resend had the status `unknown` after an attempt had got DT01 |
 | [status-of-late-uuid-resend](bug-status-of-late-uuid-resend.md) | A settled UUID had the status `expired` |
 | [status-of-resend-without-uetr](bug-status-of-resend-without-uetr.md) | The status of a resend without its UETR went from `expired` to `committed` |
 | [submit-across-recovery](bug-submit-across-recovery.md) | A run that spanned a disaster recovery reported revoked transfers as settled |
@@ -349,6 +355,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [paused-reference-check](bug-paused-reference-check.md) | After a pause, an isolated replica confirmed a UUID that had been paid |
 | [checks-without-barriers](bug-checks-without-barriers.md) | UUID payments timed out although others settled |
 | [held-checks-memory](bug-held-checks-memory.md) | One member's waiting reference checks added 1.1 GiB to a replica |
+| [waiting-checks-memory](bug-waiting-checks-memory.md) | Reference checks within the read timeout added 1.1 to 1.5 GiB to a replica |
 | [condition-across-reset](bug-condition-across-reset.md) | An attempt that is withheld across a reset of ledger time pays a UUID again (open) |
 | [bad-origin-repeats-payment](bug-bad-origin-repeats-payment.md) | One bad origin or leader paid a UUID twice |
 | [check-stop-ignores-links](bug-check-stop-ignores-links.md) | `check-stop` approved a stop although the remaining voters could not reach each other |

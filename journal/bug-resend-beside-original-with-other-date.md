@@ -12,7 +12,7 @@ A match gets AM05, and its binding may never execute. So this pass can only refu
 **Cost.** Up to ten more queries per new transaction, in a message that also has a known one.
 
 **Remains.** `payments` has one row per reference, `MsgId` and `value_key`. If a resend of A is recorded under B's `MsgId` before B's entry is imported, no row has B's date, and the copy still pays.
-A differential fuzzer found this. A fix needs another schema. Two equal resends in one message also pay twice, since nothing tells the second from an equal payment whose original never arrived.
-`tests/known_issues/test_two_resends_in_one_message.py` shows both.
+A differential fuzzer found this, and a [later fix](bug-resend-date-under-original-message-id.md) reads the date from the bindings. Two equal resends in one message also pay twice, since nothing tells the second from an equal payment whose original never arrived.
+`tests/known_issues/test_two_resends_in_one_message.py` shows that.
 
 **Test.** The four cases of `test_expired_original_does_not_hide_its_settled_resend` in `tests/integration/test_resend_beside_refused_transaction.py` fail without the fix.

@@ -1,10 +1,19 @@
 """A transaction that got AM05 must not hide its possible original from that original's resend."""
 
+import json
 from datetime import timedelta
+from xml.etree import ElementTree
 
 import pytest
 
-from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
+from support.messages import (
+    POSSIBLE_DUPLICATE,
+    MessageSender,
+    create_other_host,
+    format_message,
+    generate_uetr,
+    list_codes,
+)
 from support.payments import get_current_time
 
 
@@ -119,4 +128,104 @@ def test_expired_original_does_not_hide_its_settled_resend(cluster, tmp_path, ke
     codes = send_message(sender, "O", transactions, POSSIBLE_DUPLICATE)
     assert sorted(codes) == ["ACSC replay", "AM05"]
     assert send_message(sender, "O", transactions, POSSIBLE_DUPLICATE) == codes
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("step", [1, -1], ids=["resend_first", "resend_last"])
+@pytest.mark.parametrize(
+    ("identifier", "message_id", "header", "sibling_names"),
+    [
+        ("instruction_id", "M", "", "B"),
+        ("transaction_id", "M", POSSIBLE_DUPLICATE, "B"),
+        ("instruction_id", "N", POSSIBLE_DUPLICATE, "BC"),
+    ],
+    ids=["unflagged", "flagged", "new_message_id"],
+)
+def test_equal_payment_does_not_hide_the_original_of_a_redated_resend(
+    cluster, tmp_path, identifier, message_id, header, sibling_names, step
+):
+    sender = MessageSender(cluster, tmp_path)
+    original, resend = format_dated_payments(sender, identifier, (1, 2))
+    siblings = [
+        format_dated_payments(sender, identifier, (1,))[0].replace(">A<", f">{name}<")
+        for name in sibling_names
+    ]
+    assert send_message(sender, "M", [original]) == ["ACSC"]
+    for _ in range(2):
+        assert send_message(sender, message_id, [resend, *siblings][::step], header)[::step][0] == "AM05"
+    # Each sibling gets AM05, as it does alone.
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("identifier", ["instruction_id", "transaction_id"])
+@pytest.mark.parametrize(
+    ("resend_message_id", "last_message_id", "header"),
+    [("M", "O", POSSIBLE_DUPLICATE), ("M", "M", POSSIBLE_DUPLICATE), ("M", "M", ""), ("N", "M", "")],
+    ids=["resend_in_original", "all_in_original", "all_in_original_unflagged", "last_in_original_unflagged"],
+)
+def test_expired_original_does_not_hide_its_settled_resend_under_its_message_id(
+    cluster, tmp_path, identifier, resend_message_id, last_message_id, header
+):
+    sender = MessageSender(cluster, tmp_path)
+    original, resend, resend_copy, other = format_dated_payments(sender, identifier, (1, 2, 2, 2))
+    assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
+    assert send_message(sender, resend_message_id, [resend], POSSIBLE_DUPLICATE) == ["ACSC"]
+    codes = send_message(sender, last_message_id, [original, resend_copy], header)
+    assert codes == ["ACSC replay", "AM05"]
+    assert send_message(sender, last_message_id, [original, resend_copy], header) == codes
+    assert sender.get_paid_minor() == 100
+    # An unflagged transaction under a new MsgId stays a new payment.
+    assert send_message(sender, "P", [original, other]) == ["ACSC replay", "ACSC"]
+
+
+def test_payment_with_another_transaction_id_settles_beside_a_redated_original(cluster, tmp_path):
+    sender = MessageSender(cluster, tmp_path)
+    original, resend, other = format_dated_payments(sender, "transaction_id", (1, 2, 2))
+    assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
+    assert send_message(sender, "M", [resend], POSSIBLE_DUPLICATE) == ["ACSC"]
+    assert send_message(sender, "M", [original, other.replace(">A<", ">B<")]) == ["ACSC replay", "ACSC"]
+
+
+@pytest.mark.parametrize("identifier", ["instruction_id", "transaction_id"])
+@pytest.mark.parametrize("step", [1, -1], ids=["original_first", "original_last"])
+def test_resend_from_another_host_does_not_share_the_entry_of_its_original(
+    cluster, tmp_path, identifier, step
+):
+    sender, other_sender = (MessageSender(host, tmp_path) for host in (cluster, create_other_host(cluster)))
+    original, resend = format_dated_payments(sender, identifier, (1, 1))
+    assert send_message(sender, "M", [original]) == ["ACSC"]
+    assert send_message(other_sender, "N", [resend], POSSIBLE_DUPLICATE) == ["ACSC replay"]
+    for current_sender in (sender, MessageSender(create_other_host(cluster), tmp_path)):
+        codes = send_message(current_sender, "O", [original, resend][::step])
+        assert codes == ["ACSC replay", "AM05"][::step]
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("variant", ["new_created_at", "new_text", "replay", "replay_with_other_date"])
+def test_resend_has_the_status_of_its_answer_after_an_expired_attempt(cluster, tmp_path, variant):
+    sender = MessageSender(cluster, tmp_path)
+    other_day = 3 if variant == "replay_with_other_date" else 2
+    original, resend, other = format_dated_payments(sender, "transaction_id", (1, 2, other_day))
+    assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
+    assert send_message(sender, "N", [resend], POSSIBLE_DUPLICATE, age_days=29) == ["DT01"]
+    if variant.startswith("replay"):
+        assert send_message(sender, "O", [other], POSSIBLE_DUPLICATE) == ["ACSC"]
+    if variant == "new_text":
+        resend = resend.replace("Invoice", "Corrected invoice")
+    (status,) = sender.send_text(format_message("N", [resend], POSSIBLE_DUPLICATE))
+    assert status.code == ("AM05" if variant == "replay_with_other_date" else "ACSC")
+    uetr = ElementTree.fromstring(resend).findtext("PmtId/UETR")
+    for host in (cluster, create_other_host(cluster)):
+        result = host.run_command("status", "--member", "bank01", "--reference", uetr, "--json", check=False)
+        assert json.loads(result.stdout)["status"] == ("committed" if status.code == "ACSC" else "unknown")
+    assert sender.get_paid_minor() == 100
+
+
+def test_resends_with_two_dates_pay_once_after_both_dates_had_one_message_id(cluster, tmp_path):
+    sender, other_sender = (MessageSender(host, tmp_path) for host in (cluster, create_other_host(cluster)))
+    original, copy, resend, resend_copy = format_dated_payments(sender, "transaction_id", (1, 1, 2, 2))
+    send_message(sender, "M", [original], age_days=30)
+    send_message(sender, "N", [resend], POSSIBLE_DUPLICATE)
+    send_message(other_sender, "N", [copy], POSSIBLE_DUPLICATE)
+    send_message(sender, "O", [resend_copy, copy], POSSIBLE_DUPLICATE)
     assert sender.get_paid_minor() == 100

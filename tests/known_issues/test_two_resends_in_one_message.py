@@ -1,5 +1,6 @@
-"""Two resends of one payment in one message must be answered as they are in separate messages."""
+"""Two resends of one payment must get consistent answers, in one message as in separate messages."""
 
+import json
 from datetime import timedelta
 
 import pytest
@@ -7,7 +8,6 @@ import pytest
 from support.messages import (
     POSSIBLE_DUPLICATE,
     MessageSender,
-    create_other_host,
     format_message,
     generate_uetr,
     list_codes,
@@ -43,14 +43,18 @@ def test_settled_resend_keeps_its_status_beside_a_resend_of_its_original(start_c
     assert codes == ["ACSC", "ACSC replay"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reference has one date per MsgId")
-def test_resends_with_two_dates_pay_once_after_both_dates_had_one_message_id(start_cluster, tmp_path):
-    cluster = start_cluster(replicas=1)
-    sender, other_sender = (MessageSender(host, tmp_path) for host in (cluster, create_other_host(cluster)))
-    original, copy, *resends = (sender.format_transaction(generate_uetr(), "T") for _ in range(4))
-    resend, resend_copy = map(add_settlement_date, resends)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the alias entry of the first answer is final")
+def test_refused_resend_has_a_status_after_a_later_replay(start_cluster, tmp_path):
+    sender = MessageSender(start_cluster(replicas=1), tmp_path)
+    uetrs = [generate_uetr() for _ in range(3)]
+    original, *resends = (sender.format_transaction(uetr, "T") for uetr in uetrs)
+    refused, settled = map(add_settlement_date, resends)
     sender.send_text(format_message("M", [original], created_at=get_current_time() - timedelta(days=30)))
-    sender.send_text(format_message("N", [resend], POSSIBLE_DUPLICATE))
-    other_sender.send_text(format_message("N", [copy], POSSIBLE_DUPLICATE))
-    sender.send_text(format_message("O", [resend_copy, copy], POSSIBLE_DUPLICATE))
-    assert sender.get_paid_minor() == 100
+    codes = [
+        list_codes(sender.send_text(format_message("M", [resend], header)))[0]
+        for resend, header in ((refused, ""), (settled, POSSIBLE_DUPLICATE), (refused, ""))
+    ]
+    result = sender.cluster.run_command(
+        "status", "--member", "bank01", "--reference", uetrs[1], "--json", check=False
+    )
+    assert (codes[-1] == "ACSC replay") == (json.loads(result.stdout)["status"] == "committed")

@@ -22,10 +22,16 @@ bool is_status_of_resend(const Binding& binding, const TransferAnswer& answer) {
 
 // True if `entry`, that of the ledger reference, is the resend's payment. Another payment can have used the
 // reference first, and a recurring one can have reused a TxId.
-bool is_entry_of_resend(const Binding& binding, const SignedTransfer& entry) {
+bool is_entry_of_resend(std::string_view resend_reference, const Binding& binding,
+                        const SignedTransfer& entry) {
   const std::optional<PaymentIdentity> identity = find_payment_identity(entry);
-  return binding.is_certain && identity && identity->value_key == binding.value_key &&
-         (is_uuid(binding.ledger_reference) || identity->date_key == binding.date_key) &&
+  if (!identity) return false;
+  // The binding describes the first attempt, and a later one can have executed.
+  if (has_uetr(entry, resend_reference)) return true;
+  // A doubtful resend may execute only if it has the identifiers of its original.
+  return (binding.is_certain || binding.may_execute) && identity->value_key == binding.value_key &&
+         ((binding.is_certain && is_uuid(binding.ledger_reference)) ||
+          identity->date_key == binding.date_key) &&
          (identity->creditor_key == binding.creditor_key ||
           identity->instructed_agent_key == binding.instructed_agent_key);
 }
@@ -96,10 +102,12 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
   void follow_stored_binding() { binding_ ? read_payment_status(*binding_) : callback_(own_answer_); }
 
   void handle_own_entry(const SignedTransfer& entry) {
-    const std::optional<Binding> binding = parse_alias_entry(entry, binding_);
+    std::optional<Binding> binding = parse_alias_entry(entry, binding_);
     if (!binding) return callback_(own_answer_);
     if (own_answer_.status == TransferStatus::expired && is_alias_of_expired_resend(entry))
       return read_attempt_status(*binding);
+    // Only a resend that may execute gets DT01.
+    binding->may_execute = is_alias_of_expired_resend(entry);
     own_answer_ = {.commit_index = own_answer_.commit_index};
     earlier_use_keys_ =
         list_earlier_use_keys(client_.get_name(), *binding, entry.receipt.get_transfer().fields.created_at);
@@ -148,7 +156,8 @@ class BoundStatusRead : public std::enable_shared_from_this<BoundStatusRead> {
   }
 
   void handle_payment_entry(const SignedTransfer& entry) {
-    is_entry_of_resend(binding_.value(), entry) ? callback_(payment_answer_) : read_earlier_use();
+    const std::string& reference = std::get<ReferenceKey>(query_.key).reference;
+    is_entry_of_resend(reference, binding_.value(), entry) ? callback_(payment_answer_) : read_earlier_use();
   }
 
   Client& client_;

@@ -37,6 +37,8 @@ void InstructionBinder::bind_instructions() {
   using Selection = MessageMatcher::MessageSelection;
   // Any other message has a new record, whose publication fails if the ledger has a marker.
   matcher_.visit_messages(Selection::possible_resends, std::bind_front(&MessageLog::import_markers, &log_));
+  // A marker of another MsgId can have bound two transactions of one message to the same original.
+  if (matcher_.has_repeated_identifiers()) search_.import_new_markers(0);
   bool has_read_new_markers = false;
   bool has_read_earlier_resends = false;
   for (int match_count = 0; match_count < max_match_count; ++match_count) {

@@ -1,5 +1,7 @@
 #include "tools/payments/message_matcher.h"
 
+#include <array>
+
 #include "api/reference.h"
 #include "tools/payments/iso20022_schema.h"
 
@@ -88,6 +90,10 @@ constexpr std::string_view mark_provisional_sql = R"(
         SELECT message_key, run_id FROM transactions WHERE reference = ?2 ORDER BY rowid DESC LIMIT 1)
   WHERE file_index = ?3)";
 
+// Binds a transaction to the ledger reference of another one of its message, so that it gets AM05.
+constexpr const char* refuse_shared_sql =
+    "UPDATE staged SET ledger_reference = ?, is_shared = 1, may_execute = 0 WHERE file_index = ?";
+
 // Columns of `staged`.
 constexpr std::string_view identity_columns =
     "value_key, transaction_id_key, date_key, instruction_key, message_key, has_instruction_id, "
@@ -131,6 +137,8 @@ struct MessageMatcher::Rule {
   bool has_equal_values = true;
   // If set, a record also matches if a transaction with another date has claimed its reference.
   bool ignores_claims_of_other_dates = false;
+  // If set, a record matches only if a transaction with other identifiers has claimed its reference.
+  bool requires_unidentified_claim = false;
 };
 
 MessageMatcher::MessageMatcher(SentMessages& sent_messages, SqliteConnection& connection, MessageLog& log)
@@ -306,6 +314,17 @@ void MessageMatcher::verify_matches(const Verifier& verifier) {
   is_verified_ = true;
 }
 
+bool MessageMatcher::has_repeated_identifiers() {
+  if (staged_count_ < 2) return false;
+  return connection_
+      .execute_sql(
+          "SELECT 1 FROM staged WHERE NOT is_flagged AND transaction_id_key > 0 GROUP BY message_index, "
+          "value_key, transaction_id_key HAVING count(*) > 1 UNION ALL SELECT 1 FROM staged WHERE NOT "
+          "is_flagged AND (has_instruction_id OR has_end_to_end_id) GROUP BY message_index, value_key, "
+          "instruction_key HAVING count(*) > 1 AND min(transaction_id_key) = 0")
+      .has_row();
+}
+
 bool MessageMatcher::has_flagged_origin() {
   return connection_
       .execute_sql(
@@ -379,7 +398,23 @@ void MessageMatcher::bind_message(Message message) {
   static constexpr Rule transaction_id_rule = {
       "1", "transaction_id_key > 0", "value_key, transaction_id_key, date_key",
       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3"};
+  static constexpr Rule same_creditor_transaction_id_rule = {
+      "transaction_id_key > 0", "1", "value_key, transaction_id_key, date_key, creditor_key",
+      "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3 AND creditor_key = ?7"};
   static constexpr Rule rules[] = {
+      // A value_key omits InstdAgt, so equal transactions can have different creditors. The next four rules
+      // are repeated without creditor_key, which a branch's admission or a new route changes.
+      {"1", "(transaction_id_key > 0 OR has_instruction_id OR has_end_to_end_id)",
+       "value_key, transaction_id_key, date_key, instruction_key, creditor_key",
+       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3 AND instruction_key = ?4 AND "
+       "creditor_key = ?7"},
+      {"transaction_id_key > 0", has_instruction_key, "value_key, date_key, instruction_key, creditor_key",
+       "value_key = ?1 AND transaction_id_key = 0 AND date_key = ?3 AND instruction_key = ?4 AND "
+       "creditor_key = ?7"},
+      {"transaction_id_key = 0", has_instruction_key, "value_key, date_key, instruction_key, creditor_key",
+       "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND +value_key = ?1 AND date_key = ?3 AND "
+       "creditor_key = ?7"},
+      same_creditor_transaction_id_rule,
       {"1", "(transaction_id_key > 0 OR has_instruction_id OR has_end_to_end_id)",
        "value_key, transaction_id_key, date_key, instruction_key",
        "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3 AND instruction_key = ?4"},
@@ -406,6 +441,22 @@ void MessageMatcher::bind_message(Message message) {
        "instruction_key = ?4 AND (transaction_id_key > 0) = 0 AND creditor_key = ?7", false},
       {"?3 AND transaction_id_key = 0", has_instruction_key, "instruction_key, creditor_key",
        "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND creditor_key = ?7", false},
+      // A claim by values alone must not make the transaction with the original's identifiers a new payment.
+      {.filter = "transaction_id_key > 0",
+       .identifier_filter = "1",
+       .group_columns = "value_key, transaction_id_key",
+       .condition = "value_key = ?1 AND transaction_id_key = ?2",
+       .requires_unidentified_claim = true},
+      {.filter = "1",
+       .identifier_filter = has_instruction_key,
+       .group_columns = "value_key, instruction_key",
+       .condition = "instruction_key = ?4 AND (transaction_id_key > 0) = 0 AND +value_key = ?1",
+       .requires_unidentified_claim = true},
+      {.filter = "transaction_id_key = 0",
+       .identifier_filter = has_instruction_key,
+       .group_columns = "value_key, instruction_key",
+       .condition = "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND +value_key = ?1",
+       .requires_unidentified_claim = true},
   };
   connection_.execute_sql("DELETE FROM claims");
   deferred_claims_.clear();
@@ -439,6 +490,8 @@ void MessageMatcher::bind_message(Message message) {
     if (is_known && message.unmatched_count > 0) apply_rule(message, rule, Scope::same_message);
     if (message.is_flagged && message.unmatched_count > 0) apply_rule(message, rule, Scope::all_messages);
   }
+  if (has_claim && message.unmatched_count > 0 && (is_known || message.is_flagged))
+    refuse_resends_with_recorded_dates(message);
   if (message.is_flagged ||
       connection_
           .execute_sql("SELECT 1 FROM messages WHERE message_key = ? AND has_import", message.message_key)
@@ -469,8 +522,53 @@ void MessageMatcher::bind_message(Message message) {
       "payments "
       "WHERE transaction_id_key = ?2 AND transaction_id_key > 0 AND is_unflagged AND message_key != ?5)",
       false};
-  for (const Rule& rule : {transaction_id_rule, changed_resend_rule}) {
+  for (const Rule& rule : {same_creditor_transaction_id_rule, transaction_id_rule, changed_resend_rule}) {
     if (message.unmatched_count > 0) apply_rule(message, rule, Scope::earlier_resends);
+  }
+}
+
+void MessageMatcher::refuse_resends_with_recorded_dates(Message& message) {
+  // By value_key, date_key, and either {transaction_id_key, 0} or {transaction_id_key > 0, instruction_key}.
+  std::map<std::array<int64_t, 4>, std::string> references;
+  static const std::string sql = fmt::format(
+      "SELECT file_index, ledger_reference, {} FROM staged WHERE file_index BETWEEN ? AND ? AND "
+      "(ledger_reference IS NULL) = ?",
+      identity_columns);
+  const std::string& member = sent_messages_.get_member();
+  for (SqliteRows rows = connection_.execute_sql(sql, message.first_index, message.last_index, false);
+       rows.has_row(); rows.read_next_row()) {
+    const std::string reference = rows.get_string(1);
+    const PaymentIdentity identity = read_identity(rows, 2);
+    for (SqliteRows dates = connection_.execute_sql(
+             "SELECT date_key FROM (SELECT date_key FROM payments INDEXED BY payments_by_reference WHERE "
+             "reference_key = ?1 AND value_key = ?2 UNION SELECT date_key FROM bindings INDEXED BY "
+             "bindings_by_ledger_reference WHERE account = ?3 AND ledger_reference = ?4 AND value_key = ?2 "
+             "AND may_execute) WHERE date_key != ?5 AND (?6 OR EXISTS(SELECT 1 FROM payments INDEXED BY "
+             "payments_by_reference WHERE reference_key = ?1 AND message_key = ?7))",
+             compute_stable_key(member, reference), identity.value_key, member, reference, identity.date_key,
+             message.is_flagged, message.message_key);
+         dates.has_row(); dates.read_next_row()) {
+      const int64_t date_key = dates.get_integer(0);
+      const bool has_transaction_id = identity.transaction_id_key != 0;
+      references[{identity.value_key, date_key, has_transaction_id, identity.instruction_key}] = reference;
+      if (has_transaction_id)
+        references[{identity.value_key, date_key, identity.transaction_id_key, 0}] = reference;
+    }
+  }
+  if (references.empty()) return;
+  for (SqliteRows rows = connection_.execute_sql(sql, message.first_index, message.last_index, true);
+       rows.has_row(); rows.read_next_row()) {
+    const PaymentIdentity identity = read_identity(rows, 2);
+    const auto find_reference = [&](int64_t transaction_id_key, int64_t instruction_key) {
+      return references.find({identity.value_key, identity.date_key, transaction_id_key, instruction_key});
+    };
+    // As in has_same_identifiers, two TxIds decide, and otherwise the instruction_keys.
+    auto match = identity.transaction_id_key != 0 ? find_reference(identity.transaction_id_key, 0)
+                                                  : find_reference(1, identity.instruction_key);
+    if (match == references.end()) match = find_reference(0, identity.instruction_key);
+    if (match == references.end()) continue;
+    --message.unmatched_count;
+    connection_.execute_sql(refuse_shared_sql, match->second, rows.get_integer(0));
   }
 }
 
@@ -586,6 +684,9 @@ bool MessageMatcher::grant_deferred_claim(std::string_view ledger_reference, int
 }
 
 void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope) {
+  if (rule.requires_unidentified_claim &&
+      !connection_.execute_sql("SELECT 1 FROM claims WHERE NOT is_identified").has_row())
+    return;
   const bool is_same_message = scope == Scope::same_message;
   // The record of a doubtful resend has no date_key, and counts only for its own MsgId.
   std::string scope_condition = is_same_message ? "message_key = ?5" : "date_key != 0";
@@ -716,6 +817,13 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
     SqliteRows& candidate = candidates.value();
     // A reused reference has several recorded payments, and the ledger's entry is at most one of them.
     const auto is_claimed = [&] {
+      if (rule.requires_unidentified_claim) {
+        return !connection_
+                    .execute_sql(
+                        "SELECT 1 FROM claims WHERE reference = ? AND value_key = ? AND NOT is_identified",
+                        normalize_reference(candidate.get_string(0)), identity.value_key)
+                    .has_row();
+      }
       return connection_
           .execute_sql(
               "SELECT 1 FROM claims WHERE reference = ? AND (value_key = ? OR (? AND is_identified)) "
@@ -749,11 +857,9 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
           rows.get_integer(0));
       continue;
     }
-    if ((is_shared && rule.ignores_claims_of_other_dates) ||
+    if ((is_shared && (rule.ignores_claims_of_other_dates || rule.requires_unidentified_claim)) ||
         (!is_certain && !is_shared && grant_deferred_claim(last_match, identity.value_key))) {
-      connection_.execute_sql(
-          "UPDATE staged SET ledger_reference = ?, is_shared = 1, may_execute = 0 WHERE file_index = ?",
-          last_match, rows.get_integer(0));
+      connection_.execute_sql(refuse_shared_sql, last_match, rows.get_integer(0));
       continue;
     }
     // A doubtful pairing is arbitrary unless it is the only possible one. The resend of a settled payment

@@ -34,6 +34,8 @@ class MessageMatcher {
   // Call it in file order. Unless `may_be_new`, a transaction without an original stays unbound.
   void stage_transaction(const PaymentInstruction& instruction, const PaymentIdentity& identity,
                          bool may_be_new);
+  // True if two transactions of an unflagged message have equal values and identifiers.
+  bool has_repeated_identifiers();
   // Each call decides anew, from the current records.
   void bind_transactions();
   // True if the last bind_transactions has bound a flagged transaction to an unsettled reference that no
@@ -127,6 +129,10 @@ class MessageMatcher {
   // settled. Returns false if there is none.
   bool grant_deferred_claim(std::string_view ledger_reference, int64_t value_key);
   void apply_rule(Message& message, const Rule& rule, Scope scope);
+  // Refuses each unmatched transaction that has the values and identifiers of a matched one, and another date
+  // with which that one's ledger reference has been recorded. `payments` has one date per reference and
+  // MsgId, so the dates of its executable bindings count too.
+  void refuse_resends_with_recorded_dates(Message& message);
   // Marks the transactions whose ledger reference is provisional, and sets `unmatched_count` to their number.
   void mark_provisional_transactions(Message& message);
   // Returns false if an equal transaction of the message has `ledger_reference`. Unless `is_identified`,

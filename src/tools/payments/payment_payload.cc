@@ -207,6 +207,12 @@ bool has_other_reference(const SignedTransfer& transfer) {
          normalize_reference(transfer.receipt.get_transfer().fields.reference);
 }
 
+bool has_uetr(const SignedTransfer& transfer, std::string_view reference) {
+  const PaymentPayload payload(to_string_view(transfer.payload));
+  const std::string& uetr = payload.get_transaction().get_text("PmtId/UETR");
+  return !uetr.empty() && normalize_reference(uetr) == normalize_reference(reference);
+}
+
 bool has_same_identifiers(const PaymentIdentity& left, const PaymentIdentity& right) {
   return left.transaction_id_key != 0 && right.transaction_id_key != 0
              ? left.transaction_id_key == right.transaction_id_key

@@ -75,6 +75,9 @@ std::optional<PaymentIdentity> find_payment_identity(const SignedTransfer& trans
 // compute_payment_identity does.
 bool has_other_reference(const SignedTransfer& transfer);
 
+// True if the UETR in the payload is `reference`. `transfer` must have a PaymentIdentity.
+bool has_uetr(const SignedTransfer& transfer, std::string_view reference);
+
 // Compares the TxIds if both have one, and otherwise InstrId and EndToEndId.
 bool has_same_identifiers(const PaymentIdentity& left, const PaymentIdentity& right);
 // True if two payments under different references are certainly one.
