@@ -355,7 +355,6 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [paused-reference-check](bug-paused-reference-check.md) | After a pause, an isolated replica confirmed a UUID that had been paid |
 | [checks-without-barriers](bug-checks-without-barriers.md) | UUID payments timed out although others settled |
 | [held-checks-memory](bug-held-checks-memory.md) | One member's waiting reference checks added 1.1 GiB to a replica |
-| [waiting-checks-memory](bug-waiting-checks-memory.md) | Reference checks within the read timeout added 1.1 to 1.5 GiB to a replica |
 | [condition-across-reset](bug-condition-across-reset.md) | An attempt that is withheld across a reset of ledger time pays a UUID again (open) |
 | [bad-origin-repeats-payment](bug-bad-origin-repeats-payment.md) | One bad origin or leader paid a UUID twice |
 | [check-stop-ignores-links](bug-check-stop-ignores-links.md) | `check-stop` approved a stop although the remaining voters could not reach each other |
