@@ -6,8 +6,9 @@
 
 **Cause.** When the pooled connections were busy, `SentMessages` opened another by path. That failed, or created a database without the schema, and a lookup falls back to memory only for a damaged database.
 
-**Fix.** A removed file counts as a damaged database, and no connection creates it again.
+**Fix.** A file that is gone or has another inode counts as a damaged database.
+The first attempt checked only that the file exists, and a second tester (a model) still got 500 while another process was creating it again.
 
-**Cost.** One `access` call per new connection.
+**Cost.** Two `stat` calls per new connection.
 
 **Test.** `tests/unit/payments/sent_messages_test.cc` fails without the fix.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_replace.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "api/reference.h"
@@ -69,6 +70,11 @@ std::string format_file_name(const Configuration& genesis) {
   return to_hex(compute_configuration_digest(genesis)) + ".messages-v1";
 }
 
+std::optional<uint64_t> find_inode(const std::string& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? std::optional<uint64_t>(status.st_ino) : std::nullopt;
+}
+
 void check_writable(const std::filesystem::path& path) {
   if (access(path.c_str(), W_OK) == 0 || errno == ENOENT) return;
   throw_error(ErrorCode::io_failure, "cannot write {}: {}", path.string(),
@@ -87,7 +93,7 @@ SentMessages::SentMessages(const std::function<std::filesystem::path()>& get_sta
     check_writable(directory);
     check_writable(path_);
     create_schema();
-    has_file_ = true;
+    inode_ = find_inode(path_);
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::unavailable) throw;
     open_memory_database(path_, error);
@@ -158,6 +164,9 @@ std::optional<Binding> SentMessages::find_stored_binding(
   return SentMessages(get_state_directory, genesis, member, lock_timeout).find_binding(reference);
 }
 
+// An open connection keeps the inode from being reused.
+bool SentMessages::is_file_lost() const { return inode_ && find_inode(path_) != inode_; }
+
 void SentMessages::create_schema() {
   const Connection connection = acquire_connection();
   if (connection->execute_sql("PRAGMA user_version").get_integer(0) >= schema_version) return;
@@ -173,13 +182,16 @@ SentMessages::Connection SentMessages::acquire_connection() {
     idle_connections_.pop_back();
   }
   if (!connection) {
-    // A new connection would create a database without the schema.
-    if (has_file_ && access(path_.c_str(), F_OK) != 0 && errno == ENOENT)
-      throw_error(ErrorCode::corrupt_data, "{} has been removed", path_);
+    // The connection would create a database without the schema, or open that of another process.
+    const auto check_file = [this] {
+      if (is_file_lost()) throw_error(ErrorCode::corrupt_data, "{} has been removed", path_);
+    };
+    check_file();
     connection = std::make_unique<SqliteConnection>(path_, lock_timeout_);
     connection->execute_script(
         "PRAGMA synchronous = FULL; PRAGMA cache_size = -16384; PRAGMA temp.cache_size = -8192; "
         "PRAGMA journal_size_limit = 67108864");
+    check_file();
   }
   return {connection.release(), [this](SqliteConnection* released) {
             const std::lock_guard lock(pool_mutex_);
@@ -208,7 +220,7 @@ std::optional<Binding> SentMessages::find_binding(std::string_view reference) {
     if (std::optional<Binding> binding = find_binding(*acquire_connection(), reference)) return binding;
   } catch (const Error& error) {
     // After any other error, such as a lack of file descriptors, a retry can still find the binding.
-    if (error.get_code() != ErrorCode::corrupt_data) throw;
+    if (error.get_code() != ErrorCode::corrupt_data && !is_file_lost()) throw;
     if (get_fallback() == nullptr) open_fallback(error);
   }
   SentMessages* const fallback = get_fallback();

@@ -92,6 +92,7 @@ class SentMessages {
 
  private:
   SentMessages* get_fallback();
+  bool is_file_lost() const;
   void create_schema();
   void open_memory_database(std::string source_path, const Error& error);
   // The ledger may have no marker of a copy, so it cannot execute, and any marker of its message replaces it.
@@ -107,7 +108,7 @@ class SentMessages {
   const Duration lock_timeout_;
   std::string path_;
   bool is_in_memory_ = false;
-  bool has_file_ = false;  // The constructor has created or found the file at path_.
+  std::optional<uint64_t> inode_;  // Of the file that the constructor has opened.
   std::mutex fallback_mutex_;
   std::unique_ptr<SentMessages> fallback_;
   std::timed_mutex write_mutex_;  // SQLite polls for its own lock.

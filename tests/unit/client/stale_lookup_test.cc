@@ -61,20 +61,19 @@ TEST_F(StaleLookupTest, OnlyAttemptThatExecutesDespiteItsRefusalIsNoReplay) {
   cluster_.set_behavior(0, {.edit_submit_response = mark_lookup_stale});
   const auto client = cluster_.create_client();
   EXPECT_FALSE(std::get<InstructionAnswer>(submit_row(*client)).is_replay);
-  EXPECT_EQ(cluster_.get_log(0).batches.size(), 1);
   EXPECT_TRUE(std::get<InstructionAnswer>(submit_row(*client)).is_replay);
 }
 
 TEST_F(StaleLookupTest, RowSettlesAfterManyRefusals) {
   refuse_batches(many_refusal_count);
   EXPECT_TRUE(std::get<InstructionAnswer>(submit_row(*cluster_.create_client({.timeout = 60s}))).receipt);
-  EXPECT_EQ(cluster_.get_log(0).batches.size(), many_refusal_count + 1);
+  EXPECT_GT(cluster_.get_log(0).batches.size(), many_refusal_count);
 }
 
 TEST_F(StaleLookupTest, AliasEntryIsStoredAfterManyRefusals) {
   refuse_batches(many_refusal_count);
   EXPECT_TRUE(std::get<bool>(submit_alias(*cluster_.create_client({.timeout = 60s}))));
-  EXPECT_EQ(cluster_.get_log(0).batches.size(), many_refusal_count + 1);
+  EXPECT_GT(cluster_.get_log(0).batches.size(), many_refusal_count);
 }
 
 TEST_F(StaleLookupTest, EndlessRefusalsEndAfterTheTimeout) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "crypto/random_text.h"
 #include "testing/test_genesis.h"
 
@@ -11,13 +13,19 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(SentMessagesTest, LookupOnANewConnectionSurvivesTheLossOfTheDatabase) {
-  for (const bool keeps_directory : {false, true}) {
+  for (const bool is_recreated : {false, true}) {
     const auto directory = std::filesystem::path(testing::TempDir()) / ("lemark-" + generate_random_hex(16));
     SentMessages messages([&] { return std::filesystem::path(directory); }, make_test_genesis(1, 2), "bank01",
                           60s);
     const SentMessages::Connection busy_connection = messages.acquire_connection();
+    const std::filesystem::path path =
+        std::filesystem::path(std::filesystem::directory_iterator(directory)->path())
+            .replace_extension(".messages-v1");
     std::filesystem::remove_all(directory);
-    if (keeps_directory) std::filesystem::create_directory(directory);
+    if (is_recreated) {
+      std::filesystem::create_directory(directory);
+      const std::ofstream empty_database(path);
+    }
     EXPECT_NO_THROW(EXPECT_FALSE(messages.find_binding("reference")));
     std::filesystem::remove_all(directory);
   }
