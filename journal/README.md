@@ -196,6 +196,9 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [recovery-repeats-superseded-change](bug-recovery-repeats-superseded-change.md) | A recovery preferred an uncommitted key rotation to the committed one |
 | [recovery-drops-changes-of-snapshot](bug-recovery-drops-changes-of-snapshot.md) | A recovery dropped a freeze that only an unreached snapshot showed |
 | [audit-skips-symbolic-links](bug-audit-skips-symbolic-links.md) | Audit and recovery skipped what was behind a symbolic link |
+| [recovery-skips-disk-beside-log](bug-recovery-skips-disk-beside-log.md) | Audit and recovery skipped a source beside an unrelated `log` directory |
+| [archive-read-on-wrong-branch](bug-archive-read-on-wrong-branch.md) | Audit and recovery followed the wrong branch of an archive |
+| [second-recovery-revives-rotated-key](bug-second-recovery-revives-rotated-key.md) | A second recovery revived a rotated key and a removed auditor |
 | [recovery-skips-sources](bug-recovery-skips-sources.md) | Audit and recovery skipped a source below a name of 13 digits |
 | [backfill-drops-started-segments](bug-backfill-drops-started-segments.md) | A backfill never installed the segments after a lost one |
 | [recovery-ignores-newer-manifests](bug-recovery-ignores-newer-manifests.md) | A second recovery across a gap ignored every manifest |

@@ -8,6 +8,6 @@ With a segment missing from the archive, the audit said `VALID`, and `recovery p
 **Fix.** A snapshot is kept if it has executed the recovery, or if the recovery's voters certified it in an unskipped term. The reader counts such certificates too, and every later entry once the ledger that it has read is itself in an unskipped term.
 The configuration number alone does not suffice, because a discarded recovery has the same one, and can have the same replica IDs.
 
-**Cost.** The audit also reports a gap in a discarded branch. After a recovery by 1.0.0, it can take an archived discarded branch for a gap until the ledger has outgrown that branch.
+**Cost.** The audit also reports a gap in a discarded branch. After a recovery by 1.0.0, it can take an archived discarded branch for a gap until the ledger has outgrown that branch. A [later fix](bug-archive-read-on-wrong-branch.md) narrowed that.
 
 **Test.** `tests/upgrade/test_recovery_by_first_release.py`.

@@ -444,8 +444,8 @@ def test_audit_reads_a_subdirectory_that_is_a_symbolic_link(retained, tmp_path, 
     if name == "history/references":
         # The ledger is too short for a table of references.
         (disk / name).mkdir(exist_ok=True)
-        for path in disk.glob(f"history/{1:020}.*"):
-            shutil.copy(path, disk / name)
+        for extension in ("index", "manifest"):
+            shutil.copy(disk / f"history/{1:020}.{extension}", disk / name)
     target = replace_with_link(disk / name, tmp_path / "volume")
     (target / "cycle").symlink_to(target)
     assert retained.run_audit(disk)["problems"] == []
@@ -512,3 +512,19 @@ def test_receipts_behind_a_symbolic_link_are_not_skipped(retained, tmp_path):
     assert retained.run_audit(disk, "--receipts", receipts)["receipt_count"] == 2
     volume.rename(tmp_path / "unmounted")
     assert not retained.run_audit(disk, "--receipts", receipts)["valid"]
+
+
+@pytest.mark.parametrize("name", ["snapshots/r1", "history/r1", "log/r1", "snapshots/weekly/r1", "snapshots"])
+def test_a_source_beside_an_unrelated_log_directory_is_not_skipped(single_log, tmp_path, name):
+    parent = tmp_path / "survivors"
+    for directory in (parent / "log", parent / "disks", (parent / name).parent):
+        directory.mkdir(parents=True, exist_ok=True)
+    (parent / "log/rsync.txt").write_text("done\n")
+    [old_disk] = single_log.copy_sources(parent / "disks", "r0")
+    path, frame = list_log_frames(old_disk)[5]
+    os.truncate(path, frame.offset)
+    disk = copy_directory(single_log.paths["r1"], parent / name)
+
+    assert single_log.prepare_recovery(tmp_path, [parent]).resume_index == get_end_index(disk)
+    directories = single_log.run_audit(parent)["directories"]
+    assert {entry["directory"] for entry in directories} == {str(old_disk), str(disk)}

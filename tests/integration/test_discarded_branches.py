@@ -2,9 +2,11 @@
 
 import re
 
-from support.audit import copy_directory, run_audit
+from lemark import Transfer
+from support.audit import copy_directory, run_audit, submit_archived_history, wait_until_archives_have_no_gap
 from support.deposed_leader import SLOW_ELECTIONS, depose_leader_with_tail
-from support.history import submit_history
+from support.governance import apply_change
+from support.history import SMALL_HISTORY, format_directories_option, submit_history
 from support.programs import wait_until
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
 
@@ -53,3 +55,58 @@ def test_a_new_replica_starts_on_an_old_disk_with_a_discarded_snapshot(start_clu
     cluster.wait_until_healthy("r5")
     arguments = ("balance", "--account", "bank02", "--currency", "EUR", "--replica", "r5")
     assert cluster.run_json(*arguments)["balance_minor"] == len(kept)
+
+
+def test_archive_with_the_segments_of_a_discarded_recovery_serves_audit_and_recovery(
+    start_cluster, archives, tmp_path
+):
+    settings = {**SMALL_HISTORY, "history.segment_entry_count": 256, "segment_bytes": 1 << 20}
+    cluster = start_cluster(format_directories_option(archives), settings=settings)
+    client = cluster.connect_client("bank01")
+    submit_history(client, "first", batch_count=32)
+    wait_until_archives_have_no_gap(cluster)
+    disks = []
+    # The segment of the first recovery is the shortest one with its resume index, so it is read first.
+    for name, count in (("lagging", 1), ("found", 400)):
+        transfers = [Transfer(f"{name}-{number}", "bank01", "bank02", 1, "EUR") for number in range(count)]
+        client.submit_transfers(transfers)
+        cluster.run_command("balance", "--account", "bank02", "--currency", "EUR", "--replica", "r0")
+        cluster.stop_all()
+        disks.append(copy_directory(cluster.directory / "data/r0", tmp_path / name))
+        copy_directory(archives[0], tmp_path / f"{name}-archive")
+        if name == "lagging":
+            cluster.start_all()
+
+    for disk, names in zip(disks, (NEW_NAMES, ["r6", "r7", "r8"])):
+        recover_ledger(cluster, [disk, tmp_path / f"{disk.name}-archive"], names)
+        history = submit_history(cluster.connect_client("bank01"), names[0], batch_count=20)
+        wait_until_archives_have_no_gap(cluster, *names)
+        cluster.stop_all()
+
+    assert run_audit(cluster, archives[0])["problems"] == []
+    result = prepare_recovery(cluster, archives, ["r9", "r10", "r11"])
+    assert result.returncode == 0, result.stderr
+    assert int(re.search(r"after checkpoint \d+\.(\d+)", result.stdout)[1]) > history[0][1].index
+
+
+def test_audit_of_a_found_disk_with_a_lost_change_lists_its_transfers(start_cluster, archives, tmp_path):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    disk = cluster.directory / "data/r0"
+    submit_archived_history(cluster, "kept")
+    cluster.stop_all()
+    sources = [copy_directory(disk, tmp_path / "backup"), copy_directory(archives[0], tmp_path / "archive")]
+    cluster.start_all()
+    apply_change(cluster, "--suspend-member", "bank03")
+    discarded = submit_archived_history(cluster, "discarded")
+    last_index = discarded[-1][1].index
+    submit_archived_history(cluster, "later")
+    wait_until(lambda: min(int(path.stem) for path in disk.glob("log/*.log")) > last_index, "r0 has trimmed")
+    cluster.stop_all()
+    recover_ledger(cluster, sources, NEW_NAMES)
+    submit_archived_history(cluster, "new", *NEW_NAMES)
+    cluster.stop_all()
+
+    report = run_audit(cluster, cluster.directory / "data/r3", disk, "--archive", archives[0])
+    assert report["problems"] == []
+    lost_references = {transfer["reference"] for transfer in report["lost_transfers"]}
+    assert lost_references >= {transfer.reference for transfer, _ in discarded}

@@ -18,6 +18,7 @@ from support.governance import (
 from support.limited_link import LimitedLink
 from support.programs import wait_until
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
+from support.repeated_changes import recover_between_repeated_changes
 from support.stored_frames import list_log_frames
 
 
@@ -222,3 +223,12 @@ def test_proposal_lists_the_changes_of_a_snapshot_on_another_branch_than_the_his
     old_history_path.write_text("lemark/history/v1\n")
     result = prepare_recovery(cluster, [backup], ["r9", "r10", "r11"], *options)
     assert "configuration 2; the proposal repeats them" in result.stdout, result.stderr
+
+
+def test_second_recovery_from_between_two_repeated_changes_keeps_the_last_key(cluster, tmp_path):
+    result, revoked_key_path, current_key_path = recover_between_repeated_changes(cluster, tmp_path)
+    shutil.copy(revoked_key_path, cluster.directory / "keys/bank01.pem")
+    assert run_transfer(cluster, "bank01", "bank02").returncode != 0
+    shutil.copy(current_key_path, cluster.directory / "keys/bank01.pem")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    assert "keeps keys of auditor2 that only the sources have" in result.stdout

@@ -1,5 +1,6 @@
 """After a disaster recovery by release 1.0.0, the terms of the new replicas follow those of the old ones."""
 
+import re
 from contextlib import ExitStack
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from support import programs
 from support.audit import run_audit, submit_archived_history, wait_until_archives_have_no_gap
 from support.cluster import Cluster
+from support.first_release_recovery import create_branched_archives
 from support.history import SMALL_HISTORY, check_receipts, format_directories_option, submit_history
 from support.previous_release import PreviousReleaseCluster, build_previous_release, restart_processes
 from support.recovery import prepare_recovery, recover_ledger
@@ -55,3 +57,15 @@ def test_audit_and_recovery_notice_each_gap(upgraded_cluster, archives):
         assert not run_audit(upgraded_cluster, archives[0])["valid"]
         result = prepare_recovery(upgraded_cluster, [archives[0]], names)
         assert result.returncode != 0 and "--allow-damage" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("restart_count", [1, 3])
+def test_archive_with_discarded_segments_serves_audit_and_recovery(
+    tmp_path, archives, monkeypatch, restart_count
+):
+    with create_branched_archives(tmp_path, archives, monkeypatch, restart_count) as (cluster, last_index):
+        assert run_audit(cluster, archives[0])["problems"] == []
+        result = prepare_recovery(cluster, archives, ("r6", "r7", "r8"))
+        assert result.returncode == 0, result.stderr
+        resume_index = int(re.search(r"after checkpoint \d+\.(\d+)", result.stdout)[1])
+        assert abs(resume_index - last_index) < 200

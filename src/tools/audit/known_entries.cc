@@ -7,7 +7,7 @@
 
 namespace lemark {
 
-KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id) {
+KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id, uint64_t configuration_number) {
   KnownEntries known{last_id.index, last_id.index};
   const auto add_entry = [&](EntryId id, LogIndex& last_index,
                              const CommitCertificate* certificate = nullptr) {
@@ -39,12 +39,16 @@ KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id) {
     });
   }
 
+  const auto is_replaced = [&](const Checkpoint& checkpoint) {
+    return is_of_replaced_replicas(checkpoint, configuration_number, source.recoveries);
+  };
   const IndexRange later_range{last_id.index + 1, UINT64_MAX};
   SegmentFiles(source.directory, ObjectKind::manifest).visit_files(later_range, [&](const SegmentFile& file) {
     const auto result = capture_error([&] { return read_segment_manifest(file.path); });
     const auto* manifest = std::get_if<SegmentManifest>(&result);
     // A table of the reference tree has no certificate.
-    if (manifest == nullptr || manifest->chunks.empty()) return;
+    if (manifest == nullptr || manifest->chunks.empty() || is_replaced(manifest->certificate.checkpoint))
+      return;
     // The upload of a segment starts with its manifest.
     const bool may_be_uploading =
         is_archived_object(file.path) && file.range.contains_index(later_range.first_index);
@@ -56,6 +60,10 @@ KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id) {
         is_archived_object(file.path) ? file.range.last_index : file.range.first_index;
     if (is_archived_object(file.path) && named_index <= known.last_index) return;
     const FramesObject object = read_frames_object(file);
+    const auto has_replaced_checkpoint = [&](const SharedFrame& frame) {
+      return frame->proposal && is_replaced(frame->proposal->checkpoint);
+    };
+    if (object.error.empty() && std::ranges::any_of(object.frames, has_replaced_checkpoint)) return;
     add_entry(object.error.empty() && !object.frames.empty() ? object.frames.back()->header.get_last_id()
                                                              : EntryId{last_id.term, named_index},
               known.last_index);

@@ -12,7 +12,8 @@ struct KnownEntries {
 };
 
 // Examines the log, log/damaged/ and the segments of source.directory for entries after `last_id`. Ignores
-// those that a later term has replaced, or that source.recoveries have discarded.
-KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id);
+// those that a later term has replaced, or that source.recoveries have discarded. `configuration_number`
+// is that of the last checkpoint through `last_id`, or 0 if it is unknown.
+KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id, uint64_t configuration_number);
 
 }  // namespace lemark

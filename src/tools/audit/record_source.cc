@@ -8,6 +8,7 @@
 #include "tools/audit/known_entries.h"
 #include "tools/audit/segment_objects.h"
 #include "tools/audit/source_directories.h"
+#include "tools/audit/stored_snapshot.h"
 
 namespace lemark {
 namespace {
@@ -38,6 +39,21 @@ LogIndex read_replay_start_index(const std::filesystem::path& directory) {
     snapshot_index = proof.parse_attestation().snapshot.last_id.index;
   });
   return snapshot_index + 1;
+}
+
+// Whether the snapshot of `directory` is after the resume index of `recovery`, but has not executed it. The
+// snapshot is not verified, since it only selects the frames that the caller then verifies.
+bool has_snapshot_without_recovery(const std::filesystem::path& directory, const Recovery& recovery) {
+  bool lacks_recovery = false;
+  describe_failure([&] {
+    const SnapshotProof proof = read_snapshot_proof(get_posix_file_system(), directory / "snapshots");
+    const SnapshotId id = proof.parse_attestation().snapshot;
+    if (id.last_id.index <= recovery.resume_id.index) return;
+    const StoredSnapshot snapshot = open_snapshot(id, directory / "snapshots/pieces");
+    lacks_recovery = std::ranges::count(list_recoveries(snapshot.get_configurations()), recovery.salt,
+                                        &Recovery::salt) == 0;
+  });
+  return lacks_recovery;
 }
 
 // Merges a log with the other copies of its frames. Replicas may have cut their segments at different
@@ -145,7 +161,7 @@ class RecordMerger {
   bool visit_known_frames(bool has_branches) {
     while (true) {
       const EntryId initial_id = last_id_;
-      const LogIndex known_index = find_known_entries(source_, last_id_).last_index;
+      const LogIndex known_index = find_known_entries(source_, last_id_, configuration_number_).last_index;
       if (known_index <= last_id_.index) return true;
       copies_ = FrameCopies(source_);
       last_foreign_index_ = 0;
@@ -168,7 +184,9 @@ class RecordMerger {
     }
   }
 
-  void pass_record(const LogRecord& record) const {
+  void pass_record(const LogRecord& record) {
+    if (const auto* frame = std::get_if<SharedFrame>(&record); frame != nullptr && (*frame)->proposal)
+      configuration_number_ = (*frame)->proposal->checkpoint.configuration_number;
     if (!visit_record_(record)) throw ReadingStop();
   }
 
@@ -273,15 +291,21 @@ class RecordMerger {
 
   // The log of a replica that a recovery replaced needs the discarded segments.
   void select_branch(const Frame& frame) {
-    if (!frame.proposal && !frame.certificate) return;
-    const Checkpoint& checkpoint =
-        frame.proposal ? frame.proposal->checkpoint : frame.certificate->checkpoint;
+    uint64_t max_configuration_number = UINT64_MAX;
+    if (frame.proposal || frame.certificate) {
+      max_configuration_number =
+          (frame.proposal ? frame.proposal->checkpoint : frame.certificate->checkpoint).configuration_number;
+    }
     const auto is_followed = [&](const Recovery& recovery) {
-      return recovery.configuration_number <= checkpoint.configuration_number ||
-             frame.header.term > recovery.get_base_term() ||
-             !is_discarded(frame.header.get_previous_id(), recovery.resume_id);
+      if (frame.header.term > recovery.get_base_term() ||
+          !is_discarded(frame.header.get_previous_id(), recovery.resume_id))
+        return true;
+      // A recovery by release 1.0.0 skipped no terms. The discarded branch may have its number too.
+      return recovery.configuration_number <= max_configuration_number &&
+             !has_snapshot_without_recovery(source_.directory, recovery);
     };
-    followed_count_ = std::ranges::find_if_not(recoveries_, is_followed) - recoveries_.begin();
+    const size_t count = std::ranges::find_if_not(recoveries_, is_followed) - recoveries_.begin();
+    followed_count_ = frame.proposal || frame.certificate ? count : std::min(count, followed_count_);
   }
 
   bool is_on_branch(const Frame& frame) const {
@@ -289,7 +313,15 @@ class RecordMerger {
       if ((number < followed_count_ ? is_discarded_frame : is_resume_frame)(frame, recoveries_[number]))
         return false;
     }
-    return frame.header.get_previous_id() == last_id_;
+    return frame.header.get_previous_id() == last_id_ && !is_discarded_resume_frame(frame);
+  }
+
+  // The history lacks a recovery that a later one discarded, and its resume frame has the term of the kept
+  // entries.
+  bool is_discarded_resume_frame(const Frame& frame) const {
+    return frame.proposal && frame.proposal->signature == Signature{} && followed_count_ > 0 &&
+           frame.header.first_index < recoveries_[followed_count_ - 1].resume_id.index &&
+           std::ranges::none_of(recoveries_, std::bind_front(is_resume_frame, std::cref(frame)));
   }
 
   // Visits the frames of `gap`, as far as copies exist. Returns whether the directory's own segments closed
@@ -351,6 +383,11 @@ class RecordMerger {
 
   // This and the next three return false if no frame continues the ledger.
   bool visit_frame_copies(const std::vector<SharedFrame>& frames, const Gap& gap, bool must_continue) {
+    const auto has_discarded_checkpoint = [&](const SharedFrame& frame) {
+      return frame->proposal &&
+             is_of_replaced_replicas(frame->proposal->checkpoint, configuration_number_, recoveries_);
+    };
+    if (std::ranges::any_of(frames, has_discarded_checkpoint)) return false;
     const EntryId initial_id = last_id_;
     for (const SharedFrame& frame : frames) {
       if (!visit_frame_copy(frame, gap, must_continue)) break;
@@ -396,6 +433,7 @@ class RecordMerger {
   ReadReport& report_;
   FrameCopies copies_;
   EntryId last_id_;
+  uint64_t configuration_number_ = 0;  // Of the last checkpoint that was passed.
   LogIndex log_index_ = 0;  // The highest entry that the log has shown, also before source_.start_id.
   bool has_passed_log_frame_ = false;
   std::map<LogIndex, Digest> overlap_digests_;  // Of the frames that a later log file may repeat.
@@ -421,6 +459,15 @@ bool is_discarded_frame(const Frame& frame, const Recovery& recovery) {
   }
   return header.first_index <= recovery.resume_id.index &&
          is_discarded(header.get_last_id(), recovery.resume_id) && !is_resume_frame(frame, recovery);
+}
+
+bool is_of_replaced_replicas(const Checkpoint& checkpoint, uint64_t configuration_number,
+                             const std::vector<Recovery>& recoveries) {
+  return std::ranges::any_of(recoveries, [&](const Recovery& recovery) {
+    return checkpoint.configuration_number < recovery.configuration_number &&
+           recovery.configuration_number <= configuration_number &&
+           checkpoint.id.index > recovery.resume_id.index;
+  });
 }
 
 uint64_t estimate_frame_bytes(const LedgerSource& source, LogIndex last_index) {

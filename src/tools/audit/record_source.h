@@ -38,6 +38,11 @@ struct ReadReport {
 // `frame` follows an entry that the recovered ledger has.
 bool is_discarded_frame(const Frame& frame, const Recovery& recovery);
 
+// Whether the replicas that a recovery replaced made `checkpoint` after its resume index, and a ledger with
+// `configuration_number` has passed that recovery. It needs no terms, which release 1.0.0 did not skip.
+bool is_of_replaced_replicas(const Checkpoint& checkpoint, uint64_t configuration_number,
+                             const std::vector<Recovery>& recoveries);
+
 // An upper bound, since log files are preallocated.
 uint64_t estimate_frame_bytes(const LedgerSource& source, LogIndex last_index);
 

@@ -15,8 +15,7 @@ namespace {
 using Paths = std::vector<std::filesystem::path>;
 
 bool is_replica_subdirectory(const std::filesystem::path& path) {
-  return path.filename() == "log" || path.filename() == "history" || path.filename() == "snapshots" ||
-         path.filename() == tool_guard_directory_name;
+  return path.filename() == "log" || path.filename() == "history" || path.filename() == "snapshots";
 }
 
 // Whether `path` has a subdirectory and no archived object, so that only its name resembles an archive's
@@ -46,6 +45,29 @@ bool is_format_guard_link(const std::filesystem::path& path) {
   return path.filename() == "identity" || path.filename() == "trace-anchor.tmp";
 }
 
+// `directory` has the name of a replica's subdirectory, but may be an operator's that is or holds a source.
+// Returns the paths to search for those.
+Paths list_nested_candidates(const std::filesystem::path& directory,
+                             std::set<std::filesystem::path>& visited_paths) {
+  if (!is_directory(directory)) return {};
+  if (is_data_directory(directory)) return {directory};
+  Paths candidates;
+  std::error_code error;  // The reader of a data directory reports it.
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    const std::string name = entry.path().filename();
+    const bool is_frames_object = entry.path().extension() == get_object_extension(ObjectKind::frames);
+    if (is_archive_subdirectory(entry) || (is_frames_object && is_archived_object(entry))) return {directory};
+    if (is_foreign_entry(entry) || name == "damaged" || name == "pieces") continue;
+    if (entry.is_directory(error)) {
+      candidates.push_back(entry);
+    } else if (!entry.path().has_extension()) {
+      reject_dangling_link(entry);
+    }
+  }
+  visited_paths.insert(canonical(directory));
+  return candidates;
+}
+
 // Symbolic links can form a cycle, so `visited_paths` has the canonical path of each searched directory.
 void add_source_directories(const std::filesystem::path& directory,
                             std::set<std::filesystem::path>& visited_paths, Paths& sources) {
@@ -55,9 +77,13 @@ void add_source_directories(const std::filesystem::path& directory,
   bool has_objects = false;
   Paths children;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (is_foreign_entry(entry) || (has_replica_files && is_replica_subdirectory(entry))) continue;
-    if ((is_archive_subdirectory(entry) && !is_parent_directory(entry)) ||
-        entry.path().extension() == get_object_extension(ObjectKind::frames)) {
+    if (is_foreign_entry(entry) ||
+        (has_replica_files && entry.path().filename() == tool_guard_directory_name))
+      continue;
+    if (has_replica_files && is_replica_subdirectory(entry)) {
+      std::ranges::copy(list_nested_candidates(entry, visited_paths), std::back_inserter(children));
+    } else if ((is_archive_subdirectory(entry) && !is_parent_directory(entry)) ||
+               entry.path().extension() == get_object_extension(ObjectKind::frames)) {
       has_objects = true;
     } else if (entry.is_directory()) {
       children.push_back(entry);

@@ -109,6 +109,14 @@ void run_prepare_command(const RecoveryOptions& options) {
   raise_first_term(ledger.known_configurations, ledger.history, proposal, options.salvage.report_warning);
   ProposalFile file = make_proposal_file(ledger.history, {proposal});
   file.losses = ledger.losses;
+  const auto names =
+      list_unconfirmed_parties(ledger.known_configurations, ledger.history, proposal.configuration);
+  if (!names.empty()) {
+    print_warning(file.losses.emplace_back(fmt::format(
+        "the proposal keeps keys of {} that only the sources have; if they were revoked before the discarded "
+        "recovery, revoke them again",
+        fmt::join(names, ", "))));
+  }
   create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
   if (!options.use_json) print_copy_summary(ledger, resume_time);
   print_proposal_file(file, options.use_json);

@@ -22,7 +22,8 @@ void add_source_losses(const AuditedLedger& ledger, const AuditedLedger& selecte
   // A file that cannot be read is among the problems.
   describe_failure([&] {
     known = find_known_entries({.directory = ledger.directory, .recoveries = list_recoveries(history)},
-                               ledger.terms.get_entry_id(ledger.last_index));
+                               ledger.terms.get_entry_id(ledger.last_index),
+                               ledger.get_last_checkpoint().configuration_number);
   });
   const LogIndex kept_index = std::max(ledger.last_index, selected.last_index);
   if (known.last_index > kept_index) {

@@ -15,13 +15,18 @@ Branch list_branch(const ConfigurationHistory& history, uint64_t first_number) {
   return branch;
 }
 
+template <typename Record>
+bool has_key_on_branch(const Branch& branch, std::vector<Record> Configuration::*records,
+                       const PublicKey& key) {
+  return std::ranges::any_of(branch, [&](const Configuration* configuration) {
+    return std::ranges::count(configuration->*records, key, &Record::public_key) > 0;
+  });
+}
+
 // True if `records` has `key` somewhere on `branch`, but not at its end.
 template <typename Record>
 bool is_key_revoked(const Branch& branch, std::vector<Record> Configuration::*records, const PublicKey& key) {
-  const auto has_key = [&](const Configuration* configuration) {
-    return std::ranges::count(configuration->*records, key, &Record::public_key) > 0;
-  };
-  return !has_key(branch.back()) && std::ranges::any_of(branch, has_key);
+  return !has_key_on_branch({branch.back()}, records, key) && has_key_on_branch(branch, records, key);
 }
 
 std::vector<PartyRecord> merge_parties(const Branch& kept, const Branch& lost,
@@ -49,6 +54,10 @@ void merge_member(const Branch& kept, const Branch& lost, const MemberRecord& la
     });
   };
   if (count_lost_records([&](const MemberRecord& record) { return record == salvaged; }) > 0) member = latest;
+  // Both have a new key. A recovery repeats only the last of several rotations, so that of `lost` is later.
+  if (!has_key_on_branch(lost, &Configuration::members, member.public_key) &&
+      !has_key_on_branch(kept, &Configuration::members, latest.public_key))
+    member.public_key = latest.public_key;
   if (is_key_revoked(lost, &Configuration::members, member.public_key)) member.public_key = latest.public_key;
   if (is_key_revoked(kept, &Configuration::members, member.public_key)) {
     member.public_key = is_key_revoked(lost, &Configuration::members, salvaged.public_key)
@@ -97,6 +106,27 @@ std::vector<const Configuration*> list_lost_configurations(const ConfigurationHi
                return kept == nullptr || *kept != *known;
              }));
   return lost;
+}
+
+std::vector<std::string> list_unconfirmed_parties(const ConfigurationHistory& known_configurations,
+                                                  const ConfigurationHistory& salvaged,
+                                                  const Configuration& next) {
+  std::vector<std::string> names;
+  if (count_common_recoveries(known_configurations, salvaged) == list_recoveries(known_configurations).size())
+    return names;
+  const Branch known = known_configurations.list_configurations();
+  const auto add_names = [&](auto records) {
+    for (const auto& record : next.*records) {
+      if (has_key_on_branch({&salvaged.get_latest()}, records, record.public_key) &&
+          !has_key_on_branch(known, records, record.public_key))
+        names.push_back(record.name);
+    }
+  };
+  add_names(&Configuration::members);
+  for (const auto parties : {&Configuration::governors, &Configuration::auditors, &Configuration::operators,
+                             &Configuration::validators})
+    add_names(parties);
+  return names;
 }
 
 Proposal repeat_lost_changes(const ConfigurationHistory& known_configurations,

@@ -10,8 +10,16 @@ namespace lemark {
 std::vector<const Configuration*> list_lost_configurations(const ConfigurationHistory& known_configurations,
                                                            const ConfigurationHistory& salvaged);
 
+// The parties of `next` with a key that only `salvaged` has, if it lacks a recovery of
+// `known_configurations`. That recovery has merged its lost changes into one, which hides a key that they
+// added and then revoked.
+std::vector<std::string> list_unconfirmed_parties(const ConfigurationHistory& known_configurations,
+                                                  const ConfigurationHistory& salvaged,
+                                                  const Configuration& next);
+
 // Returns a proposal on `salvaged` that repeats those changes, or a revoked key would pay again. It has
-// no key that either history has revoked. Otherwise `salvaged` takes precedence where both changed a record.
+// no key that either history has revoked. Otherwise `salvaged` takes precedence where both changed a record,
+// except for a member's key.
 // `pending_proposal` is repeated too, as the last change of `salvaged`.
 Proposal repeat_lost_changes(const ConfigurationHistory& known_configurations,
                              const ConfigurationHistory& salvaged,
