@@ -339,6 +339,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [clock-step-before-first-commit](bug-clock-step-before-first-commit.md) | A clock step stalled a ledger that had lost its only certificate |
 | [clock-steps](bug-clock-steps.md) | A step of a majority's clocks stopped or expired payments |
 | [postdated-transfers-ratchet](bug-postdated-transfers-ratchet.md) | During a clock step, one member moved ledger time ahead by half a window at a time |
+| [restart-forgets-members](bug-restart-forgets-members.md) | After a restart, the first member confirmed a clock step alone |
 | [empty-frames-block-time-reset](bug-empty-frames-block-time-reset.md) | Frames without a transfer prevented a reset of ledger time |
 | [slow-leader-accepts-passed-reset](bug-slow-leader-accepts-passed-reset.md) | A leader with a slow clock executed a reset of ledger time to a time that had passed |
 | [late-time-reset](bug-late-time-reset.md) | A reset of ledger time that committed late revived `expired` transfers |
@@ -356,6 +357,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 |---|---|
 | [lagging-reference-check](bug-lagging-reference-check.md) | A lagging replica confirmed a UUID that had been paid |
 | [paused-reference-check](bug-paused-reference-check.md) | After a pause, an isolated replica confirmed a UUID that had been paid |
+| [barrier-outlasts-read](bug-barrier-outlasts-read.md) | With a long election timeout, reads failed after the loss of a site |
 | [checks-without-barriers](bug-checks-without-barriers.md) | UUID payments timed out although others settled |
 | [held-checks-memory](bug-held-checks-memory.md) | One member's waiting reference checks added 1.1 GiB to a replica |
 | [condition-across-reset](bug-condition-across-reset.md) | An attempt that is withheld across a reset of ledger time pays a UUID again (open) |

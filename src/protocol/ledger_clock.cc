@@ -127,6 +127,10 @@ Timestamp LedgerClock::select_frame_time(const VoterTimes& voters, std::span<con
     const Timestamp base_time = std::max(own_time <= expected_time ? own_time : 0,
                                          is_step ? std::min(earliest_time, expected_time) : 0);
     Timestamp confirmed_time = get_confirmed_time(window / 2, base_time, is_step);
+    // The only member since the start is its own median, which does not refute an unstepped own clock.
+    if (is_step && own_time <= expected_time && members_.size() == 1 &&
+        confirmed_time > base_time + window / 2)
+      confirmed_time = 0;
     // If a bare majority has stepped, one failure would leave a frame with its time uncommitted for good. The
     // step may be a correction, so idle members must not hold it back.
     if (std::chrono::abs(Duration(spare_time - expected_time)) <= max_clock_skew)

@@ -215,7 +215,8 @@ bool ReadBarrier::tolerates_false_reply(const Barrier& barrier, ReplicaSet confi
 // One voter that is ahead may be the bad one, so it delays a read only as long as a silent one. Of two, one
 // is correct.
 bool ReadBarrier::should_wait_for_further_voter(const Barrier& barrier, ReplicaSet confirmed_replicas) const {
-  const Duration oldest_time = runtime_.get_time() - runtime_.options.election_timeout / 2;
+  const Duration oldest_time =
+      runtime_.get_time() - std::min(runtime_.options.election_timeout, runtime_.options.read_timeout) / 2;
   int advanced_voter_count = 0;
   for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
     if (!consensus_.is_voter(peer) || contains_replica(confirmed_replicas, peer)) continue;

@@ -186,6 +186,45 @@ LEMARK_SCENARIO(idle_members_still_outvote_one_member_during_clock_step, 2) {
   set_clock_offsets(script, all_replicas, {});
 }
 
+// No replica has seen a member since its start. With seed 2, the leader's clock steps too.
+LEMARK_SCENARIO(first_member_after_restart_does_not_confirm_clock_step, 2) {
+  script.start_cluster(5);
+  script.crash_replicas(all_replicas, CrashKind::kill);
+  script.start_processes(all_replicas);
+  script.elect_leader(0);
+  script.run_for(1s);
+  set_clock_offsets(script, script.get_options().seed == 1 ? make_set({1, 2, 3}) : make_set({0, 1, 2}),
+                    month);
+  script.run_for(1s);
+  const auto record = script.submit_batch(0, make_member_batch(script, "bank03", month));
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(!record->has_receipts());
+  require_settlement_at(script, {});
+  set_clock_offsets(script, all_replicas, {});
+}
+
+// Two voters return with the clocks that they had at the shutdown. With seed 2, one of them is elected.
+LEMARK_SCENARIO(only_member_resumes_ledger_with_two_slow_voters, 2) {
+  script.start_replicas(5);
+  script.crash_replicas(all_replicas);
+  set_clock_offsets(script, all_replicas, -month);
+  script.start_processes(all_replicas);
+  require_settlement_at(script, -month);
+  script.crash_replicas(all_replicas);
+  set_clock_offsets(script, make_set({0, 1, 2}), {});
+  script.start_processes(all_replicas);
+  const bool is_leader_slow = script.get_options().seed == 2;
+  script.elect_leader(is_leader_slow ? 4 : 0);
+  script.run_for(1s);
+  std::shared_ptr<const SubmitRecord> record;
+  for (int round = 0; round < (is_leader_slow ? 50 : 1); ++round) {
+    record = script.submit_batch(1, make_member_batch(script, "bank01", {}), /*may_forward=*/true);
+    script.run_for(1s);
+  }
+  LEMARK_REQUIRE(record->has_receipts());
+  set_clock_offsets(script, all_replicas, {});
+}
+
 // Each created_at of bank03 is less than half the window after the previous one. The leader's clock is right
 // with seed 1. With seed 2 it has stepped, with seed 3 the leader has also started since, and with seed 4 all
 // other clocks have stepped too.

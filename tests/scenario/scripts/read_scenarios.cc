@@ -211,4 +211,12 @@ LEMARK_SCENARIO(replica_with_lowered_mark_answers_barrier, 1) {
   script.wait_for_step(0, Step::answer_barrier);
 }
 
+LEMARK_SCENARIO(long_election_timeout_fails_no_read_of_a_bare_majority, 2) {
+  ReplicaOptions& options = script.get_options().replica;
+  options.election_timeout = 3 * options.read_timeout;
+  script.start_cluster(5);
+  script.crash_replicas(make_set({3, 4}), CrashKind::kill);
+  LEMARK_REQUIRE(script.read_settled_count(0) == 1);
+}
+
 }  // namespace lemark::simulation
