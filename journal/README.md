@@ -239,6 +239,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [own-retry-of-file](bug-own-retry-of-file.md) | The first run of a file reported its own payments as replays |
 | [payment-file-parsers](bug-payment-file-parsers.md) | Payment files were read as other payments |
 | [payment-in-flight-at-recovery](bug-payment-in-flight-at-recovery.md) | A payment in flight at a recovery paid beside its resend |
+| [placeholder-message-id-with-other-creditor](bug-placeholder-message-id-with-other-creditor.md) | With the `MsgId` `NONREF`, a resend with a corrected creditor paid twice |
 | [receipt-files-not-synced](bug-receipt-files-not-synced.md) | After a power loss, a complete report had empty receipt files |
 | [rejected-row-of-suspended-member](bug-rejected-row-of-suspended-member.md) | A CSV row that was reported as AM05 was paid by a rerun |
 | [rerun-after-governance](bug-rerun-after-governance.md) | A paid file could not be rerun after a branch's admission or a suspension |
@@ -250,6 +251,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [resend-date-under-original-message-id](bug-resend-date-under-original-message-id.md) | A resend under its expired original's `MsgId` left no record of its date |
 | [resend-from-another-host](bug-resend-from-another-host.md) | A resend from another host paid twice |
 | [resend-identity](bug-resend-identity.md) | ISO 20022 resends paid twice, or got another payment's answer |
+| [resend-of-renewed-transaction-id](bug-resend-of-renewed-transaction-id.md) | A resend paid twice if an expired attempt of its original had another `TxId` |
 | [resend-paired-with-other-creditor](bug-resend-paired-with-other-creditor.md) | A resend was paired with an equal transaction of another creditor |
 | [resends-across-recovery](bug-resends-across-recovery.md) | Resends paid twice after a disaster recovery |
 | [revoked-copies-cancel-each-other](bug-revoked-copies-cancel-each-other.md) | After a recovery, two flagged copies cancelled each other |

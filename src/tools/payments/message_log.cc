@@ -353,7 +353,8 @@ std::vector<std::string> MessageLog::delete_records(
     // With an earlier created_at in the row that stays, the next match queues the record again.
     connection_.execute_sql(
         rows.get_integer(2) != 0
-            ? "DELETE FROM payments WHERE reference_key = ? AND message_key = ? AND value_key = ? AND NOT "
+            ? "DELETE FROM payments WHERE reference_key = ? AND message_key = ? AND (value_key = ?3 OR (?3 > "
+              "0 AND value_key < 0)) AND NOT "
               "is_settled"
             : "UPDATE payments SET created_at = created_at - 1 WHERE reference_key = ? AND message_key = ? "
               "AND "

@@ -432,9 +432,9 @@ void MessageMatcher::bind_message(Message message) {
       {"transaction_id_key = 0", "0", "value_key", "value_key = ?1 AND transaction_id_key > 0"},
       {"transaction_id_key > 0", "1", "transaction_id_key",
        "transaction_id_key = ?2 AND transaction_id_key > 0", false},
-      {"(has_instruction_id OR (?3 AND has_end_to_end_id))", "0", "instruction_key",
+      {"(has_instruction_id OR (?3 AND has_end_to_end_id))", has_instruction_key, "instruction_key",
        "instruction_key = ?4 AND (transaction_id_key > 0) = 0", false},
-      {"(has_instruction_id OR (?3 AND has_end_to_end_id)) AND transaction_id_key = 0", "0",
+      {"(has_instruction_id OR (?3 AND has_end_to_end_id)) AND transaction_id_key = 0", has_instruction_key,
        "instruction_key", "instruction_key = ?4 AND (transaction_id_key > 0) = 1", false},
       // With fewer identifiers, the creditor must be equal too.
       {"?3", has_instruction_key, "instruction_key, creditor_key",

@@ -306,8 +306,9 @@ void SentMessages::import_payment(SqliteConnection& connection, std::string_view
   if (!is_settled) return;
   connection.execute_sql(
       "UPDATE payments INDEXED BY payments_by_reference SET is_settled = 1 WHERE reference_key = ? AND "
-      "message_key = ? AND value_key = ?",
-      compute_stable_key(member_, reference), identity.message_key, identity.value_key);
+      "message_key = ? AND value_key IN (?, nullif(?, 0))",
+      compute_stable_key(member_, reference), identity.message_key, identity.value_key,
+      -identity.transaction_id_key);
 }
 
 void SentMessages::replace_reference(SqliteConnection& connection, std::string_view unused_reference,
@@ -351,6 +352,19 @@ SentMessages::Insertions SentMessages::insert_record(SqliteConnection& connectio
       static_cast<int64_t>(record.created_at), record.is_unflagged, record.is_origin,
       compute_stable_key(member_, record.ledger_reference), identity.message_key, identity.value_key);
   insertions.has_update = connection.get_change_count() > 0;
+  // A later attempt with another TxId gets a row of its own. Its value_key is the negated transaction_id_key,
+  // which is unique and equals no transaction's, so only the rules for changed values match the row.
+  if (identity.value_key > 0 && identity.transaction_id_key > 0 &&
+      connection
+          .execute_sql("SELECT 1 FROM payments INDEXED BY payments_by_reference WHERE reference_key = ? AND "
+                       "message_key = ? AND value_key = ? AND transaction_id_key NOT IN (0, ?)",
+                       compute_stable_key(member_, record.ledger_reference), identity.message_key,
+                       identity.value_key, identity.transaction_id_key)
+          .has_row()) {
+    identity.value_key = -identity.transaction_id_key;
+    insertions.has_update |=
+        insert_payment(connection, record.ledger_reference, identity, false, record, is_foreign);
+  }
   return insertions;
 }
 
