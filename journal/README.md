@@ -199,6 +199,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [recovery-skips-disk-beside-log](bug-recovery-skips-disk-beside-log.md) | Audit and recovery skipped a source beside an unrelated `log` directory |
 | [archive-read-on-wrong-branch](bug-archive-read-on-wrong-branch.md) | Audit and recovery followed the wrong branch of an archive |
 | [second-recovery-revives-rotated-key](bug-second-recovery-revives-rotated-key.md) | A second recovery revived a rotated key and a removed auditor |
+| [recovery-copies-revoked-certificate](bug-recovery-copies-revoked-certificate.md) | A recovery copied a snapshot whose certificate an earlier one had revoked |
 | [recovery-skips-sources](bug-recovery-skips-sources.md) | Audit and recovery skipped a source below a name of 13 digits |
 | [backfill-drops-started-segments](bug-backfill-drops-started-segments.md) | A backfill never installed the segments after a lost one |
 | [recovery-ignores-newer-manifests](bug-recovery-ignores-newer-manifests.md) | A second recovery across a gap ignored every manifest |

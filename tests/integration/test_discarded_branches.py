@@ -1,6 +1,8 @@
 """Snapshots and disks that are on another branch than the ledger that a disaster recovery keeps."""
 
+import os
 import re
+import shutil
 
 from lemark import Transfer
 from support.audit import copy_directory, run_audit, submit_archived_history, wait_until_archives_have_no_gap
@@ -9,6 +11,7 @@ from support.governance import apply_change
 from support.history import SMALL_HISTORY, format_directories_option, submit_history
 from support.programs import wait_until
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
+from support.stored_frames import list_log_frames
 
 NEW_NAMES = ["r3", "r4", "r5"]
 
@@ -110,3 +113,27 @@ def test_audit_of_a_found_disk_with_a_lost_change_lists_its_transfers(start_clus
     assert report["problems"] == []
     lost_references = {transfer["reference"] for transfer in report["lost_transfers"]}
     assert lost_references >= {transfer.reference for transfer, _ in discarded}
+
+
+def test_recovery_copies_no_snapshot_whose_certificate_an_earlier_one_revoked(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"snapshot_interval_entry_count": 400})
+    old_disk = cluster.directory / "data/r0"
+    submit_history(cluster.connect_client("bank01"), "first")
+    wait_until((old_disk / "snapshots/certified").exists, "r0 has a snapshot")
+    cluster.stop_all()
+    output = prepare_recovery(cluster, [old_disk], ["r9", "r10", "r11"]).stdout
+    snapshot_index = int(re.search(r"Copied the snapshot at \d+\.(\d+)", output)[1])
+    for name in ("r9", "r10", "r11"):
+        cluster.get_config_path(name).unlink()
+    backup = copy_directory(old_disk, tmp_path / "backup")
+    shutil.rmtree(backup / "snapshots")
+    path, frame = next(entry for entry in list_log_frames(backup) if entry[1].indexes.start > snapshot_index)
+    os.truncate(path, frame.offset)
+    recover_ledger(cluster, [backup], NEW_NAMES)
+    cluster.stop_all()
+    new_disk = copy_directory(cluster.directory / "data/r3", tmp_path / "new")
+    shutil.rmtree(new_disk / "snapshots")
+
+    result = prepare_recovery(cluster, [new_disk, old_disk], ["r6", "r7", "r8"])
+    assert result.returncode == 0 and f"from {new_disk}" in result.stdout, result.stderr
+    assert "Copied the snapshot" not in result.stdout

@@ -102,9 +102,12 @@ ReplayedSources replay_sources(const AuditContext& context, const ConfigurationH
   replayed.snapshots = bases;
   for (const RecoveryBase& base : bases) {
     const bool is_base_discarded = is_discarded_snapshot(*configurations, *base.snapshot);
+    // A recovery resumed between the snapshot and its certificate, so the recovered branch cannot prove it.
+    const bool is_certificate_revoked =
+        !is_base_discarded && find_discarding_recovery(*configurations, base.proof.certificate.checkpoint);
     Paths sources;
     for (const std::filesystem::path& source : context.archives) {
-      if (replayed.bases.contains(source)) continue;
+      if (replayed.bases.contains(source) || (is_certificate_revoked && source != base.directory)) continue;
       // The replay reports a source that cannot be read.
       const auto can_start =
           capture_error([&] { return can_start_at(context, source, base, is_base_discarded); });
