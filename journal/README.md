@@ -137,6 +137,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [outdated-volatile-record](bug-outdated-volatile-record.md) | A volatile record that had missed saves confirmed a reverted state |
 | [reverted-to-earlier-build](bug-reverted-to-earlier-build.md) | A machine that was reverted to an earlier build counted in quorums |
 | [signer-rollback](bug-signer-rollback.md) | A replica that was rolled back in place voted at once |
+| [snapshot-build-in-replay](bug-snapshot-build-in-replay.md) | A snapshot build at the end of the replay stopped every start |
 | [snapshot-without-version](bug-snapshot-without-version.md) | A replica with only a snapshot assumed format version 1 |
 | [split-format-view](bug-split-format-view.md) | A follower used format version 2 before its leader |
 | [unchecked-start](bug-unchecked-start.md) | A start neither synced nor checked the files that it found |
@@ -151,6 +152,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [adoption-blocks-new-volume](bug-adoption-blocks-new-volume.md) | Adopting a new bucket made a replica refuse its new volume |
 | [altered-history-spreads](bug-altered-history-spreads.md) | An edit on one host's disk spread to a correct replica |
 | [archive-fault-outlasts-itself](bug-archive-fault-outlasts-itself.md) | One archive's fault stopped starts and feeds, or outlasted its repair |
+| [backfill-under-message-loss](bug-backfill-under-message-loss.md) | Lost messages slow a backfill |
 | [btrfs-clone-counts](bug-btrfs-clone-counts.md) | A block-level clone of a Btrfs archive counted as the archive |
 | [certification-stops](bug-certification-stops.md) | After a rolling restart, the certified catalog stopped growing |
 | [eviction-after-note](bug-eviction-after-note.md) | A replica evicted the last good copy because of another replica's note |
@@ -279,6 +281,10 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [client-destructor-branching-retries](bug-client-destructor-branching-retries.md) | A callback that retried twice blocked the C++ client's destructor |
 | [client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) | The client port accepted TLS 1.2 |
 | [client-slow-download](bug-client-slow-download.md) | A client discarded answers that were still arriving |
+| [gateway-after-state-directory-loss](bug-gateway-after-state-directory-loss.md) | A running gateway failed after the loss of its state directory |
+| [only-attempt-reported-as-replay](bug-only-attempt-reported-as-replay.md) | A payment's only attempt was reported as a replay |
+| [outdated-lookup-retries](bug-outdated-lookup-retries.md) | `submit` gave up after ten outdated lookups |
+| [python-resend-order](bug-python-resend-order.md) | The Python client resent its batches in any order |
 | [slow-site-holds-reads](bug-slow-site-holds-reads.md) | A slow site held a client's reads |
 | [slow-link-to-one-site](bug-slow-link-to-one-site.md) | A client on a slow link discarded every answer while it reached only one site |
 | [two-slow-sites](bug-two-slow-sites.md) | Two slow sites hold a client's reads |

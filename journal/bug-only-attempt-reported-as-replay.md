@@ -11,6 +11,6 @@
 
 **Fix.** In C++ and Python, an attempt counts as unanswered once it is refused with `is_lookup_stale` or the client prepares another.
 
-**Cost.** If two concurrent calls sign the same bytes, and a snapshot outdates one's lookup while the other executes, both can be answered without `is_replay`. That already held for a call whose stream was lost.
+**Cost.** If two concurrent calls sign the same bytes, as unsalted batches can, and a snapshot outdates one's lookup while the other executes, both can be answered without `is_replay`. That already held for a call whose stream was lost.
 
 **Tests.** `OnlyAttemptThatExecutesDespiteItsRefusalIsNoReplay` in `tests/unit/client/stale_lookup_test.cc` and `test_only_attempt_that_executes_despite_a_stale_lookup_is_no_replay` in `tests/integration/test_reported_outcomes.py` fail without the fix. Both cover the first way only.
