@@ -58,3 +58,16 @@ So payments with UUIDs cost the replicas 31% more processor time, and take 2.4 m
 One run at 150,000/s had a p99 of a second, and its cause was not isolated.
 
 That did not repeat at 0b75f17, whose figures are in [performance.md](../docs/performance.md#version-120).
+
+2a1f5b7 adds a limit on waiting checks, and changes to the ledger's clock. It ran in the same way without archives, on a host that delayed both, and missed no transfer:
+
+| Load | Figure | 1.1.0 | 2a1f5b7 |
+|---|---|---|---|
+| `--rate 25000 --uuid-references` | Median, ms | 11.2 (12.2) | 16.1 (21.2) |
+| | p99, ms | 25.2 (28.0) | 45.6 (57.3) |
+| | CPU seconds of the replicas | 153 (157) | 181 (185) |
+| `--rate 150000` | Median, ms | 21.1 (26.2) | 24.2 (24.7) |
+| | p99, ms | 46.8 (101) | 46.6 (58.9) |
+| | CPU seconds of the replicas | 200 (201) | 198 (205) |
+
+With UUIDs, its least delayed run had a median of 14.2 ms and a p99 of 37.1 ms, close to 0b75f17.
