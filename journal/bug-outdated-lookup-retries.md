@@ -11,4 +11,5 @@ With a snapshot every 50 or 500 entries and another member's load of 3,000 trans
 
 **Cost.** A row whose lookup is always outdated fails after `--timeout`, and not sooner.
 
-**Tests.** `RowSettlesAfterManyRefusals` and `AliasEntryIsStoredAfterManyRefusals` in `tests/unit/client/stale_lookup_test.cc` fail without the fix. The integration test now also asserts the exit status, and shows the error text.
+**Tests.** `RowSettlesAfterManyRefusals` and `AliasEntryIsStoredAfterManyRefusals` in `tests/unit/client/stale_lookup_test.cc` fail without the fix. They first required an exact number of batches, which a resend on a slow host would change, and now require a minimum.
+The integration test now also asserts the exit status, and shows the error text; an independent tester (a model) judged it stricter. On a loaded host it failed in 6 of 61 runs, for this bug or [another](bug-only-attempt-reported-as-replay.md), and in none of 117 after both fixes.

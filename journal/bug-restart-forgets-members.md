@@ -12,6 +12,12 @@ A leader that starts with a right clock after a long outage does not agree, so o
 **Cost.** After an outage of over half the window, a leader whose own clock is that slow waits for a second member, or is replaced after 64 election timeouts of refusals.
 If all hosts were suspended that long and two voters' clocks stay slow, a ledger with one active member waits until they are corrected.
 
+**Regressions.** A second independent tester (a model) found two.
+
+- The limit counted from the leader's own clock, so one that had started 10 days slow refused the only member of an idle ledger. It now counts from ledger time, as `slow_leader_accepts_only_member_of_idle_ledger` shows. So the only member since a start can still advance it by half a window at a time during a step.
+- If replicas boot with the clocks of a month ago, and all but two are corrected, the only active member waits for the other two. The replicas see the same as in this bug, so no rule passes both.
+  The fix stays, because that wait ends with the correction, and this bug expires every member's transfers until governors act. `tests/known_issues/test_only_member_beside_slow_voters.py` shows it.
+
 **What remains.** By reading, if the first two members since the leader's start have both stepped, they are the median. Keeping the members' times across a start would need a new format.
 
 **Tests.** The scenarios `first_member_after_restart_does_not_confirm_clock_step` and `only_member_resumes_ledger_with_two_slow_voters`.

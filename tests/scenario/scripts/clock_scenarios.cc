@@ -225,6 +225,40 @@ LEMARK_SCENARIO(only_member_resumes_ledger_with_two_slow_voters, 2) {
   set_clock_offsets(script, all_replicas, {});
 }
 
+LEMARK_SCENARIO(slow_leader_accepts_only_member_of_idle_ledger, 1) {
+  script.start_cluster(3);
+  script.run_for(30s);
+  script.crash_replicas(make_set({0, 1}), CrashKind::kill);
+  set_clock_offsets(script, make_set({1}), -month);
+  script.start_processes(make_set({0, 1}));
+  script.elect_leader(1);
+  script.run_for(1s);
+  const auto record = script.submit_batch(1, make_member_batch(script, "bank01", {}));
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(record->has_receipts());
+  set_clock_offsets(script, all_replicas, {});
+}
+
+// To the replicas, this correction equals the step in first_member_after_restart_does_not_confirm_clock_step.
+LEMARK_SCENARIO(DISABLED_only_member_resumes_ledger_after_most_clocks_are_corrected, 1) {
+  script.start_replicas(5);
+  script.crash_replicas(all_replicas);
+  set_clock_offsets(script, all_replicas, -month);
+  script.start_processes(all_replicas);
+  require_settlement_at(script, -month);
+  script.crash_replicas(all_replicas);
+  script.start_processes(all_replicas);
+  script.elect_leader(0);
+  script.run_for(1s);
+  set_clock_offsets(script, make_set({0, 1, 2}), {});
+  script.run_for(1s);
+  const auto record = script.submit_batch(0, make_member_batch(script, "bank01", {}));
+  script.wait_until([&] { return record->final_update.has_value(); });
+  const bool has_only_member_settled = record->has_receipts();
+  LEMARK_REQUIRE(has_only_member_settled);
+  set_clock_offsets(script, all_replicas, {});
+}
+
 // Each created_at of bank03 is less than half the window after the previous one. The leader's clock is right
 // with seed 1. With seed 2 it has stepped, with seed 3 the leader has also started since, and with seed 4 all
 // other clocks have stepped too.
