@@ -224,6 +224,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [csv-zero-block](bug-csv-zero-block.md) | A block of zero bytes hid rows of a CSV file |
 | [csv-moved-value-date](bug-csv-moved-value-date.md) | A row without its empty payload settled before its value date |
 | [csv-compact-date-in-short-row](bug-csv-compact-date-in-short-row.md) | A short row with the date `31JAN2099` settled before that date |
+| [csv-invoice-number-refused-as-date](bug-csv-invoice-number-refused-as-date.md) | A short row with the payload `MAR123456` was refused |
 | [octal-options](bug-octal-options.md) | An option with a leading zero was read as octal |
 | [csv-error-value-as-reference](bug-csv-error-value-as-reference.md) | A spreadsheet's error value settled as a reference |
 | [database-failure-after-opening](bug-database-failure-after-opening.md) | A database that failed after opening stopped payment files |
@@ -261,6 +262,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [revoked-receipts-in-other-journal](bug-revoked-receipts-in-other-journal.md) | A rerun under a new key named no revoked transfer |
 | [search-from-index-forgotten](bug-search-from-index-forgotten.md) | `--search-from-index` did not hold for later runs |
 | [sibling-claims-original](bug-sibling-claims-original.md) | A resend with a new date paid twice beside another payment with equal values |
+| [flagged-message-quadratic](bug-flagged-message-quadratic.md) | One recurring payment made the time of a flagged message quadratic |
 | [status-after-expired-doubtful-resend](bug-status-after-expired-doubtful-resend.md) | A paid resend had the status `unknown` after an attempt had got DT01 |
 | [status-of-late-uuid-resend](bug-status-of-late-uuid-resend.md) | A settled UUID had the status `expired` |
 | [status-of-resend-without-uetr](bug-status-of-resend-without-uetr.md) | The status of a resend without its UETR went from `expired` to `committed` |

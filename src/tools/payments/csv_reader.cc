@@ -311,10 +311,13 @@ class RowParser {
 
   bool is_future_date(const std::string& text) const {
     // A failed parse tries every format, which takes as long as reading 30 rows.
-    // A space in a format matches any white space, or none.
+    // A space in a format matches any white space, or none. Without spaces, only a year 20xx counts: the
+    // parser also reads the invoice number MAR123456 as 12 March 3456.
     static const std::regex date_prefix(
         R"(\d{1,4}[-/.\s]+\w{1,9}[-/.\s]+\d|2\d{3}[01]\d[0-3]\d(?:(?!\d)|\d{1,2}:)|)"
-        R"((?:\d{1,2}\s*)?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\s*\d)",
+        R"([a-z]{3,9} +\d{1,2},? +\d{4}|)"
+        R"((?:\d{1,2}\s*)?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\s*(?:\d{1,2},?\s*)?)"
+        R"(20\d\d(?:(?!\d)|\d{1,2}:))",
         std::regex::icase);
     if (!std::regex_search(text.substr(0, max_date_bytes), date_prefix,
                            std::regex_constants::match_continuous))

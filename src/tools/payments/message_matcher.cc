@@ -771,6 +771,10 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
       group_columns += ", creditor_key";
     }
   }
+  // No other transaction can match, and each would scan all records of an instruction_key such as
+  // NOTPROVIDED.
+  if (rule.requires_unidentified_claim)
+    transaction_filter += " AND value_key IN (SELECT value_key FROM claims WHERE NOT is_identified)";
   std::string candidate_sql = fmt::format(
       "SELECT reference, value_key, transaction_id_key, date_key, instruction_key, message_key, 0, 0, "
       "creditor_key, 0, 0, is_settled, rowid AS record_id, {} AS is_pending FROM payments WHERE {} AND {}",

@@ -1,1 +1,1 @@
-lemark_add_test(payments lemark_payments lemark_testing)
+lemark_add_test(payments lemark_payments lemark_client lemark_testing)

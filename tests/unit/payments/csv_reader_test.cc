@@ -163,12 +163,13 @@ TEST_F(CsvReader, RefusesShortRowWhoseValueDateCanHaveMoved) {
   const std::string start =
       "reference,created_at,debtor_account,creditor_account,amount,currency,payload,value_date\n"
       "a,2027-01-05,bank01,bank02,1,EUR";
-  for (const char* end : {",2099-01-01\n", ",01/02/2099\n", ",1/31/2099\n", ",31 Jan 2099\n",
-                          ",Jan 31 2099\n", ",20990131\n", ",31JAN2099\n", ",31Jan 2099\n",
-                          ",\"Jan 31,2099\"\n", ",Jan31 2099\n", ",31\tJan\t2099\n", ",2099013109:30\n"})
-    EXPECT_ERROR(read_instructions(start + end), invalid_argument, "may be its value_date");
   for (const char* end :
-       {"\n", ",\n", ",Rent\n", ",March 2099\n", ",2026123\n", ",20260123\n", ",2099-01-01,\n"})
+       {",2099-01-01\n", ",01/02/2099\n", ",1/31/2099\n", ",31 Jan 2099\n", ",Jan 31 2099\n", ",20990131\n",
+        ",31JAN2099\n", ",31Jan 2099\n", ",\"Jan 31,2099\"\n", ",Jan31 2099\n", ",31\tJan\t2099\n",
+        ",2099013109:30\n", ",JAN312099\n", ",Dec 31 2999\n"})
+    EXPECT_ERROR(read_instructions(start + end), invalid_argument, "may be its value_date");
+  for (const char* end : {"\n", ",\n", ",Rent\n", ",March 2099\n", ",2026123\n", ",20260123\n",
+                          ",2099-01-01,\n", ",MAR123456\n", ",DEC202701\n", ",DEC 202701\n", ",12MAR3456\n"})
     EXPECT_EQ(read_instructions(start + end).size(), 1U);
 }
 
