@@ -5,7 +5,7 @@
 
 **Cause.** It sufficed that any source reached the certificate, here the old disk, although another source was selected. The check for discarded snapshots looks only at the snapshot's own entry.
 
-**Fix.** Such a snapshot starts only the replay of the disk that holds it. The other sources start at an earlier one or at genesis.
+**Fix.** A source that has followed that recovery starts at an earlier snapshot or at genesis. The first fix [excluded too many sources](bug-regressions-of-branch-selection.md).
 
 **Rejected.** Ignoring the snapshot altogether would make the old disk look damaged if it has evicted its early entries.
 

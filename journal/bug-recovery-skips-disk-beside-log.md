@@ -5,7 +5,7 @@
 
 **Cause.** Any directory with a `log` subdirectory counted as a data directory during the search, so its `log`, `history` and `snapshots` were not searched.
 
-**Fix.** Each of the three is searched if it is a data directory or an archive itself. Otherwise its subdirectories are, except `damaged` and `pieces`.
+**Fix.** Each of the three is searched if it is a data directory or an archive itself. Otherwise its subdirectories are, except `damaged`, `pieces` and `references`.
 
 **Rejected.** Searching them like any other directory would make a replica's `history` a source of its own, and refuse its `snapshots`.
 

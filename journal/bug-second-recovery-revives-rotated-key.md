@@ -5,7 +5,8 @@ A second one resumed from a disk that had only the first change. The revoked key
 
 **Cause.** A recovery [repeats lost changes](bug-recovery-revives-revoked-key.md) as one configuration, so its history lacks the intermediate keys. The merge took them for changes of the sources, which had precedence.
 
-**Fix.** If each side has a member key that the other never had, that of `--history` stays. The recovery in that history came after the disk's end, so its key is the later one.
+**Fix.** If each side has a member key that the other never had, that of `--history` stays. The recovery in that history came after the disk's end, so its key is the later one,
+unless [the sources have a later recovery](bug-regressions-of-branch-selection.md).
 
 **Cost.** If the first recovery replaced a frozen key by an unusable one, and the disk has a later rotation, the member must rotate again.
 

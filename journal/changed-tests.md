@@ -207,3 +207,10 @@ The reader found no regression of an ordinary backfill. Each of these cases ran 
 | The source of a backfill is paused or killed after a few of about 165 segments | The next peer supplies the rest within 7 s |
 | The catalog and the first log files are lost, and the earliest manifest is intact, damaged or of another ledger | The replica becomes healthy, serves the sampled receipts, and passes the audit |
 | Two frames of a recovered ledger are damaged, and another source has the discarded branch at those indexes | The salvaged log has exactly the other frames of the recovered ledger |
+
+## The changes of 246d89d3
+
+| Test | Verdict |
+|---|---|
+| `test_audit_reads_a_subdirectory_that_is_a_symbolic_link` | **Weaker, and restored.** It copies every object type into `history/references` again, which the search for nested sources now skips |
+| `test_archive_with_the_segments_of_a_discarded_recovery_serves_audit_and_recovery` | It checked only the resume index, which the discarded branch reaches too. It now checks the term as well |

@@ -444,8 +444,8 @@ def test_audit_reads_a_subdirectory_that_is_a_symbolic_link(retained, tmp_path, 
     if name == "history/references":
         # The ledger is too short for a table of references.
         (disk / name).mkdir(exist_ok=True)
-        for extension in ("index", "manifest"):
-            shutil.copy(disk / f"history/{1:020}.{extension}", disk / name)
+        for path in disk.glob(f"history/{1:020}.*"):
+            shutil.copy(path, disk / name)
     target = replace_with_link(disk / name, tmp_path / "volume")
     (target / "cycle").symlink_to(target)
     assert retained.run_audit(disk)["problems"] == []
@@ -528,3 +528,10 @@ def test_a_source_beside_an_unrelated_log_directory_is_not_skipped(single_log, t
     assert single_log.prepare_recovery(tmp_path, [parent]).resume_index == get_end_index(disk)
     directories = single_log.run_audit(parent)["directories"]
     assert {entry["directory"] for entry in directories} == {str(old_disk), str(disk)}
+
+
+def test_a_snapshot_backup_inside_a_data_directory_is_accepted(retained, tmp_path):
+    [disk] = retained.copy_sources(tmp_path, "r0")
+    expected_index = retained.prepare_recovery(tmp_path, [disk]).resume_index
+    copy_directory(disk / "snapshots", tmp_path / "backup").rename(disk / "snapshots/backup")
+    assert retained.prepare_recovery(tmp_path, [disk]).resume_index == expected_index

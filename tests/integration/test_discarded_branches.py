@@ -11,9 +11,16 @@ from support.governance import apply_change
 from support.history import SMALL_HISTORY, format_directories_option, submit_history
 from support.programs import wait_until
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
-from support.stored_frames import list_log_frames
+from support.stored_frames import corrupt_frame, list_log_frames
 
 NEW_NAMES = ["r3", "r4", "r5"]
+MIN_TERM_GAP = 1 << 16  # Between the terms of a recovery and of the one that it discards.
+
+
+def parse_resume_id(result):
+    """Returns the term and the index at which a successful `recovery prepare` resumes."""
+    assert result.returncode == 0, result.stderr
+    return tuple(map(int, re.search(r"after checkpoint (\d+)\.(\d+)", result.stdout).groups()))
 
 
 def test_recovery_keeps_no_tail_that_a_snapshot_contradicts(start_cluster, tmp_path):
@@ -89,7 +96,10 @@ def test_archive_with_the_segments_of_a_discarded_recovery_serves_audit_and_reco
     assert run_audit(cluster, archives[0])["problems"] == []
     result = prepare_recovery(cluster, archives, ["r9", "r10", "r11"])
     assert result.returncode == 0, result.stderr
-    assert int(re.search(r"after checkpoint \d+\.(\d+)", result.stdout)[1]) > history[0][1].index
+    term, index = parse_resume_id(result)
+    assert index > history[0][1].index
+    first_term, last_term = (int(str(history[end][1].leaf.transaction_id).split(".")[0]) for end in (0, -1))
+    assert first_term <= term < last_term + MIN_TERM_GAP // 2
 
 
 def test_audit_of_a_found_disk_with_a_lost_change_lists_its_transfers(start_cluster, archives, tmp_path):
@@ -137,3 +147,54 @@ def test_recovery_copies_no_snapshot_whose_certificate_an_earlier_one_revoked(st
     result = prepare_recovery(cluster, [new_disk, old_disk], ["r6", "r7", "r8"])
     assert result.returncode == 0 and f"from {new_disk}" in result.stdout, result.stderr
     assert "Copied the snapshot" not in result.stdout
+
+    # This recovery discards the earlier one, so its ledger has the certificate.
+    snapshots = (old_disk / "snapshots").rename(tmp_path / "snapshots")
+    result = prepare_recovery(cluster, [old_disk], ["r12", "r13", "r14"], "--snapshot", snapshots)
+    assert result.returncode == 0 and "Copied the snapshot" in result.stdout, result.stderr
+
+
+def test_an_archived_segment_repairs_a_found_disk_with_a_lost_change(start_cluster, archives, tmp_path):
+    settings = {"history.segment_entry_count": 1024}
+    cluster = start_cluster(format_directories_option(archives), settings=settings)
+    client = cluster.connect_client("bank01")
+    kept = submit_history(client, "kept", batch_count=1)
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept[-1][1].index)
+    submit_history(client, "before", batch_count=4)
+    apply_change(cluster, "--suspend-member", "bank03")
+    history = submit_history(client, "after", batch_count=40)
+    disk = back_up_replica(cluster, "r0", tmp_path / "found", history[-1][1].index)
+    wait_until(lambda: list(archives[0].glob(f"*/{1:020}-*.frames")), "the first segment is archived")
+    cluster.stop_all()
+    archive = copy_directory(archives[0], tmp_path / "archive")
+    recover_ledger(cluster, [backup], NEW_NAMES)
+    cluster.stop_all()
+    damaged_index = history[200][1].index
+    corrupt_frame(*next(entry for entry in list_log_frames(disk) if damaged_index in entry[1].indexes))
+
+    result = prepare_recovery(cluster, [disk, archive], ["r6", "r7", "r8"])
+    assert parse_resume_id(result)[1] > history[-1][1].index
+
+
+def test_recovery_stops_at_the_segments_of_a_recovery_that_its_history_lacks(
+    start_cluster, archives, tmp_path
+):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    submit_archived_history(cluster, "first")
+    cluster.stop_all()
+    backup = copy_directory(cluster.directory / "data/r0", tmp_path / "backup")
+    backup_archive = copy_directory(archives[0], tmp_path / "archive")
+    cluster.start_all()
+    submit_archived_history(cluster, "second")
+    cluster.stop_all()
+    recover_ledger(cluster, [cluster.directory / "data/r0", archives[0]], NEW_NAMES)
+    submit_archived_history(cluster, "discarded", *NEW_NAMES)
+    cluster.stop_all()
+    old_history_path = shutil.copy(cluster.directory / "history.txt", tmp_path / "old-history.txt")
+    names = ["r6", "r7", "r8"]
+    recover_ledger(cluster, [backup, backup_archive], names)
+    submit_archived_history(cluster, "current", *names)
+    cluster.stop_all()
+
+    result = prepare_recovery(cluster, archives, ["r9", "r10", "r11"], "--history", old_history_path)
+    assert result.returncode != 0 and "of a recovery that --history lacks" in result.stderr

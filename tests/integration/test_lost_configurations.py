@@ -232,3 +232,26 @@ def test_second_recovery_from_between_two_repeated_changes_keeps_the_last_key(cl
     shutil.copy(current_key_path, cluster.directory / "keys/bank01.pem")
     run_transfer(cluster, "bank01", "bank02", check=True)
     assert "keeps keys of auditor2 that only the sources have" in result.stdout
+
+
+def test_the_history_of_a_discarded_recovery_revives_no_rotated_key(cluster, tmp_path):
+    revoked, current = (generate_party_key(tmp_path, "member", "bank01", name) for name in ("old", "new"))
+    backup = back_up_ledger(cluster, tmp_path / "backup")
+    found_disk = back_up_ledger(cluster, tmp_path / "found")
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    apply_change(cluster, "--rotate-key", revoked[1])
+    old_history_path = shutil.copy(cluster.directory / "history.txt", tmp_path / "old-history.txt")
+    apply_change(cluster, "--rotate-key", current[1])
+    cluster.stop_all()
+    recover_ledger(cluster, [found_disk], ["r6", "r7", "r8"])
+    run_transfer(cluster, "bank03", "bank02", check=True)
+    cluster.stop_all()
+    sources = [cluster.directory / "data" / name for name in ("r6", "r7", "r8")]
+    result = recover_ledger(cluster, sources, ["r9", "r10", "r11"], "--history", old_history_path)
+
+    shutil.copy(revoked[0], cluster.directory / "keys/bank01.pem")
+    assert run_transfer(cluster, "bank01", "bank02").returncode != 0
+    shutil.copy(current[0], cluster.directory / "keys/bank01.pem")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    assert "conflicting keys of bank01" in result.stdout

@@ -61,7 +61,8 @@ KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id, uin
     if (is_archived_object(file.path) && named_index <= known.last_index) return;
     const FramesObject object = read_frames_object(file);
     const auto has_replaced_checkpoint = [&](const SharedFrame& frame) {
-      return frame->proposal && is_replaced(frame->proposal->checkpoint);
+      return frame->proposal && frame->header.get_last_id().index > last_id.index &&
+             is_replaced(frame->proposal->checkpoint);
     };
     if (object.error.empty() && std::ranges::any_of(object.frames, has_replaced_checkpoint)) return;
     add_entry(object.error.empty() && !object.frames.empty() ? object.frames.back()->header.get_last_id()

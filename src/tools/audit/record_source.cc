@@ -383,8 +383,9 @@ class RecordMerger {
 
   // This and the next three return false if no frame continues the ledger.
   bool visit_frame_copies(const std::vector<SharedFrame>& frames, const Gap& gap, bool must_continue) {
+    // The checkpoints through last_id_ may precede a configuration change of the same branch.
     const auto has_discarded_checkpoint = [&](const SharedFrame& frame) {
-      return frame->proposal &&
+      return frame->proposal && frame->header.get_last_id().index > last_id_.index &&
              is_of_replaced_replicas(frame->proposal->checkpoint, configuration_number_, recoveries_);
     };
     if (std::ranges::any_of(frames, has_discarded_checkpoint)) return false;

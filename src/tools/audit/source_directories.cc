@@ -58,6 +58,7 @@ Paths list_nested_candidates(const std::filesystem::path& directory,
     const bool is_frames_object = entry.path().extension() == get_object_extension(ObjectKind::frames);
     if (is_archive_subdirectory(entry) || (is_frames_object && is_archived_object(entry))) return {directory};
     if (is_foreign_entry(entry) || name == "damaged" || name == "pieces") continue;
+    if (name == "references" && entry.is_directory(error) && !is_data_directory(entry)) continue;
     if (entry.is_directory(error)) {
       candidates.push_back(entry);
     } else if (!entry.path().has_extension()) {
@@ -69,8 +70,10 @@ Paths list_nested_candidates(const std::filesystem::path& directory,
 }
 
 // Symbolic links can form a cycle, so `visited_paths` has the canonical path of each searched directory.
+// With `is_inside_replica`, a backup of a snapshot is ignored instead of rejected.
 void add_source_directories(const std::filesystem::path& directory,
-                            std::set<std::filesystem::path>& visited_paths, Paths& sources) {
+                            std::set<std::filesystem::path>& visited_paths, Paths& sources,
+                            bool is_inside_replica = false) {
   if (!visited_paths.insert(canonical(directory)).second) return;
   reject_dangling_replica_links(directory);
   const bool has_replica_files = is_data_directory(directory);
@@ -93,8 +96,11 @@ void add_source_directories(const std::filesystem::path& directory,
   }
   std::ranges::sort(children);
   Paths nested_sources;
-  for (const std::filesystem::path& child : children)
-    add_source_directories(child, visited_paths, nested_sources);
+  for (const std::filesystem::path& child : children) {
+    const bool is_replica_child = child.parent_path() != directory && is_directory(directory / "log") &&
+                                  !list_stored_log_files(directory).empty();
+    add_source_directories(child, visited_paths, nested_sources, is_inside_replica || is_replica_child);
+  }
 
   // The parent of data directories may have an unrelated `log` directory.
   const bool has_log = is_directory(directory / "log") &&
@@ -104,7 +110,7 @@ void add_source_directories(const std::filesystem::path& directory,
   if (has_log || has_objects || has_local_frames) {
     sources.push_back(directory);
   } else if (exists(directory / "history/catalog") || exists(directory / "snapshots/certified") ||
-             exists(directory / "certified")) {
+             (!is_inside_replica && exists(directory / "certified"))) {
     throw_error(
         ErrorCode::invalid_argument,
         "{} is neither a replica's data directory nor an archive: it has a snapshot or a catalog, but "

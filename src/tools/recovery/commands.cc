@@ -117,6 +117,11 @@ void run_prepare_command(const RecoveryOptions& options) {
         "recovery, revoke them again",
         fmt::join(names, ", "))));
   }
+  for (const std::string& name : list_key_conflicts(ledger.known_configurations, ledger.history)) {
+    print_warning(file.losses.emplace_back(fmt::format(
+        "the sources and --history have conflicting keys of {}; confirm the proposal's key with that member",
+        name)));
+  }
   create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
   if (!options.use_json) print_copy_summary(ledger, resume_time);
   print_proposal_file(file, options.use_json);

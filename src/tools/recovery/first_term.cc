@@ -5,8 +5,6 @@
 namespace lemark {
 namespace {
 
-// The elections of the discarded ledger, whose number no source shows, must fit into these terms.
-constexpr unsigned min_term_gap = 1U << 16;
 constexpr size_t order_count = 4096;
 
 // Visits every order before it repeats one.

@@ -5,7 +5,9 @@
 #include "receipt/shortcut.h"
 #include "tools/audit/discarded_entries.h"
 #include "tools/audit/known_entries.h"
+#include "tools/audit/segment_objects.h"
 #include "tools/audit/snapshot_directory.h"
+#include "tools/recovery/first_term.h"
 #include "tools/recovery/lost_configurations.h"
 
 namespace lemark {
@@ -33,6 +35,29 @@ void add_source_losses(const AuditedLedger& ledger, const AuditedLedger& selecte
     losses.by_disaster.push_back(fmt::format("entries {} to {} committed, but {} has only their manifest",
                                              selected.last_index + 1, known.last_sealed_index, directory));
   }
+}
+
+// A recovery begins min_term_gap above the one that it discards. So a segment with such a term is of a
+// recovery that `history` lacks, and that may have discarded `selected`.
+void add_unknown_recovery_loss(const std::filesystem::path& directory, const AuditedLedger& selected,
+                               const ConfigurationHistory& history, Losses& losses) {
+  const std::vector<Recovery> recoveries = list_recoveries(history);
+  if (recoveries.empty()) return;
+  const Term max_known_term = std::max<Term>(recoveries.back().get_base_term() + min_term_gap,
+                                             selected.get_last_checkpoint().id.term);
+  std::optional<EntryId> last_id;
+  SegmentFiles(directory, ObjectKind::manifest).visit_files({1, UINT64_MAX}, [&](const SegmentFile& file) {
+    const auto result = capture_error([&] { return read_segment_manifest(file.path); });
+    const auto* manifest = std::get_if<SegmentManifest>(&result);
+    if (manifest == nullptr || manifest->chunks.empty()) return;
+    const EntryId id = manifest->certificate.checkpoint.id;
+    if (id.term > max_known_term) last_id = std::max(id, last_id.value_or(id));
+  });
+  if (!last_id) return;
+  losses.by_damage.push_back(
+      fmt::format("{} shows entries through {} of a recovery that --history lacks; if that is the later "
+                  "recovery, they are lost unless --history is the current file",
+                  directory.string(), format_transaction_id(*last_id)));
 }
 
 void add_history_losses(const UnarchivedHistory& history, Losses& losses) {
@@ -91,6 +116,8 @@ Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selecte
                    const std::vector<std::filesystem::path>& snapshot_backups) {
   Losses losses{.last_kept_index = selected.last_index};
   for (const AuditedLedger& ledger : replayed.ledgers) add_source_losses(ledger, selected, history, losses);
+  for (const AuditedLedger& ledger : replayed.ledgers)
+    describe_failure([&] { add_unknown_recovery_loss(ledger.directory, selected, history, losses); });
   for (const RecoveryBase& candidate : replayed.snapshots) {
     const StoredSnapshot& snapshot = *candidate.snapshot;
     if (is_discarded_snapshot(history, snapshot)) continue;

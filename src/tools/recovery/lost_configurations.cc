@@ -45,7 +45,18 @@ std::vector<PartyRecord> merge_parties(const Branch& kept, const Branch& lost,
   return merged;
 }
 
-void merge_member(const Branch& kept, const Branch& lost, const MemberRecord& latest, MemberRecord& member) {
+// Whether `salvaged` has its own recovery, above the last one of `known_configurations`. A recovery begins
+// above the terms of the one that it discards.
+bool has_later_recovery(const ConfigurationHistory& salvaged,
+                        const ConfigurationHistory& known_configurations) {
+  const std::vector<Recovery> kept = list_recoveries(salvaged);
+  const std::vector<Recovery> known = list_recoveries(known_configurations);
+  return count_common_recoveries(salvaged, known_configurations) < kept.size() && !known.empty() &&
+         kept.back().get_base_term() > known.back().get_base_term();
+}
+
+void merge_member(const Branch& kept, const Branch& lost, bool is_kept_later, const MemberRecord& latest,
+                  MemberRecord& member) {
   const MemberRecord salvaged = member;
   const auto count_lost_records = [&](const auto& is_counted) {
     return std::ranges::count_if(lost, [&](const Configuration* configuration) {
@@ -54,8 +65,8 @@ void merge_member(const Branch& kept, const Branch& lost, const MemberRecord& la
     });
   };
   if (count_lost_records([&](const MemberRecord& record) { return record == salvaged; }) > 0) member = latest;
-  // Both have a new key. A recovery repeats only the last of several rotations, so that of `lost` is later.
-  if (!has_key_on_branch(lost, &Configuration::members, member.public_key) &&
+  // Both have a new key. A recovery repeats only the last of several rotations, so the later branch's stays.
+  if (!is_kept_later && !has_key_on_branch(lost, &Configuration::members, member.public_key) &&
       !has_key_on_branch(kept, &Configuration::members, latest.public_key))
     member.public_key = latest.public_key;
   if (is_key_revoked(lost, &Configuration::members, member.public_key)) member.public_key = latest.public_key;
@@ -70,7 +81,7 @@ void merge_member(const Branch& kept, const Branch& lost, const MemberRecord& la
       latest.is_suspended && count_lost_records(std::mem_fn(&MemberRecord::is_suspended)) < std::ssize(lost);
 }
 
-void merge_branches(const Branch& kept, const Branch& lost, Configuration& next) {
+void merge_branches(const Branch& kept, const Branch& lost, bool is_kept_later, Configuration& next) {
   const Configuration& latest = *lost.back();
   next.rules_version = std::max(next.rules_version, latest.rules_version);
   for (const CurrencyRecord& currency : latest.currencies) {
@@ -81,7 +92,7 @@ void merge_branches(const Branch& kept, const Branch& lost, Configuration& next)
     if (record == next.members.end()) {
       next.members.push_back(member);
     } else {
-      merge_member(kept, lost, member, *record);
+      merge_member(kept, lost, is_kept_later, member, *record);
     }
   }
   for (const auto parties : {&Configuration::governors, &Configuration::auditors, &Configuration::operators,
@@ -129,6 +140,21 @@ std::vector<std::string> list_unconfirmed_parties(const ConfigurationHistory& kn
   return names;
 }
 
+std::vector<std::string> list_key_conflicts(const ConfigurationHistory& known_configurations,
+                                            const ConfigurationHistory& salvaged) {
+  std::vector<std::string> names;
+  if (list_lost_configurations(known_configurations, salvaged).empty()) return names;
+  for (const MemberRecord& member : salvaged.get_latest().members) {
+    const MemberRecord* known = known_configurations.get_latest().find_member(member.name);
+    if (known != nullptr &&
+        !has_key_on_branch(known_configurations.list_configurations(), &Configuration::members,
+                           member.public_key) &&
+        !has_key_on_branch(salvaged.list_configurations(), &Configuration::members, known->public_key))
+      names.push_back(member.name);
+  }
+  return names;
+}
+
 Proposal repeat_lost_changes(const ConfigurationHistory& known_configurations,
                              const ConfigurationHistory& salvaged,
                              const std::optional<SignedProposal>& pending_proposal) {
@@ -138,12 +164,13 @@ Proposal repeat_lost_changes(const ConfigurationHistory& known_configurations,
   std::vector<const Configuration*> lost = list_lost_configurations(known_configurations, salvaged);
   const Configuration* pending = pending_proposal ? &pending_proposal->proposal.configuration : nullptr;
   const bool is_pending_unknown = pending != nullptr && (lost.empty() || *lost.front() != *pending);
-  if (is_pending_unknown) merge_branches({&base}, {&base, pending}, next);
+  if (is_pending_unknown) merge_branches({&base}, {&base, pending}, /*is_kept_later=*/false, next);
   if (!lost.empty()) {
     const uint64_t common_number = lost.front()->number - 1;
     Branch kept = list_branch(salvaged, common_number);
     if (is_pending_unknown) kept.push_back(pending);
-    merge_branches(kept, list_branch(known_configurations, common_number), next);
+    merge_branches(kept, list_branch(known_configurations, common_number),
+                   has_later_recovery(salvaged, known_configurations), next);
   }
   if (is_pending_unknown) lost.push_back(pending);
   if (lost.empty()) return proposal;

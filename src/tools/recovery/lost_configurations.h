@@ -17,9 +17,13 @@ std::vector<std::string> list_unconfirmed_parties(const ConfigurationHistory& kn
                                                   const ConfigurationHistory& salvaged,
                                                   const Configuration& next);
 
+// The members that have a key in each history which the other one never had.
+std::vector<std::string> list_key_conflicts(const ConfigurationHistory& known_configurations,
+                                            const ConfigurationHistory& salvaged);
+
 // Returns a proposal on `salvaged` that repeats those changes, or a revoked key would pay again. It has
 // no key that either history has revoked. Otherwise `salvaged` takes precedence where both changed a record,
-// except for a member's key.
+// except for a member's key, which comes from the history with the later recovery.
 // `pending_proposal` is repeated too, as the last change of `salvaged`.
 Proposal repeat_lost_changes(const ConfigurationHistory& known_configurations,
                              const ConfigurationHistory& salvaged,

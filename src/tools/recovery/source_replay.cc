@@ -43,7 +43,8 @@ bool can_start_at(const AuditContext& context, const std::filesystem::path& sour
 
 // Throws an Error, and leaves `replayed` unchanged, if `base` is unusable.
 void replay_from_snapshot(const AuditContext& context, RecoveryBase base, const Paths& sources,
-                          const Paths& piece_directories, ReplayedSources& replayed) {
+                          const Paths& piece_directories, bool is_certificate_revoked,
+                          ReplayedSources& replayed) {
   locate_pieces(context.pool, piece_directories, *base.snapshot);
   base.unarchived_history = find_unarchived_history(context, *base.snapshot);
 
@@ -60,7 +61,12 @@ void replay_from_snapshot(const AuditContext& context, RecoveryBase base, const 
     throw_error(ErrorCode::not_found, "no source reaches its certificate at {}",
                 format_transaction_id(certificate.checkpoint.id));
   }
+  const size_t recovery_count = list_recoveries(base.snapshot->get_configurations()).size();
   for (AuditedLedger& ledger : ledgers) {
+    // A ledger that resumed before the certificate cannot prove the snapshot, so it needs an earlier start.
+    if (is_certificate_revoked && ledger.resume_indexes.size() > recovery_count &&
+        !ledger.holds_checkpoint(certificate.checkpoint))
+      continue;
     replayed.bases[ledger.directory] = base;
     replayed.ledgers.push_back(std::move(ledger));
   }
@@ -107,15 +113,16 @@ ReplayedSources replay_sources(const AuditContext& context, const ConfigurationH
         !is_base_discarded && find_discarding_recovery(*configurations, base.proof.certificate.checkpoint);
     Paths sources;
     for (const std::filesystem::path& source : context.archives) {
-      if (replayed.bases.contains(source) || (is_certificate_revoked && source != base.directory)) continue;
+      if (replayed.bases.contains(source)) continue;
       // The replay reports a source that cannot be read.
       const auto can_start =
           capture_error([&] { return can_start_at(context, source, base, is_base_discarded); });
       if (std::holds_alternative<Error>(can_start) || std::get<bool>(can_start)) sources.push_back(source);
     }
     if (sources.empty()) continue;
-    try_snapshot(base.directory, report_warning,
-                 [&] { replay_from_snapshot(context, base, sources, piece_directories, replayed); });
+    try_snapshot(base.directory, report_warning, [&] {
+      replay_from_snapshot(context, base, sources, piece_directories, is_certificate_revoked, replayed);
+    });
   }
   for (const std::filesystem::path& source : context.archives) {
     if (!replayed.bases.contains(source)) replayed.ledgers.push_back(replay_ledger(context, source));

@@ -1,0 +1,11 @@
+# The audit fails an intact disk of a discarded recovery
+
+**Found by** an independent tester (a model). A second recovery discarded the first. The audit of a trimmed disk of the first, with the shared archive and the current history, was `INVALID`,
+and listed none of its transfers, or those of another branch.
+
+**Cause.** The history lacks the first recovery, so the reader takes the original branch's segment at its resume index, and never goes back. That used to depend on the order of the segments.
+By reading, it always happens since 246d89d3 if the second recovery resumed after the disk's snapshot, because the reader then [skips unknown resume frames](bug-archive-read-on-wrong-branch.md).
+
+**Still open.** No fix was attempted, for lack of time and of a reviewer. The disk's snapshot has that recovery, so the reader could select the branch by the snapshot's history.
+
+**Test.** `tests/known_issues/test_audit_of_discarded_recovery.py`, an expected failure.
