@@ -9,3 +9,11 @@ By reading, it always happens since 246d89d3 if the second recovery resumed afte
 **Still open.** No fix was attempted, for lack of time and of a reviewer. The disk's snapshot has that recovery, so the reader could select the branch by the snapshot's history.
 
 **Test.** `tests/known_issues/test_audit_of_discarded_recovery.py`, an expected failure.
+
+## Also open: the discarded recovery has the higher terms
+
+A developer (a model) saw `test_archive_with_the_segments_of_a_discarded_recovery_serves_audit_and_recovery` fail in 2 of 50 runs, once without the [later fixes](bug-regressions-of-branch-selection.md):
+"signer r4 is not in configuration 1". The audit recognizes a discarded manifest by its lower term, but a recovery cannot always begin above the one that it discards.
+The second expected failure in the same file forces that order of terms.
+
+The audit also fails such an archive until it has a segment of the later recovery, since no term of that one is known yet. The same test hit that once, and now waits for the segment. No test shows this case.

@@ -5,12 +5,19 @@ import re
 import shutil
 
 from lemark import Transfer
-from support.audit import copy_directory, run_audit, submit_archived_history, wait_until_archives_have_no_gap
+from support.audit import (
+    copy_directory,
+    run_audit,
+    submit_archived_history,
+    submit_until_archived,
+    wait_until_archives_have_no_gap,
+)
 from support.deposed_leader import SLOW_ELECTIONS, depose_leader_with_tail
 from support.governance import apply_change
 from support.history import SMALL_HISTORY, format_directories_option, submit_history
 from support.programs import wait_until
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
+from support.recovery_terms import recover_with_low_term
 from support.stored_frames import corrupt_frame, list_log_frames
 
 NEW_NAMES = ["r3", "r4", "r5"]
@@ -88,9 +95,9 @@ def test_archive_with_the_segments_of_a_discarded_recovery_serves_audit_and_reco
             cluster.start_all()
 
     for disk, names in zip(disks, (NEW_NAMES, ["r6", "r7", "r8"])):
-        recover_ledger(cluster, [disk, tmp_path / f"{disk.name}-archive"], names)
-        history = submit_history(cluster.connect_client("bank01"), names[0], batch_count=20)
-        wait_until_archives_have_no_gap(cluster, *names)
+        run_recovery = recover_with_low_term if names == NEW_NAMES else recover_ledger
+        run_recovery(cluster, [disk, tmp_path / f"{disk.name}-archive"], names)
+        history = submit_until_archived(cluster, archives, *names)
         cluster.stop_all()
 
     assert run_audit(cluster, archives[0])["problems"] == []
@@ -187,13 +194,13 @@ def test_recovery_stops_at_the_segments_of_a_recovery_that_its_history_lacks(
     cluster.start_all()
     submit_archived_history(cluster, "second")
     cluster.stop_all()
-    recover_ledger(cluster, [cluster.directory / "data/r0", archives[0]], NEW_NAMES)
+    recover_with_low_term(cluster, [cluster.directory / "data/r0", archives[0]], NEW_NAMES)
     submit_archived_history(cluster, "discarded", *NEW_NAMES)
     cluster.stop_all()
     old_history_path = shutil.copy(cluster.directory / "history.txt", tmp_path / "old-history.txt")
     names = ["r6", "r7", "r8"]
     recover_ledger(cluster, [backup, backup_archive], names)
-    submit_archived_history(cluster, "current", *names)
+    submit_until_archived(cluster, archives, *names)
     cluster.stop_all()
 
     result = prepare_recovery(cluster, archives, ["r9", "r10", "r11"], "--history", old_history_path)

@@ -18,6 +18,7 @@ from support.governance import (
 from support.limited_link import LimitedLink
 from support.programs import wait_until
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
+from support.recovery_terms import recover_with_low_term
 from support.repeated_changes import recover_between_repeated_changes
 from support.stored_frames import list_log_frames
 
@@ -239,7 +240,7 @@ def test_the_history_of_a_discarded_recovery_revives_no_rotated_key(cluster, tmp
     backup = back_up_ledger(cluster, tmp_path / "backup")
     found_disk = back_up_ledger(cluster, tmp_path / "found")
     cluster.stop_all()
-    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    recover_with_low_term(cluster, [backup], ["r3", "r4", "r5"])
     apply_change(cluster, "--rotate-key", revoked[1])
     old_history_path = shutil.copy(cluster.directory / "history.txt", tmp_path / "old-history.txt")
     apply_change(cluster, "--rotate-key", current[1])

@@ -1,11 +1,12 @@
-"""The audit of a disk of a discarded recovery reads the original branch of the shared archive."""
+"""The audit fails intact files of a recovery that a later one has discarded."""
 
 import pytest
 
-from support.audit import copy_directory, run_audit, submit_archived_history
+from support.audit import copy_directory, run_audit, submit_archived_history, submit_until_archived
 from support.history import SMALL_HISTORY, format_directories_option, submit_history
 from support.programs import wait_until
 from support.recovery import recover_ledger
+from support.recovery_terms import prepare_until, recover_with_low_term
 
 pytestmark = pytest.mark.own_assertion
 
@@ -24,7 +25,7 @@ def test_audit_lists_the_transfers_of_a_discarded_recovery(start_cluster, archiv
     cluster.stop_all()
     original_archive = copy_directory(archives[0], tmp_path / "original-archive")
     names = ["r3", "r4", "r5"]
-    recover_ledger(cluster, [backup, archive], names)
+    recover_with_low_term(cluster, [backup, archive], names)
     discarded = submit_archived_history(cluster, "discarded", *names)
     submit_archived_history(cluster, "later", *names)
     disk = cluster.directory / "data/r3"
@@ -37,3 +38,22 @@ def test_audit_lists_the_transfers_of_a_discarded_recovery(start_cluster, archiv
     report = run_audit(cluster, disk, "--archive", archives[0])
     lost_references = {transfer["reference"] for transfer in report["lost_transfers"]}
     assert report["valid"] and lost_references >= {transfer.reference for transfer, _ in discarded}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the discarded recovery has the higher terms")
+def test_archive_passes_the_audit_after_a_recovery_below_the_discarded_one(start_cluster, archives, tmp_path):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    submit_archived_history(cluster, "kept")
+    cluster.stop_all()
+    disk = copy_directory(cluster.directory / "data/r0", tmp_path / "backup")
+    archive = copy_directory(archives[0], tmp_path / "archive")
+    for names, is_last_offset in (
+        (["r3", "r4", "r5"], lambda offset: offset > 0.6),
+        (["r6", "r7", "r8"], lambda offset: offset < 0.5),
+    ):
+        # Without the history, the second recovery does not raise its term.
+        (cluster.directory / "history.txt").unlink(missing_ok=True)
+        prepare_until(cluster, disk, names, is_last_offset, [archive])
+        submit_until_archived(cluster, archives, *names)
+        cluster.stop_all()
+    assert run_audit(cluster, archives[0])["problems"] == []

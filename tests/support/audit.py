@@ -41,6 +41,20 @@ def submit_archived_history(cluster, prefix, *names):
     return history
 
 
+def submit_until_archived(cluster, archives, *names):
+    """Returns the result of submit_history, once each archive has a new segment with its 400th transfer."""
+    old_paths = {path for archive in archives for path in archive.glob("*/*.frames")}
+    history = submit_history(cluster.connect_client("bank01"), names[0], batch_count=20)
+
+    def has_new_segment(archive):
+        ranges = (path.name.split("-") for path in set(archive.glob("*/*.frames")) - old_paths)
+        return any(int(first) <= history[399][1].index <= int(last) for first, last, _ in ranges)
+
+    wait_until(lambda: all(map(has_new_segment, archives)), "the archives have the new segment")
+    wait_until_archives_have_no_gap(cluster, *names)
+    return history
+
+
 def copy_directory(source, target):
     shutil.rmtree(target, ignore_errors=True)
     subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)

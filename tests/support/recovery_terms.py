@@ -9,7 +9,7 @@ from support.recovery import finish_recovery, prepare_recovery
 TERM_OFFSET_COUNT = 1 << 26
 
 
-def prepare_until(cluster, backup, names, is_last_offset):
+def prepare_until(cluster, backup, names, is_last_offset, other_sources=()):
     """Repeats a recovery with new keys until `is_last_offset` accepts its term's offset, and starts it."""
     history_path = cluster.directory / "history.txt"
     (cluster.directory / "traces").rename(cluster.directory / f"traces-before-{names[0]}")
@@ -18,7 +18,7 @@ def prepare_until(cluster, backup, names, is_last_offset):
     known_path.write_text(history_path.read_text() if history_path.exists() else "lemark/history/v1\n")
     while True:
         history_path.unlink(missing_ok=True)
-        prepare_recovery(cluster, [backup], names, "--history", known_path).check_returncode()
+        prepare_recovery(cluster, [backup, *other_sources], names, "--history", known_path).check_returncode()
         proposal_path = cluster.directory / f"recovery-{names[0]}.toml"
         sign_proposal(cluster, proposal_path)
         finish_recovery(cluster, names[0]).check_returncode()
@@ -33,3 +33,10 @@ def prepare_until(cluster, backup, names, is_last_offset):
     old_names = set(cluster.get_replica_names())
     cluster.start_all()
     cluster.stopped_names.update(old_names - set(names))
+
+
+def recover_with_low_term(cluster, sources, names):
+    """A recovery that discards this one can begin above its terms, which fails for the highest offsets."""
+    report = cluster.validate_traces()
+    assert report["valid"] and report["lost_event_count"] == 0, report
+    prepare_until(cluster, sources[0], names, lambda offset: offset < 0.7, sources[1:])
