@@ -154,6 +154,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [archive-fault-outlasts-itself](bug-archive-fault-outlasts-itself.md) | One archive's fault stopped starts and feeds, or outlasted its repair |
 | [backfill-under-message-loss](bug-backfill-under-message-loss.md) | Lost messages slow a backfill |
 | [btrfs-clone-counts](bug-btrfs-clone-counts.md) | A block-level clone of a Btrfs archive counted as the archive |
+| [clone-test-keeps-mount](bug-clone-test-keeps-mount.md) | The test of a cloned Btrfs archive failed now and then |
 | [certification-stops](bug-certification-stops.md) | After a rolling restart, the certified catalog stopped growing |
 | [eviction-after-note](bug-eviction-after-note.md) | A replica evicted the last good copy because of another replica's note |
 | [indexer-without-certificate](bug-indexer-without-certificate.md) | A replica crashed while it indexed skipped commits |

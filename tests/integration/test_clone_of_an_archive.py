@@ -57,6 +57,9 @@ def mount_image(image_path, mount_point):
         yield
     finally:
         subprocess.run(["umount", "--lazy", mount_point], check=True)
+        # This also ends the copies of the mount in namespaces that other processes have created meanwhile.
+        mount_point.rmdir()
+        mount_point.mkdir()
 
 
 @pytest.mark.parametrize("file_system, options", [("ext4", ["-I", "256"]), ("btrfs", ["--mixed"])])
