@@ -203,6 +203,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [archive-read-on-wrong-branch](bug-archive-read-on-wrong-branch.md) | Audit and recovery followed the wrong branch of an archive |
 | [second-recovery-revives-rotated-key](bug-second-recovery-revives-rotated-key.md) | A second recovery revived a rotated key and a removed auditor |
 | [recovery-copies-revoked-certificate](bug-recovery-copies-revoked-certificate.md) | A recovery copied a snapshot whose certificate an earlier one had revoked |
+| [outdated-history-of-recovery](bug-outdated-history-of-recovery.md) | With an outdated history, `recovery prepare` resumed on a discarded branch (partly open) |
 | [regressions-of-branch-selection](bug-regressions-of-branch-selection.md) | The fixes for repeated recoveries chose a wrong branch or key, and refused intact files |
 | [audit-of-discarded-recovery](bug-audit-of-discarded-recovery.md) | The audit fails an intact disk of a discarded recovery (open) |
 | [recovery-skips-sources](bug-recovery-skips-sources.md) | Audit and recovery skipped a source below a name of 13 digits |

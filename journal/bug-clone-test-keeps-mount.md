@@ -7,4 +7,4 @@
 **Cause.** The test's setup. A mount namespace that another process created during the test kept the clone mounted. Btrfs then gave the original a temporary ID, as the kernel's log showed. The replica kept its local copies, which is safe, and needs `adopt-archive` in that case.
 
 **Fix.** The test removes the mount point after each unmount, which ends the mount in every namespace. Its assertions and timeouts are unchanged.
-With an `unshare -m` while the clone is mounted, it failed before the change and passes after it. No second reader has checked the change.
+With an `unshare -m` while the clone is mounted, it failed before the change and passes after it. An independent tester (a model) judged the old test wrong, and the new one as strict.

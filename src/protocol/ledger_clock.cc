@@ -128,8 +128,10 @@ Timestamp LedgerClock::select_frame_time(const VoterTimes& voters, std::span<con
                                          is_step ? std::min(earliest_time, expected_time) : 0);
     Timestamp confirmed_time = get_confirmed_time(window / 2, base_time, is_step);
     // The only member since the start is its own median, which does not refute an unstepped own clock.
+    // One that lags by more than that member could have advanced expected_time is slow, and is no base.
+    const bool is_own_clock_slow = own_time + window / 2 + max_clock_skew.count() < expected_time;
     if (is_step && own_time <= expected_time && members_.size() == 1 &&
-        confirmed_time > expected_time + window / 2)
+        confirmed_time > (is_own_clock_slow ? expected_time : base_time) + window / 2)
       confirmed_time = 0;
     // If a bare majority has stepped, one failure would leave a frame with its time uncommitted for good. The
     // step may be a correction, so idle members must not hold it back.

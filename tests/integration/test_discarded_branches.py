@@ -205,3 +205,29 @@ def test_recovery_stops_at_the_segments_of_a_recovery_that_its_history_lacks(
 
     result = prepare_recovery(cluster, archives, ["r9", "r10", "r11"], "--history", old_history_path)
     assert result.returncode != 0 and "of a recovery that --history lacks" in result.stderr
+
+
+def test_recovery_stops_at_the_segments_of_a_first_recovery_that_its_history_lacks(
+    start_cluster, archives, tmp_path
+):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    submit_archived_history(cluster, "first")
+    cluster.stop_all()
+    backup = copy_directory(cluster.directory / "data/r0", tmp_path / "backup")
+    backup_archive = copy_directory(archives[0], tmp_path / "backup-archive")
+    cluster.start_all()
+    submit_history(cluster.connect_client("bank01"), "longer", batch_count=40)
+    submit_archived_history(cluster, "discarded")
+    cluster.stop_all()
+    archive = copy_directory(archives[0], tmp_path / "archive")
+    recover_ledger(cluster, [backup, backup_archive], NEW_NAMES)
+    submit_archived_history(cluster, "current", *NEW_NAMES)
+    cluster.stop_all()
+    # Without the frames of the recovered ledger, the reader stays on the discarded branch.
+    for path in archives[0].glob("*/*-*.manifest"):
+        shutil.copy(path, archive / path.relative_to(archives[0]))
+    old_history_path = tmp_path / "old-history.txt"
+    old_history_path.write_text("lemark/history/v1\n")
+
+    result = prepare_recovery(cluster, [archive], ["r6", "r7", "r8"], "--history", old_history_path)
+    assert result.returncode != 0 and "of a recovery that --history lacks" in result.stderr

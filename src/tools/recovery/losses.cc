@@ -42,9 +42,9 @@ void add_source_losses(const AuditedLedger& ledger, const AuditedLedger& selecte
 void add_unknown_recovery_loss(const std::filesystem::path& directory, const AuditedLedger& selected,
                                const ConfigurationHistory& history, Losses& losses) {
   const std::vector<Recovery> recoveries = list_recoveries(history);
-  if (recoveries.empty()) return;
-  const Term max_known_term = std::max<Term>(recoveries.back().get_base_term() + min_term_gap,
-                                             selected.get_last_checkpoint().id.term);
+  const Term max_branch_term = recoveries.empty() ? Term(Recovery::min_skipped_term_count)
+                                                  : Term(recoveries.back().get_base_term() + min_term_gap);
+  const Term max_known_term = std::max(max_branch_term, selected.get_last_checkpoint().id.term);
   std::optional<EntryId> last_id;
   SegmentFiles(directory, ObjectKind::manifest).visit_files({1, UINT64_MAX}, [&](const SegmentFile& file) {
     const auto result = capture_error([&] { return read_segment_manifest(file.path); });

@@ -225,6 +225,24 @@ LEMARK_SCENARIO(only_member_resumes_ledger_with_two_slow_voters, 2) {
   set_clock_offsets(script, all_replicas, {});
 }
 
+LEMARK_SCENARIO(only_member_after_restart_does_not_raise_its_own_limit, 1) {
+  script.get_options().replica.genesis.duplicate_window_seconds = std::chrono::days(5) / 1s;
+  script.start_cluster(5);
+  script.crash_replicas(all_replicas, CrashKind::kill);
+  script.start_processes(all_replicas);
+  script.elect_leader(0);
+  script.run_for(1s);
+  set_clock_offsets(script, make_set({1, 2, 3, 4}), month);
+  script.run_for(1s);
+  for (const int day_count : {2, 4}) {
+    const auto record =
+        script.submit_batch(0, make_member_batch(script, "bank03", std::chrono::days(day_count)));
+    script.wait_until([&] { return record->final_update.has_value(); });
+    LEMARK_REQUIRE(record->has_receipts() == (day_count == 2));
+  }
+  set_clock_offsets(script, all_replicas, {});
+}
+
 LEMARK_SCENARIO(slow_leader_accepts_only_member_of_idle_ledger, 1) {
   script.start_cluster(3);
   script.run_for(30s);
