@@ -7,6 +7,7 @@
 **Cause.** The check for segments of an unknown recovery ran only if the history had a recovery.
 
 **Fix.** Without one, a manifest counts if its term is above those that a recovery skips, and above the salvaged ledger's. `prepare` then stops. A recovery by release 1.0.0 skips no term, so it is not noticed.
+The first attempt also counted a damaged manifest, which `test_recovery_uses_no_tampered_snapshot_or_archive` showed. An archived one must now match its digest.
 
 **Test.** `test_recovery_stops_at_the_segments_of_a_first_recovery_that_its_history_lacks` fails without the fix. The tester's script passes. No tester has tried the fix.
 

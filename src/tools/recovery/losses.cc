@@ -51,7 +51,12 @@ void add_unknown_recovery_loss(const std::filesystem::path& directory, const Aud
     const auto* manifest = std::get_if<SegmentManifest>(&result);
     if (manifest == nullptr || manifest->chunks.empty()) return;
     const EntryId id = manifest->certificate.checkpoint.id;
-    if (id.term > max_known_term) last_id = std::max(id, last_id.value_or(id));
+    if (id.term <= max_known_term) return;
+    // Damage can raise the term, and only an archived manifest has a digest. The first recovery of a data
+    // directory extends `history`, so its local manifests are not needed.
+    const auto verify_digest = [&] { verify_object_digest(file.path, ObjectKind::manifest); };
+    if (is_archived_object(file.path) ? describe_failure(verify_digest).empty() : !recoveries.empty())
+      last_id = std::max(id, last_id.value_or(id));
   });
   if (!last_id) return;
   losses.by_damage.push_back(
