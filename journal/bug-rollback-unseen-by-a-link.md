@@ -12,3 +12,8 @@ messages of that version were queued and then delivered to 1.0.0.
 **Cost.** One uncontended lock for each new connection.
 
 **Test.** `test_rollback_charges_nobody_if_only_an_incoming_connection_announced_the_upgrade`.
+
+## Still open
+
+In the [final check](final-check.md#after-the-last-fixes), the script failed in 1 of 5 runs of eb64eda, on a loaded host, at its first rollback: release 1.0.0 logged `unknown type tag 45`, and the sender was charged.
+Four runs of 1609f7b passed, and no change between the two concerns the transport. The cause was not found, no fix was attempted, and no test shows it.

@@ -1,6 +1,6 @@
 # The final check of version 1.2.0
 
-The check ran on one host, with load averages of up to 110. The last change of code is 2069668, and each row names the commit that it checked.
+The check ran on one host, with load averages of up to 110. Each row names the commit that it checked. [Further fixes](#after-the-last-fixes) followed it.
 
 | Check | Commit | Result |
 |---|---|---|
@@ -49,3 +49,31 @@ Neither record covers recoveries, upgrades, archives, I/O errors, payment files 
 |---|---|
 | `scripts/run_faults.sh --rate 50000 --duration 85 --recorded-count 100000 --overlap --seed 1` | All 4,250,000 batched transfers had receipts, none of 223,683 reads was missed, and the traces and audits passed |
 | A killed replica of three, 23.5 GB behind, on a RAM disk, at 10,000 transfers/s | It voted after 6.9 s and was healthy after 134 s. The p99 rose from 61 to at most 132 ms, and the traces were valid |
+
+## After the last fixes
+
+Four more independent testers (models) made 26 finds in 1609f7b, two pairs of them duplicates. Five others read the fixes and made 15 more, most of them regressions, which were fixed in turn or are known issues.
+No tester has tried a933e01 or eec6c5f, the last changes of code.
+
+| Check | Commit | Result |
+|---|---|---|
+| The 136 scripted cases against 1.1.0 | eb64eda | 126 pass, 8 end in their setup, and 2 fail: the large batch on slow links, and [a rollback](bug-rollback-unseen-by-a-link.md#still-open) |
+| `lemark-sim` | a933e01 | 30,000 of 30,000 |
+| `--disasters` | a933e01 | 600 of 600, which do not include 3203 or 3547 |
+| 26 recorded runs on 3 to 7 replicas, with 426,612 receipts | 1609f7b | None lost a receipt or paid twice. Their tester attributed four failures to the harness or to allowed behaviour |
+
+`test_large_list_settles_at_1_mbit_per_second` failed in one of three full runs, beside other load, and is unchanged. At load averages near 100 its proxy needs 12 s for the list instead of 9, of the 14 that it allows.
+In 1 of 30 such runs, the client also cancelled the upload and started again at another replica. Why it did was not found. Twelve runs on a quiet host passed.
+
+These leads were not followed:
+
+| Lead | Evidence |
+|---|---|
+| After the duplicate window, a CSV row pays under the `TxId` that an ISO 20022 payment has as its reference | Seen once |
+| An earlier run's receipt file stays beside a report that says `expired` | Seen once |
+| The Python client raises errors outside `LemarkError` for a surrogate in a reference, or an integer `operation` | Seen once |
+| With syncs of 3.2 s on every replica, nothing commits in 75 s | Seen once |
+| The Python client confirms only about 450 `expired` answers a second, so a long list times out | Seen once |
+| A gateway's array with upper-case UUIDs and no `created_at` may be reordered | By reading |
+| An origin below half of its disk reserve may resend committed batches for good | By reading |
+| A replica that misses a reset of ledger time may keep its future extrapolation | By reading |
