@@ -94,7 +94,7 @@ std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& rese
   bool is_expired = !answer.receipt && answer.reason_code == "DT01";
   if (!answer.receipt && !is_expired && answer.reason_code != "AM05") return std::nullopt;
   TransferRequest alias = resend.transfer;
-  const PaymentIdentity identity = compute_payment_identity(alias);
+  const TransactionKeys identity = compute_transaction_keys(alias);
   Binding binding{.ledger_reference = resend.binding.ledger_reference,
                   .is_certain = answer.receipt || resend.binding.is_certain,
                   .payload_key = compute_payload_key(compute_sha256({to_byte_view(alias.payload)})),

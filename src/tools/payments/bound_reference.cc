@@ -24,7 +24,7 @@ bool is_status_of_resend(const Binding& binding, const TransferAnswer& answer) {
 // reference first, and a recurring one can have reused a TxId.
 bool is_entry_of_resend(std::string_view resend_reference, const Binding& binding,
                         const SignedTransfer& entry) {
-  const std::optional<PaymentIdentity> identity = find_payment_identity(entry);
+  const std::optional<TransactionKeys> identity = find_transaction_keys(entry);
   if (!identity) return false;
   // The binding describes the first attempt, and a later one can have executed.
   if (has_uetr(entry, resend_reference)) return true;

@@ -48,7 +48,7 @@ struct Binding {
   Timestamp last_created_at = 0;
   // False if the resend can be that of another payment, so that it must not take an unused ledger_reference.
   bool may_execute = true;
-  // The resend's keys of PaymentIdentity, for status queries. All are 0 in an alias of schema version 1.
+  // The resend's keys of TransactionKeys, for status queries. All are 0 in an alias of schema version 1.
   int64_t value_key = 0;
   int64_t date_key = 0;
   int64_t creditor_key = 0;

@@ -28,7 +28,7 @@ void InstructionBinder::add_instructions(std::span<const PaymentInstruction> ins
       const ResendFlag flag = instruction.identifiers.resend_flag;
       const bool may_be_new = flag == ResendFlag::none || (flag == ResendFlag::possible_duplicate &&
                                                            search_.is_complete(instruction.transfer));
-      matcher_.stage_transaction(instruction, compute_payment_identity(instruction.transfer), may_be_new);
+      matcher_.stage_transaction(instruction, compute_transaction_keys(instruction.transfer), may_be_new);
     }
   });
 }

@@ -46,8 +46,8 @@ bool is_original_of_resend(const PaymentInstruction& instruction, const SignedTr
   if (!names_same_creditor(instruction.transfer, original)) return false;
   if (instruction.binding.is_certain)
     return has_equivalent_payload(instruction, to_string_view(original.payload));
-  const std::optional<PaymentIdentity> identity = find_payment_identity(original);
-  return identity && is_same_payment(compute_payment_identity(instruction.transfer), *identity);
+  const std::optional<TransactionKeys> identity = find_transaction_keys(original);
+  return identity && is_same_payment(compute_transaction_keys(instruction.transfer), *identity);
 }
 
 InstructionAnswer create_duplicate_answer(const Receipt& original) {

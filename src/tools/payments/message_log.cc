@@ -29,7 +29,7 @@ class CommittedRecords {
  public:
   explicit CommittedRecords(const std::vector<PaymentRecord>& records) {
     for (const PaymentRecord& record : records) {
-      const PaymentIdentity& identity = record.identity;
+      const TransactionKeys& identity = record.identity;
       ledger_references_.emplace(normalize_reference(record.reference), record.ledger_reference);
       ledger_references_.emplace(normalize_reference(record.ledger_reference), record.ledger_reference);
       value_and_instruction_keys_.emplace(identity.value_key, identity.instruction_key);
@@ -47,7 +47,7 @@ class CommittedRecords {
           entry != ledger_references_.end())
         return entry->second != record.ledger_reference;
     }
-    const PaymentIdentity& identity = record.identity;
+    const TransactionKeys& identity = record.identity;
     const bool has_transaction_id = identity.transaction_id_key != 0;
     const std::set<int64_t>& keys = has_transaction_id ? keys_without_transaction_id_ : keys_;
     return keys.contains(identity.value_key) || keys.contains(identity.instruction_key) ||

@@ -102,7 +102,7 @@ constexpr std::string_view has_no_identifier =
     "NOT (transaction_id_key > 0 OR has_instruction_id OR has_end_to_end_id)";
 
 // Reads identity_columns.
-PaymentIdentity read_identity(const SqliteRows& rows, int first_column) {
+TransactionKeys read_identity(const SqliteRows& rows, int first_column) {
   return {rows.get_integer(first_column),          rows.get_integer(first_column + 1),
           rows.get_integer(first_column + 2),      rows.get_integer(first_column + 3),
           rows.get_integer(first_column + 4),      rows.get_integer(first_column + 5) != 0,
@@ -112,7 +112,7 @@ PaymentIdentity read_identity(const SqliteRows& rows, int first_column) {
 
 // True if `resend` has the creditor of `original`, and shares an identifier with it that is no placeholder.
 // The record of a doubtful resend, or one of schema version 1, has no value_key and identifies nothing.
-bool identifies_original(const PaymentIdentity& resend, const PaymentIdentity& original) {
+bool identifies_original(const TransactionKeys& resend, const TransactionKeys& original) {
   return original.value_key != 0 && resend.creditor_key == original.creditor_key &&
          has_same_identifiers(resend, original) &&
          ((resend.transaction_id_key != 0 && original.transaction_id_key != 0) || resend.has_instruction_id ||
@@ -147,7 +147,7 @@ MessageMatcher::MessageMatcher(SentMessages& sent_messages, SqliteConnection& co
   connection_.execute_script("DELETE FROM staged; DELETE FROM staged_messages");
 }
 
-void MessageMatcher::stage_transaction(const PaymentInstruction& instruction, const PaymentIdentity& identity,
+void MessageMatcher::stage_transaction(const PaymentInstruction& instruction, const TransactionKeys& identity,
                                        bool may_be_new) {
   const TransferRequest& transfer = instruction.transfer;
   const ResendFlag flag = instruction.identifiers.resend_flag;
@@ -538,7 +538,7 @@ void MessageMatcher::refuse_resends_with_recorded_dates(Message& message) {
   for (SqliteRows rows = connection_.execute_sql(sql, message.first_index, message.last_index, false);
        rows.has_row(); rows.read_next_row()) {
     const std::string reference = rows.get_string(1);
-    const PaymentIdentity identity = read_identity(rows, 2);
+    const TransactionKeys identity = read_identity(rows, 2);
     for (SqliteRows dates = connection_.execute_sql(
              "SELECT date_key FROM (SELECT date_key FROM payments INDEXED BY payments_by_reference WHERE "
              "reference_key = ?1 AND value_key = ?2 UNION SELECT date_key FROM bindings INDEXED BY "
@@ -558,7 +558,7 @@ void MessageMatcher::refuse_resends_with_recorded_dates(Message& message) {
   if (references.empty()) return;
   for (SqliteRows rows = connection_.execute_sql(sql, message.first_index, message.last_index, true);
        rows.has_row(); rows.read_next_row()) {
-    const PaymentIdentity identity = read_identity(rows, 2);
+    const TransactionKeys identity = read_identity(rows, 2);
     const auto find_reference = [&](int64_t transaction_id_key, int64_t instruction_key) {
       return references.find({identity.value_key, identity.date_key, transaction_id_key, instruction_key});
     };
@@ -803,7 +803,7 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
                        group_columns, has_no_identifier, identity_columns, transaction_filter, rule.filter),
            message.first_index, message.last_index, is_same_message);
        rows.has_row(); rows.read_next_row()) {
-    const PaymentIdentity identity = read_identity(rows, 13);
+    const TransactionKeys identity = read_identity(rows, 13);
     const auto select_candidates = [&](const std::string& sql) {
       return connection_.execute_sql(
           sql, identity.value_key, identity.transaction_id_key, identity.date_key, identity.instruction_key,
@@ -840,7 +840,7 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
     if (!candidate.has_row() && (rule.has_equal_values || last_match.empty())) continue;
     if (candidate.has_row()) last_match = candidate.get_string(0);
     if (scope == Scope::earlier_resends && !claim_earlier_resend(last_match, rows.get_integer(0))) continue;
-    const PaymentIdentity original = candidate.has_row() ? read_identity(candidate, 1) : PaymentIdentity{};
+    const TransactionKeys original = candidate.has_row() ? read_identity(candidate, 1) : TransactionKeys{};
     const bool is_certain = is_same_payment(identity, original);
     const bool is_shared =
         !claim_reference(last_match, identity.value_key, identity.date_key,

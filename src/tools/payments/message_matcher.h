@@ -32,7 +32,7 @@ class MessageMatcher {
   MessageMatcher(SentMessages& sent_messages, SqliteConnection& connection, MessageLog& log);
 
   // Call it in file order. Unless `may_be_new`, a transaction without an original stays unbound.
-  void stage_transaction(const PaymentInstruction& instruction, const PaymentIdentity& identity,
+  void stage_transaction(const PaymentInstruction& instruction, const TransactionKeys& identity,
                          bool may_be_new);
   // True if two transactions of an unflagged message have equal values and identifiers.
   bool has_repeated_identifiers();

@@ -163,7 +163,7 @@ void OriginalSearch::import_version_1_records(const Instructions& instructions) 
                 "SELECT 1 FROM transactions WHERE message_key = ? AND transaction_key = ? AND reference = ?",
                 keys.first, keys.second, transfer.reference)
             .has_row()) {
-      unstored_payments_.push_back({transfer.reference, compute_payment_identity(transfer)});
+      unstored_payments_.push_back({transfer.reference, compute_transaction_keys(transfer)});
     } else {
       unknown_transactions.emplace(keys, instruction);
     }
@@ -171,7 +171,7 @@ void OriginalSearch::import_version_1_records(const Instructions& instructions) 
   store_payments();
   for (const auto& [keys, resend] : unknown_transactions) import_message_originals(keys.first);
   for (const auto& [keys, resend] : unknown_transactions) {
-    PaymentIdentity identity = compute_payment_identity(resend->transfer);
+    TransactionKeys identity = compute_transaction_keys(resend->transfer);
     // The record itself says only that the identifiers, the creditor and the money are equal.
     identity.value_key = identity.date_key = 0;
     for (SqliteRows rows = connection_.execute_sql(
@@ -219,7 +219,7 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
     const TransferRequest& transfer = instructions[offset]->transfer;
     if (own_indexes[offset]) {
       if (!is_recorded(transfer.reference))
-        unstored_payments_.push_back({transfer.reference, compute_payment_identity(transfer)});
+        unstored_payments_.push_back({transfer.reference, compute_transaction_keys(transfer)});
       candidate_indexes.push_back(*own_indexes[offset]);
       continue;
     }
@@ -248,7 +248,7 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
 // limit.
 void OriginalSearch::list_recorded_originals(const TransferRequest& resend,
                                              std::vector<std::string>& references) {
-  const PaymentIdentity identity = compute_payment_identity(resend);
+  const TransactionKeys identity = compute_transaction_keys(resend);
   const auto list_references = [&](std::string_view condition, int64_t key, int64_t second_key = 0) {
     if (!listed_keys_.emplace(condition, key, second_key).second) return;
     for (SqliteRows rows = connection_.execute_sql(
@@ -324,9 +324,9 @@ std::vector<OriginalSearch::Payment> OriginalSearch::read_payments(const std::ve
   std::set<int64_t> resend_message_keys;
   read_signed_transfers(client_, indexes, [&](const SignedTransfer& transfer) {
     const TransferBody body = transfer.receipt.get_transfer();
-    payments.push_back({std::string(body.fields.reference), find_payment_identity(transfer),
+    payments.push_back({std::string(body.fields.reference), find_transaction_keys(transfer),
                         body.result.outcome == Outcome::settled});
-    const std::optional<PaymentIdentity>& identity = payments.back().identity;
+    const std::optional<TransactionKeys>& identity = payments.back().identity;
     if (identity && identity->message_key != 0 && has_other_reference(transfer))
       resend_message_keys.insert(identity->message_key);
   });

@@ -37,7 +37,7 @@ class OriginalSearch {
   using Instructions = std::vector<const PaymentInstruction*>;
   struct Payment {
     std::string reference;
-    std::optional<PaymentIdentity> identity;  // Unless the payload is no ISO 20022 transaction.
+    std::optional<TransactionKeys> identity;  // Unless the payload is no ISO 20022 transaction.
     bool is_settled = false;
   };
   struct Account {

@@ -112,7 +112,7 @@ std::string read_instructed_agent(const PaymentPayload& payload) {
 
 // `Fields` is TransferRequest or TransferFields.
 template <typename Fields>
-PaymentIdentity compute_identity(const Fields& fields, std::string_view payload) {
+TransactionKeys compute_identity(const Fields& fields, std::string_view payload) {
   const PaymentPayload parsed(payload);
   const std::string money =
       fmt::format("{} {} {}", fields.debtor_account, fields.amount_minor, fields.currency);
@@ -188,11 +188,11 @@ bool has_same_instructed_agent(std::string_view payload, std::string_view origin
   }
 }
 
-PaymentIdentity compute_payment_identity(const TransferRequest& transfer) {
+TransactionKeys compute_transaction_keys(const TransferRequest& transfer) {
   return compute_identity(transfer, transfer.payload);
 }
 
-std::optional<PaymentIdentity> find_payment_identity(const SignedTransfer& transfer) {
+std::optional<TransactionKeys> find_transaction_keys(const SignedTransfer& transfer) {
   try {
     return compute_identity(transfer.receipt.get_transfer().fields, to_string_view(transfer.payload));
   } catch (const Error&) {
@@ -213,14 +213,14 @@ bool has_uetr(const SignedTransfer& transfer, std::string_view reference) {
   return !uetr.empty() && normalize_reference(uetr) == normalize_reference(reference);
 }
 
-bool has_same_identifiers(const PaymentIdentity& left, const PaymentIdentity& right) {
+bool has_same_identifiers(const TransactionKeys& left, const TransactionKeys& right) {
   return left.transaction_id_key != 0 && right.transaction_id_key != 0
              ? left.transaction_id_key == right.transaction_id_key
              : left.instruction_key == right.instruction_key;
 }
 
 // A recurring payment can repeat everything but its dates, and a resend can have a new InstrId.
-bool is_same_payment(const PaymentIdentity& left, const PaymentIdentity& right) {
+bool is_same_payment(const TransactionKeys& left, const TransactionKeys& right) {
   const bool has_identifier =
       (left.transaction_id_key != 0 && right.transaction_id_key != 0) || left.has_instruction_id ||
       left.has_end_to_end_id ||

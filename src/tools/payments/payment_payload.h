@@ -48,7 +48,7 @@ inline int64_t compute_payload_key(const Digest& payload_digest) {
 // What identifies a transaction apart from its UETR. The first four keys are positive, and also cover the
 // debtor, the amount and the currency, but not the member that the creditor's BIC resolves to, which can
 // change. State directories and markers store the keys, which tie_fields lists.
-struct PaymentIdentity {
+struct TransactionKeys {
   int64_t value_key = 0;           // Of the values that no resend changes.
   int64_t transaction_id_key = 0;  // 0 without a TxId, or with a placeholder.
   int64_t date_key = 0;
@@ -67,20 +67,20 @@ struct PaymentIdentity {
 };
 
 // Throws Error(invalid_argument) unless the payload is that of a PaymentPayload.
-PaymentIdentity compute_payment_identity(const TransferRequest& transfer);
+TransactionKeys compute_transaction_keys(const TransferRequest& transfer);
 // Returns nothing for any other payload.
-std::optional<PaymentIdentity> find_payment_identity(const SignedTransfer& transfer);
+std::optional<TransactionKeys> find_transaction_keys(const SignedTransfer& transfer);
 
 // True if the transaction of `transfer` has another UETR, or else TxId, than its entry's reference. Throws as
-// compute_payment_identity does.
+// compute_transaction_keys does.
 bool has_other_reference(const SignedTransfer& transfer);
 
-// True if the UETR in the payload is `reference`. `transfer` must have a PaymentIdentity.
+// True if the UETR in the payload is `reference`. `transfer` must have a TransactionKeys.
 bool has_uetr(const SignedTransfer& transfer, std::string_view reference);
 
 // Compares the TxIds if both have one, and otherwise InstrId and EndToEndId.
-bool has_same_identifiers(const PaymentIdentity& left, const PaymentIdentity& right);
+bool has_same_identifiers(const TransactionKeys& left, const TransactionKeys& right);
 // True if two payments under different references are certainly one.
-bool is_same_payment(const PaymentIdentity& left, const PaymentIdentity& right);
+bool is_same_payment(const TransactionKeys& left, const TransactionKeys& right);
 
 }  // namespace lemark

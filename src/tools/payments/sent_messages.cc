@@ -16,7 +16,7 @@ namespace {
 constexpr int64_t schema_version = 3;
 
 // Version 1 wrote only `chunks`, `transactions` and `aliases`, and version 2 lacks the index
-// `adopted_payments`. The keys are those of PaymentIdentity.
+// `adopted_payments`. The keys are those of TransactionKeys.
 constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS chunks(message_key INTEGER, run_id INTEGER, records BLOB);
   CREATE INDEX IF NOT EXISTS chunks_by_message ON chunks(message_key, run_id);
@@ -283,7 +283,7 @@ bool SentMessages::is_provisional(SqliteConnection& connection, std::string_view
 }
 
 bool SentMessages::insert_payment(SqliteConnection& connection, std::string_view reference,
-                                  const PaymentIdentity& identity, bool is_imported,
+                                  const TransactionKeys& identity, bool is_imported,
                                   const PaymentRecord& record, bool is_foreign) const {
   connection.execute_sql(
       "INSERT OR IGNORE INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, 0, ?, ?, ?, ?, ?, 0, ?)",
@@ -301,7 +301,7 @@ bool SentMessages::insert_payment(SqliteConnection& connection, std::string_view
 }
 
 void SentMessages::import_payment(SqliteConnection& connection, std::string_view reference,
-                                  const PaymentIdentity& identity, bool is_settled) const {
+                                  const TransactionKeys& identity, bool is_settled) const {
   insert_payment(connection, reference, identity, true, {}, true);
   if (!is_settled) return;
   connection.execute_sql(
@@ -331,7 +331,7 @@ SentMessages::Insertions SentMessages::insert_record(SqliteConnection& connectio
                                                      const PaymentRecord& record, bool is_foreign) const {
   if (record.is_replacement) replace_reference(connection, record.reference, record.ledger_reference);
   Insertions insertions;
-  PaymentIdentity identity = record.identity;
+  TransactionKeys identity = record.identity;
   if (record.reference != record.ledger_reference) {
     connection.execute_sql("INSERT OR IGNORE INTO bindings VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0)",
                            member_, normalize_reference(record.reference), record.ledger_reference,

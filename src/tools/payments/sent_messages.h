@@ -14,7 +14,7 @@ namespace lemark {
 struct PaymentRecord {
   std::string reference;
   std::string ledger_reference;
-  PaymentIdentity identity;
+  TransactionKeys identity;
   int64_t payload_key = 0;
   Timestamp created_at = 0;  // 0 unless the payment is about to be sent.
   bool is_certain = true;    // As in Binding.
@@ -33,7 +33,7 @@ struct PaymentRecord {
 };
 
 // The state directory's database of one member's ISO 20022 payments. It holds the ledger reference of each
-// payment with its PaymentIdentity, and the Binding of each reference that a resend has had. MessageLog
+// payment with its TransactionKeys, and the Binding of each reference that a resend has had. MessageLog
 // keeps it in step with the ledger.
 //
 // Threads and processes can share it. Methods throw as those of SqliteConnection do.
@@ -85,7 +85,7 @@ class SentMessages {
   Insertions insert_record(SqliteConnection& connection, const PaymentRecord& record, bool is_foreign) const;
   // Stores a payment that a ledger entry or a record of schema version 1 describes.
   void import_payment(SqliteConnection& connection, std::string_view reference,
-                      const PaymentIdentity& identity, bool is_settled) const;
+                      const TransactionKeys& identity, bool is_settled) const;
   // True unless the payment of the ledger reference `reference` is known to have settled.
   // Another sender's original can then have settled since the reference was bound.
   bool is_provisional(SqliteConnection& connection, std::string_view reference) const;
@@ -99,7 +99,7 @@ class SentMessages {
   void copy_bindings(std::string source_path);
   // Returns false if the payment has a row already.
   bool insert_payment(SqliteConnection& connection, std::string_view reference,
-                      const PaymentIdentity& identity, bool is_imported, const PaymentRecord& record,
+                      const TransactionKeys& identity, bool is_imported, const PaymentRecord& record,
                       bool is_foreign) const;
   void replace_reference(SqliteConnection& connection, std::string_view unused_reference,
                          std::string_view new_reference) const;

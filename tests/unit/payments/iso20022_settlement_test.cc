@@ -342,7 +342,7 @@ TEST_F(Iso20022Settlement, ResendMayUseTheElementsOfAnotherVersion) {
 
 // A change of these values hides the records of existing state directories.
 TEST_F(Iso20022Settlement, IdentityKeysAreStable) {
-  const PaymentIdentity identity = compute_payment_identity(read_instructions(format_message())[0].transfer);
+  const TransactionKeys identity = compute_transaction_keys(read_instructions(format_message())[0].transfer);
   EXPECT_THAT((std::array{identity.value_key, identity.transaction_id_key, identity.date_key,
                           identity.instruction_key, identity.message_key}),
               testing::ElementsAre(7528882593433850683, 8616990813396317249, 125903847345309387,
