@@ -16,7 +16,8 @@ class FormatActivation {
 
   FormatVersion get_active_version(Environment& environment, const Configuration& configuration) const {
     if (committed_version_ == max_format_version) return committed_version_;
-    FormatVersion common_version = max_format_version;
+    // Version 4 also needs the permanent keys of the existing entries.
+    FormatVersion common_version = guarded_format_version;
     for (const ReplicaRecord& replica : configuration.replicas) {
       common_version = std::min(common_version, environment.get_announced_version(replica.id));
     }
