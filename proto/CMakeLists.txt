@@ -1,6 +1,7 @@
 # Builds the library `name` from the .proto files in the further arguments, which are relative to `root`.
 function(lemark_add_proto_library name root)
   add_library(${name} STATIC)
+  set_target_properties(${name} PROPERTIES UNITY_BUILD OFF)
   list(TRANSFORM ARGN PREPEND ${root}/ OUTPUT_VARIABLE proto_paths)
   foreach(proto_file IN LISTS ARGN)
     string(REGEX REPLACE "\\.proto$" "" stem ${CMAKE_CURRENT_BINARY_DIR}/${proto_file})
@@ -14,6 +15,7 @@ function(lemark_add_proto_library name root)
   endforeach()
   target_include_directories(${name} SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
   target_link_libraries(${name} PUBLIC protobuf::libprotobuf)
+  add_dependencies(generated_headers ${name})
 endfunction()
 
 file(GLOB proto_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} lemark/v1/*.proto)

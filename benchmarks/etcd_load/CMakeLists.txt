@@ -1,5 +1,4 @@
 pkg_check_modules(Grpc REQUIRED IMPORTED_TARGET grpc++)
-add_executable(etcd-load main.cc etcd_kv.proto)
-protobuf_generate(TARGET etcd-load)
-target_include_directories(etcd-load SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_link_libraries(etcd-load PRIVATE lemark_tools_bench PkgConfig::Grpc absl::synchronization)
+lemark_add_proto_library(etcd_proto ${CMAKE_CURRENT_SOURCE_DIR} etcd_kv.proto)
+add_executable(etcd-load main.cc)
+target_link_libraries(etcd-load PRIVATE etcd_proto lemark_tools_bench PkgConfig::Grpc absl::synchronization)

@@ -4,7 +4,7 @@ namespace lemark {
 namespace {
 
 // Bounds the interval, and the effect of one slow batch on those that follow it.
-constexpr Duration max_latency_sample = std::chrono::milliseconds(400);
+constexpr Duration max_batch_latency_sample = std::chrono::milliseconds(400);
 constexpr Duration min_rate_sample_duration = std::chrono::milliseconds(50);
 // Above this rate of the ledger, the interval grows in proportion to it.
 constexpr double busy_entries_per_second = 50'000;
@@ -14,7 +14,7 @@ constexpr double max_load_factor = 4;
 
 void BatchPacer::record_latency(Duration latency) {
   // The estimate falls faster than it rises, so that a stall does not slow the batches after it.
-  const Duration difference = std::min(latency, max_latency_sample) - smoothed_latency_;
+  const Duration difference = std::min(latency, max_batch_latency_sample) - smoothed_latency_;
   smoothed_latency_ += difference / (difference < Duration::zero() ? 4 : 8);
 }
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration configuration_reload_interval = std::chrono::milliseconds(10);
 constexpr Duration history_retry_interval = std::chrono::seconds(1);
-constexpr Duration max_poll_interval = std::chrono::microseconds(250);
+constexpr Duration max_event_poll_interval = std::chrono::microseconds(250);
 
 std::vector<ReplicaSet> group_voters_by_site(const Configuration& configuration) {
   std::map<std::string_view, ReplicaSet> voters_by_site;
@@ -46,7 +46,7 @@ ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count, 
   if (thread_count == 0) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
   while (event_loops_.size() < thread_count)
     event_loops_.push_back(
-        std::make_unique<http2::EventLoop>("lemark-client", ThreadClass::relay, max_poll_interval));
+        std::make_unique<http2::EventLoop>("lemark-client", ThreadClass::relay, max_event_poll_interval));
 }
 
 ClientContext::~ClientContext() = default;

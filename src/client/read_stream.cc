@@ -8,7 +8,7 @@ constexpr int latency_smoothing_divisor = 16;
 // An attempt's timeout is at least this multiple of the smoothed latency.
 constexpr int latency_timeout_factor = 3;
 // Bounds the time for which a replica that answers slowly on purpose can hold an attempt.
-constexpr Duration max_latency_sample = std::chrono::seconds(1);
+constexpr Duration max_read_latency_sample = std::chrono::seconds(1);
 constexpr Duration scan_interval_per_query = std::chrono::microseconds(50);
 
 }  // namespace
@@ -78,7 +78,7 @@ void ReadStream::accept_answer(const v1::ReadResponse::Answer& message) {
   if (!message.has_failure()) {
     const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - query.mapped().send_time);
     smoothed_latency_ +=
-        (std::min(latency, max_latency_sample) - smoothed_latency_) / latency_smoothing_divisor;
+        (std::min(latency, max_read_latency_sample) - smoothed_latency_) / latency_smoothing_divisor;
   }
   const auto& handle_answer = query.mapped().handle_answer;
   if (!handle_answer) return;

@@ -215,7 +215,7 @@ void Submitter::send_waiting_transfers(TimePoint now) {
   drop_late_batches(now);
   while (in_flight_bytes_ - postdated_bytes_ < options_.max_in_flight_bytes &&
          window_.has_capacity(batches_.size() - postdated_batch_count_)) {
-    std::optional<QueuedBatch> queued = queue_.take_batch(now >= get_next_partial_time());
+    std::optional<TransferBatch> queued = queue_.take_batch(now >= get_next_partial_time());
     if (!queued) return;
     const auto position = batches_.try_emplace(batches_.end(), ++last_request_id_);
     sign_queued_batch(position->second, std::move(*queued));
@@ -224,7 +224,7 @@ void Submitter::send_waiting_transfers(TimePoint now) {
   }
 }
 
-void Submitter::sign_queued_batch(Batch& batch, QueuedBatch queued) {
+void Submitter::sign_queued_batch(Batch& batch, TransferBatch queued) {
   batch.format_version = stream_.get_format_version();
   const auto configuration = connections_.get_context().get_configuration();
   const SigningKey& key = connections_.get_key();
@@ -491,7 +491,7 @@ void Submitter::confirm_expiry(Batch& batch, uint32_t offset) {
 
 void Submitter::sign_unanswered_transfers(Batch& batch) {
   set_postdated(batch, false);
-  QueuedBatch remainder{.builder = {connections_.get_name(), batch.byte_count}, .deadline = batch.deadline};
+  TransferBatch remainder{.builder = {connections_.get_name(), batch.byte_count}, .deadline = batch.deadline};
   for (size_t offset = 0; offset < batch.callbacks.size(); ++offset) {
     if (!batch.callbacks[offset]) continue;
     const Transfer transfer = to_transfer(batch.signed_batch->items[offset]);
@@ -539,7 +539,7 @@ void Submitter::erase_batch(BatchMap::iterator position) {
   batches_.erase(position);
 }
 
-void Submitter::fail_queued_batch(QueuedBatch& batch, const Error& error) {
+void Submitter::fail_queued_batch(TransferBatch& batch, const Error& error) {
   queue_.release_bytes(batch.byte_count);
   for (auto& callback : batch.callbacks) run_callback(callback, error);
 }

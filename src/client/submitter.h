@@ -66,7 +66,7 @@ class Submitter {
   void check_deadlines(TimePoint now);
   void send_waiting_transfers(TimePoint now);
   TimePoint get_next_partial_time() const;
-  void sign_queued_batch(Batch& batch, QueuedBatch queued);
+  void sign_queued_batch(Batch& batch, TransferBatch queued);
   void sign_unanswered_transfers(Batch& batch);
   void send_batch(BatchMap::iterator position);
   void start_quorum(BatchMap::iterator position);
@@ -90,7 +90,7 @@ class Submitter {
   void prepare_retry(Batch& batch, const Error& error, Duration retry_delay);
   void set_postdated(Batch& batch, bool is_postdated);
   void fail_batch(BatchMap::iterator position, const Error& error);
-  void fail_queued_batch(QueuedBatch& batch, const Error& error);
+  void fail_queued_batch(TransferBatch& batch, const Error& error);
   void erase_batch(BatchMap::iterator position);
 
   Connections& connections_;

@@ -35,7 +35,7 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, Callback<Tra
     const size_t expected_bytes = was_empty ? last_batch_bytes_ * 3 / 2 : batches_.back().byte_count;
     batches_.push_back({.builder = {member_, expected_bytes}, .first_deadline = deadline});
   }
-  QueuedBatch& batch = batches_.back();
+  TransferBatch& batch = batches_.back();
   batch.builder.add_transfer(transfer);
   batch.conditions.push_back(condition);
   batch.callbacks.push_back(std::move(callback));
@@ -46,25 +46,25 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, Callback<Tra
 }
 
 bool TransferQueue::is_first_batch_ready() const {
-  const QueuedBatch& batch = batches_.front();
+  const TransferBatch& batch = batches_.front();
   return batches_.size() > 1 || batch.callbacks.size() == options_.max_batch_size ||
          batch.byte_count >= full_batch_bytes;
 }
 
-std::optional<QueuedBatch> TransferQueue::take_batch(bool accept_partial) {
+std::optional<TransferBatch> TransferQueue::take_batch(bool accept_partial) {
   const std::lock_guard lock(mutex_);
   if (batches_.empty() || (!accept_partial && !is_first_batch_ready())) return std::nullopt;
   return pop_batch();
 }
 
-std::optional<QueuedBatch> TransferQueue::take_overdue_batch(TimePoint time) {
+std::optional<TransferBatch> TransferQueue::take_overdue_batch(TimePoint time) {
   const std::lock_guard lock(mutex_);
   if (batches_.empty() || batches_.front().deadline > time) return std::nullopt;
   return pop_batch();
 }
 
-QueuedBatch TransferQueue::pop_batch() {
-  QueuedBatch batch = std::move(batches_.front());
+TransferBatch TransferQueue::pop_batch() {
+  TransferBatch batch = std::move(batches_.front());
   batches_.pop_front();
   last_batch_bytes_ = batch.byte_count;
   return batch;

@@ -26,7 +26,7 @@ struct SendCondition {
 };
 
 // A batch that is not signed yet.
-struct QueuedBatch {
+struct TransferBatch {
   BatchBuilder builder;
   std::vector<Callback<TransferAnswer>> callbacks;  // One per transfer.
   size_t byte_count = 0;                            // The sum of estimate_transfer_bytes.
@@ -48,21 +48,21 @@ class TransferQueue {
   Result<bool> push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback, TimePoint deadline,
                              SendCondition condition = {});
   // Removes the first batch, if it is large enough to be sent without pacing, or if `accept_partial`.
-  std::optional<QueuedBatch> take_batch(bool accept_partial);
+  std::optional<TransferBatch> take_batch(bool accept_partial);
   // Removes the first batch, if its deadline is at or before `time`.
-  std::optional<QueuedBatch> take_overdue_batch(TimePoint time);
+  std::optional<TransferBatch> take_overdue_batch(TimePoint time);
   // A transfer counts against max_queue_bytes from push_transfer until this call.
   void release_bytes(size_t byte_count);
   bool is_empty() const;
 
  private:
   bool is_first_batch_ready() const;
-  QueuedBatch pop_batch();
+  TransferBatch pop_batch();
 
   const std::string member_;
   const ClientOptions& options_;
   mutable std::mutex mutex_;
-  std::deque<QueuedBatch> batches_;
+  std::deque<TransferBatch> batches_;
   size_t last_batch_bytes_ = 0;
   size_t unanswered_bytes_ = 0;
 };

@@ -9,7 +9,7 @@
 namespace lemark {
 namespace {
 
-constexpr uint8_t file_version = 2;
+constexpr uint8_t spelling_file_version = 2;
 // Each pattern costs the member one more lookup per transfer.
 constexpr size_t max_member_pattern_count = 16;
 // A further spelling of one reference is not listed.
@@ -54,7 +54,8 @@ std::string SpellingIndex::Pattern::apply_to(std::string_view reference) const {
 SpellingIndex::SpellingIndex(FileSystem& file_system, std::filesystem::path path, const Digest& mac_key)
     : file_system_(file_system),
       path_(std::move(path)),
-      mac_key_(compute_sha256({to_byte_view("lemark/spellings"), mac_key, encode_fields(file_version)})) {
+      mac_key_(
+          compute_sha256({to_byte_view("lemark/spellings"), mac_key, encode_fields(spelling_file_version)})) {
   if (!file_system_.has_path(path_)) return;
   const Bytes content = read_file_around_damage(file_system_, path_);
   if (content.size() < sizeof(Digest)) return;

@@ -12,7 +12,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t block_bytes = 4096;
+constexpr size_t disk_block_bytes = 4096;
 constexpr auto retry_interval = std::chrono::milliseconds(100);
 constexpr auto retry_timeout = std::chrono::seconds(5);
 // Readers pass a bad block many times, so a timeout suspends the waiting for this long.
@@ -42,7 +42,8 @@ size_t fill_unreadable_blocks(const File& file, uint64_t offset, std::span<uint8
   size_t unreadable_count = 0;
   for (size_t position = 0; position < output.size();) {
     const auto block = output.subspan(
-        position, std::min(output.size() - position, block_bytes - (offset + position) % block_bytes));
+        position,
+        std::min(output.size() - position, disk_block_bytes - (offset + position) % disk_block_bytes));
     if (!try_read_block(file, offset + position, block)) {
       std::ranges::fill(block, 0xff);
       ++unreadable_count;

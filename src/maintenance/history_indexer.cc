@@ -8,7 +8,7 @@ namespace {
 constexpr size_t max_queued_bytes = size_t{256} << 20;
 // About 170 MB of segments that cannot be written.
 constexpr uint64_t max_closed_entry_count = uint64_t{1} << 20;
-constexpr Duration retry_interval = std::chrono::milliseconds(500);
+constexpr Duration seal_retry_interval = std::chrono::milliseconds(500);
 // The replicas reach a new archive within their sealing delay, so a shorter wait for them is no error.
 constexpr Duration claim_timeout = std::chrono::seconds(5);
 constexpr Duration max_archive_backoff = std::chrono::seconds(8);
@@ -86,7 +86,7 @@ void HistoryIndexer::handle_tick() {
   if (!is_sealing_) schedule_sealing();
   // The backoff after failed steps must not delay the search for their cause.
   if (history_.get_store().has_suspect_segment())
-    next_archive_time_ = std::min(next_archive_time_, now + retry_interval);
+    next_archive_time_ = std::min(next_archive_time_, now + seal_retry_interval);
   if (!is_archiving_ && now >= next_archive_time_) run_archiver();
 }
 
@@ -113,7 +113,7 @@ void HistoryIndexer::seal_segment() {
       if (!error.empty() && seal_error_.empty()) spdlog::error("cannot seal a segment: {}", error);
       seal_error_ = error;
       runtime_.environment.increment_counter(error.empty() ? "segment_sealed" : "segment_seal_failed");
-      if (!error.empty()) next_seal_time_ = runtime_.get_time() + retry_interval;
+      if (!error.empty()) next_seal_time_ = runtime_.get_time() + seal_retry_interval;
     };
   });
 }
@@ -163,8 +163,8 @@ void HistoryIndexer::finish_archiver_step(ArchiverStep step, bool is_scrub) {
     return;
   }
   const bool has_failed = !step.has_progressed && !step.error.empty() && !step.is_awaiting_claims;
-  archive_backoff_ =
-      has_failed ? std::clamp(2 * archive_backoff_, retry_interval, max_archive_backoff) : retry_interval;
+  archive_backoff_ = has_failed ? std::clamp(2 * archive_backoff_, seal_retry_interval, max_archive_backoff)
+                                : seal_retry_interval;
   next_archive_time_ = step.has_progressed ? now : now + archive_backoff_;
 }
 

@@ -9,7 +9,7 @@ namespace {
 constexpr int first_notice_duration = 3;
 constexpr unsigned max_duration_doubling_count = 3;
 constexpr unsigned max_pause_doubling_count = 8;
-constexpr size_t page_target_bytes = size_t{64} << 10;
+constexpr size_t notice_target_bytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -50,7 +50,7 @@ void RemovalNotifier::handle_tick() {
   for (const auto& [id, replica] : receivers_) {
     if (replica->next_number > replica->last_number + 1) replica->next_number = replica->first_number + 1;
     ConfigurationReply reply{replica->next_number, configurations_.get_configurations()->get_page(
-                                                       replica->next_number, page_target_bytes)};
+                                                       replica->next_number, notice_target_bytes)};
     replica->next_number += reply.page.links.size();
     messenger_.send_message(id, std::move(reply));
   }

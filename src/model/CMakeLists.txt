@@ -12,8 +12,11 @@ endfunction()
 
 set(include_directory ${PROJECT_BINARY_DIR}/generated)
 lemark_generate_model(traces ${include_directory}/model state.h rules.cc)
+add_custom_target(generated_model DEPENDS ${include_directory}/model/state.h)
+add_dependencies(generated_headers generated_model)
 
 lemark_add_library(model lemark_trace)
+add_dependencies(lemark_model generated_model)
 target_sources(lemark_model PRIVATE ${include_directory}/model/state.h ${include_directory}/model/rules.cc)
 target_include_directories(lemark_model PUBLIC $<BUILD_INTERFACE:${include_directory}>)
 set_source_files_properties(${include_directory}/model/rules.cc PROPERTIES COMPILE_OPTIONS

@@ -11,7 +11,7 @@
 #include "protocol/leadership.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"
-#include "replication/send_window.h"
+#include "replication/frame_window.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
 
@@ -38,7 +38,7 @@ class FrameSender : public Component, public FrameObserver {
   struct Subscription {
     uint64_t id = 0;
     LogIndex next_index = 0;
-    SendWindow window;
+    FrameWindow window;
     Duration last_message_time{};
     std::map<ReplicaId, Duration> inline_deadlines;  // Until then, each origin's blocks stay in the frames.
     uint64_t requestable_bytes = 0;  // The blocks that were omitted, less those that were requested.

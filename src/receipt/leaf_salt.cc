@@ -14,7 +14,7 @@ ExecutionResult replace_salt(Operation operation, ExecutionResult result, uint64
   return result;
 }
 
-uint64_t compute_salt(const SaltKey& salt_key, LogIndex index) {
+uint64_t compute_leaf_salt(const SaltKey& salt_key, LogIndex index) {
   FixedBuffer<sizeof index> message;
   BasicByteWriter(message).write_fields(index);
   return compute_short_hash(salt_key, message.get_view());
@@ -27,8 +27,9 @@ TransferBody make_transfer_body(const SignedBatch& batch, const BatchItem& item,
                                 LogIndex index) {
   // The commitment of a single transfer is secret already.
   const bool has_salt = salt_key && batch.items.size() > 1;
-  return {item.fields, batch.signature_commitment,
-          has_salt ? replace_salt(item.fields.operation, result, compute_salt(*salt_key, index)) : result};
+  return {
+      item.fields, batch.signature_commitment,
+      has_salt ? replace_salt(item.fields.operation, result, compute_leaf_salt(*salt_key, index)) : result};
 }
 
 ExecutionResult remove_salt(const TransferBody& body) {

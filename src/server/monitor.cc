@@ -17,7 +17,7 @@ Page build_check_page(const std::string& failure_reason) {
   return {.body = failure_reason + "\n", .status_code = 503};
 }
 
-double to_seconds(timeval time) {
+double convert_to_seconds(timeval time) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_usec) / 1e6;
 }
 
@@ -175,7 +175,7 @@ void Monitor::update_process_metrics() {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   metrics.set_counter("cpu_seconds_total", "User and system CPU time.",
-                      to_seconds(usage.ru_utime) + to_seconds(usage.ru_stime));
+                      convert_to_seconds(usage.ru_utime) + convert_to_seconds(usage.ru_stime));
   metrics.set_gauge("peak_resident_bytes", "The largest resident set size so far.",
                     static_cast<double>(usage.ru_maxrss) * 1024);
 }

@@ -8,7 +8,7 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_read_request_bytes = max_read_query_count * 512;
-constexpr size_t max_unsent_bytes = size_t{256} << 10;
+constexpr size_t max_unsent_answer_bytes = size_t{256} << 10;
 
 }  // namespace
 
@@ -134,7 +134,8 @@ void ReadSession::send_answers() {
 
 void ReadSession::advance_stream() {
   if (has_input_ended_ && open_query_count_ == 0) return finish_output();
-  if (is_throttled_ || open_query_count_ >= max_open_query_count || get_unsent_bytes() > max_unsent_bytes)
+  if (is_throttled_ || open_query_count_ >= max_open_query_count ||
+      get_unsent_bytes() > max_unsent_answer_bytes)
     return pause_input();
   resume_input();
 }

@@ -6,7 +6,7 @@ namespace lemark {
 namespace {
 
 // In election timeouts. The first equals the time that Intake gives a busy leader.
-constexpr int complaint_timeout = 64;
+constexpr int time_complaint_timeout = 64;
 constexpr int max_refusal_interval = 16;
 
 bool refuses_transfer_through(const Frame& frame, std::span<const SharedBatch> batches,
@@ -66,7 +66,7 @@ void LedgerTimeMonitor::handle_tick() {
   if (runtime_.get_time() - period_->last_refusal_time > election_timeout * max_refusal_interval) {
     period_->first_refusal_time.reset();
   } else if (period_->last_refusal_time - *period_->first_refusal_time >
-             election_timeout * complaint_timeout) {
+             election_timeout * time_complaint_timeout) {
     leader_monitor_.send_complaint();
   }
 }

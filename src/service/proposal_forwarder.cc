@@ -10,7 +10,7 @@ namespace {
 // In election timeouts.
 constexpr int send_interval = 3;
 constexpr int min_receive_interval = send_interval - 1;
-constexpr int complaint_timeout = 16;
+constexpr int proposal_complaint_timeout = 16;
 constexpr int proposal_lifetime = 64;  // After the last submission.
 constexpr int max_check_duration = 3;
 // A message can be lost, or arrive during a handover.
@@ -128,7 +128,7 @@ void ProposalForwarder::handle_tick() {
   const bool is_sent = proposal_ && proposal_->leader == leader_monitor_.get_leader();
   timer_.advance_timer(is_sent && !consensus_.is_recovering());
   if (is_sent && proposal_->send_count >= min_send_count &&
-      timer_.get_duration() > runtime_.options.election_timeout * complaint_timeout)
+      timer_.get_duration() > runtime_.options.election_timeout * proposal_complaint_timeout)
     leader_monitor_.send_complaint();
 }
 

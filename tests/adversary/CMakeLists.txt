@@ -7,8 +7,9 @@ if(LEMARK_SANITIZERS STREQUAL "thread")
   return()
 endif()
 
-lemark_add_mutants(lemark_check_mutants attacks.toml lemark_replica)
-lemark_add_test(adversary lemark_check_mutants lemark_adversary_hooks lemark_simulation tomlplusplus::tomlplusplus)
+lemark_add_mutants(lemark_check_mutants "attacks.toml;bad_replica/hooks.toml" lemark_bad_replica)
+target_compile_options(lemark_check_mutants PRIVATE $<TARGET_PROPERTY:lemark_adversary_hooks,COMPILE_OPTIONS>)
+lemark_add_test(adversary lemark_check_mutants lemark_simulation tomlplusplus::tomlplusplus)
 target_compile_definitions(adversary_test PRIVATE LEMARK_ATTACK_TABLE="${CMAKE_CURRENT_SOURCE_DIR}/attacks.toml")
 if(LEMARK_SANITIZERS)
   # The whole program takes minutes under a sanitizer, so this runs the attacks with the most varied input.

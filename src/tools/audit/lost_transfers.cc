@@ -6,9 +6,9 @@
 namespace lemark {
 namespace {
 
-using Identity = std::pair<std::string, std::string>;
+using MemberReference = std::pair<std::string, std::string>;
 
-Identity get_identity(const Leaf& leaf) {
+MemberReference get_member_reference(const Leaf& leaf) {
   const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
   return {std::string(fields.member), std::string(fields.reference)};
 }
@@ -35,7 +35,7 @@ void visit_transfers(const AuditedLedger& ledger, const std::vector<std::filesys
 Json list_lost_transfers(const ConfigurationHistory& history, const std::vector<AuditedLedger>& ledgers,
                          const std::vector<std::filesystem::path>& archives) {
   std::map<EntryId, Json> transfers;
-  std::map<Identity, std::vector<EntryId>> ids_by_identity;
+  std::map<MemberReference, std::vector<EntryId>> ids_by_identity;
   const AuditedLedger* recovered = nullptr;
   LogIndex first_discarded_index = UINT64_MAX;
   for (const AuditedLedger& ledger : ledgers) {
@@ -53,14 +53,14 @@ Json list_lost_transfers(const ConfigurationHistory& history, const std::vector<
         transfer = describe_leaf(ledger.history->get_latest(), leaf);
         transfer["certified"] = false;
         transfer["resubmitted_as"] = nullptr;
-        ids_by_identity[get_identity(leaf)].push_back(leaf.id);
+        ids_by_identity[get_member_reference(leaf)].push_back(leaf.id);
       }
       if (leaf.id.index <= ledger.commit_index) transfer["certified"] = true;
     };
     visit_transfers(ledger, archives, tail->first_index, ledger.last_index, add_transfer);
   }
   const auto add_resubmission = [&](const Leaf& leaf) {
-    const auto node = ids_by_identity.extract(get_identity(leaf));
+    const auto node = ids_by_identity.extract(get_member_reference(leaf));
     if (node.empty()) return;
     for (const EntryId id : node.mapped()) transfers[id]["resubmitted_as"] = format_transaction_id(leaf.id);
   };

@@ -30,7 +30,7 @@ class FailureCounter {
 };
 
 // One second of a run, or several of a run that is longer than Measurements::max_period_count seconds.
-struct Period {
+struct MeasuredPeriod {
   Histogram latencies;                      // Of the transfers that were due in it.
   std::atomic<uint64_t> receipt_count = 0;  // Of the receipts that arrived in it.
 };
@@ -54,7 +54,7 @@ struct Measurements {
   size_t open_connection_count = 0;
   uint64_t resubmission_count = 0;
   std::chrono::seconds period_length{1};
-  std::vector<Period> periods;
+  std::vector<MeasuredPeriod> periods;
   std::vector<Histogram> member_latencies;
   Histogram bulk_latencies;
   // Transfer latencies, by the part of the schedule in which they were due.
@@ -70,10 +70,10 @@ struct Measurements {
   void allocate_histograms(size_t member_count, Duration timeout) {
     const Duration covered = duration + std::min<Duration>(timeout, std::chrono::minutes(1));
     period_length = std::chrono::ceil<std::chrono::seconds>(covered / max_period_count + Duration(1));
-    periods = std::vector<Period>(covered / period_length + 1);
+    periods = std::vector<MeasuredPeriod>(covered / period_length + 1);
     member_latencies = std::vector<Histogram>(member_count);
   }
-  Period& get_period(Duration offset) {
+  MeasuredPeriod& get_period(Duration offset) {
     return periods[std::min<size_t>(offset / period_length, periods.size() - 1)];
   }
   Histogram& get_interval(Duration offset) {

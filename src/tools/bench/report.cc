@@ -75,7 +75,7 @@ Json describe_members(const BenchOptions& options, const MemberPool& members,
 Json describe_periods(const BenchOptions& options, const Measurements& measurements, double seconds) {
   Json descriptions = Json::array();
   std::chrono::seconds start{0};
-  for (const Period& period : measurements.periods) {
+  for (const MeasuredPeriod& period : measurements.periods) {
     if (to_seconds(start) > seconds) break;
     descriptions.push_back({{"second", start.count()}, {"receipt_count", period.receipt_count.load()}});
     descriptions.back().update(describe_latencies(options, period.latencies));

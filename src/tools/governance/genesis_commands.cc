@@ -36,7 +36,7 @@ void run_assemble_command(const AssembleOptions& options) {
              options.output_path.string(), to_hex(compute_configuration_digest(genesis)));
 }
 
-void run_show_command(const ShowOptions& options) {
+void run_genesis_show_command(const ShowOptions& options) {
   const Configuration genesis = load_genesis(options.genesis_path);
   // An existing ledger's digest is needed even if it has a weak key.
   print_configuration(genesis, options.use_json);
@@ -83,7 +83,7 @@ void add_genesis_show_command(CLI::App& parent) {
       *parent.add_subcommand("show", "Validate genesis.toml, and print its digest and records");
   command.add_option("file", options->genesis_path, "The genesis file")->required();
   add_json_option(command, options->use_json);
-  command.callback([options] { run_show_command(*options); });
+  command.callback([options] { run_genesis_show_command(*options); });
 }
 
 }  // namespace lemark

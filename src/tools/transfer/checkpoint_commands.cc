@@ -92,7 +92,7 @@ void run_prove_command(const CheckpointOptions& options) {
   print_consistency(pair, options.use_json);
 }
 
-void run_verify_command(const CheckpointOptions& options) {
+void run_checkpoint_verify_command(const CheckpointOptions& options) {
   try {
     const CheckpointPair pair = load_checkpoints(load_offline_configurations(options.offline), options);
     verify_proof(pair, parse_proof(normalize_text_file(read_text_file(options.proof_path, max_proof_bytes))));
@@ -131,7 +131,7 @@ void add_checkpoint_commands(CLI::App& parent) {
   add_file_arguments(verify, *options);
   verify.add_option("--proof", options->proof_path, "The output of `lemark checkpoint prove`")->required();
   add_offline_options(verify, options->offline);
-  verify.callback([options] { run_verify_command(*options); });
+  verify.callback([options] { run_checkpoint_verify_command(*options); });
 
   for (CLI::App* command : {&get, &prove, &verify}) add_json_option(*command, options->use_json);
 }

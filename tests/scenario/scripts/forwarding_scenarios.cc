@@ -5,7 +5,7 @@
 namespace lemark::simulation {
 namespace {
 
-constexpr ReplicaSet followers = make_set({1, 2, 3, 4});
+constexpr ReplicaSet forwarders = make_set({1, 2, 3, 4});
 
 std::shared_ptr<const SubmitRecord> forward_batch(Script& script, ReplicaId follower,
                                                   const SharedBatch& batch) {
@@ -50,7 +50,7 @@ LEMARK_SCENARIO(leader_that_ignores_forwarded_batch_is_replaced_during_upgrade, 
   const auto record = forward_batch(script, 1, script.make_batch());
   script.run_for(7s);
   LEMARK_REQUIRE(record->has_receipts() && script.get_status(0).role != "leader");
-  script.commit_transfer(followers);
+  script.commit_transfer(forwarders);
 }
 
 LEMARK_SCENARIO(full_queue_of_one_member_refuses_no_other_member, 2) {
@@ -89,7 +89,7 @@ LEMARK_SCENARIO(member_cannot_depose_correct_leader, 2) {
       script.submit_batch(0, retry);
       script.submit_batch(0, script.make_batch());
     }
-    for (const ReplicaId follower : list_replica_ids(followers))
+    for (const ReplicaId follower : list_replica_ids(forwarders))
       forward_batch(script, follower, batches.at(round % batches.size()));
     script.run_for(100ms);
   }
@@ -107,7 +107,7 @@ LEMARK_SCENARIO(overload_causes_no_complaint, 2) {
   script.start_cluster(5);
   std::vector<std::shared_ptr<const SubmitRecord>> records;
   for (int count = 0; count < 800; ++count) records.push_back(script.submit_batch(0, script.make_batch()));
-  for (const ReplicaId follower : list_replica_ids(followers)) {
+  for (const ReplicaId follower : list_replica_ids(forwarders)) {
     for (int count = 0; count < 50; ++count) forward_batch(script, follower, script.make_batch());
   }
   script.run_for(60s);
@@ -125,7 +125,7 @@ LEMARK_SCENARIO(full_disks_cause_no_election, 2) {
   for (const ReplicaId replica : {2, 3, 4}) script.get_host(replica).limit_available_bytes(min_bytes - 1);
   script.run_for(2s);
   for (int round = 0; round < 30; ++round) {
-    for (const ReplicaId follower : list_replica_ids(followers))
+    for (const ReplicaId follower : list_replica_ids(forwarders))
       forward_batch(script, follower, script.make_batch());
     script.run_for(1s);
   }
@@ -159,7 +159,7 @@ LEMARK_SCENARIO(leader_that_orders_one_batch_per_timeout_is_replaced, 2) {
   std::shared_ptr<const SubmitRecord> last_record;
   for (SharedBatch& batch : batches) {
     batch = script.make_batch();
-    for (const ReplicaId follower : list_replica_ids(followers))
+    for (const ReplicaId follower : list_replica_ids(forwarders))
       last_record = forward_batch(script, follower, batch);
   }
   for (const SharedBatch& batch : std::span(batches).first(10)) {

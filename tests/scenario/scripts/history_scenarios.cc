@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint64_t disk_reserve_bytes = 256 << 10;
 
-void start_cluster(Script& script, bool has_archives) {
+void start_history_cluster(Script& script, bool has_archives) {
   script.get_options().has_archives = has_archives;
   ReplicaOptions& options = script.get_options().replica;
   options.snapshots = {.interval_entry_count = 400, .catch_up_entry_count = 100};
@@ -35,7 +35,7 @@ void set_archives_down(Script& script, bool is_down) {
 LEMARK_SCENARIO(full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
   script.get_options().replica.frame_cache_bytes = 1;
   script.get_options().replica.genesis.duplicate_window_seconds = 2;  // Retained references also take space.
-  start_cluster(script, true);
+  start_history_cluster(script, true);
   set_archives_down(script, true);
   const EntryId id = script.commit_transfer();
   for (const ReplicaId replica : {0, 1, 2}) {
@@ -70,7 +70,7 @@ LEMARK_SCENARIO(full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
 // All replicas crash at the same call, so the final audit cannot rely on an untouched copy.
 LEMARK_SCENARIO(crash_at_any_step_of_seal_and_eviction, 60) {
   script.get_options().replica.history.local_retention_bytes = 0;
-  start_cluster(script, true);
+  start_history_cluster(script, true);
   const uint64_t seed = script.get_options().seed;
   for (const ReplicaId replica : {0, 1, 2}) {
     script.get_host(replica).get_queues().set_stalled(JobQueue::maintenance, true);
@@ -92,7 +92,7 @@ LEMARK_SCENARIO(lagging_replica_adopts_only_a_certified_catalog, 8) {
   options.local_retention_bytes = 0;
   options.catalog_page_entry_count = 4;
   options.scrub_interval = 200ms;
-  start_cluster(script, true);
+  start_history_cluster(script, true);
   const EntryId id = script.commit_transfer();
   script.crash_replicas(make_set({2}));
   commit_batches(script, 120);
@@ -138,7 +138,7 @@ LEMARK_SCENARIO(lagging_replica_adopts_only_a_certified_catalog, 8) {
 
 // r0 answers with frames that differ from the committed ones only in their ledger time.
 LEMARK_SCENARIO(backfill_rejects_edited_frames, 2) {
-  start_cluster(script, false);
+  start_history_cluster(script, false);
   const EntryId id = script.commit_transfer();
   script.crash_replicas(make_set({2}));
   commit_batches(script, 20);

@@ -6,17 +6,17 @@ namespace lemark::simulation {
 namespace {
 
 constexpr uint64_t min_tail_length = 50'000;
-constexpr size_t batch_transfer_count = 1'000;
+constexpr size_t tail_batch_transfer_count = 1'000;
 // Spare batches make up for those that still wait in the leader's queue.
 constexpr size_t batch_count = 52;
-constexpr ReplicaSet followers = make_set({1, 2, 3, 4, 5, 6});
+constexpr ReplicaSet tail_followers = make_set({1, 2, 3, 4, 5, 6});
 
 struct Tail {
   std::vector<SharedBatch> batches;
   std::vector<PendingRun> pending_runs;
 };
 
-void start_cluster(Script& script, Duration checkpoint_interval) {
+void start_long_tail_cluster(Script& script, Duration checkpoint_interval) {
   script.get_options().replica.log.segment_bytes = 1 << 20;
   script.get_options().replica.checkpoint_interval = checkpoint_interval;
   script.get_options().replica.max_uncommitted_entry_count = 2 * min_tail_length;
@@ -29,7 +29,7 @@ Tail append_tail(Script& script, ReplicaSet holders, bool is_signed) {
   std::vector<std::shared_ptr<const SubmitRecord>> records;
   while (tail.batches.size() < batch_count) {
     records.push_back(
-        script.submit_batch(0, tail.batches.emplace_back(script.make_batch(batch_transfer_count))));
+        script.submit_batch(0, tail.batches.emplace_back(script.make_batch(tail_batch_transfer_count))));
   }
   script.run_for(200ms);
   for (const ReplicaId replica : list_replica_ids(holders)) {
@@ -41,7 +41,7 @@ Tail append_tail(Script& script, ReplicaSet holders, bool is_signed) {
     LEMARK_REQUIRE(!record->has_receipts());
     std::ranges::copy(record->pending, std::back_inserter(tail.pending_runs));
   }
-  LEMARK_REQUIRE(tail.pending_runs.size() * batch_transfer_count >= min_tail_length);
+  LEMARK_REQUIRE(tail.pending_runs.size() * tail_batch_transfer_count >= min_tail_length);
   script.crash_replicas(make_set({0}));
   return tail;
 }
@@ -71,7 +71,7 @@ void retry_tail(Script& script, const Tail& tail, TransferStatus expected_status
   script.wait_until([&] { return std::ranges::all_of(records, &SubmitRecord::has_receipts); });
   script.wait_until_converged();
   for (const ReplicaId replica : list_replica_ids(script.get_cluster().get_replicas())) {
-    LEMARK_REQUIRE(script.read_settled_count(replica) == 1 + batch_count * batch_transfer_count);
+    LEMARK_REQUIRE(script.read_settled_count(replica) == 1 + batch_count * tail_batch_transfer_count);
     require_status_of_old_ids(script, tail, replica, expected_status);
   }
 }
@@ -79,18 +79,18 @@ void retry_tail(Script& script, const Tail& tail, TransferStatus expected_status
 }  // namespace
 
 LEMARK_SCENARIO(long_unsigned_tail_is_rolled_back, 1) {
-  start_cluster(script, 1s);
-  retry_tail(script, append_tail(script, make_set({0}) | followers, false), TransferStatus::invalid);
+  start_long_tail_cluster(script, 1s);
+  retry_tail(script, append_tail(script, make_set({0}) | tail_followers, false), TransferStatus::invalid);
 }
 
 LEMARK_SCENARIO(long_tail_signed_on_minority_is_rolled_back, 1) {
-  start_cluster(script, 4ms);
+  start_long_tail_cluster(script, 4ms);
   script.get_network().isolate_group(make_set({0, 1, 2}));
   retry_tail(script, append_tail(script, make_set({0, 1, 2}), true), TransferStatus::invalid);
 }
 
 LEMARK_SCENARIO(long_tail_signed_on_majority_commits, 1) {
-  start_cluster(script, 4ms);
+  start_long_tail_cluster(script, 4ms);
   script.get_network().isolate_group(make_set({4, 5, 6}));
   script.drop_messages<CoSignature>(all_replicas);
   const Tail tail = append_tail(script, make_set({0, 1, 2, 3}), true);
@@ -100,8 +100,8 @@ LEMARK_SCENARIO(long_tail_signed_on_majority_commits, 1) {
 
 // The new leader loses power inside the truncation of its log, before any follower has its first frame.
 LEMARK_SCENARIO(new_leader_dies_while_rolling_back_long_tail, 1) {
-  start_cluster(script, 1s);
-  const Tail tail = append_tail(script, make_set({0}) | followers, false);
+  start_long_tail_cluster(script, 1s);
+  const Tail tail = append_tail(script, make_set({0}) | tail_followers, false);
   script.drop_messages<FrameDelivery>(make_set({1}));
   script.elect_leader(1);
   script.get_host(1).crash_at_disk_call(1, CrashKind::power_loss);

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration duplicate_window = 10s;
 
-void start_cluster(Script& script) {
+void start_reference_cluster(Script& script) {
   script.get_options().replica.genesis.duplicate_window_seconds = duplicate_window / 1s;
   script.get_options().replica.frame_cache_bytes = 1;
   script.get_options().replica.log.segment_bytes = 4 << 10;
@@ -55,7 +55,7 @@ SubmitUpdate submit_after_lookup(Script& script, ReplicaId replica, const Shared
 
 // Two attempts find the reference unused. The second arrives after the first has left the window.
 void check_late_attempt(Script& script, const std::function<void()>& advance_ledger) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const SharedBatch first = make_batch(script, "invoice");
   script.run_for(duplicate_window * 3 / 4);
   const LogIndex lookup_index = script.get_status(0).commit_index;
@@ -90,7 +90,7 @@ ReferenceAnswer check_reference(Script& script, ReplicaId replica, const std::st
 }  // namespace
 
 LEMARK_SCENARIO(paused_replica_does_not_confirm_used_reference, 3) {
-  start_cluster(script);
+  start_reference_cluster(script);
   script.commit_batch(script.make_batch());
   script.run_for(1s);
   const ReferenceAnswer answer = check_reference(script, 2, "invoice");
@@ -112,7 +112,7 @@ LEMARK_SCENARIO(paused_replica_does_not_confirm_used_reference, 3) {
 // The second round shows that finished checks no longer count.
 LEMARK_SCENARIO(checks_that_wait_for_a_barrier_are_limited_per_member, 1) {
   constexpr size_t max_call_count = 256;
-  start_cluster(script);
+  start_reference_cluster(script);
   script.commit_batch(script.make_batch());
   ReferenceQuery query;
   for (int index = 0; index < 1024; ++index) query.items.push_back({std::to_string(index)});
@@ -142,7 +142,7 @@ LEMARK_SCENARIO(checks_that_wait_for_a_barrier_are_limited_per_member, 1) {
 // without reference_checks and lookup_index. Snapshots and a restart lie between the two.
 LEMARK_SCENARIO(checked_attempts_pay_once_whenever_they_arrive, 10) {
   script.get_options().replica.snapshots = {.interval_entry_count = 50};
-  start_cluster(script);
+  start_reference_cluster(script);
   script.commit_batch(script.make_batch());
   SimulationContext& context = script.get_cluster().get_context();
   const ReferenceAnswer answer = check_reference(script, 1, "invoice");
@@ -172,7 +172,7 @@ LEMARK_SCENARIO(checked_attempts_pay_once_whenever_they_arrive, 10) {
 // leader's memory.
 LEMARK_SCENARIO(retry_from_lagging_origin_is_refused_after_variant_left_memory, 2) {
   script.get_options().replica.snapshots.interval_entry_count = 200;
-  start_cluster(script);
+  start_reference_cluster(script);
   const LogIndex lookup_index = script.get_status(0).commit_index | variants_only_flag;
   const SharedBatch retry = make_batch(script, "invoice");
   script.commit_batch(make_batch(script, "invoice "));
@@ -189,7 +189,7 @@ LEMARK_SCENARIO(retry_from_lagging_origin_is_refused_after_variant_left_memory, 
 // A debt for these batches would hold the member's next ones until another snapshot makes them stale too.
 LEMARK_SCENARIO(backlog_from_before_snapshot_delays_no_later_batch, 2) {
   script.get_options().replica.snapshots.interval_entry_count = 200;
-  start_cluster(script);
+  start_reference_cluster(script);
   const LogIndex lookup_index = script.get_status(0).commit_index;
   for (int count = 0; count < 10; ++count) {
     script.commit_batch(script.make_batch(100));
@@ -228,7 +228,7 @@ LEMARK_SCENARIO(late_attempt_is_refused_after_snapshot_dropped_the_reference, 3)
 }
 
 LEMARK_SCENARIO(stale_absence_needs_no_barrier_and_pays_once, 3) {
-  start_cluster(script);
+  start_reference_cluster(script);
   script.commit_batch(make_batch(script, "old"));
   pass_duplicate_window(script);
   script.commit_batch(make_batch(script, "retained"));
@@ -253,7 +253,7 @@ LEMARK_SCENARIO(stale_absence_needs_no_barrier_and_pays_once, 3) {
 }
 
 LEMARK_SCENARIO(only_repeated_transfers_are_flagged_as_replays, 2) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const TestTransfer transfer{.created_at = script.get_cluster().get_context().get_wall_time(),
                               .amount_minor = 1};
   TestTransfer other = transfer;
@@ -267,7 +267,7 @@ LEMARK_SCENARIO(only_repeated_transfers_are_flagged_as_replays, 2) {
 }
 
 LEMARK_SCENARIO(status_with_another_time_is_final, 2) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const SharedBatch batch = make_batch(script, "invoice");
   const ReferenceKey key = get_reference_key(batch);
   script.run_for(4s);
@@ -287,7 +287,7 @@ LEMARK_SCENARIO(status_with_another_time_is_final, 2) {
 }
 
 LEMARK_SCENARIO(reused_reference_is_never_stale_or_pending_again, 3) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const ReferenceKey key{"bank01", "rent"};
   const SharedBatch first = make_batch(script, "rent");
   const EntryId first_id = get_first_leaf(script.commit_batch(first)).id;
@@ -312,7 +312,7 @@ LEMARK_SCENARIO(reused_reference_is_never_stale_or_pending_again, 3) {
 
 // The original is pending on a leader that dies, and the retry is part of another batch.
 LEMARK_SCENARIO(rebatched_retry_gets_original_receipt, 5) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const TestTransfer transfer{.created_at = script.get_cluster().get_context().get_wall_time(),
                               .amount_minor = 1};
   TestTransfer other = transfer;
@@ -331,7 +331,7 @@ LEMARK_SCENARIO(rebatched_retry_gets_original_receipt, 5) {
 
 // If the reference were forgotten with the original, a retry of the rejected transfer would settle.
 LEMARK_SCENARIO(conflicting_transfer_extends_retention, 2) {
-  start_cluster(script);
+  start_reference_cluster(script);
   script.commit_batch(make_batch(script, "invoice"));
   script.run_for(duplicate_window * 3 / 4);
   const SharedBatch conflict = make_batch(script, "invoice", 500);
@@ -344,7 +344,7 @@ LEMARK_SCENARIO(conflicting_transfer_extends_retention, 2) {
 
 // A tool that has only the reference finds the original, and with it the created_at to reuse.
 LEMARK_SCENARIO(old_transfer_gets_receipt_from_history_or_expires, 2) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const SharedBatch settled = make_batch(script, "settled");
   const SharedBatch unsent = make_batch(script, "unsent");
   const EntryId id = get_first_leaf(script.commit_batch(settled)).id;
@@ -357,7 +357,7 @@ LEMARK_SCENARIO(old_transfer_gets_receipt_from_history_or_expires, 2) {
 
 // Together they have more transfers than the queue of the history holds.
 LEMARK_SCENARIO(many_old_batches_are_answered_without_overload, 1) {
-  start_cluster(script);
+  start_reference_cluster(script);
   std::vector<SharedBatch> batches(20);
   for (SharedBatch& batch : batches) batch = script.make_batch(1000);
   pass_duplicate_window(script);
@@ -376,7 +376,7 @@ LEMARK_SCENARIO(many_old_batches_are_answered_without_overload, 1) {
 // The leader's ledger time passes the window in an entry that never commits. A successor with slower
 // clocks then settles the transfer.
 LEMARK_SCENARIO(expired_needs_committed_time, 3) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const SharedBatch batch = make_batch(script, "late");
   script.run_for(duplicate_window + 1s);
   script.get_network().isolate_group(make_set({0}));
@@ -388,7 +388,7 @@ LEMARK_SCENARIO(expired_needs_committed_time, 3) {
 
 // The host edits one file after another under the running leader, among them every index.
 LEMARK_SCENARIO(edited_history_never_yields_expired, 30) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const SharedBatch batch = make_batch(script, "settled");
   script.commit_batch(batch);
   pass_duplicate_window(script);
@@ -409,7 +409,7 @@ LEMARK_SCENARIO(edited_history_never_yields_expired, 30) {
 }
 
 LEMARK_SCENARIO(unreadable_history_is_unavailable, 2) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const SharedBatch batch = make_batch(script, "settled");
   script.commit_batch(batch);
   pass_duplicate_window(script);
@@ -422,7 +422,7 @@ LEMARK_SCENARIO(unreadable_history_is_unavailable, 2) {
 }
 
 LEMARK_SCENARIO(leader_clock_does_not_advance_ledger_time, 3) {
-  start_cluster(script);
+  start_reference_cluster(script);
   script.get_host(0).set_wall_clock_offset(240h);
   script.run_for(200ms);
   const SubmitUpdate update = script.commit_batch(script.make_batch());
@@ -431,7 +431,7 @@ LEMARK_SCENARIO(leader_clock_does_not_advance_ledger_time, 3) {
 
 // The jump falls between the followers' clock reports and the next frame.
 LEMARK_SCENARIO(leader_monotonic_clock_does_not_advance_ledger_time, 5) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const SharedBatch batch = script.make_batch();
   script.get_host(0).advance_monotonic_clock(240h);
   script.get_host(0).post_call([&](Replica& leader) {
@@ -443,7 +443,7 @@ LEMARK_SCENARIO(leader_monotonic_clock_does_not_advance_ledger_time, 5) {
 }
 
 LEMARK_SCENARIO(status_expires_only_in_committed_time, 1) {
-  start_cluster(script);
+  start_reference_cluster(script);
   const ReferenceKey key = get_reference_key(make_batch(script, "late"));
   script.run_for(duplicate_window + 1s);
   script.drop_messages<FrameDelivery>(all_replicas);

@@ -7,7 +7,7 @@ namespace {
 
 using SharedRecord = std::shared_ptr<const SubmitRecord>;
 
-SharedRecord submit_to_origin(Script& script, ReplicaId origin, const SharedBatch& batch) {
+SharedRecord submit_with_forwarding(Script& script, ReplicaId origin, const SharedBatch& batch) {
   return script.submit_batch(origin, batch, /*may_forward=*/true);
 }
 
@@ -23,7 +23,8 @@ LEMARK_SCENARIO(one_of_concurrent_submissions_is_no_replay, 4) {
   script.start_cluster(5);
   const SharedBatch batch = script.make_batch(script.get_options().seed);
   std::vector<SharedRecord> records;
-  for (const ReplicaId origin : {1, 2, 2, 3}) records.push_back(submit_to_origin(script, origin, batch));
+  for (const ReplicaId origin : {1, 2, 2, 3})
+    records.push_back(submit_with_forwarding(script, origin, batch));
   const auto is_replay = [&](const SharedRecord& record) { return wait_for_replay_flag(script, record); };
   LEMARK_REQUIRE(std::ranges::count_if(records, is_replay) == 3);
 }
@@ -33,9 +34,9 @@ LEMARK_SCENARIO(passed_on_batch_is_no_replay_for_one_origin, 4) {
   script.start_cluster(5);
   script.drop_messages<BatchGroup, ForwardedBatch, AddressedBatch>(make_set({1, 2}), make_set({0}));
   const SharedBatch batch = script.make_batch();
-  const SharedRecord first = submit_to_origin(script, 1, batch);
+  const SharedRecord first = submit_with_forwarding(script, 1, batch);
   if (script.get_options().seed % 2 == 0) {
-    const SharedRecord second = submit_to_origin(script, 2, batch);
+    const SharedRecord second = submit_with_forwarding(script, 2, batch);
     LEMARK_REQUIRE(wait_for_replay_flag(script, first) != wait_for_replay_flag(script, second));
   } else {
     LEMARK_REQUIRE(!wait_for_replay_flag(script, first));
@@ -50,7 +51,7 @@ LEMARK_SCENARIO(only_submission_is_no_replay_after_snapshot_install, 3) {
   options.frame_cache_bytes = 1;
   script.start_cluster(3);
   script.drop_messages<FrameDelivery, CompactFrame>(all_replicas, make_set({2}));
-  const SharedRecord record = submit_to_origin(script, 2, script.make_batch());
+  const SharedRecord record = submit_with_forwarding(script, 2, script.make_batch());
   script.run_for(20ms);
   const auto drop_resends = [&] { script.drop_messages<BatchGroup, AddressedBatch>(make_set({2})); };
   drop_resends();

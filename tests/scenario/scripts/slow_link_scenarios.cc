@@ -58,7 +58,7 @@ void require_receipts_despite_false_notices(Script& script, const SharedBatch& b
   }
 }
 
-void start_sharing_cluster(Script& script) {
+void start_cluster_with_blocks(Script& script) {
   script.get_options().replica.min_sharing_bytes_per_second = 0;
   start_direct_cluster(script, 7);
 }
@@ -132,7 +132,7 @@ LEMARK_SCENARIO(long_queues_on_the_uplinks_of_all_origins_depose_no_leader, 2) {
 }
 
 LEMARK_SCENARIO(shared_block_commits_over_slow_links, 2) {
-  start_sharing_cluster(script);
+  start_cluster_with_blocks(script);
   for (const ReplicaId replica : {0, 1})
     script.get_network().add_bottleneck(make_set({replica}), all_replicas, 600'000);
   commit_large_batch(script, 1);
@@ -232,20 +232,20 @@ LEMARK_SCENARIO(follower_waits_behind_the_frames_of_its_earlier_subscription, 2)
 }
 
 LEMARK_SCENARIO(follower_with_little_spare_bandwidth_catches_up_under_load, 2) {
-  start_sharing_cluster(script);
+  start_cluster_with_blocks(script);
   script.get_network().add_bottleneck(all_replicas, make_set({6}), load_bytes_per_second * 8 / 5);
   require_catch_up_under_load(script, make_set({6}));
 }
 
 LEMARK_SCENARIO(site_catches_up_under_load_although_the_leader_has_a_slow_uplink, 2) {
-  start_sharing_cluster(script);
+  start_cluster_with_blocks(script);
   script.get_network().add_bottleneck(make_set({0}), all_replicas, load_bytes_per_second * 5 / 2);
   require_catch_up_under_load(script, make_set({4, 5, 6}));
 }
 
 // r1 is the first source of r6. It then sends its frames slowly, and claims to lag.
 LEMARK_SCENARIO(follower_leaves_a_source_that_claims_to_lag, 2) {
-  start_sharing_cluster(script);
+  start_cluster_with_blocks(script);
   script.crash_replicas(make_set({5, 6}), CrashKind::kill);
   run_load(script, 2s);
   script.get_network().add_bottleneck(make_set({0}), make_set({5, 6}), load_bytes_per_second * 2);
@@ -263,7 +263,7 @@ LEMARK_SCENARIO(follower_leaves_a_source_that_claims_to_lag, 2) {
 
 // The first source of r5 is the leader, and that of r6 is r1.
 LEMARK_SCENARIO(lagging_followers_leave_sources_that_send_too_slowly, 2) {
-  start_sharing_cluster(script);
+  start_cluster_with_blocks(script);
   script.crash_replicas(make_set({5, 6}), CrashKind::kill);
   run_load(script, 2s);
   script.get_network().add_bottleneck(make_set({0, 1}), make_set({6}), load_bytes_per_second / 2);

@@ -9,7 +9,7 @@
 namespace lemark::simulation {
 namespace {
 
-void start_cluster(Script& script, size_t replica_count = 3) {
+void start_cluster_with_snapshots(Script& script, size_t replica_count = 3) {
   ReplicaOptions& options = script.get_options().replica;
   options.snapshots = {.interval_entry_count = 400, .catch_up_entry_count = 100, .chunk_bytes = 1024};
   options.history.segment_entry_count = 128;
@@ -52,7 +52,7 @@ void corrupt_runs(Script& script, ReplicaId replica, PieceId RunDescriptor::*pie
 // hashicorp/raft issue 697 and NuRaft issue 407. The former leader has a co-signed tail that is longer than
 // the snapshot.
 LEMARK_SCENARIO(snapshot_replaces_divergent_tail_once, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   script.get_network().isolate_group(make_set({0}));
   const EntryId id = script.append_batch(0, script.make_batch(1000));
   grow_ledger(script, make_set({1, 2}));
@@ -67,7 +67,7 @@ LEMARK_SCENARIO(snapshot_replaces_divergent_tail_once, 3) {
 
 // NuRaft issue 407. Frames beyond the snapshot become available while it loads.
 LEMARK_SCENARIO(frames_do_not_race_with_snapshot_install, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   start_lagging_replica(script);
   script.wait_until([&] { return script.get_counter("snapshot_piece_fetched") > 0; });
   script.get_host(2).get_queues().set_stalled(JobQueue::snapshot, true);
@@ -82,7 +82,7 @@ LEMARK_SCENARIO(frames_do_not_race_with_snapshot_install, 3) {
 }
 
 LEMARK_SCENARIO(snapshot_is_not_fetched_into_the_reserve, 4) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   start_lagging_replica(script);
   if (script.get_options().seed % 2 == 0) {
     // The reserve is reached during the transfer.
@@ -102,7 +102,7 @@ LEMARK_SCENARIO(snapshot_is_not_fetched_into_the_reserve, 4) {
 }
 
 LEMARK_SCENARIO(abandoned_pieces_do_not_block_the_next_download, 2) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   script.crash_replicas(make_set({2}));
   grow_ledger(script);
   SimulatedHost& host = script.get_host(2);
@@ -117,7 +117,7 @@ LEMARK_SCENARIO(abandoned_pieces_do_not_block_the_next_download, 2) {
 
 // The snapshot drops the segment that could not be sealed, so no later attempt clears the error.
 LEMARK_SCENARIO(snapshot_clears_a_sealing_error, 5) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   SimulatedHost& host = script.get_host(2);
   host.get_queues().set_stalled(JobQueue::history, true);
   script.commit_batch(script.make_batch(200));
@@ -139,7 +139,7 @@ LEMARK_SCENARIO(snapshot_clears_a_sealing_error, 5) {
 }
 
 LEMARK_SCENARIO(power_loss_at_any_step_of_snapshot_transfer, 30) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   start_lagging_replica(script);
   script.wait_until([&] { return script.get_counter("snapshot_piece_fetched") > 0; });
   script.get_host(2).crash_at_disk_call(script.get_options().seed - 1, CrashKind::power_loss);
@@ -154,7 +154,7 @@ LEMARK_SCENARIO(power_loss_at_any_step_of_snapshot_transfer, 30) {
 
 // Pieces that arrived before a crash do not travel again.
 LEMARK_SCENARIO(snapshot_transfer_resumes_with_missing_pieces, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   start_lagging_replica(script);
   script.wait_until([&] { return script.get_counter("snapshot_piece_fetched") >= 2; });
   script.hold_messages<ChunkRequest>(all_replicas);
@@ -175,7 +175,7 @@ LEMARK_SCENARIO(snapshot_transfer_resumes_with_missing_pieces, 3) {
 
 // CCF issue 4557. No peer supplies history, so the old receipt can only come from the replica's own files.
 LEMARK_SCENARIO(snapshot_install_keeps_committed_history, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const EntryId id = script.commit_transfer();
   grow_ledger(script);
   script.drop_messages<HistoryReply>(all_replicas);
@@ -189,7 +189,7 @@ LEMARK_SCENARIO(snapshot_install_keeps_committed_history, 3) {
 }
 
 LEMARK_SCENARIO(replica_votes_after_snapshot_and_is_healthy_after_backfill, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const EntryId id = script.commit_transfer();
   script.crash_replicas(make_set({2}));
   script.get_host(2).restore_data_directory({});
@@ -211,7 +211,7 @@ LEMARK_SCENARIO(replica_votes_after_snapshot_and_is_healthy_after_backfill, 3) {
 }
 
 LEMARK_SCENARIO(edited_snapshot_is_not_installed, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   script.hold_messages<SnapshotChunk>(all_replicas);
   start_lagging_replica(script);
   while (script.get_counter("snapshot_transfer_failed") == 0) {
@@ -229,7 +229,7 @@ LEMARK_SCENARIO(edited_snapshot_is_not_installed, 3) {
 }
 
 LEMARK_SCENARIO(snapshot_without_certificate_is_not_installed, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   script.hold_messages<SnapshotOffer>(all_replicas);
   start_lagging_replica(script);
   const Packet packet = script.wait_for_held_packets().front();
@@ -244,7 +244,7 @@ LEMARK_SCENARIO(snapshot_without_certificate_is_not_installed, 3) {
 
 // Each replica computes the digest itself, so the leader alone certifies no snapshot.
 LEMARK_SCENARIO(snapshot_needs_digests_of_majority, 2) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   for (const ReplicaId replica : {1, 2})
     script.get_host(replica).get_queues().set_stalled(JobQueue::snapshot, true);
   script.commit_batch(script.make_batch(400));
@@ -256,7 +256,7 @@ LEMARK_SCENARIO(snapshot_needs_digests_of_majority, 2) {
 
 // etcd issue 6753.
 LEMARK_SCENARIO(slow_snapshot_causes_no_election, 2) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const Term term = script.get_status(0).term;
   for (const ReplicaId replica : {0, 1, 2})
     script.get_host(replica).get_queues().set_stalled(JobQueue::snapshot, true);
@@ -266,7 +266,7 @@ LEMARK_SCENARIO(slow_snapshot_causes_no_election, 2) {
 
 LEMARK_SCENARIO(local_segment_is_deleted_only_after_two_archives_verify_it, 2) {
   script.get_options().has_archives = true;
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const EntryId id = script.commit_transfer();
   SimulatedFileSystem& second_archive = script.get_cluster().get_archive_disk(1);
   // Writes succeed, but nothing can be read back.
@@ -286,7 +286,7 @@ LEMARK_SCENARIO(local_segment_is_deleted_only_after_two_archives_verify_it, 2) {
 
 // The references are in the snapshot's sorted runs. Odd seeds edit the leader's, and even ones a follower's.
 LEMARK_SCENARIO(edited_reference_run_settles_nothing_twice, 10) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const SharedBatch batch = script.make_batch(400);
   const EntryId id = get_first_leaf(script.commit_batch(batch)).id;
   grow_ledger(script);
@@ -302,7 +302,7 @@ LEMARK_SCENARIO(edited_reference_run_settles_nothing_twice, 10) {
 }
 
 LEMARK_SCENARIO(read_of_edited_reference_run_is_refused_until_repair, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const SharedBatch batch = script.make_batch();
   script.commit_batch(batch);
   grow_ledger(script);
@@ -315,7 +315,7 @@ LEMARK_SCENARIO(read_of_edited_reference_run_is_refused_until_repair, 3) {
 }
 
 LEMARK_SCENARIO(edited_filter_is_repaired_after_restart, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const SharedBatch batch = script.make_batch();
   script.commit_batch(batch);
   grow_ledger(script);
@@ -341,7 +341,7 @@ std::vector<LogIndex> remove_snapshot_and_first_log_file(SimulatedHost& host) {
 
 // With seed 1 a peer sends its snapshot. With seed 2 none does, but the leader can replace the log.
 LEMARK_SCENARIO(replay_waits_for_a_snapshot_only_while_the_log_is_needed, 2) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   grow_ledger(script);
   script.wait_until_converged();
   script.crash_replicas(all_replicas);
@@ -363,7 +363,7 @@ LEMARK_SCENARIO(replay_waits_for_a_snapshot_only_while_the_log_is_needed, 2) {
 
 // r0 cannot win an election, and its pre-vote requests claim all that r2 has co-signed.
 LEMARK_SCENARIO(crashed_peer_does_not_end_the_wait_for_a_snapshot, 1) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   grow_ledger(script);
   script.wait_until_converged();
   script.crash_replicas(all_replicas);
@@ -381,7 +381,7 @@ LEMARK_SCENARIO(crashed_peer_does_not_end_the_wait_for_a_snapshot, 1) {
 
 // Until the first snapshot is certified, no peer announces one.
 LEMARK_SCENARIO(run_is_repaired_without_an_announcement, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   script.drop_messages<SnapshotAnnouncement, SnapshotOffer>(all_replicas);
   const SharedBatch batch = script.make_batch();
   script.commit_batch(batch);
@@ -394,7 +394,7 @@ LEMARK_SCENARIO(run_is_repaired_without_an_announcement, 3) {
 
 // The log after the snapshot holds a retry, whose replay reads the run.
 LEMARK_SCENARIO(edited_run_that_the_replay_needs_is_repaired, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const TestTransfer original{.created_at = script.make_batch()->items[0].fields.created_at};
   const EntryId id = get_first_leaf(script.commit_batch(make_test_batch("bank01", {original}))).id;
   grow_ledger(script);
@@ -421,7 +421,7 @@ LEMARK_SCENARIO(edited_run_that_the_replay_needs_is_repaired, 3) {
 // r2 is killed with a full build queue, so the last commit of its replay builds a snapshot. Only the
 // compaction in that build reads the runs.
 LEMARK_SCENARIO(edited_run_that_a_build_in_the_replay_needs_is_repaired, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const SharedBatch batch = script.make_batch();
   const EntryId id = get_first_leaf(script.commit_batch(batch)).id;
   const auto commit_snapshot_points = [&](int point_count) {
@@ -449,7 +449,7 @@ LEMARK_SCENARIO(edited_run_that_a_build_in_the_replay_needs_is_repaired, 3) {
 }
 
 LEMARK_SCENARIO(leader_that_cannot_repair_its_runs_resigns, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const SharedBatch batch = script.make_batch();
   const EntryId id = get_first_leaf(script.commit_batch(batch)).id;
   grow_ledger(script);
@@ -461,7 +461,7 @@ LEMARK_SCENARIO(leader_that_cannot_repair_its_runs_resigns, 3) {
 
 // r2 finds the damage in its compaction, after the peers have compacted and deleted their copies.
 LEMARK_SCENARIO(later_snapshot_replaces_run_that_no_peer_has, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   // The eleventh snapshot is the first to delete a run.
   for (int count = 0; count < 5; ++count) grow_ledger(script);
   corrupt_runs(script, 2, &RunDescriptor::records);
@@ -489,7 +489,7 @@ LEMARK_SCENARIO(later_snapshot_replaces_run_that_no_peer_has, 3) {
 // follows a frame that needs a damaged run. With even seeds r2 has restarted, and must still check its
 // replayed frames.
 LEMARK_SCENARIO(repair_uses_snapshot_that_is_uncommitted_in_own_log, 6) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const Timestamp created_at = script.make_batch()->items[0].fields.created_at;
   // So many that the tenth snapshot still has some of them in that run.
   std::vector<TestTransfer> transfers(64, {.created_at = created_at});
@@ -534,7 +534,7 @@ LEMARK_SCENARIO(repair_uses_snapshot_that_is_uncommitted_in_own_log, 6) {
 
 // The replay has assumed that the references of the uncommitted frame are new.
 LEMARK_SCENARIO(replayed_tail_is_not_cosigned_before_its_references_are_checked, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   grow_ledger(script);
   script.crash_replicas(make_set({1}));
   script.drop_messages<CoSignature>(all_replicas);
@@ -555,7 +555,7 @@ LEMARK_SCENARIO(replayed_tail_is_not_cosigned_before_its_references_are_checked,
 
 // The host appends a frame that executes a transfer again, whose reference is only in a run.
 LEMARK_SCENARIO(forged_tail_that_repeats_a_stored_reference_stops_replica, 3) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const Timestamp created_at = script.make_batch()->items[0].fields.created_at;
   const std::vector batches{
       make_test_batch("bank01", {{.created_at = created_at, .creditor_account = "none"}})};
@@ -591,7 +591,7 @@ LEMARK_SCENARIO(forged_tail_that_repeats_a_stored_reference_stops_replica, 3) {
 
 // All senders but the source are silent, so the source sends their pieces too.
 LEMARK_SCENARIO(snapshot_pieces_come_from_several_followers, 5) {
-  start_cluster(script, 5);
+  start_cluster_with_snapshots(script, 5);
   script.crash_replicas(make_set({4}));
   grow_ledger(script);
   script.drop_messages<FrameDelivery>(all_replicas, make_set({4}));
@@ -614,7 +614,7 @@ LEMARK_SCENARIO(snapshot_pieces_come_from_several_followers, 5) {
 // The sources archive their logs past the snapshot during its transfer, and offer no later one.
 LEMARK_SCENARIO(frames_after_snapshot_come_from_archived_history, 2) {
   script.get_options().has_archives = true;
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   start_lagging_replica(script);
   script.wait_until([&] { return script.get_counter("snapshot_installed") == 1; });
   script.drop_messages<SnapshotAnnouncement, SnapshotOffer>(all_replicas, make_set({2}));
@@ -627,7 +627,7 @@ LEMARK_SCENARIO(frames_after_snapshot_come_from_archived_history, 2) {
 
 // Without its stored snapshot, a replica builds snapshots while it replays.
 LEMARK_SCENARIO(full_disk_during_replay_stops_replica, 2) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   for (int count = 0; count < 4; ++count) grow_ledger(script);
   script.crash_replicas(make_set({2}));
   SimulatedHost& host = script.get_host(2);
@@ -640,7 +640,7 @@ LEMARK_SCENARIO(full_disk_during_replay_stops_replica, 2) {
 
 // r4 holds only a snapshot: no certificate, and no tree below it. It stands, and r3 is further behind.
 LEMARK_SCENARIO(candidate_with_only_a_snapshot_sends_valid_evidence, 3) {
-  start_cluster(script, 5);
+  start_cluster_with_snapshots(script, 5);
   script.crash_replicas(make_set({3, 4}));
   grow_ledger(script);
   script.drop_messages<FrameDelivery>(all_replicas, make_set({3, 4}));
@@ -661,7 +661,7 @@ LEMARK_SCENARIO(candidate_with_only_a_snapshot_sends_valid_evidence, 3) {
 
 // The origin never sees the frames with its batches, and the ledger stays busy.
 LEMARK_SCENARIO(origin_answers_batches_that_snapshot_covers, 2) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
   std::vector<std::shared_ptr<const SubmitRecord>> records(20);
   for (auto& record : records) record = script.submit_batch(2, script.make_batch(), /*may_forward=*/true);
@@ -679,7 +679,7 @@ LEMARK_SCENARIO(origin_answers_batches_that_snapshot_covers, 2) {
 }
 
 LEMARK_SCENARIO(id_of_earlier_term_stays_committed_after_snapshot, 1) {
-  start_cluster(script);
+  start_cluster_with_snapshots(script);
   const EntryId id = script.commit_transfer();
   script.crash_replicas(all_replicas);
   script.start_processes(all_replicas);

@@ -11,7 +11,7 @@ SharedRecord submit_to_follower(Script& script, const SharedBatch& batch) {
   return script.submit_batch(1, batch, /*may_forward=*/true);
 }
 
-const SubmitUpdate& wait_for_answer(Script& script, const SharedRecord& record) {
+const SubmitUpdate& wait_for_stream_answer(Script& script, const SharedRecord& record) {
   script.wait_until([&] { return record->final_update.has_value(); });
   return *record->final_update;
 }
@@ -96,8 +96,9 @@ LEMARK_SCENARIO(origin_with_fast_clock_reports_first_execution, 3) {
       script, make_test_batch("bank01", {{.reference = "current", .created_at = now},
                                          {.reference = "future", .created_at = now + Duration(8s).count()}}));
   script.run_for(10ms);
-  LEMARK_REQUIRE(!wait_for_answer(script, submit_to_follower(script, script.make_batch())).receipts.empty());
-  const SubmitUpdate& update = wait_for_answer(script, first);
+  LEMARK_REQUIRE(
+      !wait_for_stream_answer(script, submit_to_follower(script, script.make_batch())).receipts.empty());
+  const SubmitUpdate& update = wait_for_stream_answer(script, first);
   LEMARK_REQUIRE(is_unavailable(update) && update.receipts.size() == 1 && !update.receipts.front().is_replay);
 }
 
@@ -125,8 +126,8 @@ LEMARK_SCENARIO(delayed_group_does_not_overtake_under_reelected_leader, 3) {
   inject_packets(script, delayed_groups);
   script.run_for(50ms);
   script.clear_message_rules();
-  LEMARK_REQUIRE(get_first_leaf(wait_for_answer(script, first)).id <
-                 get_first_leaf(wait_for_answer(script, second)).id);
+  LEMARK_REQUIRE(get_first_leaf(wait_for_stream_answer(script, first)).id <
+                 get_first_leaf(wait_for_stream_answer(script, second)).id);
 }
 
 // As after a lookup that only the leader's snapshot makes stale, the log has just the second batch.
@@ -147,7 +148,7 @@ LEMARK_SCENARIO(overtaken_batch_is_refused_under_new_leader, 3) {
   script.commit_batch(second, make_set({0}));
   move_leadership(script, 0, 2);
   script.clear_message_rules();
-  LEMARK_REQUIRE(is_unavailable(wait_for_answer(script, first)));
+  LEMARK_REQUIRE(is_unavailable(wait_for_stream_answer(script, first)));
   script.run_for(2s);
   LEMARK_REQUIRE(script.read_settled_count(2) == 2);
 }

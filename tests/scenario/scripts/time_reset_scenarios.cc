@@ -5,7 +5,7 @@
 namespace lemark::simulation {
 namespace {
 
-constexpr Duration year = std::chrono::days(365);
+constexpr Duration one_year = std::chrono::days(365);
 
 Timestamp get_time_after(Script& script, Duration offset) {
   return script.get_cluster().get_context().get_wall_time() + offset.count();
@@ -57,7 +57,7 @@ LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
   script.start_cluster(3);
   const SharedBatch earlier = script.make_batch();
   script.commit_batch(earlier);
-  const SharedBatch future = step_all_clocks(script, year);
+  const SharedBatch future = step_all_clocks(script, one_year);
   const SharedBatch expired = script.make_batch();
   for (int count = 0; count < 10; ++count) {
     LEMARK_REQUIRE(script.commit_batch(expired).expired_offsets.size() == 1);
@@ -83,7 +83,7 @@ LEMARK_SCENARIO(start_before_reset_time_admits_no_future_transfer, 6) {
   script.start_cluster(3);
   const bool is_absent = script.get_options().seed % 2 == 0;
   if (is_absent) script.crash_replicas(make_set({1}));
-  step_all_clocks(script, year);
+  step_all_clocks(script, one_year);
   LEMARK_REQUIRE(std::holds_alternative<std::string>(reset_time(script, 50s)));
   if (!is_absent) script.crash_replicas(make_set({1}));
   script.start_processes(make_set({1}));
@@ -101,7 +101,7 @@ LEMARK_SCENARIO(start_before_reset_time_admits_no_future_transfer, 6) {
 // The transfer is dated after the time that governors then reset ledger time to.
 LEMARK_SCENARIO(transfer_that_a_reset_can_revive_is_not_expired, 2) {
   script.start_cluster(3);
-  step_all_clocks(script, year);
+  step_all_clocks(script, one_year);
   const SharedBatch batch = make_test_batch("bank01", {{.created_at = get_time_after(script, 20s)}});
   const auto record = script.submit_batch(0, batch);
   script.wait_until([&] { return record->final_update.has_value(); });
@@ -115,7 +115,7 @@ LEMARK_SCENARIO(transfer_that_a_reset_can_revive_is_not_expired, 2) {
 LEMARK_SCENARIO(time_reset_is_refused_below_forgotten_transfer, 2) {
   script.start_cluster(3);
   step_all_clocks(script, 40s);
-  step_all_clocks(script, year);
+  step_all_clocks(script, one_year);
   const Result<std::string> refusal = reset_time(script, 8s);
   LEMARK_REQUIRE(std::string_view(std::get<Error>(refusal).what()).find("would pay again") !=
                  std::string_view::npos);
@@ -130,7 +130,7 @@ LEMARK_SCENARIO(followers_pass_on_only_a_safe_time_reset, 2) {
   const bool is_omitted = script.get_options().seed == 2;
   if (is_omitted) script.drop_messages<ForwardedProposal>(all_replicas, make_set({0}));
   step_all_clocks(script, 60s);
-  step_all_clocks(script, year);
+  step_all_clocks(script, one_year);
   LEMARK_REQUIRE(!submit_reset_to_followers(script, 30s) && script.get_counter("proposal_forwarded") == 0);
   LEMARK_REQUIRE(submit_reset_to_followers(script, 60s));
   LEMARK_REQUIRE((script.get_counter("complaint_sent") > 0) == is_omitted);

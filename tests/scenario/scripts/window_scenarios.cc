@@ -7,11 +7,11 @@ namespace {
 
 constexpr Duration clock_offset = std::chrono::days(10);
 
-Timestamp get_time_after(Script& script, Duration offset) {
+Timestamp get_future_time(Script& script, Duration offset) {
   return script.get_cluster().get_context().get_wall_time() + offset.count();
 }
 
-SharedBatch make_batch(std::string reference, Timestamp created_at) {
+SharedBatch make_dated_batch(std::string reference, Timestamp created_at) {
   return make_test_batch("bank01",
                          {{.reference = std::move(reference), .created_at = created_at, .amount_minor = 1}});
 }
@@ -35,7 +35,7 @@ SharedBatch advance_ledger_time(Script& script) {
   script.run_for(11s);
   for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_wall_clock_offset(clock_offset);
   script.run_for(1s);
-  SharedBatch batch = make_batch("future", get_time_after(script, clock_offset));
+  SharedBatch batch = make_dated_batch("future", get_future_time(script, clock_offset));
   LEMARK_REQUIRE(!script.commit_batch(batch).receipts.empty());
   for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_wall_clock_offset({});
   script.run_for(1s);
@@ -46,7 +46,7 @@ SharedBatch advance_ledger_time(Script& script) {
 
 void reset_ledger_time(Script& script) {
   apply_proposal(script,
-                 [&](Proposal& proposal) { proposal.recovery = TimeReset{get_time_after(script, 8s)}; });
+                 [&](Proposal& proposal) { proposal.recovery = TimeReset{get_future_time(script, 8s)}; });
   script.run_for(9s);
 }
 
@@ -56,12 +56,12 @@ LEMARK_SCENARIO(status_finds_conflict_within_lengthened_window, 2) {
   script.get_options().replica.genesis.duplicate_window_seconds = 3;
   script.start_cluster(3);
   script.run_for(10s);
-  const ReferenceKey expired_key{"bank01", "invoice", get_time_after(script, -5s)};
+  const ReferenceKey expired_key{"bank01", "invoice", get_future_time(script, -5s)};
   script.commit_transfer();
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
   apply_proposal(script, [](Proposal& proposal) { proposal.configuration.duplicate_window_seconds = 20; });
-  script.commit_batch(make_batch("invoice", get_time_after(script, 0s)));
-  const ReferenceKey later_key{"bank01", "invoice", get_time_after(script, 10s)};
+  script.commit_batch(make_dated_batch("invoice", get_future_time(script, 0s)));
+  const ReferenceKey later_key{"bank01", "invoice", get_future_time(script, 10s)};
   LEMARK_REQUIRE(script.read_status(1, later_key) == TransferStatus::committed);
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
 }
@@ -77,15 +77,15 @@ LEMARK_SCENARIO(status_uses_horizon_of_late_window_change, 2) {
   script.run_for(50ms);
   script.crash_replicas(make_set({1, 2}), CrashKind::kill);
   script.run_for(80s);
-  const ReferenceKey expired_key{"bank01", "invoice", get_time_after(script, -5s)};
+  const ReferenceKey expired_key{"bank01", "invoice", get_future_time(script, -5s)};
   script.clear_message_rules();
   script.start_processes(make_set({1}));
   script.wait_until([&] { return script.get_status(1).configuration_number == 1; });
   script.run_for(1s);
-  const ReferenceKey open_key{"bank01", "invoice", get_time_after(script, -2s)};
+  const ReferenceKey open_key{"bank01", "invoice", get_future_time(script, -2s)};
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
   script.run_for(10s);
-  script.commit_batch(make_batch("invoice", get_time_after(script, 0s)));
+  script.commit_batch(make_dated_batch("invoice", get_future_time(script, 0s)));
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
   LEMARK_REQUIRE(script.read_status(1, open_key) == TransferStatus::committed);
 }
@@ -94,10 +94,11 @@ LEMARK_SCENARIO(answers_stay_the_same_across_time_reset, 2) {
   script.get_options().replica.snapshots.interval_entry_count = 60;
   script.start_cluster(3);
   const SharedBatch future = advance_ledger_time(script);
-  const ReferenceKey expired_key{"bank01", "invoice", get_time_after(script, 0s)};
+  const ReferenceKey expired_key{"bank01", "invoice", get_future_time(script, 0s)};
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
   reset_ledger_time(script);
-  LEMARK_REQUIRE(!script.commit_batch(make_batch("invoice", get_time_after(script, 0s))).receipts.empty());
+  LEMARK_REQUIRE(
+      !script.commit_batch(make_dated_batch("invoice", get_future_time(script, 0s))).receipts.empty());
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
 
   for (int count = 0; count < 10; ++count) script.commit_batch(script.make_batch(20));
@@ -113,14 +114,14 @@ LEMARK_SCENARIO(reset_that_commits_late_revives_no_expired_transfer, 2) {
   script.start_cluster(3);
   advance_ledger_time(script);
   const ReplicaId leader = script.get_cluster().find_leader();
-  const ReferenceKey old_key{"bank01", "old", get_time_after(script, 0s)};
+  const ReferenceKey old_key{"bank01", "old", get_future_time(script, 0s)};
   script.drop_messages<FrameDelivery>(all_replicas);
   script.drop_messages<PreVoteRequest>(all_replicas & ~to_replica_set(leader));
   Proposal proposal = start_proposal(script.get_cluster().get_configurations().get_latest());
-  proposal.recovery = TimeReset{get_time_after(script, 5100ms)};
+  proposal.recovery = TimeReset{get_future_time(script, 5100ms)};
   script.get_cluster().submit_proposal(leader, proposal, [](const Result<std::string>&) {});
   script.run_for(5200ms);
-  const SharedBatch batch = make_batch("invoice", get_time_after(script, 0s));
+  const SharedBatch batch = make_dated_batch("invoice", get_future_time(script, 0s));
   for (const ReplicaId replica : {0, 1, 2})
     LEMARK_REQUIRE(script.read_status(replica, get_reference_key(batch)) != TransferStatus::expired);
   script.clear_message_rules();
@@ -134,7 +135,7 @@ LEMARK_SCENARIO(reset_that_commits_late_revives_no_expired_transfer, 2) {
 LEMARK_SCENARIO(status_query_spans_time_reset, 5) {
   script.start_cluster(3);
   advance_ledger_time(script);
-  const StatusQuery query{ReferenceKey{"bank01", "unused", get_time_after(script, std::chrono::days(1))}};
+  const StatusQuery query{ReferenceKey{"bank01", "unused", get_future_time(script, std::chrono::days(1))}};
   const auto is_polling = std::make_shared<bool>(true);
   const auto poll_status = [&script, query, is_polling](const auto& self, ReplicaId replica) -> void {
     if (!*is_polling) return;
@@ -146,7 +147,7 @@ LEMARK_SCENARIO(status_query_spans_time_reset, 5) {
     script.run_for(100us);
   }
   apply_proposal(script,
-                 [&](Proposal& proposal) { proposal.recovery = TimeReset{get_time_after(script, 8s)}; });
+                 [&](Proposal& proposal) { proposal.recovery = TimeReset{get_future_time(script, 8s)}; });
   script.run_for(100ms);
   *is_polling = false;
   script.run_for(9s);

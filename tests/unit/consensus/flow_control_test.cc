@@ -1,14 +1,14 @@
 #include <gtest/gtest.h>
 
 #include "pipeline/fair_queue.h"
+#include "replication/frame_window.h"
 #include "replication/relay_plan.h"
-#include "replication/send_window.h"
 
 namespace lemark {
 namespace {
 
-TEST(SendWindow, ClosesAtTheByteLimitAndOpensOnAcknowledgement) {
-  SendWindow window;
+TEST(FrameWindow, ClosesAtTheByteLimitAndOpensOnAcknowledgement) {
+  FrameWindow window;
   window.add_frame(10, max_window_bytes - 1);
   EXPECT_TRUE(window.has_capacity());
   window.add_frame(20, 1);

@@ -6,7 +6,7 @@
 namespace lemark {
 namespace {
 
-const TestChain& get_chain() {
+const TestChain& get_archiver_chain() {
   static const TestChain chain(15, 16);
   return chain;
 }
@@ -37,7 +37,7 @@ class ArchiverTest : public testing::Test {
   bool has_first_log_segment() const { return file_system_.has_path(first_log_path_); }
 
   SimulatedFileSystem file_system_{1};
-  TestReplica replica_{file_system_, get_chain(), 32, 2};
+  TestReplica replica_{file_system_, get_archiver_chain(), 32, 2};
   const std::string first_log_path_ = "/data/log/" + format_log_file_name(1);
 };
 
@@ -123,7 +123,7 @@ TEST_F(ArchiverTest, UnreachableArchivesMakeHistoryUnavailableButNotDamaged) {
 TEST_F(ArchiverTest, ReplicasShareArchivedFramesAndIndexes) {
   replica_.archive_segments(0);
   const size_t object_count = replica_.list_files("/archive0", "").size();
-  TestReplica other(file_system_, get_chain(), 32, 2, "/other");
+  TestReplica other(file_system_, get_archiver_chain(), 32, 2, "/other");
   other.commit_from(1);
   other.seal_segments();
   other.archive_segments(0);
@@ -131,7 +131,7 @@ TEST_F(ArchiverTest, ReplicasShareArchivedFramesAndIndexes) {
 }
 
 TEST_F(ArchiverTest, HealthyArchiveGetsEverySegmentWhileEvictionFails) {
-  TestReplica replica(file_system_, get_chain(), 32, 2, "/other");
+  TestReplica replica(file_system_, get_archiver_chain(), 32, 2, "/other");
   replica.commit_from(1);
   replica.history->seal_segment();
   replica.archive_segments(UINT64_MAX);
@@ -314,7 +314,7 @@ class ArchiveChangeTest : public testing::Test {
   }
 
   SimulatedFileSystem file_system_{1};
-  TestReplica replica_{file_system_, get_chain(), 32, 4};
+  TestReplica replica_{file_system_, get_archiver_chain(), 32, 4};
   std::vector<std::shared_ptr<Archive>> archives_;
 };
 
@@ -501,7 +501,7 @@ TEST(SharedArchiveTest, LastReplicaRepairsMissingIndexesAndTruncatedFramesBefore
 
 // Seal, upload, read back, delete and repair, with a fault at any call.
 struct LifecycleScenario {
-  explicit LifecycleScenario(SimulatedFileSystem& disk) : replica(disk, get_chain(), 64, 2) {
+  explicit LifecycleScenario(SimulatedFileSystem& disk) : replica(disk, get_archiver_chain(), 64, 2) {
     replica.commit_from(1);
   }
   void run() {

@@ -7,7 +7,7 @@
 namespace lemark {
 namespace {
 
-const TestChain& get_chain() {
+const TestChain& get_feed_chain() {
   static const TestChain chain(75, 1000);
   return chain;
 }
@@ -43,7 +43,7 @@ class FeedScanTest : public testing::TestWithParam<bool> {
   }
   static std::vector<LogIndex> list_expected_indexes(std::string_view member, IndexRange range) {
     std::vector<LogIndex> indexes;
-    for (size_t number = 0; const LogIndex index : get_chain().transfer_indexes) {
+    for (size_t number = 0; const LogIndex index : get_feed_chain().transfer_indexes) {
       if ((number++ % 10 == 0 ? "bank03" : "bank02") == member && range.contains_index(index))
         indexes.push_back(index);
     }
@@ -56,9 +56,9 @@ class FeedScanTest : public testing::TestWithParam<bool> {
   }
 
   SimulatedFileSystem file_system_{1};
-  TestReplica replica_{file_system_, get_chain(), 32'768, 2};
+  TestReplica replica_{file_system_, get_feed_chain(), 32'768, 2};
   std::shared_ptr<ReadCounts> counts_ = count_archive_reads(replica_);
-  const IndexRange all_entries_{1, get_chain().get_last_index()};
+  const IndexRange all_entries_{1, get_feed_chain().get_last_index()};
   size_t decoded_count_ = 0;
   size_t page_count_ = 0;
 };
@@ -77,7 +77,7 @@ TEST_P(FeedScanTest, PagesHoldEveryEntryOnceInAnyRange) {
 TEST_P(FeedScanTest, PageTakesAtMostTwoArchiveReadsOnAverage) {
   evict_segments();
   EXPECT_EQ(read_feed("bank03", all_entries_), list_expected_indexes("bank03", all_entries_));
-  EXPECT_LE(page_count_, get_chain().transfer_indexes.size() / 10 / 512 + 2);
+  EXPECT_LE(page_count_, get_feed_chain().transfer_indexes.size() / 10 / 512 + 2);
   EXPECT_LE(counts_->read_count, 2 * page_count_);
 }
 

@@ -6,13 +6,13 @@
 namespace lemark {
 namespace {
 
-const TestChain& get_chain() {
+const TestChain& get_rebuild_chain() {
   static const TestChain chain(30, 16);
   return chain;
 }
 
 // A snapshot index in the middle of a segment.
-LogIndex get_snapshot_index() { return std::next(get_chain().certificates.begin(), 6)->first; }
+LogIndex get_snapshot_index() { return std::next(get_rebuild_chain().certificates.begin(), 6)->first; }
 
 // Changes the ledger time of the frame at `edited_index`, or else the frontiers.
 class LyingSource final : public HistorySource {
@@ -50,12 +50,12 @@ class RebuildTest : public testing::Test {
 
   const IndexRange gap_{1, get_snapshot_index()};
   SimulatedFileSystem file_system_{1};
-  TestReplica peer_{file_system_, get_chain(), 32, 2, "/peer"};
-  TestReplica replica_{file_system_, get_chain(), 32, 2};
+  TestReplica peer_{file_system_, get_rebuild_chain(), 32, 2, "/peer"};
+  TestReplica replica_{file_system_, get_rebuild_chain(), 32, 2};
 };
 
 TEST_F(RebuildTest, MatchBeyondMissingHistoryIsNoAnswer) {
-  const Leaf leaf = parse_leaf(get_chain().leaves[get_chain().transfer_indexes.back()]);
+  const Leaf leaf = parse_leaf(get_rebuild_chain().leaves[get_rebuild_chain().transfer_indexes.back()]);
   const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
   const std::string reference(fields.reference);
   const Timestamp created_at = fields.created_at;
@@ -87,7 +87,7 @@ TEST_F(RebuildTest, RebuildsADeletedHistoryDirectoryFromTheLog) {
   const uint64_t segment_count = peer_.get_totals().segment_count;
   file_system_.remove_directory("/peer/history");
   peer_.restart();
-  peer_.commit_from(get_chain().get_last_index() + 1);
+  peer_.commit_from(get_rebuild_chain().get_last_index() + 1);
   peer_.rebuild_range(*make_log_source(*peer_.history, *peer_.log, peer_.options),
                       peer_.history->get_missing_ranges().at(0), true);
   EXPECT_EQ(peer_.get_totals().segment_count, segment_count + 1);
@@ -96,15 +96,15 @@ TEST_F(RebuildTest, RebuildsADeletedHistoryDirectoryFromTheLog) {
 }
 
 TEST_F(RebuildTest, LogAfterTheLastArchivedSegmentBecomesSegmentsOfTheUsualSize) {
-  TestReplica uploader(file_system_, get_chain(), 32, 2, "/uploader");
+  TestReplica uploader(file_system_, get_rebuild_chain(), 32, 2, "/uploader");
   uploader.commit_from(1);
   uploader.history->seal_segment();
   uploader.archive_segments(0);
   file_system_.remove_directory("/uploader/history");
   uploader.restart();
-  uploader.commit_from(get_chain().get_last_index() + 1);
+  uploader.commit_from(get_rebuild_chain().get_last_index() + 1);
   uploader.rebuild_range(*make_archive_source(*uploader.history, *uploader.options.archives[0], 0),
-                         {1, get_chain().get_last_index()});
+                         {1, get_rebuild_chain().get_last_index()});
   EXPECT_EQ(uploader.get_totals().segment_count, peer_.get_totals().segment_count + 1);
   uploader.expect_complete_history();
 }
@@ -131,7 +131,7 @@ TEST_F(RebuildTest, ReplacesASegmentThatHasNoGoodCopy) {
 
 struct BackfillScenario {
   explicit BackfillScenario(SimulatedFileSystem& disk)
-      : peer(peer_file_system, get_chain(), 128), replica(disk, get_chain(), 128) {
+      : peer(peer_file_system, get_rebuild_chain(), 128), replica(disk, get_rebuild_chain(), 128) {
     peer.commit_from(1);
     replica.commit_from(get_snapshot_index() + 1);
   }

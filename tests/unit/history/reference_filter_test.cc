@@ -8,7 +8,7 @@
 namespace lemark {
 namespace {
 
-const TestChain& get_chain() {
+const TestChain& get_filter_chain() {
   static const TestChain chain(150, 60);
   return chain;
 }
@@ -61,7 +61,7 @@ class ReferenceFilterTest : public testing::Test {
   }
 
   SimulatedFileSystem file_system_{1};
-  TestReplica replica_{file_system_, get_chain(), 64, 2};
+  TestReplica replica_{file_system_, get_filter_chain(), 64, 2};
   std::shared_ptr<CountingArchive> archive_ = std::make_shared<CountingArchive>(replica_.options.archives[0]);
 };
 
@@ -106,12 +106,12 @@ TEST_F(ReferenceFilterTest, EditedRunsHideNoReferenceAndAreRebuilt) {
       replace_file(file_system_, path, content);
     }
     restart_replica();
-    EXPECT_EQ(count_matches(replica_, "r"), get_chain().transfer_indexes.size());
+    EXPECT_EQ(count_matches(replica_, "r"), get_filter_chain().transfer_indexes.size());
     EXPECT_EQ(archive_->read_count, 0);
     replica_.expect_complete_history(331);
     replica_.archive_segments(0);
     // No page is read, and so found edited, while another run is missing.
-    EXPECT_EQ(count_matches(replica_, "r"), get_chain().transfer_indexes.size());
+    EXPECT_EQ(count_matches(replica_, "r"), get_filter_chain().transfer_indexes.size());
     replica_.archive_segments(0);
     expect_exact_matches(replica_);
   }
@@ -166,7 +166,7 @@ TEST(ReferenceFilter, SurvivesAFaultAtEachWrite) { run_fault_sweep<FilterScenari
 
 TEST(SpellingIndex, KeepsEachMembersPatternsAcrossARestart) {
   LeafList leaves;
-  Leaf leaf = parse_leaf(get_chain().leaves[get_chain().transfer_indexes[0]]);
+  Leaf leaf = parse_leaf(get_filter_chain().leaves[get_filter_chain().transfer_indexes[0]]);
   for (const char* spelling : {"plain", "RENT ", "padded    ", "C232AB00-9414-41EC-B3C8-9F6BDECED846", " "}) {
     std::get<TransferBody>(leaf.body).fields.reference = spelling;
     leaves.append(leaf);

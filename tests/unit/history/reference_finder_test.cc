@@ -5,7 +5,7 @@
 namespace lemark {
 namespace {
 
-const TestChain& get_chain() {
+const TestChain& get_finder_chain() {
   static const TestChain chain(900, 40);
   return chain;
 }
@@ -33,9 +33,9 @@ class ReferenceFinderTest : public testing::TestWithParam<uint64_t> {
   // Searches a sample of the sealed transfers, each with empty memory caches, and verifies the receipts.
   uint64_t measure_max_round_count() {
     uint64_t max_round_count = 0;
-    for (size_t number = 0; number < get_chain().transfer_indexes.size(); number += 97) {
+    for (size_t number = 0; number < get_finder_chain().transfer_indexes.size(); number += 97) {
       replica_.restart();
-      const LogIndex index = get_chain().transfer_indexes[number];
+      const LogIndex index = get_finder_chain().transfer_indexes[number];
       if (index > replica_.history->get_last_index()) break;
       counts_->read_count = 0;
       const ReceiptRange receipt = replica_.history->find_reference(make_search(number)).value();
@@ -47,7 +47,7 @@ class ReferenceFinderTest : public testing::TestWithParam<uint64_t> {
   }
 
   SimulatedFileSystem file_system_{1};
-  TestReplica replica_{file_system_, get_chain(), GetParam(), 2};
+  TestReplica replica_{file_system_, get_finder_chain(), GetParam(), 2};
   std::shared_ptr<ReadCounts> counts_ = count_archive_reads(replica_);
 };
 

@@ -6,7 +6,7 @@ namespace lemark {
 namespace {
 
 // With spans of 64 entries at level 0, this fills two spans of level 2.
-const TestChain& get_chain() {
+const TestChain& get_tree_chain() {
   static const TestChain chain(720, 100);
   return chain;
 }
@@ -28,17 +28,17 @@ class ReferenceTreeTest : public testing::Test {
     return ranges;
   }
   void expect_exact_ranges() {
-    for (size_t number = 0; get_chain().transfer_indexes[number] < 32'768; number += 37) {
+    for (size_t number = 0; get_tree_chain().transfer_indexes[number] < 32'768; number += 37) {
       const auto ranges = find_ranges(make_search(number).reference);
       ASSERT_EQ(ranges.size(), 1) << number;
       ASSERT_LE(ranges[0].get_entry_count(), 64) << number;
-      ASSERT_TRUE(ranges[0].contains_index(get_chain().transfer_indexes[number])) << number;
+      ASSERT_TRUE(ranges[0].contains_index(get_tree_chain().transfer_indexes[number])) << number;
     }
     EXPECT_THAT(find_ranges("absent"), testing::IsEmpty());
   }
 
   SimulatedFileSystem file_system_{1};
-  TestReplica replica_{file_system_, get_chain(), 64, 2};
+  TestReplica replica_{file_system_, get_tree_chain(), 64, 2};
 };
 
 TEST_F(ReferenceTreeTest, NarrowsASearchToOneBlockAlsoFromArchives) {
@@ -57,12 +57,13 @@ TEST_F(ReferenceTreeTest, SearchByDateReadsAtMostTwoTablesAndOneSegment) {
   replica_.restart();
   replica_.commit_from(1);
   replica_.archive_segments(0);
-  for (size_t number = 0; get_chain().transfer_indexes[number] < 32'768; number += 211) {
+  for (size_t number = 0; get_tree_chain().transfer_indexes[number] < 32'768; number += 211) {
     ReferenceSearch search = make_search(number);
     search.created_at = {1, UINT64_MAX};
     ASSERT_TRUE(replica_.history->find_reference(search));  // It loads the manifests.
     counts->read_count = 0;
-    ASSERT_EQ(replica_.history->find_reference(search)->first_index, get_chain().transfer_indexes[number]);
+    ASSERT_EQ(replica_.history->find_reference(search)->first_index,
+              get_tree_chain().transfer_indexes[number]);
     // Two buckets, and a page and a block. The proof can need two more blocks, and then the first again.
     ASSERT_LE(counts->read_count, 7) << number;
   }

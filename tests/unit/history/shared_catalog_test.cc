@@ -10,12 +10,14 @@ namespace {
 using testing::IsEmpty;
 
 // With segments of 32 entries, its catalog has two levels of pages, and there are two reference tables.
-const TestChain& get_chain() {
+const TestChain& get_catalog_chain() {
   static const TestChain chain(270, 16);
   return chain;
 }
 
-SharedCatalog open_catalog(TestReplica& replica) { return {*replica.history, replica.bind_verifier()}; }
+SharedCatalog open_replica_catalog(TestReplica& replica) {
+  return {*replica.history, replica.bind_verifier()};
+}
 
 class SharedCatalogTest : public testing::Test {
  protected:
@@ -26,7 +28,7 @@ class SharedCatalogTest : public testing::Test {
 
   // A restart has cut one segment of `replica`, and those before it have a later closing certificate.
   static void build_cut_history(TestReplica& replica, const History& source) {
-    const LogIndex cut_index = get_chain().frames[23].frame->header.first_index;
+    const LogIndex cut_index = get_catalog_chain().frames[23].frame->header.first_index;
     ASSERT_LT(source.open_segment(cut_index)->get_range().first_index, cut_index);
     replica.commit_from(cut_index);
     replica.seal_segments();
@@ -40,9 +42,10 @@ class SharedCatalogTest : public testing::Test {
   }
   CatalogRoot certify_archived_history(TestReplica& proposer, TestReplica& signer) {
     CatalogRoot root;
-    while (const auto extension = open_catalog(proposer).build_extension(root, 0)) {
-      const CatalogRoot signed_root = open_catalog(signer).apply_extension(root, *extension, configurations_);
-      root = open_catalog(proposer).apply_extension(root, *extension, configurations_);
+    while (const auto extension = open_replica_catalog(proposer).build_extension(root, 0)) {
+      const CatalogRoot signed_root =
+          open_replica_catalog(signer).apply_extension(root, *extension, configurations_);
+      root = open_replica_catalog(proposer).apply_extension(root, *extension, configurations_);
       EXPECT_EQ(signed_root.compute_version(), root.compute_version());
     }
     EXPECT_EQ(count_segments(root.segments), proposer.get_totals().segment_count);
@@ -56,12 +59,12 @@ class SharedCatalogTest : public testing::Test {
   // Starts the new replica as from a snapshot after the root's checkpoint, and backfills the entries after
   // `root`.
   void start_new_replica(const CatalogRoot& root) {
-    const LogIndex first_index = get_chain().get_last_index() + 1;
+    const LogIndex first_index = get_catalog_chain().get_last_index() + 1;
     new_replica_.restart();
     new_replica_.commit_from(first_index);
     new_replica_.rebuild_range(*make_history_source(*proposer_.history),
                                {root.get_last_index() + 1, first_index - 1});
-    open_catalog(new_replica_).verify_checkpoint(root.checkpoint);
+    open_replica_catalog(new_replica_).verify_checkpoint(root.checkpoint);
   }
   std::vector<std::filesystem::path> list_pages(const std::string& root) {
     std::vector<std::filesystem::path> paths;
@@ -72,10 +75,10 @@ class SharedCatalogTest : public testing::Test {
   }
 
   SimulatedFileSystem file_system_{1};
-  const ConfigurationHistory configurations_{get_chain().genesis};
-  TestReplica proposer_{file_system_, get_chain(), 32, 2, "/proposer"};
-  TestReplica signer_{file_system_, get_chain(), 32, 2, "/signer"};
-  TestReplica new_replica_{file_system_, get_chain(), 32, 2, "/new"};
+  const ConfigurationHistory configurations_{get_catalog_chain().genesis};
+  TestReplica proposer_{file_system_, get_catalog_chain(), 32, 2, "/proposer"};
+  TestReplica signer_{file_system_, get_catalog_chain(), 32, 2, "/signer"};
+  TestReplica new_replica_{file_system_, get_catalog_chain(), 32, 2, "/new"};
 };
 
 TEST_F(SharedCatalogTest, NewReplicaAdoptsSegmentsAndTablesWithoutReadingThem) {
@@ -83,7 +86,7 @@ TEST_F(SharedCatalogTest, NewReplicaAdoptsSegmentsAndTablesWithoutReadingThem) {
   ASSERT_EQ(root.segments.front().level, 2);
   const auto counts = count_archive_reads(new_replica_);
   start_new_replica(root);
-  EXPECT_EQ(open_catalog(new_replica_).adopt_root(root), proposer_.get_totals().segment_count);
+  EXPECT_EQ(open_replica_catalog(new_replica_).adopt_root(root), proposer_.get_totals().segment_count);
   EXPECT_THAT(new_replica_.history->get_missing_ranges(), IsEmpty());
   EXPECT_EQ(count_segments(root.tables), 2);
   EXPECT_FALSE(new_replica_.history->get_reference_tree().build_next_table());
@@ -95,12 +98,12 @@ TEST_F(SharedCatalogTest, CheckOfReferencesReadsNoAdoptedPage) {
   const CatalogRoot root = certify_history();
   const auto counts = count_archive_reads(new_replica_);
   start_new_replica(root);
-  open_catalog(new_replica_).adopt_root(root);
+  open_replica_catalog(new_replica_).adopt_root(root);
   const auto match_references = [&] {
     const ReferenceName names[] = {{"bank01", "r5"}, {"bank01", "absent"}};
     counts->read_count = 0;
     const auto matches =
-        new_replica_.history->match_references(names, all_times, get_chain().get_last_index());
+        new_replica_.history->match_references(names, all_times, get_catalog_chain().get_last_index());
     EXPECT_EQ(counts->read_count, 0);
     return matches;
   };
@@ -119,7 +122,7 @@ TEST_F(SharedCatalogTest, NewReplicaLearnsTheSpellingsOfAdoptedReferences) {
   signer_.history->get_spellings().add_leaves(leaves);
   const CatalogRoot root = certify_history(proposer_, signer_);
   start_new_replica(root);
-  open_catalog(new_replica_).adopt_root(root);
+  open_replica_catalog(new_replica_).adopt_root(root);
   new_replica_.restart();
   EXPECT_THAT(new_replica_.history->get_spellings().list_spellings("bank01", "old"),
               testing::ElementsAre("old "));
@@ -127,8 +130,8 @@ TEST_F(SharedCatalogTest, NewReplicaLearnsTheSpellingsOfAdoptedReferences) {
 
 TEST_F(SharedCatalogTest, AdoptionFillsAGapThatEndsWithinAPage) {
   const CatalogRoot root = certify_history();
-  new_replica_.commit_from(get_chain().frames[101].frame->header.first_index);
-  open_catalog(new_replica_).adopt_root(root);
+  new_replica_.commit_from(get_catalog_chain().frames[101].frame->header.first_index);
+  open_replica_catalog(new_replica_).adopt_root(root);
   for (const IndexRange range : new_replica_.history->get_missing_ranges()) {
     EXPECT_LT(range.get_entry_count(), 48);
     new_replica_.rebuild_range(*make_history_source(*proposer_.history), range);
@@ -146,24 +149,25 @@ TEST_F(SharedCatalogTest, OtherBoundariesCertificatesAndFormatsAreVerified) {
   certify_history(proposer_, signer_);
   const CatalogRoot root = certify_history(signer_, proposer_);
   start_new_replica(root);
-  open_catalog(new_replica_).adopt_root(root);
+  open_replica_catalog(new_replica_).adopt_root(root);
   new_replica_.expect_complete_history(7);
 }
 
 TEST_F(SharedCatalogTest, ExtensionReachesABoundaryThatARestartHasNotMoved) {
-  TestReplica replica(file_system_, get_chain(), 2048, 2, "/restarted");
+  TestReplica replica(file_system_, get_catalog_chain(), 2048, 2, "/restarted");
   replica.options.segment_bytes = 1;
   replica.restart();
   replica.commit_from(1);
   replica.seal_segments();
   // Its segments end only at multiples of segment_entry_count.
-  TestReplica signer(file_system_, get_chain(), 2048, 2, "/aligned");
+  TestReplica signer(file_system_, get_catalog_chain(), 2048, 2, "/aligned");
   signer.commit_from(1);
   signer.seal_segments();
   for (TestReplica* archiving_replica : {&replica, &signer}) archiving_replica->archive_segments(UINT64_MAX);
-  const CatalogExtension extension = open_catalog(replica).build_extension({}, 0).value();
+  const CatalogExtension extension = open_replica_catalog(replica).build_extension({}, 0).value();
   EXPECT_GT(extension.segments.size(), max_extension_record_count);
-  EXPECT_GE(open_catalog(signer).apply_extension({}, extension, configurations_).get_last_index(), 2047);
+  EXPECT_GE(open_replica_catalog(signer).apply_extension({}, extension, configurations_).get_last_index(),
+            2047);
 }
 
 TEST_F(SharedCatalogTest, SegmentThatHidesAReferenceIsNotSigned) {
@@ -175,9 +179,9 @@ TEST_F(SharedCatalogTest, SegmentThatHidesAReferenceIsNotSigned) {
 TEST_F(SharedCatalogTest, EditedExtensionIsNotSigned) {
   const CatalogRoot root = certify_history();
   const auto apply_edited = [&](const std::function<void(CatalogExtension&)>& edit_extension) {
-    CatalogExtension extension = open_catalog(proposer_).build_extension({}, 0).value();
+    CatalogExtension extension = open_replica_catalog(proposer_).build_extension({}, 0).value();
     edit_extension(extension);
-    open_catalog(signer_).apply_extension({}, extension, configurations_);
+    open_replica_catalog(signer_).apply_extension({}, extension, configurations_);
   };
   const auto apply_manifest = [&](const std::function<void(SegmentManifest&)>& edit_manifest) {
     apply_edited([&](CatalogExtension& extension) {
@@ -203,11 +207,13 @@ TEST_F(SharedCatalogTest, EditedExtensionIsNotSigned) {
                bad_signature, "table");
   EXPECT_ERROR(apply_manifest([](auto& manifest) { manifest.certificate.signatures.pop_back(); }),
                bad_signature, "");
-  EXPECT_ERROR(apply_manifest(
-                   [](auto& manifest) { manifest.certificate = *get_chain().certificates.rbegin()->second; }),
+  EXPECT_ERROR(apply_manifest([](auto& manifest) {
+                 manifest.certificate = *get_catalog_chain().certificates.rbegin()->second;
+               }),
                bad_signature, "closing certificate");
-  EXPECT_ERROR(apply_manifest(
-                   [](auto& manifest) { manifest.certificate = *get_chain().certificates.begin()->second; }),
+  EXPECT_ERROR(apply_manifest([](auto& manifest) {
+                 manifest.certificate = *get_catalog_chain().certificates.begin()->second;
+               }),
                bad_signature, "closing certificate");
   EXPECT_ERROR(apply_manifest([](auto& manifest) { manifest.chunks[0].extent.digest[0] ^= 1; }),
                bad_signature, "differs");
@@ -227,7 +233,7 @@ TEST_F(SharedCatalogTest, CatalogNeedsAMajorityAndThisTree) {
   catalog.root.segments[0].record.created_at = {};
   EXPECT_ERROR(verify_catalog(), bad_signature, "");
   catalog.root.checkpoint.root[0] ^= 1;
-  EXPECT_ERROR(open_catalog(signer_).verify_checkpoint(catalog.root.checkpoint), bad_signature,
+  EXPECT_ERROR(open_replica_catalog(signer_).verify_checkpoint(catalog.root.checkpoint), bad_signature,
                "not in this replica's tree");
 }
 
@@ -235,7 +241,7 @@ TEST_F(SharedCatalogTest, NothingIsAdoptedUnlessTwoArchivesHoldIt) {
   const CatalogRoot root = certify_history();
   start_new_replica(root);
   file_system_.restore_directory("/archive1", {});
-  EXPECT_ERROR(open_catalog(new_replica_).adopt_root(root), unavailable, "/archive1");
+  EXPECT_ERROR(open_replica_catalog(new_replica_).adopt_root(root), unavailable, "/archive1");
 }
 
 TEST_F(SharedCatalogTest, AdoptionDoesNotWaitForTheRefillOfAReplacedArchive) {
@@ -247,7 +253,7 @@ TEST_F(SharedCatalogTest, AdoptionDoesNotWaitForTheRefillOfAReplacedArchive) {
     return is_refill_pending(file_system_, new_replica_.registry->get_signer_directory(),
                              archive.get_location());
   };
-  EXPECT_EQ(open_catalog(new_replica_).adopt_root(root, is_being_filled),
+  EXPECT_EQ(open_replica_catalog(new_replica_).adopt_root(root, is_being_filled),
             proposer_.get_totals().segment_count);
   new_replica_.archive_segments(0);
   EXPECT_GE(new_replica_.list_files("/archive1", ".frames").size(), count_segments(root.segments));
@@ -269,7 +275,7 @@ TEST_F(SharedCatalogTest, CertificationFillsAnArchiveThatWasAddedLater) {
   const CatalogRoot root = certify_archived_history(proposer_, signer_);
   EXPECT_EQ(proposer_.list_files("/archive1", "").size(), proposer_.list_files("/archive0", "").size());
   start_new_replica(root);
-  open_catalog(new_replica_).adopt_root(root);
+  open_replica_catalog(new_replica_).adopt_root(root);
   file_system_.remove_directory("/archive0");
   new_replica_.expect_complete_history(7);
 }
@@ -292,13 +298,13 @@ TEST_F(SharedCatalogTest, RefillCopiesThePagesAndManifestsOfTheCatalog) {
   EXPECT_EQ(maintenance.get_refill_count(), 0);
   start_new_replica(root);
   file_system_.remove_directory("/archive0");
-  open_catalog(new_replica_).adopt_root(root);
+  open_replica_catalog(new_replica_).adopt_root(root);
   new_replica_.expect_complete_history(7);
 }
 
 TEST_F(SharedCatalogTest, TablesBeyondTheSegmentsAreNeitherCertifiedNorAdopted) {
   const CatalogRoot full_root = certify_history();
-  const SharedCatalog catalog = open_catalog(proposer_);
+  const SharedCatalog catalog = open_replica_catalog(proposer_);
   const ReferenceTree& tree = proposer_.history->get_reference_tree();
   CatalogRoot root = catalog.apply_extension({}, catalog.build_extension({}, 0).value(), configurations_);
   const SegmentRecord late_table = full_root.tables.back().record;
@@ -310,7 +316,7 @@ TEST_F(SharedCatalogTest, TablesBeyondTheSegmentsAreNeitherCertifiedNorAdopted) 
   // As an earlier release has certified it.
   root.tables = {{late_table}};
   start_new_replica(root);
-  open_catalog(new_replica_).adopt_root(root);
+  open_replica_catalog(new_replica_).adopt_root(root);
   EXPECT_EQ(new_replica_.history->get_reference_tree().get_store().get_catalog().get_totals().segment_count,
             0);
   extension = catalog.build_extension(root, 0).value();
@@ -322,7 +328,7 @@ TEST_F(SharedCatalogTest, LogKeepsAdoptedFramesUntilTwoArchivesAreVerified) {
   const CatalogRoot root = certify_history();
   new_replica_.commit_from(1);
   start_new_replica(root);
-  ASSERT_GT(open_catalog(new_replica_).adopt_root(root), 0);
+  ASSERT_GT(open_replica_catalog(new_replica_).adopt_root(root), 0);
   for (const char* archive : {"/archive0", "/archive1"})
     file_system_.corrupt_byte(proposer_.list_files(archive, ".frames").at(20), 100);
   new_replica_.archive_segments(0);
@@ -344,7 +350,7 @@ TEST_F(SharedCatalogTest, ScrubbingRepairsTheManifestsOfAnotherProposer) {
   }
   ScrubCursor cursor;
   for (uint64_t step = 0; step < count_segments(root.segments); ++step)
-    open_catalog(new_replica_).scrub_manifest(root, cursor);
+    open_replica_catalog(new_replica_).scrub_manifest(root, cursor);
   EXPECT_EQ(proposer_.list_files("/archive1", ".manifest"), paths);
 }
 
@@ -353,16 +359,16 @@ TEST_F(SharedCatalogTest, AdoptionToleratesOneUnreachableArchive) {
   start_new_replica(root);
   const DirectoryImage archive_image = file_system_.copy_directory("/archive1");
   for (const char* archive : {"/archive0", "/archive1"}) file_system_.remove_directory(archive);
-  EXPECT_ERROR(open_catalog(new_replica_).adopt_root(root), unavailable, "0 archives have a copy");
+  EXPECT_ERROR(open_replica_catalog(new_replica_).adopt_root(root), unavailable, "0 archives have a copy");
   file_system_.restore_directory("/archive1", archive_image);
-  EXPECT_EQ(open_catalog(new_replica_).adopt_root(root), proposer_.get_totals().segment_count);
+  EXPECT_EQ(open_replica_catalog(new_replica_).adopt_root(root), proposer_.get_totals().segment_count);
   new_replica_.expect_complete_history(7);
 }
 
 TEST_F(SharedCatalogTest, EditedPagesCauseErrorsUntilOneArchiveIsIntact) {
   const CatalogRoot root = certify_history();
   start_new_replica(root);
-  const SharedCatalog catalog = open_catalog(new_replica_);
+  const SharedCatalog catalog = open_replica_catalog(new_replica_);
   catalog.adopt_root(root);
   std::map<std::filesystem::path, Bytes> intact_pages;
   for (const auto& path : list_pages("/archive1")) intact_pages[path] = read_file(file_system_, path);

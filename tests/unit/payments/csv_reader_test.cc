@@ -11,7 +11,7 @@ const std::string header = "reference,created_at,debtor_account,creditor_account
 const std::string first_row = "a1,2027-01-05T09:30:00Z,bank01,bank02,1234.50,EUR\n";
 const std::string second_row = "a2,2027-01-05T09:31:00Z,bank01/Ops,bank03,7,JPY\n";
 const std::string clean_file = header + first_row + second_row;
-const std::string expected_transfers =
+const std::string expected_csv_transfers =
     "a1 2027-01-05T09:30:00.000000Z bank01 bank02 123450 EUR\n"
     "a2 2027-01-05T09:31:00.000000Z bank01/Ops bank03 7 JPY\n";
 
@@ -44,7 +44,8 @@ lines",EUR,1234.5,bank02,bank01,2027-01-05 09:30,a1
 )",
   };
   options.ignored_columns = {"Note"};
-  for (const std::string& text : variants) EXPECT_EQ(describe_transfers(text), expected_transfers) << text;
+  for (const std::string& text : variants)
+    EXPECT_EQ(describe_transfers(text), expected_csv_transfers) << text;
 }
 
 TEST_F(CsvReader, NamesTheLineAndTheCause) {
@@ -186,13 +187,13 @@ TEST_F(CsvReader, UnknownColumnNeedsConsent) {
   expect_refusals({{with_status, "line 1: column \"status\" is not supported"},
                    {with_row_numbers, "line 2: \"0\" is in column 1, which has no name"}});
   options.ignored_columns = {"Status", ""};
-  EXPECT_EQ(describe_transfers(with_status), expected_transfers);
-  EXPECT_EQ(describe_transfers(with_row_numbers), expected_transfers);
+  EXPECT_EQ(describe_transfers(with_status), expected_csv_transfers);
+  EXPECT_EQ(describe_transfers(with_row_numbers), expected_csv_transfers);
 }
 
 TEST_F(CsvReader, RefusesAFutureValueDate) {
   const std::string text = "Value Date," + header + "," + first_row;
-  EXPECT_EQ(describe_transfers(text + "05.01.2027," + second_row), expected_transfers);
+  EXPECT_EQ(describe_transfers(text + "05.01.2027," + second_row), expected_csv_transfers);
   expect_refusals(
       {{text + "06.01.2027," + second_row, "line 3: value_date \"06.01.2027\" is in the future"}});
 }

@@ -18,7 +18,7 @@ std::string format_path(std::string_view path, const std::string& content) {
       offset == std::string_view::npos ? content : format_path(path.substr(offset + 1), content));
 }
 
-std::string format_agent(const std::string& path, const std::string& bic) {
+std::string format_bic_agent(const std::string& path, const std::string& bic) {
   return format_path(path + "/FinInstnId/BICFI", bic);
 }
 
@@ -30,8 +30,8 @@ std::string format_message(const std::string& transaction_elements = "",
          group_elements +
          "</GrpHdr><CdtTrfTxInf><PmtId><InstrId>I1</InstrId><EndToEndId>E1</EndToEndId><TxId>T1</TxId>" +
          format_path("UETR", uetr) + "</PmtId><IntrBkSttlmAmt Ccy='EUR'>5</IntrBkSttlmAmt>" +
-         format_agent("DbtrAgt", "AAAADEFF") + format_agent("CdtrAgt", "BBBBFRPP") + transaction_elements +
-         "</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>";
+         format_bic_agent("DbtrAgt", "AAAADEFF") + format_bic_agent("CdtrAgt", "BBBBFRPP") +
+         transaction_elements + "</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>";
 }
 
 std::string add_to_transaction(std::string_view path, const std::string& text) {
@@ -150,16 +150,17 @@ TEST_F(Iso20022Settlement, RefusesAnotherClearingSystemUnlessItIsIgnored) {
 
 TEST_F(Iso20022Settlement, NeverSubstitutesAnAgentOrAnAccount) {
   expect_refusals({
-      {format_message(format_agent("InstdAgt", "CCCCGB2X123")), "InstdAgt \"CCCCGB2X123\" is not a member"},
-      {format_message(format_agent("InstgAgt", "ZZZZDEFF")), "InstgAgt \"ZZZZDEFF\" is not a member"},
-      {format_message(format_agent("IntrmyAgt1", "ZZZZDEFF")), "IntrmyAgt1 \"ZZZZDEFF\" is not a member"},
-      {format_message(format_agent("PrvsInstgAgt1", "CCCCGB2L123")), "debtor account bank03"},
+      {format_message(format_bic_agent("InstdAgt", "CCCCGB2X123")),
+       "InstdAgt \"CCCCGB2X123\" is not a member"},
+      {format_message(format_bic_agent("InstgAgt", "ZZZZDEFF")), "InstgAgt \"ZZZZDEFF\" is not a member"},
+      {format_message(format_bic_agent("IntrmyAgt1", "ZZZZDEFF")), "IntrmyAgt1 \"ZZZZDEFF\" is not a member"},
+      {format_message(format_bic_agent("PrvsInstgAgt1", "CCCCGB2L123")), "debtor account bank03"},
       {add_to_transaction("InstdAgt/FinInstnId/Nm", "Third Bank"), "InstdAgt has no BIC"},
       {add_to_transaction("InstdAgt/FinInstnId",
                           "<BICFI>BBBBFRPP</BICFI>" + format_path("ClrSysMmbId/MmbId", "bank03")),
        "the ClrSysMmbId of bank03"},
-      {format_message(format_agent("CdtrAgt", "CCCCGB2L123")), "CdtrAgt is repeated"},
-      {format_message(format_agent("InstdAgt", "BBBBFRPP"), format_agent("InstdAgt", "CCCCGB2L123")),
+      {format_message(format_bic_agent("CdtrAgt", "CCCCGB2L123")), "CdtrAgt is repeated"},
+      {format_message(format_bic_agent("InstdAgt", "BBBBFRPP"), format_bic_agent("InstdAgt", "CCCCGB2L123")),
        "InstdAgt is bank03 in GrpHdr"},
       {add_to_envelope("AppHdr/To/FIId/FinInstnId/BICFI", "CCCCGB2L123"), "AppHdr/To is bank03"},
       {add_to_group("SttlmInf/SttlmAcct/Id/IBAN", "DE1"), "SttlmAcct selects"},
@@ -169,13 +170,13 @@ TEST_F(Iso20022Settlement, NeverSubstitutesAnAgentOrAnAccount) {
       {format_message("", "<TtlIntrBkSttlmAmt Ccy='USD'>5</TtlIntrBkSttlmAmt>"), "TtlIntrBkSttlmAmt is in"},
   });
   expect_payments({add_to_transaction("CdtrAcct/Id/IBAN", "FR1"),
-                   replace_text(format_message(format_agent("InstdAgt", "bank02") +
+                   replace_text(format_message(format_bic_agent("InstdAgt", "bank02") +
                                                format_path("CdtrAgtAcct/Id/IBAN", "FR1")),
                                 "BBBBFRPP", "ZZZZFRPP")});
 }
 
 TEST_F(Iso20022Settlement, MistypedBranchOfOneMemberDoesNotPayAnother) {
-  const std::string text = format_message(format_agent("InstdAgt", "BBBBFRPP124"));
+  const std::string text = format_message(format_bic_agent("InstdAgt", "BBBBFRPP124"));
   expect_payments({text});
   configuration.members[2].bic = "BBBBFRPP123";
   expect_refusals({{text, "InstdAgt \"BBBBFRPP124\" is not a member"}});
@@ -304,7 +305,7 @@ TEST_F(Iso20022Settlement, RefusesAMembersOwnAccountAtAnyPositionOfTheChain) {
   for (const auto& [party, bic] : {std::pair("Cdtr", "BBBBFRPP"), std::pair("Dbtr", "AAAADEFF")}) {
     const std::string account_name = std::string(party) + "Acct";
     expect_refusals(
-        {{format_message(format_agent(party, bic) + format_path(account_name + "/Id/IBAN", "FR76")),
+        {{format_message(format_bic_agent(party, bic) + format_path(account_name + "/Id/IBAN", "FR76")),
           account_name + " selects an account"}});
   }
 }
@@ -317,8 +318,8 @@ TEST_F(Iso20022Settlement, RefusesALedgerAccountInAnyLetterCase) {
 TEST_F(Iso20022Settlement, ResendMayUseTheElementsOfAnotherVersion) {
   const std::string amount = "<Amt Ccy='EUR'>1</Amt>";
   const std::vector<std::pair<std::string, std::string>> element_pairs = {
-      {format_agent("ChrgsInf/Pty", "AAAADEFF"), format_agent("ChrgsInf/Agt", "AAAADEFF")},
-      {format_agent("PrvsInstgAgt", "AAAADEFF"), format_agent("PrvsInstgAgt1", "AAAADEFF")},
+      {format_bic_agent("ChrgsInf/Pty", "AAAADEFF"), format_bic_agent("ChrgsInf/Agt", "AAAADEFF")},
+      {format_bic_agent("PrvsInstgAgt", "AAAADEFF"), format_bic_agent("PrvsInstgAgt1", "AAAADEFF")},
       {format_path("Cdtr/PstlAdr/AdrTp", "HOME"), format_path("Cdtr/PstlAdr/AdrTp/Cd", "HOME")},
       {format_path("RltdRmtInf/RmtLctnMtd", "EMAL"), format_path("RltdRmtInf/RmtLctnDtls/Mtd", "EMAL")},
       {format_path("Tax/AdmstnZn", "North"), format_path("Tax/AdmstnZone", "North")},

@@ -11,7 +11,7 @@ constexpr size_t max_window_bytes = size_t{12} << 20;
 constexpr size_t max_window_frame_count = 4096;
 
 // Flow control for one subscriber: the frames that it has not yet appended.
-class SendWindow {
+class FrameWindow {
  public:
   bool has_capacity() const {
     return byte_count_ < max_window_bytes && frames_.size() < max_window_frame_count;
