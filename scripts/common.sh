@@ -29,8 +29,13 @@ get_job_count() {
   echo "${LEMARK_JOB_COUNT:-$((core_count < memory_job_count ? core_count : memory_job_count))}"
 }
 
+# Usage: run_ninja BUILD_DIRECTORY [TARGET...]
+run_ninja() {
+  ninja -C "$1" -j "$(get_job_count)" "${@:2}"
+}
+
 # Usage: build_preset PRESET [TARGET...]
 build_preset() {
   cmake --preset "$1" --log-level=WARNING >/dev/null
-  ninja -C "build/$1" -j "$(get_job_count)" "${@:2}"
+  run_ninja "build/$1" "${@:2}"
 }
