@@ -55,7 +55,7 @@ std::vector<uint32_t> list_checked_offsets(const Frame& frame, std::span<const S
     for (auto item = batch->items.begin(); item != batch->items.end() && result != results.end();
          ++item, ++result) {
       if (result->disposition != Disposition::appended) continue;
-      if (item->is_checked) offsets.push_back(offset);
+      if (batch->check_time && item->condition.is_checked) offsets.push_back(offset);
       ++offset;
     }
   }

@@ -42,7 +42,7 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
            get_content_tag(item.transfer_digest),
            &item,
            is_authorized,
-           item.is_checked,
+           item.condition.is_checked,
            batch->check_time});
     }
   }

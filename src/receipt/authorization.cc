@@ -50,4 +50,10 @@ void verify_authorization(const ConfigurationHistory& history, const TransferBod
   }
 }
 
+void verify_condition_proof(const Authorization& authorization, const ConditionProof& proof) {
+  // The sibling of a transfer's digest is its salt.
+  if (authorization.proof.empty() || authorization.proof.front() != proof.compute_salt())
+    throw_error(ErrorCode::bad_signature, "the condition is not the one that was signed for the transfer");
+}
+
 }  // namespace lemark

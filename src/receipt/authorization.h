@@ -33,4 +33,8 @@ const Configuration* find_configuration_with_key(const ConfigurationHistory& his
 void verify_authorization(const ConfigurationHistory& history, const TransferBody& transfer, ByteView payload,
                           const Authorization& authorization);
 
+// Throws Error(bad_signature) unless the member signed `proof.condition` for the transfer of the verified
+// `authorization`. Nothing proves that a transfer has no ConditionProof.
+void verify_condition_proof(const Authorization& authorization, const ConditionProof& proof);
+
 }  // namespace lemark

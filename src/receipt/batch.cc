@@ -15,6 +15,7 @@ constexpr std::string_view batch_tag = "lemark/batch/v1";
 constexpr std::string_view signature_tag = "lemark/signature/v1";
 constexpr std::string_view salt_tag = "lemark/salt/v1";
 constexpr std::string_view conditional_salt_tag = "lemark/salt/v2";
+constexpr std::string_view condition_proof_tag = "lemark/salt/v3";
 constexpr std::string_view salt_seed_tag = "lemark/salt-seed/v1";
 // Bounds the encoding of a transfer without its payload, since a string has at most 256 bytes.
 constexpr size_t max_encoded_fields_bytes = 1536;
@@ -33,6 +34,17 @@ BatchItem make_batch_item(std::string_view member, const Transfer& transfer) {
           transfer.payload};
 }
 
+void read_conditions(ByteReader& reader, SignedBatch& batch) {
+  batch.has_conditions = true;
+  reader.read_fields(batch.stream);
+  if (batch.stream && batch.stream->sequence == 0)
+    throw_error(ErrorCode::invalid_argument, "stream sequence is 0, expected at least 1");
+  for (BatchItem& item : batch.items) {
+    reader.read_fields(item.condition);
+    validate_transfer_condition(item.condition);
+  }
+}
+
 // Leaves tree_size and every digest zero.
 std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   if (encoded.size() > max_batch_bytes) {
@@ -43,9 +55,9 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   batch->encoded = std::move(encoded);
   ByteReader reader(batch->encoded.get_view());
   const auto version = reader.read_value<uint8_t>();
-  if (version < initial_format_version || version > guarded_format_version) {
+  if (version < initial_format_version || version > format_version_4) {
     throw_error(ErrorCode::invalid_argument, "batch version is {}, expected {} to {}", version,
-                initial_format_version, guarded_format_version);
+                initial_format_version, format_version_4);
   }
   uint32_t transfer_count = 0;
   reader.read_fields(batch->member, batch->public_key, batch->signature, transfer_count);
@@ -61,8 +73,9 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   if (version >= salted_format_version) reader.read_fields(batch->salt_seed.emplace());
   if (version == guarded_format_version) {
     reader.read_fields(batch->check_time.emplace());
-    for (BatchItem& item : batch->items) reader.read_fields(item.is_checked);
+    for (BatchItem& item : batch->items) reader.read_fields(item.condition.is_checked);
   }
+  if (version == format_version_4) read_conditions(reader, *batch);
   reader.expect_end();
   return batch;
 }
@@ -108,15 +121,27 @@ SaltSeed derive_salt_seed(const SigningKey& key, const SignedBatch& batch) {
   return ByteReader(digest).read_value<SaltSeed>();
 }
 
-Digest compute_salt(const SignedBatch& batch, const SaltSeed& salt_seed, uint32_t offset) {
+Digest derive_salt(const SignedBatch& batch, const SaltSeed& salt_seed, uint32_t offset) {
   FixedBuffer<64> buffer;
   BasicByteWriter writer(buffer);
   writer.write_fields(batch.check_time ? conditional_salt_tag : salt_tag, salt_seed, offset);
-  if (batch.check_time) writer.write_fields(*batch.check_time, batch.items[offset].is_checked);
+  if (batch.check_time) writer.write_fields(*batch.check_time, batch.items[offset].condition.is_checked);
   return compute_sha256({buffer.get_view()});
 }
 
-enum class SaltSource : uint8_t { none, random, content };
+// What follows the transfers in a batch.
+struct BatchTrailer {
+  FormatVersion version = initial_format_version;
+  std::optional<SaltSeed> salt_seed;  // Without it, the seed is derived from the content.
+  Bytes conditions;
+};
+
+// A random seed also distinguishes two callers' batches of the same transfers, so only one is the original.
+SaltSeed generate_salt_seed() {
+  SaltSeed seed{};
+  fill_random_bytes(seed);
+  return seed;
+}
 
 // Returns the offset of the public key.
 size_t write_unsigned_header(Bytes& encoded, std::string_view member) {
@@ -129,18 +154,11 @@ size_t write_unsigned_header(Bytes& encoded, std::string_view member) {
 }
 
 SharedBatch sign_encoded_batch(Bytes encoded, size_t key_offset, uint32_t transfer_count,
-                               std::string_view origin, const SigningKey& key, SaltSource salt_source,
-                               const BatchCondition* condition = nullptr) {
+                               std::string_view origin, const SigningKey& key, const BatchTrailer& trailer) {
   const size_t salt_offset = encoded.size();
-  if (salt_source != SaltSource::none) {
-    encoded.front() = salted_format_version;
-    ByteWriter(encoded).write_fields(SaltSeed{});
-  }
-  if (condition != nullptr) {
-    encoded.front() = guarded_format_version;
-    ByteWriter(encoded).write_fields(condition->check_time);
-    for (const bool is_checked : condition->is_checked) ByteWriter(encoded).write_fields(is_checked);
-  }
+  encoded.front() = trailer.version;
+  if (trailer.version >= salted_format_version) ByteWriter(encoded).write_fields(SaltSeed{});
+  ByteWriter(encoded).write_raw(trailer.conditions);
   const auto buffer = std::make_shared<Bytes>(std::move(encoded));
   const auto write_header = [&](const Signature& signature) {
     std::ranges::copy(encode_fields(key.get_public_key(), signature, transfer_count), &(*buffer)[key_offset]);
@@ -150,11 +168,7 @@ SharedBatch sign_encoded_batch(Bytes encoded, size_t key_offset, uint32_t transf
   const auto batch = decode_batch(SharedBytes(buffer, *buffer));
   set_transfer_digests({&batch, 1});
   if (batch->salt_seed) {
-    if (salt_source == SaltSource::random) {
-      fill_random_bytes(*batch->salt_seed);
-    } else {
-      batch->salt_seed = derive_salt_seed(key, *batch);
-    }
+    batch->salt_seed = trailer.salt_seed ? *trailer.salt_seed : derive_salt_seed(key, *batch);
     std::ranges::copy(*batch->salt_seed, &(*buffer)[salt_offset]);
   }
   set_tree_root(*batch);
@@ -223,9 +237,26 @@ std::vector<Digest> compute_tree_leaves(const SignedBatch& batch) {
   leaves.reserve(2 * batch.items.size());
   for (uint32_t offset = 0; offset < batch.items.size(); ++offset) {
     leaves.push_back(batch.items[offset].transfer_digest);
-    if (batch.salt_seed) leaves.push_back(compute_salt(batch, *batch.salt_seed, offset));
+    if (const auto proof = build_condition_proof(batch, offset)) {
+      leaves.push_back(proof->compute_salt());
+    } else if (batch.salt_seed) {
+      leaves.push_back(derive_salt(batch, *batch.salt_seed, offset));
+    }
   }
   return leaves;
+}
+
+Digest ConditionProof::compute_salt() const {
+  FixedBuffer<64 + max_condition_bytes> buffer;
+  BasicByteWriter(buffer).write_fields(condition_proof_tag, *this);
+  return compute_sha256({buffer.get_view()});
+}
+
+std::optional<ConditionProof> build_condition_proof(const SignedBatch& batch, size_t offset) {
+  if (!batch.has_conditions || !batch.salt_seed) return std::nullopt;
+  const Digest digest = derive_salt(batch, *batch.salt_seed, static_cast<uint32_t>(offset));
+  return ConditionProof{ByteReader(digest).read_value<SaltSeed>(), batch.stream,
+                        batch.items[offset].condition};
 }
 
 Bytes encode_batch_statement(std::string_view origin, std::string_view member, uint32_t tree_size,
@@ -247,22 +278,38 @@ BatchBuilder::BatchBuilder(std::string_view member, size_t reserved_bytes) {
   key_offset_ = write_unsigned_header(encoded_, member);
 }
 
-void BatchBuilder::add_transfer(const Transfer& transfer) {
+void BatchBuilder::add_transfer(const Transfer& transfer, const TransferCondition& condition) {
+  validate_transfer_condition(condition);
   ByteWriter(encoded_).write_fields(transfer);
+  ByteWriter(encoded_conditions_).write_fields(condition);
+  has_conditions_ |= condition.is_checked;
   ++transfer_count_;
 }
 
 SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& key,
-                                     FormatVersion format_version) && {
-  // A random seed also distinguishes two callers' batches of the same transfers, so only one is the original.
-  return sign_encoded_batch(std::move(encoded_), key_offset_, transfer_count_, origin, key,
-                            format_version >= salted_format_version ? SaltSource::random : SaltSource::none);
+                                     FormatVersion format_version,
+                                     const std::optional<StreamPosition>& stream,
+                                     const std::optional<SaltSeed>& salt_seed) && {
+  BatchTrailer trailer{std::clamp(format_version, initial_format_version, salted_format_version),
+                       salt_seed ? *salt_seed : generate_salt_seed()};
+  if (format_version >= format_version_4 && (stream || has_conditions_)) {
+    trailer.version = format_version_4;
+    trailer.conditions = encode_fields(stream);
+    ByteWriter(trailer.conditions).write_raw(encoded_conditions_);
+  } else if (has_conditions_) {
+    throw_error(ErrorCode::invalid_argument,
+                "a checked transfer needs format version {}, but the ledger has {}", format_version_4,
+                format_version);
+  }
+  return sign_encoded_batch(std::move(encoded_), key_offset_, transfer_count_, origin, key, trailer);
 }
 
 SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& key,
                                      const BatchCondition& condition) && {
-  return sign_encoded_batch(std::move(encoded_), key_offset_, transfer_count_, origin, key,
-                            SaltSource::random, &condition);
+  LEMARK_CHECK(!has_conditions_, "a batch of version 3 cannot have a TransferCondition");
+  BatchTrailer trailer{guarded_format_version, generate_salt_seed(), encode_fields(condition.check_time)};
+  for (const bool is_checked : condition.is_checked) ByteWriter(trailer.conditions).write_fields(is_checked);
+  return sign_encoded_batch(std::move(encoded_), key_offset_, transfer_count_, origin, key, trailer);
 }
 
 SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,
@@ -276,7 +323,7 @@ SharedBatch sign_batch(std::string_view origin, std::string_view member, const S
   // The proof of a single transfer has no hashes that a salt could protect.
   const bool has_salt = format_version >= salted_format_version && transfers.size() > 1;
   return sign_encoded_batch(std::move(encoded), key_offset, static_cast<uint32_t>(transfers.size()), origin,
-                            key, has_salt ? SaltSource::content : SaltSource::none);
+                            key, {has_salt ? salted_format_version : initial_format_version});
 }
 
 SharedBatch parse_batch(SharedBytes encoded) {

@@ -3,11 +3,12 @@
 // Member-signed batches of transfers.
 //
 // Encoding: u8 version, member, public key, signature, u32 count, each Transfer, from version 2 on a salt
-// seed, and in version 3 a BatchCondition. Transfer digest: hash_leaf of the fields "lemark/transfer/v1" and
-// TransferFields. Tree: the transfer digests. From version 2 on, a salt follows each, so that no proof allows
-// guessing a transfer. The salts of version 3 cover the condition. Signed message: the fields
-// "lemark/batch/v1", origin, member, u32 tree size, root. Signature commitment: SHA-256 of
-// "lemark/signature/v1", public key, u32 tree size, root, signature.
+// seed, in version 3 a BatchCondition, and in version 4 an optional StreamPosition and each
+// TransferCondition. Transfer digest: hash_leaf of the fields "lemark/transfer/v1" and TransferFields. Tree:
+// the transfer digests. From version 2 on, a salt follows each, so that no proof allows guessing a transfer.
+// The salts cover what follows the seed. Signed message: the fields "lemark/batch/v1", origin, member, u32
+// tree size, root. Signature commitment: SHA-256 of "lemark/signature/v1", public key, u32 tree size, root,
+// signature.
 
 #include <memory>
 #include <optional>
@@ -18,12 +19,14 @@
 #include "crypto/hash.h"
 #include "crypto/signature.h"
 #include "receipt/format_version.h"
+#include "receipt/payment_identity.h"
 
 namespace lemark {
 
 constexpr size_t max_batch_transfer_count = 1024;
 constexpr size_t max_payload_bytes = size_t{60} * 1024;
 constexpr size_t max_batch_bytes = size_t{2} << 20;
+constexpr size_t max_condition_bytes = 76;  // Of one encoded TransferCondition.
 constexpr size_t max_reference_bytes = 64;
 constexpr size_t max_account_name_bytes = 64;
 constexpr uint64_t max_amount_minor = 999'999'999'999'999'999;
@@ -77,7 +80,7 @@ struct BatchItem {
   TransferFields fields;
   ByteView payload;
   Digest transfer_digest{};
-  bool is_checked = false;  // As in BatchCondition.
+  TransferCondition condition;  // In version 3 it has only is_checked, as in BatchCondition.
 };
 
 using SaltSeed = std::array<uint8_t, 16>;
@@ -90,6 +93,16 @@ struct BatchCondition {
   std::vector<bool> is_checked;  // One per transfer.
 };
 
+// The preimage of one transfer's salt in a batch of version 4. It discloses no other salt.
+struct ConditionProof {
+  SaltSeed nonce{};
+  std::optional<StreamPosition> stream;
+  TransferCondition condition;
+
+  Digest compute_salt() const;
+  static auto tie_fields(auto& self) { return std::tie(self.nonce, self.stream, self.condition); }
+};
+
 // A parsed batch. Every view points into `encoded`.
 struct SignedBatch {
   SharedBytes encoded;
@@ -99,11 +112,14 @@ struct SignedBatch {
   std::vector<BatchItem> items;
   std::optional<SaltSeed> salt_seed;
   std::optional<Timestamp> check_time;  // As in BatchCondition.
+  std::optional<StreamPosition> stream;
+  bool has_conditions = false;  // It has version 4.
   uint32_t tree_size = 0;
   Digest root{};
   Digest signature_commitment{};
 
   FormatVersion get_version() const {
+    if (has_conditions) return format_version_4;
     if (check_time) return guarded_format_version;
     return salt_seed ? salted_format_version : initial_format_version;
   }
@@ -120,6 +136,8 @@ Digest compute_transfer_digest(const TransferFields& fields);
 uint64_t get_content_tag(const Digest& transfer_digest);
 // The leaf hashes of the batch's tree.
 std::vector<Digest> compute_tree_leaves(const SignedBatch& batch);
+// Returns nothing unless `batch` has version 4.
+std::optional<ConditionProof> build_condition_proof(const SignedBatch& batch, size_t offset);
 // The message that a member signs.
 Bytes encode_batch_statement(std::string_view origin, std::string_view member, uint32_t tree_size,
                              const Digest& root);
@@ -133,14 +151,20 @@ class BatchBuilder {
   BatchBuilder(std::string_view member, size_t reserved_bytes);
 
   // Copies `transfer`, which must have passed validate_transfer.
-  void add_transfer(const Transfer& transfer);
-  // `format_version` is the latest that the ledger accepts.
-  SharedBatch sign_batch(std::string_view origin, const SigningKey& key, FormatVersion format_version) &&;
+  void add_transfer(const Transfer& transfer, const TransferCondition& condition = {});
+  // `format_version` is the latest that the ledger accepts. From 4 on, the batch has version 4 if it has
+  // `stream` or a condition. Below 4, `stream` is omitted, and a condition throws Error(invalid_argument).
+  // `salt_seed` replaces the random one, for repeatable simulations.
+  SharedBatch sign_batch(std::string_view origin, const SigningKey& key, FormatVersion format_version,
+                         const std::optional<StreamPosition>& stream = {},
+                         const std::optional<SaltSeed>& salt_seed = {}) &&;
   // Returns a batch of version 3.
   SharedBatch sign_batch(std::string_view origin, const SigningKey& key, const BatchCondition& condition) &&;
 
  private:
   Bytes encoded_;
+  Bytes encoded_conditions_;
+  bool has_conditions_ = false;
   size_t key_offset_ = 0;
   uint32_t transfer_count_ = 0;
 };

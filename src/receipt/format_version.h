@@ -15,6 +15,8 @@ constexpr FormatVersion initial_format_version = 1;
 constexpr FormatVersion salted_format_version = 2;
 // Frames have the layout of version 2. docs/formats.md lists the rules and messages that depend on it.
 constexpr FormatVersion guarded_format_version = 3;
+// Batches have conditions and streams, and execution keeps permanent keys (docs/execution.md).
+constexpr FormatVersion format_version_4 = 4;
 constexpr FormatVersion max_format_version = guarded_format_version;
 
 }  // namespace lemark

@@ -113,6 +113,13 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
         error = Error(ErrorCode::unavailable, "the check_time of the batch is outside the duplicate window");
         tracked->final_update.is_lookup_stale = true;
         break;
+      case Disposition::reference_used:
+      case Disposition::search_required:
+      case Disposition::out_of_order:
+      case Disposition::marker_refused:
+        error =
+            Error(ErrorCode::unavailable, fmt::format("execution skipped reference {}", fields.reference));
+        break;
       case Disposition::unauthorized:
         error =
             Error(ErrorCode::permission_denied, fmt::format("the key of {} is not active", fields.member));

@@ -3,6 +3,7 @@
 // Batches: zstd frames that state their content sizes, in version 1 only one. The content is each batch with
 // a u32 length. Results: per transfer, a tag byte (disposition in bits 0-2, outcome in bits 3-6, bit 7 set if
 // the detail is not 0), both sequence numbers as varints, and a nonzero detail as a zigzag varint.
+// A disposition above 7 has 7 in bits 0-2, and its excess in bits 3-6.
 
 #include "wire/frame.h"
 
@@ -88,7 +89,9 @@ TransferResult read_result(ByteReader& reader) {
   const auto tag = reader.read_value<uint8_t>();
   TransferResult transfer{static_cast<Disposition>(tag & disposition_mask),
                           {static_cast<Outcome>((tag >> outcome_shift) & outcome_mask)}};
-  if (transfer.disposition > Disposition::check_expired || transfer.result.outcome > max_outcome) {
+  if ((tag & disposition_mask) == disposition_mask)
+    transfer = {static_cast<Disposition>(disposition_mask + static_cast<unsigned>(transfer.result.outcome))};
+  if (transfer.disposition > max_disposition || transfer.result.outcome > max_outcome) {
     throw_error(ErrorCode::invalid_argument, "unknown result tag {:#04x}", tag);
   }
   transfer.result.debtor_sequence = read_varint(reader);
@@ -159,8 +162,10 @@ Bytes encode_results(std::span<const TransferResult> results) {
   Bytes encoded;
   encoded.reserve(results.size() * typical_result_bytes);
   for (const auto& [disposition, result] : results) {
-    encoded.push_back(static_cast<unsigned>(disposition) |
-                      static_cast<unsigned>(result.outcome) << outcome_shift |
+    const auto code = static_cast<unsigned>(disposition);
+    const unsigned outcome_bits =
+        code < disposition_mask ? static_cast<unsigned>(result.outcome) : code - disposition_mask;
+    encoded.push_back(std::min(code, disposition_mask) | outcome_bits << outcome_shift |
                       (result.detail != 0 ? detail_flag : 0));
     append_varint(result.debtor_sequence, encoded);
     append_varint(result.creditor_sequence, encoded);

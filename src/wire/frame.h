@@ -55,7 +55,13 @@ enum class Disposition : uint8_t {
   in_future = 3,      // created_at exceeds ledger time by more than the allowed clock skew.
   unauthorized = 4,   // The batch's key is not the current key of an active member.
   check_expired = 5,  // The batch's check_time is outside the duplicate window.
+  // Only frames of version 4 have the rest.
+  reference_used = 6,   // The reference is permanent, and an earlier entry has used it.
+  search_required = 7,  // The payment may repeat one that its sender has not compared it with.
+  out_of_order = 8,     // The batch does not follow the last one of its stream.
+  marker_refused = 9,   // A marker of release 1.2.0, after its member's first payment with an identity.
 };
+constexpr Disposition max_disposition = Disposition::marker_refused;
 
 struct TransferResult {
   Disposition disposition = Disposition::appended;

@@ -98,7 +98,7 @@ void PromiseChecker::record_configuration(const Configuration& configuration) {
 
 void PromiseChecker::record_condition(const SignedBatch& batch) {
   for (const BatchItem& item : batch.items) {
-    if (item.is_checked)
+    if (item.condition.is_checked)
       checked_transfers_.emplace(batch.member, item.fields.reference, item.fields.created_at);
   }
 }

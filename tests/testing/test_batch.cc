@@ -7,6 +7,8 @@
 namespace lemark {
 
 SharedBatch make_test_batch(std::string_view member, const std::vector<TestTransfer>& transfers) {
+  if (std::ranges::any_of(transfers, [](const auto& transfer) { return transfer.condition.is_checked; }))
+    return make_stream_batch(member, transfers, std::nullopt);
   std::vector<Transfer> views;
   views.reserve(transfers.size());
   for (const TestTransfer& transfer : transfers) views.push_back(transfer.to_transfer());
@@ -32,6 +34,15 @@ SharedBatch make_test_batch(std::string_view member, const std::vector<TestTrans
                                                             unsigned_batch->root)),
                     signature);
   return parse_batch(SharedBytes(std::move(encoded)));
+}
+
+SharedBatch make_stream_batch(std::string_view member, const std::vector<TestTransfer>& transfers,
+                              const std::optional<StreamPosition>& stream) {
+  BatchBuilder builder(member, 0);
+  for (const TestTransfer& transfer : transfers)
+    builder.add_transfer(transfer.to_transfer(), transfer.condition);
+  return std::move(builder).sign_batch(test_origin, make_test_key(member), format_version_4, stream,
+                                       SaltSeed{});
 }
 
 }  // namespace lemark

@@ -19,6 +19,7 @@ struct TestTransfer {
   uint64_t amount_minor = 100;
   std::string currency = "EUR";
   std::string payload;
+  TransferCondition condition;
 
   Transfer to_transfer() const {
     return {operation,        reference,    created_at, debtor_account,
@@ -26,10 +27,14 @@ struct TestTransfer {
   }
 };
 
-// Signs `transfers` for test_origin with make_test_key(member).
+// Signs `transfers` for test_origin with make_test_key(member). With a condition, it has version 4.
 SharedBatch make_test_batch(std::string_view member, const std::vector<TestTransfer>& transfers);
 // The same in version 3.
 SharedBatch make_test_batch(std::string_view member, const std::vector<TestTransfer>& transfers,
                             const BatchCondition& condition);
+
+// The same in version 4.
+SharedBatch make_stream_batch(std::string_view member, const std::vector<TestTransfer>& transfers,
+                              const std::optional<StreamPosition>& stream);
 
 }  // namespace lemark

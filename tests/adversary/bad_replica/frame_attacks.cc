@@ -59,7 +59,7 @@ void replace_first_batch(const Interception& interception, FrameContent& content
   std::vector<SharedBatch> batches = decompress_batches(content.batches);
   const SharedBatch original = batches.front();
   std::vector<Transfer> transfers;
-  for (const auto& [fields, payload, digest, is_checked] : original->items) {
+  for (const auto& [fields, payload, digest, condition] : original->items) {
     transfers.push_back({fields.operation, fields.reference, fields.created_at, fields.debtor_account,
                          fields.creditor_account, fields.amount_minor, fields.currency, payload});
   }

@@ -35,7 +35,7 @@ size_t count_stored_copies(Script& script, const SharedBatch& batch) {
 
 // As the C++ library does, with a random salt.
 SharedBatch sign_first_transfer_again(const SignedBatch& batch) {
-  const auto& [fields, payload, digest, is_checked] = batch.items.front();
+  const auto& [fields, payload, digest, condition] = batch.items.front();
   BatchBuilder builder(batch.member, 0);
   builder.add_transfer({fields.operation, fields.reference, fields.created_at, fields.debtor_account,
                         fields.creditor_account, fields.amount_minor, fields.currency, payload});

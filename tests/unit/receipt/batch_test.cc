@@ -3,6 +3,7 @@
 #include "common/codec.h"
 #include "crypto/known_keys.h"
 #include "receipt/amount.h"
+#include "receipt/authorization.h"
 #include "receipt/batch_signatures.h"
 #include "receipt/leaf.h"
 #include "testing/error_matchers.h"
@@ -68,7 +69,7 @@ TEST(BatchTest, SignatureCoversTheCondition) {
   const SharedBatch parsed = parse_batch(batch->encoded);
   verify_batch_signature(test_origin, *parsed);
   EXPECT_EQ(parsed->check_time, test_time);
-  EXPECT_TRUE(!parsed->items[0].is_checked && parsed->items[1].is_checked);
+  EXPECT_TRUE(!parsed->items[0].condition.is_checked && parsed->items[1].condition.is_checked);
   Bytes encoded = to_bytes(batch->encoded.get_view());
   for (size_t bit = 0; bit < encoded.size() * 8; ++bit) {
     Bytes corrupt = encoded;
@@ -78,6 +79,51 @@ TEST(BatchTest, SignatureCoversTheCondition) {
   encoded.front() = salted_format_version;
   encoded.resize(encoded.size() - sizeof(Timestamp) - batch->items.size());
   EXPECT_ERROR(verify_encoded_batch(encoded), bad_signature, "bank01");
+}
+
+TransferCondition make_full_condition() {
+  return {true, PaymentIdentity{1, 2, true, false, {{FingerprintKind::values, 3, true}}}, EntryId{4, 6}, 5};
+}
+
+TEST(BatchTest, SignatureCoversTheConditionsAndTheStream) {
+  const StreamPosition stream{7, 8, true};
+  const SharedBatch batch = make_stream_batch(
+      "bank01", {{.reference = "a"}, {.reference = "b", .condition = make_full_condition()}}, stream);
+  const SharedBatch parsed = parse_batch(batch->encoded);
+  verify_batch_signature(test_origin, *parsed);
+  EXPECT_EQ(parsed->get_version(), format_version_4);
+  EXPECT_EQ(parsed->stream, stream);
+  EXPECT_EQ(parsed->items[0].condition, TransferCondition{});
+  EXPECT_EQ(parsed->items[1].condition, make_full_condition());
+  EXPECT_EQ(encode_fields(make_full_condition()).size(), max_condition_bytes);
+  for (size_t bit = 0; bit < batch->encoded.size() * 8; ++bit) {
+    Bytes corrupt = to_bytes(batch->encoded.get_view());
+    corrupt[bit / 8] ^= 1 << (bit % 8);
+    EXPECT_THROW(verify_encoded_batch(corrupt), Error) << "bit " << bit;
+  }
+}
+
+TEST(BatchTest, ProvesTheConditionOfOneTransfer) {
+  const SharedBatch batch = make_test_batch(
+      "bank01",
+      {{.reference = "a"}, {.reference = "b"}, {.reference = "c", .condition = make_full_condition()}});
+  ConditionProof proof = build_condition_proof(*batch, 2).value();
+  verify_condition_proof(build_authorization(*batch, 2), proof);
+  EXPECT_NE(proof.nonce, batch->salt_seed);
+  EXPECT_ERROR(verify_condition_proof(build_authorization(*batch, 1), proof), bad_signature, "condition");
+  proof.condition.duplicate_of.reset();
+  EXPECT_ERROR(verify_condition_proof(build_authorization(*batch, 2), proof), bad_signature, "condition");
+}
+
+TEST(BatchTest, RejectsInconsistentConditions) {
+  const auto identity = make_full_condition().identity;
+  for (const TransferCondition& condition : std::vector<TransferCondition>{{false, identity},
+                                                                           {true, {}, EntryId{}},
+                                                                           {true, identity, {}, 1},
+                                                                           {true, identity, EntryId{1, 1}, 2},
+                                                                           {true, PaymentIdentity{}}}) {
+    EXPECT_THROW(validate_transfer_condition(condition), Error);
+  }
 }
 
 TEST(BatchTest, EnforcesLimits) {
