@@ -10,11 +10,9 @@
 
 #include "client/types.h"
 #include "common/clock.h"
+#include "tools/payments/message_summary.h"
 
 namespace lemark {
-
-// The start of the reference of every marker.
-constexpr std::string_view marker_reference_prefix = "lemark-message/";
 
 enum class PaymentFormat : uint8_t { csv, iso20022 };
 

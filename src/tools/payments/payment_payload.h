@@ -45,27 +45,6 @@ inline int64_t compute_payload_key(const Digest& payload_digest) {
   return static_cast<int64_t>(compute_checksum(payload_digest));
 }
 
-// What identifies a transaction apart from its UETR. The first four keys are positive, and also cover the
-// debtor, the amount and the currency, but not the member that the creditor's BIC resolves to, which can
-// change. State directories and markers store the keys, which tie_fields lists.
-struct TransactionKeys {
-  int64_t value_key = 0;           // Of the values that no resend changes.
-  int64_t transaction_id_key = 0;  // 0 without a TxId, or with a placeholder.
-  int64_t date_key = 0;
-  int64_t instruction_key = 0;  // Of InstrId and EndToEndId.
-  int64_t message_key = 0;      // Of the debtor and MsgId. 0 without a MsgId.
-  bool has_instruction_id = false;
-  bool has_end_to_end_id = false;
-  int64_t creditor_key = 0;  // Of the creditor's account.
-  int64_t instructed_agent_key = 0;
-  bool has_placeholder_message_id = false;
-
-  static auto tie_fields(auto& self) {
-    return std::tie(self.value_key, self.transaction_id_key, self.date_key, self.instruction_key,
-                    self.message_key, self.creditor_key, self.instructed_agent_key);
-  }
-};
-
 // Throws Error(invalid_argument) unless the payload is that of a PaymentPayload.
 TransactionKeys compute_transaction_keys(const TransferRequest& transfer);
 // Returns nothing for any other payload.

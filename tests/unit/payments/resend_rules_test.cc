@@ -1,0 +1,199 @@
+#include "tools/payments/resend_rules.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace lemark {
+namespace {
+
+// Each number stands for a text. 0 is an absent identifier, and the MsgId 9 is a placeholder.
+struct TransactionFields {
+  std::string reference = "A";
+  int64_t message_id = 1;
+  int64_t transaction_id = 0;
+  int64_t instruction_id = 0;
+  int64_t end_to_end_id = 0;
+  int64_t text = 0;
+  int64_t date = 0;
+  int64_t creditor = 0;
+  bool is_flagged = false;
+  Timestamp created_at = 100;
+};
+
+PaymentTransaction create_transaction(const TransactionFields& fields) {
+  return {fields.reference,
+          {.value_key = 1000 + 10 * fields.text + fields.end_to_end_id,
+           .transaction_id_key = fields.transaction_id,
+           .date_key = 2000 + fields.date,
+           .instruction_key = 3000 + 10 * fields.instruction_id + fields.end_to_end_id,
+           .message_key = fields.message_id,
+           .has_instruction_id = fields.instruction_id != 0,
+           .has_end_to_end_id = fields.end_to_end_id != 0,
+           .creditor_key = fields.creditor,
+           .instructed_agent_key = fields.creditor,
+           .has_placeholder_message_id = fields.message_id == 9},
+          fields.is_flagged,
+          fields.created_at};
+}
+
+RecordedPayment create_entry(const TransactionFields& fields, LogIndex index = 1,
+                             LogIndex original_index = 0) {
+  return {.transaction = create_transaction(fields),
+          .ledger_reference = fields.reference,
+          .index = index,
+          .original_index = original_index,
+          .is_rejected = original_index != 0,
+          .is_identified = true};
+}
+
+MessageSummary summarize_fields(const std::vector<TransactionFields>& transactions) {
+  MessageSummary message;
+  for (const TransactionFields& fields : transactions)
+    message.add_transaction(fields.reference, create_transaction(fields).keys);
+  message.finish_message();
+  return message;
+}
+
+// Returns 0 for a new payment.
+LogIndex find_original_index(const TransactionFields& fields, const std::vector<RecordedPayment>& payments) {
+  std::vector<const RecordedPayment*> candidates;
+  candidates.reserve(payments.size());
+  for (const RecordedPayment& payment : payments) candidates.push_back(&payment);
+  const RecordedPayment* original = find_original(create_transaction(fields), candidates);
+  return original == nullptr ? 0 : original->index;
+}
+
+std::string_view answer_resend(const TransactionFields& original, TransactionFields resend) {
+  resend.reference = "B";
+  if (find_original_index(resend, {create_entry(original)}) == 0) return "new";
+  return is_replay_of_original(create_entry(resend, 2, 1), create_entry(original)) ? "replay" : "AM05";
+}
+
+TEST(MessageSummary, DigestCoversMessageIdReferencesAndFingerprintsInAnyOrder) {
+  const auto compute_digest = [](const std::vector<TransactionFields>& transactions) {
+    return summarize_fields(transactions).create_identity({}, false).message_digest;
+  };
+  EXPECT_EQ(compute_digest({{"A"}, {"B"}}), compute_digest({{"B"}, {.reference = "A", .date = 1}}));
+  EXPECT_NE(compute_digest({{"A"}}), compute_digest({{"A"}, {"B"}}));
+  for (const auto& fields : std::vector<TransactionFields>{
+           {"B"}, {.message_id = 2}, {.transaction_id = 1}, {.instruction_id = 1}, {.text = 1}})
+    EXPECT_NE(compute_digest({{"A"}}), compute_digest({fields}));
+}
+
+TEST(MessageSummary, EqualSalariesAreAmbiguousSiblings) {
+  const MessageSummary message = summarize_fields({{"A"}, {"B"}, {.reference = "C", .text = 1}});
+  const PaymentTransaction transaction = create_transaction({"A"});
+  EXPECT_TRUE(message.create_identity(transaction.keys, false).is_ambiguous);
+  EXPECT_FALSE(message.is_ambiguous(create_transaction({.text = 1}).keys));
+  EXPECT_TRUE(is_sibling(transaction, message, create_entry({"B"})));
+  EXPECT_FALSE(is_sibling(transaction, message, create_entry({"D"})));
+  EXPECT_FALSE(is_sibling(transaction, message, create_entry({"C"})));
+}
+
+TEST(ResendRules, EqualTransactionIdsNeedTheMessageIdOrAFlag) {
+  const TransactionFields original{.transaction_id = 1};
+  EXPECT_EQ(answer_resend(original, original), "replay");
+  EXPECT_EQ(answer_resend(original, {.transaction_id = 1, .text = 1}), "AM05");
+  EXPECT_EQ(answer_resend(original, {.transaction_id = 1, .date = 1}), "AM05");
+  EXPECT_EQ(answer_resend(original, {.transaction_id = 1, .creditor = 1}), "AM05");
+  EXPECT_EQ(answer_resend(original, {.message_id = 2, .transaction_id = 1, .is_flagged = true}), "replay");
+  EXPECT_EQ(answer_resend(original, {.message_id = 2, .transaction_id = 1}), "new");
+  const TransactionFields without_message_id{.message_id = 0, .transaction_id = 1};
+  EXPECT_EQ(answer_resend(without_message_id, without_message_id), "new");
+}
+
+TEST(ResendRules, DifferentTransactionIdsNeedAnInstructionIdOrAFlaggedRerun) {
+  EXPECT_EQ(answer_resend({.transaction_id = 1}, {.transaction_id = 2}), "new");
+  EXPECT_EQ(answer_resend({.transaction_id = 1}, {.transaction_id = 2, .is_flagged = true}), "AM05");
+  const TransactionFields original{.transaction_id = 1, .instruction_id = 1};
+  EXPECT_EQ(answer_resend(original, {.transaction_id = 2, .instruction_id = 1}), "AM05");
+  EXPECT_EQ(answer_resend(original, {.transaction_id = 2, .instruction_id = 1, .date = 1}), "new");
+}
+
+TEST(ResendRules, ReplayNeedsAnIdentifier) {
+  EXPECT_EQ(answer_resend({}, {}), "AM05");
+  EXPECT_EQ(answer_resend({}, {.text = 1}), "AM05");
+  EXPECT_EQ(answer_resend({}, {.text = 1, .creditor = 1}), "new");
+  EXPECT_EQ(answer_resend({.end_to_end_id = 1}, {.end_to_end_id = 1}), "replay");
+  RecordedPayment ambiguous = create_entry({.end_to_end_id = 1});
+  ambiguous.is_identified = false;
+  EXPECT_FALSE(is_replay_of_original(create_entry({.reference = "B", .end_to_end_id = 1}, 2, 1), ambiguous));
+}
+
+TEST(ResendRules, PlaceholderMessageIdLinksOnlyEqualIdentifiers) {
+  const TransactionFields original{.message_id = 9, .instruction_id = 1};
+  EXPECT_EQ(answer_resend(original, original), "replay");
+  EXPECT_EQ(answer_resend(original, {.message_id = 9, .instruction_id = 2}), "new");
+  EXPECT_EQ(answer_resend(original, {.message_id = 9}), "AM05");
+}
+
+TEST(ResendRules, FlaggedPaymentStopsOneLateOriginal) {
+  const TransactionFields flagged{.end_to_end_id = 1, .is_flagged = true};
+  EXPECT_EQ(answer_resend(flagged, {.message_id = 2, .end_to_end_id = 1}), "AM05");
+  EXPECT_EQ(answer_resend(flagged, {.message_id = 2, .end_to_end_id = 1, .created_at = 101}), "new");
+
+  std::vector payments = {create_entry({.transaction_id = 1, .is_flagged = true})};
+  const TransactionFields third{.reference = "C", .message_id = 3, .transaction_id = 1, .created_at = 101};
+  EXPECT_EQ(find_original_index(third, payments), 1);
+  payments.push_back(create_entry({.reference = "B", .message_id = 2, .transaction_id = 1}, 2, 1));
+  EXPECT_EQ(find_original_index(third, payments), 0);
+}
+
+TEST(ResendRules, SettledAttemptPrecedesARejectedOneOfAnotherMessage) {
+  std::vector payments = {create_entry({.transaction_id = 1}),
+                          create_entry({.reference = "B", .message_id = 2, .transaction_id = 1}, 2)};
+  payments[0].is_rejected = true;
+  TransactionFields resend{.reference = "C", .message_id = 3, .transaction_id = 1, .is_flagged = true};
+  EXPECT_EQ(find_original_index(resend, payments), 2);
+  resend.message_id = 1;
+  EXPECT_EQ(find_original_index(resend, payments), 1);
+}
+
+TEST(ResendRules, RecordOfAMarkerStopsResendsButNotItsOwnReference) {
+  const MarkerRecord record{.reference = "A",
+                            .ledger_reference = "A",
+                            .keys = create_transaction({.transaction_id = 1}).keys,
+                            .is_unflagged = true,
+                            .is_origin = true};
+  const std::vector<MarkerRecord> records = decode_marker_records(encode_fields(uint8_t{1}, record, 'x'));
+  ASSERT_EQ(records.size(), 1);
+  std::vector payments = {describe_marker_record(records[0], 1, 100)};
+  const TransactionFields resend{.reference = "B", .transaction_id = 1};
+  EXPECT_EQ(find_original_index(resend, payments), 1);
+  payments.push_back(create_entry(resend, 2, 1));
+  EXPECT_EQ(find_original_index({.transaction_id = 1}, payments), 0);
+  EXPECT_TRUE(is_marker(Operation::open_account, format_first_marker_reference(1)));
+  EXPECT_FALSE(is_marker(Operation::transfer, format_first_marker_reference(1)));
+  EXPECT_FALSE(is_marker(Operation::open_account, "lemark-message/import"));
+}
+
+TEST(ResendRules, ProbesFindEveryMatch) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  const auto draw_number = [&](int64_t limit) { return static_cast<int64_t>(random() % limit); };
+  const auto generate_fields = [&](std::string reference) {
+    return TransactionFields{std::move(reference), 3 * draw_number(4), draw_number(3), draw_number(3),
+                             draw_number(3),       draw_number(2),     draw_number(2), draw_number(2),
+                             draw_number(2) == 0,  random() % 2};
+  };
+  size_t match_count = 0;
+  for (int iteration = 0; iteration < 200'000; ++iteration) {
+    const RecordedPayment payment = create_entry(generate_fields("A"));
+    const TransactionFields resend = generate_fields("B");
+    if (find_original_index(resend, {payment}) == 0) continue;
+    ++match_count;
+    const PaymentTransaction& stored = payment.transaction;
+    const auto finds_payment = [&](const PaymentProbe& probe) {
+      return (probe.message_key == 0 || std::cmp_equal(probe.message_key, stored.keys.message_key)) &&
+             (!probe.is_flagged_only || stored.is_flagged) &&
+             std::ranges::any_of(list_fingerprints(stored.keys, stored.is_flagged),
+                                 std::bind_front(&Fingerprint::collides_with, probe.fingerprint));
+    };
+    ASSERT_TRUE(std::ranges::any_of(list_payment_probes(create_transaction(resend)), finds_payment))
+        << iteration;
+  }
+  EXPECT_GT(match_count, 10'000);
+}
+
+}  // namespace
+}  // namespace lemark
