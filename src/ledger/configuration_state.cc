@@ -11,7 +11,8 @@ constexpr size_t nonce_entry_bytes = sizeof(ReplicaId) + sizeof(uint64_t);
 
 SharedConfigurationState append_link(const ConfigurationState& state, std::string_view link) {
   ConfigurationHistory history = state.history;
-  history.append_link(link);
+  // A restored history has no expects_drill. DisasterRecovery refuses the frame of an unexpected drill.
+  history.append_link(link, /*accepts_drill=*/true);
   return make_configuration_state(std::move(history), state.frozen_keys);
 }
 

@@ -108,7 +108,7 @@ void HistoryFrameVerifier::verify_frame(const SharedFrame& frame) {
     current_configuration_ =
         configurations_->find_configuration(frame->proposal->checkpoint.configuration_number);
   if (has_skipped_transfer(*frame)) {
-    verify_skipped_transfers(configurations_->get_genesis().origin, *frame);
+    verify_skipped_transfers(configurations_->get_origin(frame->header.first_index), *frame);
     pending_frames_.push_back(frame);
   }
   if (current_configuration_ == nullptr) return;
@@ -121,7 +121,8 @@ void HistoryFrameVerifier::verify_frame(const SharedFrame& frame) {
 void HistoryFrameVerifier::verify_proposal(const CheckpointProposal& proposal) {
   const Checkpoint& checkpoint = proposal.checkpoint;
   if (proposal.signature == Signature{} && configurations_->is_resume_checkpoint(checkpoint)) return;
-  const Bytes statement = encode_proposal_statement(configurations_->get_genesis().origin, checkpoint);
+  const Bytes statement =
+      encode_proposal_statement(configurations_->get_origin(checkpoint.id.index), checkpoint);
   const auto is_signer = [&](const Configuration& configuration, ReplicaId replica) {
     return describe_failure([&] {
              verify_replica_signatures(configuration, statement, {{replica, proposal.signature}});

@@ -39,7 +39,8 @@ void LogReplay::finish_replay() {
   // A certified root covers the members' signatures, so only uncommitted frames need that check.
   for (LogIndex index = consensus_.get_commit_id().index + 1; index <= consensus_.get_last_id().index;) {
     const Frame& frame = *frame_log_.find_frame(index)->frame;
-    const auto batches = capture_error([&] { return verify_frame_batches(runtime_.get_origin(), frame); });
+    const auto batches = capture_error(
+        [&] { return verify_frame_batches(runtime_.get_origin(frame.header.first_index), frame); });
     if (const auto* error = std::get_if<Error>(&batches)) {
       throw_error(ErrorCode::corrupt_data,
                   "the stored frame at index {} is forged: {}; move {} aside to recover from the peers",

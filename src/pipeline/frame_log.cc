@@ -183,17 +183,17 @@ void FrameLog::accept_frame(const SharedFrame& frame, const FramePreparation& pr
   SharedElection election = log_.verify_frame(*frame);
   SharedHashedLeaves leaves = reexecute_frame(ledger_, *frame, preparation);
   log_.accept_frame(*frame, election, cause);
-  if (!is_replaying_) recheck_signatures(preparation.batches);
+  if (!is_replaying_) recheck_signatures(frame->header.first_index, preparation.batches);
   store_frame(frame, std::move(leaves), std::move(election), preparation);
 }
 
 // Checks a sample, with the verifier of the first check. A signature on which two verifiers differ would halt
 // every follower.
-void FrameLog::recheck_signatures(std::span<const SharedBatch> batches) {
+void FrameLog::recheck_signatures(LogIndex index, std::span<const SharedBatch> batches) {
   const Duration now = runtime_.get_time();
   for (size_t count = 0; count < batches.size() && signature_sampler_.try_take_sample(now); ++count) {
     const auto sample = batches.subspan(rechecked_signature_count_++ % batches.size(), 1);
-    log_.recheck_signature(!find_batch_signature_errors(runtime_.get_origin(), sample).front());
+    log_.recheck_signature(!find_batch_signature_errors(runtime_.get_origin(index), sample).front());
   }
 }
 

@@ -121,7 +121,7 @@ class FrameLog : public LogObserver {
   void start_encoding(const std::shared_ptr<const Execution>& execution);
   void append_encoded_frames();
   void discard_executed_frames();
-  void recheck_signatures(std::span<const SharedBatch> batches);
+  void recheck_signatures(LogIndex index, std::span<const SharedBatch> batches);
   void store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedElection election,
                    const FramePreparation& preparation);
   void evict_frames();

@@ -136,8 +136,10 @@ void FrameReceiver::start_verification(const std::shared_ptr<IncomingFrame>& inc
                        basis = ledger_.get_preparation_basis()]() -> Completion {
                         if (!was_verified) {
                           incoming->preparation = capture_error([&] {
-                            return prepare_frame(runtime_.environment, runtime_.batch_signatures,
-                                                 *incoming->frame, incoming->known_blocks, basis);
+                            return prepare_frame(
+                                runtime_.environment,
+                                runtime_.get_frame_signatures(incoming->frame->header.first_index),
+                                *incoming->frame, incoming->known_blocks, basis);
                           });
                         }
                         if (auto* preparation = std::get_if<0>(&incoming->preparation))

@@ -5,6 +5,14 @@
 #include "receipt/recovery.h"
 
 namespace lemark {
+namespace {
+
+bool starts_drill(const ControlEntry& entry) {
+  return entry.kind == EntryKind::governance &&
+         decode_value<SignedProposal>(entry.body).proposal.starts_drill();
+}
+
+}  // namespace
 
 const ConfigurationHistory& DisasterRecovery::get_configurations() const {
   return *configurations_.get_configurations();
@@ -34,6 +42,11 @@ void DisasterRecovery::reject_discarded_frame(const Frame& frame) const {
   const Checkpoint& last_checkpoint = consensus_.get_last_checkpoint();
   const Checkpoint* resume =
       get_configurations().find_resume_checkpoint(last_checkpoint.configuration_number);
+  // Governors sign a drill while production runs, so its proposal must not be able to end production's epoch.
+  if ((resume == nullptr || last_checkpoint != *resume) &&
+      std::ranges::any_of(frame.control_entries, starts_drill))
+    throw_error(ErrorCode::invalid_argument, "the frame at index {} starts a drill",
+                frame.header.first_index);
   if (resume == nullptr || frame.header.get_last_id().index < resume->id.index) return;
   if (frame.proposal && frame.proposal->checkpoint == *resume) return;
   if (last_checkpoint == *resume && frame.control_entries.size() == 2 &&

@@ -46,9 +46,10 @@ void SignatureChecks::verify_proposal(const ElectionCertificate& election,
                 proposal.checkpoint.id.term, election.ballot.term);
   }
   if (configurations_.get_configurations()->is_resume_checkpoint(proposal.checkpoint)) return;
-  verify_replica_signature(election.ballot.checkpoint, election.ballot.candidate,
-                           encode_proposal_statement(runtime_.get_origin(), proposal.checkpoint),
-                           proposal.signature);
+  verify_replica_signature(
+      election.ballot.checkpoint, election.ballot.candidate,
+      encode_proposal_statement(runtime_.get_origin(proposal.checkpoint.id.index), proposal.checkpoint),
+      proposal.signature);
 }
 
 ReplicaSet SignatureChecks::verify_certificate(const CommitCertificate& certificate) const {

@@ -34,9 +34,13 @@ void verify_authorization(const ConfigurationHistory& history, const TransferBod
   if (find_configuration_with_key(history, member, public_key) == nullptr) {
     throw_error(ErrorCode::bad_signature, "the signing key is not a key of {}", member);
   }
-  const Bytes statement =
-      encode_batch_statement(history.get_latest().origin, member, transfer_count, batch_root);
-  if (!is_signature_valid(public_key, statement, signature)) {
+  const auto is_signed_for = [&](const Configuration& configuration) {
+    const Bytes statement = encode_batch_statement(configuration.origin, member, authorization.transfer_count,
+                                                   authorization.batch_root);
+    return is_signature_valid(authorization.public_key, statement, authorization.signature);
+  };
+  // The origins differ in a drill, which keeps the earlier transfers of production.
+  if (!is_signed_for(history.get_latest()) && !is_signed_for(history.get_genesis())) {
     throw_error(ErrorCode::bad_signature, "the signature of {} does not verify", member);
   }
   if (compute_signature_commitment(public_key, transfer_count, batch_root, signature) !=

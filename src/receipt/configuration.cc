@@ -103,6 +103,10 @@ const CurrencyRecord* Configuration::find_currency(std::string_view code) const 
   return find_record(currencies, code, &CurrencyRecord::code);
 }
 
+bool Configuration::operator==(const Configuration& other) const {
+  return tie_fields(*this) == tie_fields(other);
+}
+
 ReplicaSet Configuration::get_voters() const {
   ReplicaSet voters = 0;
   for (const ReplicaRecord& replica : replicas) {

@@ -79,6 +79,8 @@ struct Configuration {
   std::vector<PartyRecord> auditors;
   std::vector<PartyRecord> operators;
   std::vector<PartyRecord> validators;
+  // `drill = true` of a genesis file: its reader takes part in a drill. It is neither encoded nor compared.
+  bool expects_drill = false;
 
   // Each returns nullptr if there is no such record.
   const ReplicaRecord* find_replica(ReplicaId id) const;
@@ -87,7 +89,7 @@ struct Configuration {
   ReplicaSet get_voters() const;
   ReplicaSet get_replica_set() const;  // Voters and learners.
 
-  bool operator==(const Configuration&) const = default;
+  bool operator==(const Configuration& other) const;
   static auto tie_fields(auto& self) {
     return std::tie(self.origin, self.number, self.rules_version, self.duplicate_window_seconds,
                     self.currencies, self.replicas, self.members, self.governor_threshold, self.governors,

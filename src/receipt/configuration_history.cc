@@ -69,19 +69,6 @@ void reject_reused_replicas(const ConfigurationHistory& history, const Configura
   }
 }
 
-// The configuration that `link` claims to prove.
-Configuration parse_link_configuration(std::string_view link) {
-  const std::string text = normalize_text_file(link);
-  if (text.starts_with(recovery_header)) return parse_recovery_link(text).proposal.configuration;
-  LineReader reader(text);
-  reader.expect_line("receipt header", receipt_header);
-  const Bytes leaf = parse_base64(reader.read_line("extra", "extra "));
-  const Leaf entry = parse_leaf(leaf);
-  if (entry.kind != EntryKind::governance)
-    throw_error(ErrorCode::invalid_argument, "the link has no governance entry");
-  return decode_value<SignedProposal>(std::get<ByteView>(entry.body)).proposal.configuration;
-}
-
 // For each link after the first, a history that ends with it, if it extends what the link before it claims.
 std::vector<std::optional<ConfigurationHistory>> verify_steps(std::span<const std::string_view> links) {
   std::vector<std::optional<ConfigurationHistory>> steps(links.size());
@@ -113,6 +100,14 @@ size_t get_link_size(std::string_view text) {
     if (line == receipt_header || line == recovery_header) return text.size() - rest.size();
   }
   return text.size();
+}
+
+// Otherwise a program that is configured for a drill would reach production.
+ConfigurationHistory require_expected_drill(ConfigurationHistory history) {
+  if (history.get_genesis().expects_drill && !history.is_drill())
+    throw_error(ErrorCode::invalid_argument,
+                "the genesis file has drill = true, but the history has no drill");
+  return history;
 }
 
 }  // namespace
@@ -178,6 +173,12 @@ const Configuration& ConfigurationHistory::get_certifying_configuration(const Ch
   for (auto record = find_lower_bound(configuration->number) + 1; record != records_.end(); ++record) {
     const std::optional<Checkpoint>& resume = (*record)->resume_checkpoint;
     if (resume && is_discarded(checkpoint.id, resume->id) && checkpoint != *resume) {
+      if ((*record)->configuration.origin != configuration->origin) {
+        throw_error(
+            ErrorCode::bad_signature,
+            "checkpoint {} is not part of this drill; verify it with production's genesis and history",
+            format_transaction_id(checkpoint.id));
+      }
       throw_error(
           ErrorCode::bad_signature,
           "checkpoint {} of configuration {} was discarded by the disaster recovery that resumed from {}",
@@ -200,6 +201,16 @@ bool ConfigurationHistory::is_resume_checkpoint(const Checkpoint& checkpoint) co
   return resume != nullptr && *resume == checkpoint;
 }
 
+std::string_view ConfigurationHistory::get_origin(LogIndex index) const {
+  if (is_drill()) {
+    for (auto record = records_.rbegin(); record != records_.rend(); ++record) {
+      const std::optional<Checkpoint>& resume = (*record)->resume_checkpoint;
+      if (resume && resume->id.index < index) return (*record)->configuration.origin;
+    }
+  }
+  return get_genesis().origin;
+}
+
 const Configuration& ConfigurationHistory::get_electing_configuration(const Checkpoint& checkpoint) const {
   return is_resume_checkpoint(checkpoint) ? *find_configuration(checkpoint.configuration_number + 1)
                                           : get_certifying_configuration(checkpoint);
@@ -210,13 +221,17 @@ void ConfigurationHistory::validate_proposal(const Proposal& proposal) const {
   reject_reused_replicas(*this, proposal.configuration);
 }
 
-void ConfigurationHistory::append_link(std::string_view link) {
+void ConfigurationHistory::append_link(std::string_view link, bool accepts_drill) {
   const std::string text = normalize_text_file(link);
   SignedProposal signed_proposal =
       text.starts_with(recovery_header) ? parse_recovery_link(text) : verify_governance_receipt(*this, text);
   validate_proposal_base(get_latest(), signed_proposal.proposal);
   verify_proposal_signatures(get_latest(), signed_proposal);
   validate_proposal(signed_proposal.proposal);
+  if (signed_proposal.proposal.starts_drill() && !accepts_drill && !get_genesis().expects_drill) {
+    throw_error(ErrorCode::permission_denied,
+                "it is from a recovery DRILL, which needs that drill's genesis and history files");
+  }
   const Checkpoint* resume = signed_proposal.proposal.find_resume_checkpoint();
   records_.push_back(
       share_record({std::move(signed_proposal.proposal.configuration), to_bytes(to_byte_view(text)),
@@ -259,7 +274,7 @@ void ConfigurationHistory::add_shortcut(uint64_t number, std::string_view link) 
   const Configuration& base = (*(position - 1))->configuration;
   if (base.number + 1 == number) {
     ConfigurationHistory step(base);
-    step.append_link(link);
+    step.append_link(link, get_genesis().expects_drill);
     records_.insert(position, step.records_.back());
   } else {
     records_.insert(position,
@@ -310,6 +325,18 @@ SignedProposal parse_recovery_link(std::string_view link) {
   return recovery;
 }
 
+Configuration parse_link_configuration(std::string_view link) {
+  const std::string text = normalize_text_file(link);
+  if (text.starts_with(recovery_header)) return parse_recovery_link(text).proposal.configuration;
+  LineReader reader(text);
+  reader.expect_line("receipt header", receipt_header);
+  const Bytes leaf = parse_base64(reader.read_line("extra", "extra "));
+  const Leaf entry = parse_leaf(leaf);
+  if (entry.kind != EntryKind::governance)
+    throw_error(ErrorCode::invalid_argument, "the link has no governance entry");
+  return decode_value<SignedProposal>(std::get<ByteView>(entry.body)).proposal.configuration;
+}
+
 std::string format_configuration_history(const ConfigurationHistory& history) {
   std::string text = fmt::format("{}\n", history_header);
   for (uint64_t number = 1; number <= history.get_latest().number; ++number) text += history.get_link(number);
@@ -319,7 +346,7 @@ std::string format_configuration_history(const ConfigurationHistory& history) {
 ConfigurationHistory parse_configuration_history(Configuration genesis, std::string_view text) {
   ConfigurationHistory history(std::move(genesis));
   history.append_file_text(text);
-  return history;
+  return require_expected_drill(std::move(history));
 }
 
 ConfigurationHistory load_history_file(Configuration genesis, const std::filesystem::path& path) {
@@ -331,7 +358,7 @@ ConfigurationHistory load_history_file(Configuration genesis, const std::filesys
 
 ConfigurationHistory load_optional_history(Configuration genesis, const std::filesystem::path& path) {
   return std::filesystem::exists(path) ? load_history_file(std::move(genesis), path)
-                                       : ConfigurationHistory(std::move(genesis));
+                                       : require_expected_drill(ConfigurationHistory(std::move(genesis)));
 }
 
 std::filesystem::path get_default_history_path(const std::filesystem::path& genesis_path) {

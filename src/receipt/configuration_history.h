@@ -36,6 +36,9 @@ class ConfigurationHistory {
   // If a disaster recovery ended configuration `number`, returns the checkpoint that it resumed from.
   const Checkpoint* find_resume_checkpoint(uint64_t number) const;
   bool is_resume_checkpoint(const Checkpoint& checkpoint) const;
+  bool is_drill() const { return get_latest().origin != get_genesis().origin; }
+  // The origin that the signatures of the entry at `index` cover. Only a drill changes it.
+  std::string_view get_origin(LogIndex index) const;
   // Every replica of every configuration.
   ReplicaSet get_used_replicas() const;
   // The IDs that have passed to a new replica, by the last configuration of each earlier holder.
@@ -51,7 +54,8 @@ class ConfigurationHistory {
   // replica key is never reused, and an ID only once every ID has been used. Does not check signatures.
   void validate_proposal(const Proposal& proposal) const;
   // Verifies `link` and appends the configuration that it proves. On an Error, nothing changes.
-  void append_link(std::string_view link);
+  // The link of a drill needs `accepts_drill`, or a genesis that expects one.
+  void append_link(std::string_view link, bool accepts_drill = false);
   // Appends the links of a history file that are beyond the latest configuration. Those before an Error stay.
   void append_file_text(std::string_view text);
   // Adds configuration `number` if the voters and the governors of the nearest earlier known one have signed
@@ -100,7 +104,11 @@ std::string format_recovery_link(const SignedProposal& recovery);
 // Does not check the signatures.
 SignedProposal parse_recovery_link(std::string_view link);
 
-// The history file holds the links, without genesis.
+// The configuration that `link` claims to prove. Throws an Error if it is malformed.
+Configuration parse_link_configuration(std::string_view link);
+
+// The history file holds the links, without genesis. Parsing throws an Error unless it is that of a drill
+// exactly if genesis.expects_drill.
 std::string format_configuration_history(const ConfigurationHistory& history);
 ConfigurationHistory parse_configuration_history(Configuration genesis, std::string_view text);
 ConfigurationHistory load_history_file(Configuration genesis, const std::filesystem::path& path);

@@ -38,8 +38,7 @@ std::string format_evidence(const ConfigurationHistory& history, std::string_vie
           find_configuration_with_key(history.copy_prefix(number), member, authorization.public_key))
     text += formatter.format_lines(history, configuration->number);
   if (link) {
-    const Checkpoint linked =
-        parse_note_checkpoint(history.get_genesis().origin, to_string_view(link->signed_note));
+    const Checkpoint linked = verify_signed_note(history, to_string_view(link->signed_note)).checkpoint;
     text += formatter.format_lines(history, linked.configuration_number);
   }
   return fmt::format("{}{}{}{}", text, format_proof_line("receipt", to_byte_view(receipt_text)),
@@ -56,6 +55,7 @@ VerifiedEvidence verify_evidence(ConfigurationHistory& history, std::istream& in
   reader.expect_end();
 
   VerifiedEvidence evidence{verify_receipt(history, to_string_view(receipt_text))};
+  evidence.unknown_recoveries = reader.list_added_recoveries();
   const Leaf leaf = parse_leaf(evidence.receipt.leaf);
   if (leaf.kind != EntryKind::transfer)
     throw_error(ErrorCode::invalid_argument, "the entry is not a transfer");

@@ -6,6 +6,7 @@
 
 #include "receipt/authorization.h"
 #include "receipt/receipt.h"
+#include "receipt/recovery.h"
 
 namespace lemark {
 
@@ -25,6 +26,8 @@ struct VerifiedEvidence {
   VerifiedReceipt receipt;
   Bytes payload;
   std::optional<Checkpoint> linked_checkpoint;  // Consistent with that of the receipt.
+  // Those that only the file proves. The transfer is in the current ledger only if governors confirm them.
+  std::vector<Recovery> unknown_recoveries;
 };
 
 // Extends `history` by the file's links. Throws an Error that says what is wrong.

@@ -21,6 +21,7 @@ Configuration parse_genesis(std::string_view text, std::string_view source_name)
       document.get_integer("duplicate_window_seconds", 1, INT64_MAX, genesis.duplicate_window_seconds);
   genesis.governor_threshold =
       static_cast<uint32_t>(document.get_integer("governor_threshold", 1, UINT32_MAX));
+  genesis.expects_drill = document.get_boolean("drill", false);
   read_record_tables(document, genesis);
   document.reject_unknown_keys();
   try {
@@ -41,7 +42,7 @@ std::string format_genesis(const Configuration& genesis) {
              "governor_threshold = {}\n",
              genesis_version, quote_toml_string(genesis.origin), genesis.rules_version,
              genesis.duplicate_window_seconds, genesis.governor_threshold) +
-         format_record_tables(genesis);
+         (genesis.expects_drill ? "drill = true\n" : "") + format_record_tables(genesis);
 }
 
 }  // namespace lemark

@@ -1,5 +1,7 @@
 #include "receipt/proof_file.h"
 
+#include <fstream>
+
 #include "common/text.h"
 #include "receipt/receipt.h"
 #include "receipt/recovery.h"
@@ -79,6 +81,8 @@ std::string_view ProofFileReader::read_raw_line() {
 void ProofFileReader::apply_link(std::string_view encoded) {
   if (++link_count_ > history_.get_latest().number) {
     history_.append_link(to_string_view(parse_base64(encoded)));
+  } else if (history_.find_configuration(link_count_) == nullptr) {
+    history_.add_shortcut(link_count_, to_string_view(parse_base64(encoded)));
   } else if (history_.find_resume_checkpoint(link_count_ - 1) != nullptr) {
     has_discarded_links_ = !to_string_view(parse_base64(encoded)).starts_with(recovery_header);
   }
@@ -111,9 +115,38 @@ Bytes ProofFileReader::read_value(std::string_view name) {
               quote_text(peek_line()));
 }
 
+void ProofFileReader::skip_values() {
+  while (!peek_line().empty()) next_line_.reset();
+}
+
 void ProofFileReader::expect_end() {
   if (!peek_line().empty())
     throw_error(ErrorCode::invalid_argument, "unexpected line {}", quote_text(peek_line()));
+}
+
+ConfigurationHistory apply_proved_recoveries(const std::filesystem::path& path,
+                                             const ConfigurationHistory& known) {
+  // `known` may have other configurations with the same numbers, which the recovery has discarded.
+  ConfigurationHistory proved(known.get_genesis());
+  for (const char* format_name : {"lemark/evidence", "lemark/statement"}) {
+    std::ifstream input(path);
+    describe_failure([&] { ProofFileReader(input, format_name, proved).skip_values(); });
+  }
+  const std::vector<Recovery> proved_recoveries = list_recoveries(proved);
+  if (proved_recoveries.empty()) return known;
+  const std::vector<Recovery> known_recoveries = list_recoveries(known);
+  if (proved.get_latest().origin != known.get_latest().origin ||
+      !std::is_gt(compare_epochs(proved_recoveries, known_recoveries)))
+    return known;
+  const size_t common_count = count_common_recoveries(proved_recoveries, known_recoveries);
+  uint64_t end_number = proved_recoveries[common_count].configuration_number;
+  if (common_count < known_recoveries.size())
+    end_number = std::min(end_number, known_recoveries[common_count].configuration_number);
+  for (const Configuration* configuration : known.list_configurations()) {
+    const uint64_t number = configuration->number;
+    if (number < end_number) describe_failure([&] { proved.add_shortcut(number, known.get_link(number)); });
+  }
+  return proved;
 }
 
 }  // namespace lemark

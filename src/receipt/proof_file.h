@@ -8,7 +8,7 @@
 #include <optional>
 #include <set>
 
-#include "receipt/configuration_history.h"
+#include "receipt/recovery.h"
 
 namespace lemark {
 
@@ -40,8 +40,13 @@ class ProofFileReader {
   // Returns the value of the next line if it has this name, and otherwise consumes nothing.
   std::optional<Bytes> read_optional_value(std::string_view name);
   Bytes read_value(std::string_view name);
+  void skip_values();  // Through the end of the file.
   void expect_end();
   bool is_version_2() const { return uses_shortcuts_; }
+  // The recoveries that the lines so far have added to the history.
+  std::vector<Recovery> list_added_recoveries() const {
+    return list_unknown_recoveries(history_, initial_history_);
+  }
   // Of the line that was read last.
   uint64_t get_line_number() const { return line_number_; }
 
@@ -53,6 +58,7 @@ class ProofFileReader {
 
   std::istream& input_;
   ConfigurationHistory& history_;
+  const ConfigurationHistory initial_history_{history_};
   std::unique_ptr<char[]> buffer_;
   std::optional<std::string_view> next_line_;
   uint64_t line_number_ = 0;
@@ -60,5 +66,10 @@ class ProofFileReader {
   bool has_discarded_links_ = false;  // A recovery of history_ has discarded the remaining links.
   bool uses_shortcuts_ = false;
 };
+
+// If the links of an evidence file or a statement prove a later epoch than that of `known`, returns the
+// history of that epoch, and otherwise `known`. Other files are then verified with the result.
+ConfigurationHistory apply_proved_recoveries(const std::filesystem::path& path,
+                                             const ConfigurationHistory& known);
 
 }  // namespace lemark

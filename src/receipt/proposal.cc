@@ -32,6 +32,23 @@ void validate_replica_changes(const Configuration& base, const Configuration& ne
   }
 }
 
+void validate_epoch_start(const EpochStart& epoch) {
+  const EntryId resume_id = epoch.resume_checkpoint.id;
+  if (epoch.first_term <= resume_id.term || epoch.certified_index >= resume_id.index) {
+    throw_error(ErrorCode::invalid_argument,
+                "first_term {} must be above, and certified_index {} below, the resume_checkpoint {}",
+                epoch.first_term, epoch.certified_index, format_transaction_id(resume_id));
+  }
+  LogIndex previous_index = 0;
+  for (const auto [first_index, last_index] : epoch.lost_ranges) {
+    if (first_index <= previous_index || last_index < first_index || last_index >= resume_id.index) {
+      throw_error(ErrorCode::invalid_argument, "the lost range {} to {} is not between indexes {} and {}",
+                  first_index, last_index, previous_index, resume_id.index);
+    }
+    previous_index = last_index;
+  }
+}
+
 void validate_recovery(const Configuration& base, const Proposal& proposal) {
   for (const ReplicaRecord& replica : proposal.configuration.replicas) {
     if (base.find_replica(replica.id) != nullptr) {
@@ -43,6 +60,7 @@ void validate_recovery(const Configuration& base, const Proposal& proposal) {
     throw_error(ErrorCode::invalid_argument, "resume_checkpoint names configuration {}, expected {}",
                 proposal.find_resume_checkpoint()->configuration_number, base.number);
   }
+  if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery)) validate_epoch_start(*epoch);
 }
 
 // Balances and old receipts depend on these records, so they are never removed.
@@ -68,6 +86,12 @@ void verify_party_signature(const PublicKey& public_key, ByteView message, const
 }
 
 }  // namespace
+
+std::string format_drill_origin(std::string_view base_origin, Term first_term) {
+  // The digest keeps the length within the limit of an origin.
+  const std::string digest = to_hex(compute_sha256({to_byte_view(base_origin)}));
+  return fmt::format("drill.invalid/{}/{}", digest.substr(0, 16), first_term);
+}
 
 Proposal start_proposal(const Configuration& base) {
   Proposal proposal{compute_configuration_digest(base), base, NoRecovery{}};
@@ -119,7 +143,11 @@ void validate_proposal_base(const Configuration& base, const Proposal& proposal)
                 "the proposal creates configuration {}, but the current configuration is {}", next.number,
                 base.number);
   }
-  if (next.origin != base.origin || proposal.base_digest != compute_configuration_digest(base)) {
+  const std::string expected_origin =
+      proposal.starts_drill()
+          ? format_drill_origin(base.origin, std::get<EpochStart>(proposal.recovery).first_term)
+          : base.origin;
+  if (next.origin != expected_origin || proposal.base_digest != compute_configuration_digest(base)) {
     throw_error(ErrorCode::invalid_argument, "the proposal is not based on configuration {} of {}",
                 base.number, base.origin);
   }

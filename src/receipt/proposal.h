@@ -15,8 +15,7 @@ struct NoRecovery {
   static auto tie_fields(auto& /*self*/) { return std::tie(); }
 };
 
-// A disaster recovery that keeps entries above the last surviving certificate. The lost replicas may have
-// committed other entries at those indexes.
+// A disaster recovery by release 1.1.0 or 1.2.0 that keeps entries above the last surviving certificate.
 struct UncertifiedRecovery {
   Checkpoint resume_checkpoint;
   LogIndex certified_index = 0;
@@ -32,16 +31,47 @@ struct TimeReset {
   static auto tie_fields(auto& self) { return std::tie(self.time); }
 };
 
+// Entries before the resume checkpoint of which no source of a recovery had a copy. Both ends are inclusive.
+struct LostRange {
+  LogIndex first_index = 0;
+  LogIndex last_index = 0;
+
+  bool operator==(const LostRange&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.first_index, self.last_index); }
+};
+
+// A disaster recovery. It starts an epoch, which is the ledger until the next recovery.
+struct EpochStart {
+  Checkpoint resume_checkpoint;
+  // The last index with a surviving certificate. The lost replicas may have committed other entries above it.
+  LogIndex certified_index = 0;
+  Term first_term;                     // The new replicas hold their first election above it.
+  std::vector<LostRange> lost_ranges;  // Disjoint, in index order.
+  bool is_drill = false;               // The configuration then has the origin of format_drill_origin.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.resume_checkpoint, self.certified_index, self.first_term, self.lost_ranges,
+                    self.is_drill);
+  }
+};
+
+// Every signature of a member or a replica covers the origin, so none from a drill is valid in production.
+std::string format_drill_origin(std::string_view base_origin, Term first_term);
+
 struct Proposal {
   Digest base_digest{};  // The digest of configuration n, so that a proposal cannot be replayed.
   Configuration configuration;
-  // A Checkpoint is the resume checkpoint of a recovery whose earlier entries are all certified.
-  std::variant<NoRecovery, Checkpoint, UncertifiedRecovery, TimeReset> recovery;
+  // A Checkpoint is the resume checkpoint of a recovery before release 1.3.0 whose entries are all certified.
+  std::variant<NoRecovery, Checkpoint, UncertifiedRecovery, TimeReset, EpochStart> recovery;
 
   // Returns the last checkpoint that a disaster recovery keeps, or nullptr for any other proposal.
   const Checkpoint* find_resume_checkpoint() const {
+    if (const auto* epoch = std::get_if<EpochStart>(&recovery)) return &epoch->resume_checkpoint;
     const auto* uncertified = std::get_if<UncertifiedRecovery>(&recovery);
     return uncertified != nullptr ? &uncertified->resume_checkpoint : std::get_if<Checkpoint>(&recovery);
+  }
+  bool starts_drill() const {
+    return std::holds_alternative<EpochStart>(recovery) && std::get<EpochStart>(recovery).is_drill;
   }
   static auto tie_fields(auto& self) { return std::tie(self.base_digest, self.configuration, self.recovery); }
 };

@@ -22,6 +22,12 @@ std::string format_proof(const ReceiptRange& range, LogIndex index, const Merkle
   return text + "\n";
 }
 
+// A drill keeps the earlier checkpoints. parse_note_signatures requires the origin of their configuration.
+std::string_view select_note_origin(const ConfigurationHistory& history, std::string_view note) {
+  const std::string& origin = history.get_genesis().origin;
+  return note.substr(0, note.find('\n')) == origin ? origin : history.get_latest().origin;
+}
+
 }  // namespace
 
 std::vector<Digest> verify_receipt_range(const ReceiptRange& range) {
@@ -52,7 +58,7 @@ std::vector<std::string> format_receipts(const Configuration& configuration, con
 }
 
 CommitCertificate verify_signed_note(const ConfigurationHistory& history, std::string_view note) {
-  const Checkpoint checkpoint = parse_note_checkpoint(history.get_latest().origin, note);
+  const Checkpoint checkpoint = parse_note_checkpoint(select_note_origin(history, note), note);
   const Configuration& configuration = history.get_certifying_configuration(checkpoint);
   CommitCertificate certificate{checkpoint, parse_note_signatures(configuration, note)};
   verify_commit_certificate(configuration, certificate);

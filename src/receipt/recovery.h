@@ -26,12 +26,17 @@ struct Recovery {
   uint64_t salt = 0;
   Digest resume_root{};  // Recoveries from the same entries differ in the time of their resume checkpoints.
   ReplicaSet voters = 0;
+  std::optional<Term> first_term;  // Absent from the links of releases before 1.3.0.
+  std::vector<LostRange> lost_ranges;
+
+  bool operator==(const Recovery&) const = default;
 
   static constexpr uint32_t min_skipped_term_count = 1U << 20;
 
   // The new replicas hold their first election above this term. Those of release 1.0.0 skipped no term.
   Term get_base_term() const {
-    return Term(resume_id.term.get_number() + min_skipped_term_count + salt % (1U << 26));
+    return first_term.value_or(
+        Term(resume_id.term.get_number() + min_skipped_term_count + salt % (1U << 26)));
   }
   // Whether the new replicas made `certificate` without having skipped to the base term. Does not verify it.
   bool is_unskipped_certificate(const CommitCertificate& certificate) const {
@@ -46,10 +51,23 @@ struct Recovery {
   }
 };
 
-uint64_t compute_recovery_salt(const Configuration& configuration);
+// Requires a proposal with a resume checkpoint.
+Recovery make_recovery(const Proposal& proposal);
 
 // In ledger order.
 std::vector<Recovery> list_recoveries(const ConfigurationHistory& history);
+
+// The number of leading recoveries that both results of list_recoveries have.
+size_t count_common_recoveries(const std::vector<Recovery>& first, const std::vector<Recovery>& second);
+
+// Orders the epochs that two results of list_recoveries lead to: by ancestry, and else by first_term. A link
+// without one precedes every link that has one.
+std::partial_ordering compare_epochs(const std::vector<Recovery>& first, const std::vector<Recovery>& second);
+
+// The recoveries of `history` that `known` lacks. A verifier must name them beside its verdict.
+std::vector<Recovery> list_unknown_recoveries(const ConfigurationHistory& history,
+                                              const ConfigurationHistory& known);
+std::string describe_unknown_recovery(const Recovery& recovery);
 
 // Returns 0 without a recovery. The number of recoveries does not identify the last one, since a recovery can
 // discard an earlier one.

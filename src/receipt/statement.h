@@ -68,6 +68,8 @@ class StatementVerifier {
   const BalanceEntry& get_closing() const { return closing_; }
   // Passes each entry to `handler`. The statement is complete only if this returns.
   void verify_entries(const EntryHandler& handler);
+  // As VerifiedEvidence::unknown_recoveries. Call it after verify_entries.
+  std::vector<Recovery> list_unknown_recoveries() const { return reader_.list_added_recoveries(); }
 
  private:
   void verify_range_line(ByteView encoded, const CommitCertificate& certificate, const EntryHandler& handler);

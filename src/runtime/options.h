@@ -57,6 +57,11 @@ struct ReplicaOptions {
 
   // For test programs only. A random order shows that no component depends on running before another.
   bool shuffles_components = false;
+
+  // The origin that the signatures of the entry at `index` cover, by default those of a new entry.
+  std::string_view get_origin(LogIndex index = UINT64_MAX) const {
+    return configuration_history ? configuration_history->get_origin(index) : genesis.origin;
+  }
 };
 
 }  // namespace lemark

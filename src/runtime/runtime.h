@@ -47,7 +47,11 @@ class Runtime final : public TraceSink {
   void defer_release(std::shared_ptr<const void> object) { released_objects_.push_back(std::move(object)); }
 
   ReplicaId get_self() const { return options.id; }
-  std::string_view get_origin() const { return options.genesis.origin; }
+  std::string_view get_origin(LogIndex index = UINT64_MAX) const { return options.get_origin(index); }
+  // For the batches of the frame at `index`. Thread-safe.
+  SignatureCache& get_frame_signatures(LogIndex index) {
+    return get_origin(index) == get_origin() ? batch_signatures : signatures_before_drill_;
+  }
   // The time of every timeout. See RunningClock.
   Duration get_time() const { return clock_.get_time(environment.get_monotonic_time()); }
   // Returns `interval`, or a longer one while the processors are saturated. It is for work whose cost per
@@ -77,6 +81,7 @@ class Runtime final : public TraceSink {
 
   Completion append_progress(Completion completion);
 
+  SignatureCache signatures_before_drill_{get_origin(0), /*slot_count=*/1};
   RunningClock clock_;
   std::vector<Component*> components_;
   std::vector<std::shared_ptr<const void>> released_objects_;

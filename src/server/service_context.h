@@ -15,7 +15,7 @@ struct ServiceContext {
   // Verifies large batches and builds large responses, shared fairly between callers.
   WorkerPool& workers;
   SubmitCredits submit_credits{config.limits.max_submit_bytes};
-  SignatureCache signature_cache{config.replica.genesis.origin, /*slot_count=*/size_t{1} << 17};
+  SignatureCache signature_cache{config.replica.get_origin(), /*slot_count=*/size_t{1} << 17};
   std::atomic<bool> is_draining = false;
   // Batches and reads that were accepted and are not yet answered.
   std::atomic<size_t> active_request_count = 0;

@@ -454,8 +454,8 @@ bool is_discarded_frame(const Frame& frame, const Recovery& recovery) {
   if (header.first_index == recovery.resume_id.index + 1) {
     return std::ranges::none_of(frame.control_entries, [&](const ControlEntry& entry) {
       return entry.kind == EntryKind::governance &&
-             compute_recovery_salt(decode_value<SignedProposal>(entry.body).proposal.configuration) ==
-                 recovery.salt;
+             decode_value<SignedProposal>(entry.body).proposal.find_resume_checkpoint() != nullptr &&
+             make_recovery(decode_value<SignedProposal>(entry.body).proposal) == recovery;
     });
   }
   return header.first_index <= recovery.resume_id.index &&

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "receipt/leaf.h"
+#include "receipt/recovery.h"
 #include "tools/common/formats.h"
 
 namespace lemark {
@@ -94,16 +95,23 @@ void print_configuration(const Configuration& configuration, bool use_json) {
 std::vector<std::string> describe_changes(const Configuration& base, const Proposal& proposal) {
   std::vector<std::string> lines;
   if (const Checkpoint* resume = proposal.find_resume_checkpoint()) {
-    lines.push_back(fmt::format("DISASTER RECOVERY: discard every entry after checkpoint {} with root {}",
+    lines.push_back(fmt::format("{} after checkpoint {} with root {}",
+                                proposal.starts_drill()
+                                    ? "RECOVERY DRILL, without effect on production: start a copy"
+                                    : "DISASTER RECOVERY: discard every entry",
                                 format_transaction_id(resume->id), to_base64(resume->root)));
-  }
-  if (const auto* uncertified = std::get_if<UncertifiedRecovery>(&proposal.recovery)) {
-    lines.push_back(
-        fmt::format("revoke every feed cursor above index {}, the last with a surviving certificate",
-                    uncertified->certified_index));
-    lines.push_back(fmt::format(
-        "commit entries {} to {}, whose transaction IDs the lost replicas may have answered `invalid`",
-        uncertified->certified_index + 1, uncertified->resume_checkpoint.id.index - 1));
+    const Recovery recovery = make_recovery(proposal);
+    if (recovery.certified_index + 1 < resume->id.index) {
+      lines.push_back(
+          fmt::format("revoke every feed cursor above index {}, the last with a surviving certificate",
+                      recovery.certified_index));
+      lines.push_back(fmt::format(
+          "commit entries {} to {}, whose transaction IDs the lost replicas may have answered `invalid`",
+          recovery.certified_index + 1, resume->id.index - 1));
+    }
+    lines.push_back(fmt::format("start an epoch with the first term {}", recovery.get_base_term()));
+    for (const auto [first_index, last_index] : recovery.lost_ranges)
+      lines.push_back(fmt::format("record that no source has entries {} to {}", first_index, last_index));
   }
   if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery))
     lines.push_back(fmt::format("RESET LEDGER TIME to {}; transfers created from then on settle",

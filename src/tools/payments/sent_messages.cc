@@ -67,7 +67,8 @@ constexpr const char* schema = R"(
   PRAGMA user_version = 3)";
 
 std::string format_file_name(const Configuration& genesis) {
-  return to_hex(compute_configuration_digest(genesis)) + ".messages-v1";
+  return to_hex(compute_configuration_digest(genesis)) + (genesis.expects_drill ? ".drill" : "") +
+         ".messages-v1";
 }
 
 std::optional<uint64_t> find_inode(const std::string& path) {

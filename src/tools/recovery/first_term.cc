@@ -21,9 +21,7 @@ void raise_first_term(const ConfigurationHistory& known_configurations, const Co
   if (count_common_recoveries(known_configurations, salvaged) == recoveries.size()) return;
   const Term min_term = recoveries.back().get_base_term() + min_term_gap;
   const auto compute_base_term = [&](const Configuration& configuration) {
-    return Recovery{.resume_id = proposal.find_resume_checkpoint()->id,
-                    .salt = compute_recovery_salt(configuration)}
-        .get_base_term();
+    return make_recovery({{}, configuration, proposal.recovery}).get_base_term();
   };
   if (compute_base_term(proposal.configuration) >= min_term) return;
   // The lowest sufficient term leaves the most for a recovery that discards this one.
