@@ -63,8 +63,22 @@ struct UsedReference {
   std::string spelling;  // Empty for the transfer's own.
 };
 
+// Why execution has created no entry for a transfer of a batch of version 4.
+enum class SkipReason : uint8_t {
+  reference_used = 1,   // The reference is permanent, and has an entry.
+  search_required = 2,  // The transfer needs a searched_id, or a later one.
+  out_of_order = 3,     // The batch's position does not continue its stream.
+};
+
+struct SkippedTransfer {
+  uint32_t offset = 0;
+  SkipReason reason = SkipReason::reference_used;
+
+  bool operator==(const SkippedTransfer&) const = default;
+};
+
 // A batch gets at most one update with `pending`, and then one with is_final. After that, a transfer
-// with neither a receipt nor an `expired` answer is unresolved, and `error` says why.
+// that has no receipt, and is neither expired nor skipped, is unresolved, and `error` says why.
 struct SubmitUpdate {
   std::vector<PendingRun> pending;
   std::vector<ReceiptRun> receipts;
@@ -74,7 +88,8 @@ struct SubmitUpdate {
   bool is_final = false;
   // The batch was refused, because a reference may have been used after the request's lookup_index.
   bool is_lookup_stale = false;
-  std::vector<UsedReference> used_references;  // The batch was refused because of these.
+  std::vector<UsedReference> used_references;  // These transfers have not executed.
+  std::vector<SkippedTransfer> skipped_transfers;
 };
 using SubmitCallback = std::function<void(SubmitUpdate)>;
 
@@ -107,6 +122,8 @@ struct StatusQuery {
   bool allow_stale_absence = false;
   bool any_spelling = false;  // A reference also matches the others with the same normalize_reference.
   std::string caller_name;    // Set by the server. Callers take turns in reads of the history.
+  // For a reference without a time: its first committed entry in any spelling, even a rejected duplicate.
+  bool first_use = false;
 };
 
 struct StatusAnswer {

@@ -153,6 +153,9 @@ ReceiptRange from_proto(const v1::ReceiptRange& message) {
   return range;
 }
 
+// SkipReason and SkippedTransfer::Reason number their values alike.
+static_assert(static_cast<int>(SkipReason::out_of_order) == v1::SubmitResponse::SkippedTransfer::Reason_MAX);
+
 v1::SubmitResponse to_proto(const SubmitUpdate& update) {
   v1::SubmitResponse message;
   for (const PendingRun& run : update.pending) {
@@ -183,6 +186,11 @@ v1::SubmitResponse to_proto(const SubmitUpdate& update) {
     used->set_offset(offset);
     used->set_spelling(spelling);
   }
+  for (const auto& [offset, reason] : update.skipped_transfers) {
+    auto* skipped = message.add_skipped_transfers();
+    skipped->set_offset(offset);
+    skipped->set_reason(static_cast<v1::SubmitResponse::SkippedTransfer::Reason>(reason));
+  }
   return message;
 }
 
@@ -210,6 +218,12 @@ SubmitUpdate from_proto(const v1::SubmitResponse& message) {
   update.is_lookup_stale = message.is_lookup_stale();
   for (const auto& used : message.used_references())
     update.used_references.push_back({used.offset(), used.spelling()});
+  for (const auto& skipped : message.skipped_transfers()) {
+    const int reason = skipped.reason();
+    if (reason == 0 || !v1::SubmitResponse::SkippedTransfer::Reason_IsValid(reason))
+      throw_error(ErrorCode::invalid_argument, "unknown reason {} of a skipped transfer", reason);
+    update.skipped_transfers.push_back({skipped.offset(), static_cast<SkipReason>(reason)});
+  }
   return update;
 }
 
@@ -254,6 +268,7 @@ v1::GetStatusRequest to_proto(const StatusQuery& query) {
   message.set_include_receipt(query.include_receipt);
   message.set_allow_stale_absence(query.allow_stale_absence);
   message.set_any_spelling(query.any_spelling);
+  message.set_first_use(query.first_use);
   message.set_min_commit_index(query.min_commit_index);
   return message;
 }
@@ -262,7 +277,8 @@ StatusQuery from_proto(const v1::GetStatusRequest& message) {
   StatusQuery query{.include_receipt = message.include_receipt(),
                     .min_commit_index = message.min_commit_index(),
                     .allow_stale_absence = message.allow_stale_absence(),
-                    .any_spelling = message.any_spelling()};
+                    .any_spelling = message.any_spelling(),
+                    .first_use = message.first_use()};
   if (message.has_reference()) {
     const auto& reference = message.reference();
     validate_party_name("member", reference.member());
@@ -274,6 +290,8 @@ StatusQuery from_proto(const v1::GetStatusRequest& message) {
       throw_error(ErrorCode::invalid_argument, "created_day {} exceeds {}", *key.created_day,
                   max_created_day);
     }
+    if (query.first_use && (key.created_at || key.created_day))
+      throw_error(ErrorCode::invalid_argument, "first_use takes neither created_at nor created_day");
     query.key = std::move(key);
   } else if (message.has_transaction_id()) {
     query.key = from_proto(message.transaction_id());

@@ -99,6 +99,56 @@ SignedTransferAnswer from_proto(const v1::GetSignedTransferResponse& message) {
           message.commit_index()};
 }
 
+v1::FindPaymentsRequest to_proto(const PaymentQuery& query) {
+  v1::FindPaymentsRequest message;
+  message.set_member(query.member);
+  for (const SearchedPayment& payment : query.payments) {
+    auto* element = message.add_payments();
+    element->set_identity(std::string(to_string_view(encode_fields(payment.identity))));
+    element->set_same_message_or_flagged(payment.same_message_or_flagged);
+  }
+  message.set_first_index(query.first_index);
+  message.set_min_commit_index(query.min_commit_index);
+  return message;
+}
+
+PaymentQuery from_proto(const v1::FindPaymentsRequest& message) {
+  validate_party_name("member", message.member());
+  if (const size_t count = message.payments_size(); count == 0 || count > max_searched_payment_count) {
+    throw_error(ErrorCode::invalid_argument, "payments has {} elements, expected 1 to {}", count,
+                max_searched_payment_count);
+  }
+  PaymentQuery query{message.member(), {}, message.first_index(), message.min_commit_index()};
+  for (const auto& payment : message.payments()) {
+    query.payments.push_back(
+        {decode_value<PaymentIdentity>(to_byte_view(payment.identity())), payment.same_message_or_flagged()});
+  }
+  return query;
+}
+
+v1::FindPaymentsResponse to_proto(const PaymentAnswer& answer) {
+  v1::FindPaymentsResponse message;
+  for (const PaymentCandidate& candidate : answer.candidates) {
+    auto* element = message.add_candidates();
+    element->set_index(candidate.index);
+    element->set_identity(std::string(to_string_view(encode_fields(candidate.identity))));
+    element->set_is_marker(candidate.is_marker);
+  }
+  *message.mutable_searched_id() = to_proto(answer.searched_id);
+  message.set_commit_index(answer.commit_index);
+  return message;
+}
+
+PaymentAnswer from_proto(const v1::FindPaymentsResponse& message) {
+  PaymentAnswer answer{{}, from_proto(message.searched_id()), message.commit_index()};
+  for (const auto& candidate : message.candidates()) {
+    answer.candidates.push_back({candidate.index(),
+                                 decode_value<PaymentIdentity>(to_byte_view(candidate.identity())),
+                                 candidate.is_marker()});
+  }
+  return answer;
+}
+
 v1::CheckReferencesRequest to_proto(const ReferenceQuery& query) {
   v1::CheckReferencesRequest message;
   message.set_transfers(std::string(to_string_view(encode_fields(query.items))));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/payment_search.h"
 #include "api/signed_transfer.h"
 #include "api/unused_references.h"
 #include "api/watch.h"
@@ -17,6 +18,11 @@ v1::GetSignedTransferRequest to_proto(const SignedTransferQuery& query);
 SignedTransferQuery from_proto(const v1::GetSignedTransferRequest& message);
 v1::GetSignedTransferResponse to_proto(const SignedTransferAnswer& answer);
 SignedTransferAnswer from_proto(const v1::GetSignedTransferResponse& message);
+
+v1::FindPaymentsRequest to_proto(const PaymentQuery& query);
+PaymentQuery from_proto(const v1::FindPaymentsRequest& message);
+v1::FindPaymentsResponse to_proto(const PaymentAnswer& answer);
+PaymentAnswer from_proto(const v1::FindPaymentsResponse& message);
 
 v1::CheckReferencesRequest to_proto(const ReferenceQuery& query);
 // Throws Error(invalid_argument) unless it has the valid references of one batch.

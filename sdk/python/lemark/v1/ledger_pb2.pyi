@@ -44,6 +44,44 @@ class CoSignature(_message.Message):
     signature: bytes
     def __init__(self, replica_id: _Optional[int] = ..., signature: _Optional[bytes] = ...) -> None: ...
 
+class FindPaymentsRequest(_message.Message):
+    __slots__ = ["first_index", "member", "min_commit_index", "payments"]
+    class Payment(_message.Message):
+        __slots__ = ["identity", "same_message_or_flagged"]
+        IDENTITY_FIELD_NUMBER: _ClassVar[int]
+        SAME_MESSAGE_OR_FLAGGED_FIELD_NUMBER: _ClassVar[int]
+        identity: bytes
+        same_message_or_flagged: bool
+        def __init__(self, identity: _Optional[bytes] = ..., same_message_or_flagged: bool = ...) -> None: ...
+    FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    PAYMENTS_FIELD_NUMBER: _ClassVar[int]
+    first_index: int
+    member: str
+    min_commit_index: int
+    payments: _containers.RepeatedCompositeFieldContainer[FindPaymentsRequest.Payment]
+    def __init__(self, member: _Optional[str] = ..., payments: _Optional[_Iterable[_Union[FindPaymentsRequest.Payment, _Mapping]]] = ..., first_index: _Optional[int] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
+
+class FindPaymentsResponse(_message.Message):
+    __slots__ = ["candidates", "commit_index", "searched_id"]
+    class Candidate(_message.Message):
+        __slots__ = ["identity", "index", "is_marker"]
+        IDENTITY_FIELD_NUMBER: _ClassVar[int]
+        INDEX_FIELD_NUMBER: _ClassVar[int]
+        IS_MARKER_FIELD_NUMBER: _ClassVar[int]
+        identity: bytes
+        index: int
+        is_marker: bool
+        def __init__(self, index: _Optional[int] = ..., identity: _Optional[bytes] = ..., is_marker: bool = ...) -> None: ...
+    CANDIDATES_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    SEARCHED_ID_FIELD_NUMBER: _ClassVar[int]
+    candidates: _containers.RepeatedCompositeFieldContainer[FindPaymentsResponse.Candidate]
+    commit_index: int
+    searched_id: TransactionId
+    def __init__(self, candidates: _Optional[_Iterable[_Union[FindPaymentsResponse.Candidate, _Mapping]]] = ..., searched_id: _Optional[_Union[TransactionId, _Mapping]] = ..., commit_index: _Optional[int] = ...) -> None: ...
+
 class GetBalanceRequest(_message.Message):
     __slots__ = ["account", "currency", "min_commit_index"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
@@ -141,9 +179,10 @@ class GetSignedTransferRequest(_message.Message):
     def __init__(self, index: _Optional[int] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
 
 class GetSignedTransferResponse(_message.Message):
-    __slots__ = ["batch_root", "commit_index", "offset", "payload", "proof", "public_key", "receipt", "signature", "transfer_count"]
+    __slots__ = ["batch_root", "commit_index", "condition", "offset", "payload", "proof", "public_key", "receipt", "signature", "transfer_count"]
     BATCH_ROOT_FIELD_NUMBER: _ClassVar[int]
     COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    CONDITION_FIELD_NUMBER: _ClassVar[int]
     OFFSET_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     PROOF_FIELD_NUMBER: _ClassVar[int]
@@ -153,6 +192,7 @@ class GetSignedTransferResponse(_message.Message):
     TRANSFER_COUNT_FIELD_NUMBER: _ClassVar[int]
     batch_root: bytes
     commit_index: int
+    condition: bytes
     offset: int
     payload: bytes
     proof: _containers.RepeatedScalarFieldContainer[bytes]
@@ -160,10 +200,10 @@ class GetSignedTransferResponse(_message.Message):
     receipt: ReceiptRange
     signature: bytes
     transfer_count: int
-    def __init__(self, receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., payload: _Optional[bytes] = ..., public_key: _Optional[bytes] = ..., signature: _Optional[bytes] = ..., transfer_count: _Optional[int] = ..., batch_root: _Optional[bytes] = ..., offset: _Optional[int] = ..., proof: _Optional[_Iterable[bytes]] = ..., commit_index: _Optional[int] = ...) -> None: ...
+    def __init__(self, receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., payload: _Optional[bytes] = ..., public_key: _Optional[bytes] = ..., signature: _Optional[bytes] = ..., transfer_count: _Optional[int] = ..., batch_root: _Optional[bytes] = ..., offset: _Optional[int] = ..., proof: _Optional[_Iterable[bytes]] = ..., commit_index: _Optional[int] = ..., condition: _Optional[bytes] = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
-    __slots__ = ["allow_stale_absence", "any_spelling", "include_receipt", "min_commit_index", "reference", "transaction_id"]
+    __slots__ = ["allow_stale_absence", "any_spelling", "first_use", "include_receipt", "min_commit_index", "reference", "transaction_id"]
     class Reference(_message.Message):
         __slots__ = ["created_at", "created_day", "member", "reference"]
         CREATED_AT_FIELD_NUMBER: _ClassVar[int]
@@ -177,17 +217,19 @@ class GetStatusRequest(_message.Message):
         def __init__(self, member: _Optional[str] = ..., reference: _Optional[str] = ..., created_at: _Optional[int] = ..., created_day: _Optional[int] = ...) -> None: ...
     ALLOW_STALE_ABSENCE_FIELD_NUMBER: _ClassVar[int]
     ANY_SPELLING_FIELD_NUMBER: _ClassVar[int]
+    FIRST_USE_FIELD_NUMBER: _ClassVar[int]
     INCLUDE_RECEIPT_FIELD_NUMBER: _ClassVar[int]
     MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     REFERENCE_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     allow_stale_absence: bool
     any_spelling: bool
+    first_use: bool
     include_receipt: bool
     min_commit_index: int
     reference: GetStatusRequest.Reference
     transaction_id: TransactionId
-    def __init__(self, transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., reference: _Optional[_Union[GetStatusRequest.Reference, _Mapping]] = ..., include_receipt: bool = ..., min_commit_index: _Optional[int] = ..., allow_stale_absence: bool = ..., any_spelling: bool = ...) -> None: ...
+    def __init__(self, transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., reference: _Optional[_Union[GetStatusRequest.Reference, _Mapping]] = ..., include_receipt: bool = ..., min_commit_index: _Optional[int] = ..., allow_stale_absence: bool = ..., any_spelling: bool = ..., first_use: bool = ...) -> None: ...
 
 class GetStatusResponse(_message.Message):
     __slots__ = ["commit_index", "receipt", "status", "transaction_id"]
@@ -324,7 +366,7 @@ class SubmitRequest(_message.Message):
     def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ..., compact_receipts: bool = ..., lookup_index: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., reference_checks: _Optional[_Iterable[_Union[SubmitRequest.ReferenceCheck, str]]] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ["error", "expired_offsets", "format_version", "further_responses", "is_final", "is_lookup_stale", "pending", "receipts", "request_id", "used_references"]
+    __slots__ = ["error", "expired_offsets", "format_version", "further_responses", "is_final", "is_lookup_stale", "pending", "receipts", "request_id", "skipped_transfers", "used_references"]
     class CompactLeaves(_message.Message):
         __slots__ = ["creditor_sequences", "debtor_sequences", "details", "ledger_time", "outcomes", "term"]
         CREDITOR_SEQUENCES_FIELD_NUMBER: _ClassVar[int]
@@ -362,6 +404,19 @@ class SubmitResponse(_message.Message):
         is_replay: bool
         receipts: ReceiptRange
         def __init__(self, first_offset: _Optional[int] = ..., receipts: _Optional[_Union[ReceiptRange, _Mapping]] = ..., compact_leaves: _Optional[_Union[SubmitResponse.CompactLeaves, _Mapping]] = ..., is_replay: bool = ...) -> None: ...
+    class SkippedTransfer(_message.Message):
+        __slots__ = ["offset", "reason"]
+        class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+            __slots__ = []
+        OFFSET_FIELD_NUMBER: _ClassVar[int]
+        OUT_OF_ORDER: SubmitResponse.SkippedTransfer.Reason
+        REASON_FIELD_NUMBER: _ClassVar[int]
+        REASON_UNSPECIFIED: SubmitResponse.SkippedTransfer.Reason
+        REFERENCE_USED: SubmitResponse.SkippedTransfer.Reason
+        SEARCH_REQUIRED: SubmitResponse.SkippedTransfer.Reason
+        offset: int
+        reason: SubmitResponse.SkippedTransfer.Reason
+        def __init__(self, offset: _Optional[int] = ..., reason: _Optional[_Union[SubmitResponse.SkippedTransfer.Reason, str]] = ...) -> None: ...
     class UsedReference(_message.Message):
         __slots__ = ["offset", "spelling"]
         OFFSET_FIELD_NUMBER: _ClassVar[int]
@@ -378,6 +433,7 @@ class SubmitResponse(_message.Message):
     PENDING_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    SKIPPED_TRANSFERS_FIELD_NUMBER: _ClassVar[int]
     USED_REFERENCES_FIELD_NUMBER: _ClassVar[int]
     error: SubmitError
     expired_offsets: _containers.RepeatedScalarFieldContainer[int]
@@ -388,8 +444,9 @@ class SubmitResponse(_message.Message):
     pending: _containers.RepeatedCompositeFieldContainer[SubmitResponse.PendingRun]
     receipts: _containers.RepeatedCompositeFieldContainer[SubmitResponse.ReceiptRun]
     request_id: int
+    skipped_transfers: _containers.RepeatedCompositeFieldContainer[SubmitResponse.SkippedTransfer]
     used_references: _containers.RepeatedCompositeFieldContainer[SubmitResponse.UsedReference]
-    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ..., further_responses: _Optional[_Iterable[_Union[SubmitResponse, _Mapping]]] = ..., format_version: _Optional[int] = ..., is_lookup_stale: bool = ..., used_references: _Optional[_Iterable[_Union[SubmitResponse.UsedReference, _Mapping]]] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ..., further_responses: _Optional[_Iterable[_Union[SubmitResponse, _Mapping]]] = ..., format_version: _Optional[int] = ..., skipped_transfers: _Optional[_Iterable[_Union[SubmitResponse.SkippedTransfer, _Mapping]]] = ..., is_lookup_stale: bool = ..., used_references: _Optional[_Iterable[_Union[SubmitResponse.UsedReference, _Mapping]]] = ...) -> None: ...
 
 class TransactionId(_message.Message):
     __slots__ = ["index", "term"]
