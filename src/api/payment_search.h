@@ -11,7 +11,7 @@ constexpr size_t max_searched_payment_count = 4096;
 
 struct SearchedPayment {
   PaymentIdentity identity;
-  // Only a flagged identity, or one with the same message_key, counts as colliding with `identity`.
+  // Only a flagged identity, or one with the same nonzero message_key, counts as colliding with `identity`.
   bool same_message_or_flagged = false;
 };
 

@@ -17,6 +17,7 @@ struct SignedTransferAnswer {
   Bytes payload;
   Authorization authorization;
   LogIndex commit_index = 0;
+  std::optional<ConditionProof> condition;  // Only for a batch of version 4.
 };
 
 }  // namespace lemark

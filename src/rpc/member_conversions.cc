@@ -4,6 +4,15 @@
 #include "common/text.h"
 
 namespace lemark {
+namespace {
+
+PaymentIdentity parse_payment_identity(std::string_view encoded) {
+  const auto identity = decode_value<PaymentIdentity>(to_byte_view(encoded));
+  validate_payment_identity(identity);
+  return identity;
+}
+
+}  // namespace
 
 v1::WatchRequest to_proto(const WatchQuery& query) {
   v1::WatchRequest message;
@@ -84,6 +93,7 @@ v1::GetSignedTransferResponse to_proto(const SignedTransferAnswer& answer) {
   message.set_batch_root(to_string(authorization.batch_root));
   message.set_offset(authorization.offset);
   for (const Digest& hash : authorization.proof) message.add_proof(to_string(hash));
+  if (answer.condition) message.set_condition(to_string(encode_fields(*answer.condition)));
   message.set_commit_index(answer.commit_index);
   return message;
 }
@@ -95,8 +105,11 @@ SignedTransferAnswer from_proto(const v1::GetSignedTransferResponse& message) {
                               to_byte_array<Digest>("batch_root", to_byte_view(message.batch_root()))};
   for (const std::string& hash : message.proof())
     authorization.proof.push_back(to_byte_array<Digest>("proof hash", to_byte_view(hash)));
+  std::optional<ConditionProof> condition;
+  if (!message.condition().empty())
+    condition = decode_value<ConditionProof>(to_byte_view(message.condition()));
   return {from_proto(message.receipt()), to_bytes(to_byte_view(message.payload())), std::move(authorization),
-          message.commit_index()};
+          message.commit_index(), condition};
 }
 
 v1::FindPaymentsRequest to_proto(const PaymentQuery& query) {
@@ -120,8 +133,7 @@ PaymentQuery from_proto(const v1::FindPaymentsRequest& message) {
   }
   PaymentQuery query{message.member(), {}, message.first_index(), message.min_commit_index()};
   for (const auto& payment : message.payments()) {
-    query.payments.push_back(
-        {decode_value<PaymentIdentity>(to_byte_view(payment.identity())), payment.same_message_or_flagged()});
+    query.payments.push_back({parse_payment_identity(payment.identity()), payment.same_message_or_flagged()});
   }
   return query;
 }
@@ -142,9 +154,8 @@ v1::FindPaymentsResponse to_proto(const PaymentAnswer& answer) {
 PaymentAnswer from_proto(const v1::FindPaymentsResponse& message) {
   PaymentAnswer answer{{}, from_proto(message.searched_id()), message.commit_index()};
   for (const auto& candidate : message.candidates()) {
-    answer.candidates.push_back({candidate.index(),
-                                 decode_value<PaymentIdentity>(to_byte_view(candidate.identity())),
-                                 candidate.is_marker()});
+    answer.candidates.push_back(
+        {candidate.index(), parse_payment_identity(candidate.identity()), candidate.is_marker()});
   }
   return answer;
 }

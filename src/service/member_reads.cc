@@ -75,7 +75,8 @@ void MemberReads::start_transfer_read(TransferRead read) {
   const auto read_transfer = [index = read.index, commit_index](const History& history) {
     const auto [batch, offset] = history.read_transfer(index);
     return SignedTransferAnswer{history.read_receipts(index, 1), to_bytes(batch->items[offset].payload),
-                                build_authorization(*batch, offset), commit_index};
+                                build_authorization(*batch, offset), commit_index,
+                                build_condition_proof(*batch, offset)};
   };
   const bool may_wait = is_waiting_for_log(read);
   history_queries_.run_query<SignedTransferAnswer>(
