@@ -1,0 +1,32 @@
+#include "ledger/entry_payments.h"
+
+#include "ledger/message_marker.h"
+
+namespace lemark {
+
+std::vector<EntryPayment> list_entry_payments(const FrameContent& frame,
+                                              std::span<const SharedBatch> batches) {
+  const std::vector<TransferResult> results = decode_results(frame.results.get_view());
+  auto result = results.begin();
+  LogIndex next_index = frame.header.first_index + frame.control_entries.size();
+  std::vector<EntryPayment> payments;
+  for (const SharedBatch& batch : batches) {
+    const std::string member(batch->member);
+    for (auto item = batch->items.begin(); item != batch->items.end() && result != results.end();
+         ++item, ++result) {
+      if (result->disposition != Disposition::appended) continue;
+      const LogIndex index = next_index++;
+      if (item->condition.identity) payments.push_back({member, index, *item->condition.identity});
+      if (!is_marker(item->fields.operation, item->fields.reference) ||
+          result->result.outcome == Outcome::duplicate)
+        continue;
+      for (const MarkerRecord& record : decode_marker_records(item->payload)) {
+        const PaymentIdentity identity = record.get_identity();
+        if (!identity.fingerprints.empty()) payments.push_back({member, index, identity, /*is_marker=*/true});
+      }
+    }
+  }
+  return payments;
+}
+
+}  // namespace lemark
