@@ -202,14 +202,33 @@ TransferPage Client::read_transfers(WatchQuery query) {
       [&](auto callback) { read_transfers_async(std::move(query), std::move(callback)); });
 }
 
-void Client::get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> callback) {
+void Client::get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> callback,
+                                       bool confirms_condition) {
   if (!admit_request(callback)) return;
-  reader_->read_signed_transfer(index, std::move(callback));
+  reader_->read_signed_transfer(index, confirms_condition, std::move(callback));
 }
 
 SignedTransfer Client::get_signed_transfer(LogIndex index) {
   return wait_for_result<SignedTransfer>(
       [&](auto callback) { get_signed_transfer_async(index, std::move(callback)); });
+}
+
+void Client::find_payments_async(PaymentQuery query, Callback<PaymentAnswer> callback) {
+  if (!admit_request(callback)) return;
+  if (query.member.empty()) query.member = get_name();
+  reader_->read_payments(std::move(query), std::move(callback));
+}
+
+PaymentAnswer Client::find_payments(PaymentQuery query) {
+  return wait_for_result<PaymentAnswer>(
+      [&](auto callback) { find_payments_async(std::move(query), std::move(callback)); });
+}
+
+void Client::find_first_use_async(std::string reference, Callback<TransferAnswer> callback) {
+  if (!admit_request(callback)) return;
+  reader_->read_status(
+      {.key = ReferenceKey{get_name(), std::move(reference)}, .include_receipt = true, .first_use = true}, {},
+      std::move(callback));
 }
 
 void Client::find_original_async(std::string reference, Callback<TransferAnswer> callback) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "api/payment_search.h"
 #include "client/context.h"
 #include "client/transfer_page.h"
 #include "client/types.h"
@@ -75,15 +76,23 @@ class Client {
   // query.cursor is a FeedCursor. One that a disaster recovery has revoked fails with `invalid_argument`.
   void read_transfers_async(WatchQuery query, Callback<TransferPage> callback);
   TransferPage read_transfers(WatchQuery query);
-  // Reads the payload and the member's signature of the committed transfer at `index`.
-  void get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> callback);
+  // Reads the payload and the member's signature of the committed transfer at `index`. With
+  // `confirms_condition`, a second replica confirms that it has no condition, since nothing proves that.
+  void get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> callback,
+                                 bool confirms_condition = false);
   SignedTransfer get_signed_transfer(LogIndex index);
+  // Lists the committed entries that the payments of `query` may repeat. It reads all pages, and a second
+  // replica confirms each.
+  void find_payments_async(PaymentQuery query, Callback<PaymentAnswer> callback);
+  PaymentAnswer find_payments(PaymentQuery query);
 
   // Returns the latest certificate and, if the query has checkpoints, the proof between them, both verified.
   ConsistencyAnswer get_consistency_proof(const ConsistencyQuery& query, ReplicaId replica = no_replica);
 
   // Reads this member's latest use of `reference` with its receipt, and waits while it is pending.
   void find_original_async(std::string reference, Callback<TransferAnswer> callback);
+  // The same for the first entry of a permanent reference.
+  void find_first_use_async(std::string reference, Callback<TransferAnswer> callback);
   // The created_at for a transfer whose caller has only a reference: that of this member's transfer
   // with the same reference (waiting while it is pending), or the current time if there is none.
   void resolve_created_at_async(std::string reference, Callback<Timestamp> callback);

@@ -24,7 +24,7 @@ bool is_status_proved(const StatusQuery& query, const TransferAnswer& answer) {
   const auto* key = std::get_if<ReferenceKey>(&query.key);
   if (!answer.receipt || key == nullptr) return answer.receipt.has_value();
   const TransferBody transfer = answer.receipt->get_transfer();
-  if (transfer.result.outcome == Outcome::duplicate) return false;
+  if (transfer.result.outcome == Outcome::duplicate || query.first_use) return false;
   if (key->created_at) return transfer.fields.created_at == key->created_at;
   return !key->created_day && transfer.result.outcome == Outcome::settled &&
          is_uuid(normalize_reference(key->reference));
@@ -112,6 +112,26 @@ std::optional<TransferPage> PageConfirmation::add_page(ReplicaId replica, Transf
   if (!is_as_long && pages_.size() == 2) return std::nullopt;
   confirmed->page.is_at_end = is_at_end;
   return std::move(confirmed->page);
+}
+
+std::optional<PaymentAnswer> SearchConfirmation::add_page(ReplicaId replica, PaymentAnswer page) {
+  std::erase_if(pages_, [&](const auto& entry) { return entry.first == replica; });
+  pages_.emplace_back(replica, std::move(page));
+  std::ranges::sort(pages_, std::greater{}, [](const auto& entry) { return entry.second.searched_id.index; });
+  for (size_t index = 1; index < pages_.size(); ++index) {
+    const PaymentAnswer& shorter = pages_[index].second;
+    for (const auto& [other_replica, longer] : std::span(pages_).first(index)) {
+      const auto end = std::ranges::find_if(longer.candidates, [&](const PaymentCandidate& candidate) {
+        return candidate.index > shorter.searched_id.index;
+      });
+      const bool is_equivalent =
+          end == longer.candidates.end() && longer.has_next_page() == shorter.has_next_page();
+      if (std::ranges::equal(std::span(longer.candidates.begin(), end), shorter.candidates) &&
+          (is_equivalent || index + 1 < pages_.size()))
+        return shorter;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace lemark

@@ -3,6 +3,7 @@
 // Decides when the answers of several replicas to one read establish what no receipt proves. At most one
 // replica is bad, so one of any two is correct.
 
+#include "api/payment_search.h"
 #include "client/transfer_page.h"
 #include "client/types.h"
 
@@ -56,6 +57,16 @@ class PageConfirmation {
   };
 
   std::vector<ReplicaPage> pages_;  // By descending end index.
+};
+
+// A page of a search is confirmed by a longer one with the same candidates through its searched_id. The
+// shortest page may be a bad replica's, so it counts only if the longer one adds nothing to it.
+class SearchConfirmation {
+ public:
+  std::optional<PaymentAnswer> add_page(ReplicaId replica, PaymentAnswer page);
+
+ private:
+  std::vector<std::pair<ReplicaId, PaymentAnswer>> pages_;  // One per replica, by descending searched index.
 };
 
 }  // namespace lemark

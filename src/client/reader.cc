@@ -2,6 +2,7 @@
 
 #include "api/reference.h"
 #include "client/replica_tracker.h"
+#include "common/text.h"
 #include "receipt/recovery.h"
 
 namespace lemark {
@@ -14,6 +15,7 @@ constexpr size_t max_overloaded_read_count = 1024;
 constexpr Duration overload_duration = 1s;
 // An attempt that reaches its timeout doubles it, since the read itself may be slow.
 constexpr Duration initial_attempt_timeout = 300ms;
+constexpr Duration initial_search_timeout = 2s;
 constexpr Duration max_attempt_timeout = 10s;
 // Further requests for a confirmation wait for the backoff.
 constexpr size_t max_immediate_confirmation_count = 2;
@@ -34,6 +36,12 @@ struct ReadCall<SignedTransferQuery> {
   static constexpr std::string_view method = "Ledger/GetSignedTransfer";
 };
 template <>
+struct ReadCall<PaymentQuery> {
+  using Answer = PaymentAnswer;
+  using Response = v1::FindPaymentsResponse;
+  static constexpr std::string_view method = "Ledger/FindPayments";
+};
+template <>
 struct ReadCall<ConsistencyQuery> {
   using Answer = ConsistencyAnswer;
   using Response = v1::GetConsistencyProofResponse;
@@ -49,6 +57,16 @@ template <>
 struct UnconfirmedAnswers<StatusQuery> : StatusConfirmation {};
 template <>
 struct UnconfirmedAnswers<WatchQuery> : PageConfirmation {};
+template <>
+struct UnconfirmedAnswers<PaymentQuery> {
+  SearchConfirmation confirmation;
+  std::vector<PaymentCandidate> earlier_candidates;  // Of the confirmed pages.
+};
+template <>
+struct UnconfirmedAnswers<SignedTransferQuery> {
+  bool confirms_condition = false;
+  ReplicaSet replicas_without_condition = 0;
+};
 
 Error create_unconfirmed_error(ReplicaId replica, std::string_view answer) {
   return {ErrorCode::unavailable,
@@ -68,9 +86,7 @@ void check_leaf_matches_key(const Leaf& leaf, const StatusQuery& query) {
   if (const auto* key = std::get_if<ReferenceKey>(&query.key)) {
     const auto* transfer = std::get_if<TransferBody>(&leaf.body);
     is_match = transfer != nullptr && transfer->fields.member == key->member &&
-               (query.any_spelling
-                    ? normalize_reference(transfer->fields.reference) == normalize_reference(key->reference)
-                    : transfer->fields.reference == key->reference);
+               normalize_reference(transfer->fields.reference) == normalize_reference(key->reference);
   } else {
     is_match = leaf.id == std::get<EntryId>(query.key);
   }
@@ -134,7 +150,14 @@ void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<Balanc
 }
 
 void Reader::read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback) {
-  auto read = std::make_shared<StatusRead>(StatusRead{std::move(query), options, std::move(callback)});
+  if (auto* key = std::get_if<ReferenceKey>(&query.key)) {
+    query.any_spelling = true;
+    // Replicas prefer the caller's own spelling, but refuse one that they cannot have stored.
+    if (key->reference.size() > max_reference_bytes || !is_printable_ascii(key->reference))
+      key->reference = normalize_reference(key->reference);
+  }
+  auto read = std::make_shared<StatusRead>(
+      StatusRead{std::move(query), options, std::move(callback), options.deadline});
   if (options.unconfirmed_replica != no_replica) {
     read->answers.add_answer(options.unconfirmed_replica,
                              {.status = TransferStatus::expired, .commit_index = UINT64_MAX});
@@ -151,8 +174,16 @@ void Reader::read_transfers(WatchQuery query, Callback<TransferPage> callback) {
   admit_read(std::move(read));
 }
 
-void Reader::read_signed_transfer(LogIndex index, Callback<SignedTransfer> callback) {
-  admit_read(std::make_shared<SignedTransferRead>(SignedTransferRead{{index}, {}, std::move(callback)}));
+void Reader::read_signed_transfer(LogIndex index, bool confirms_condition,
+                                  Callback<SignedTransfer> callback) {
+  admit_read(std::make_shared<SignedTransferRead>(SignedTransferRead{
+      .query = {index}, .callback = std::move(callback), .answers = {confirms_condition}}));
+}
+
+void Reader::read_payments(PaymentQuery query, Callback<PaymentAnswer> callback) {
+  admit_read(std::make_shared<PaymentRead>(PaymentRead{.query = std::move(query),
+                                                       .callback = std::move(callback),
+                                                       .attempt_timeout = initial_search_timeout}));
 }
 
 void Reader::read_consistency(ConsistencyQuery query, ReplicaId replica,
@@ -397,10 +428,37 @@ void Reader::accept_answer(const std::shared_ptr<FeedRead>& read, ReplicaId repl
   request_confirmation(read, replica, create_unconfirmed_error(replica, "page"));
 }
 
-void Reader::accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId /*replica*/,
+void Reader::accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId replica,
                            SignedTransferAnswer answer) {
-  finish_read(*read,
-              verify_signed_transfer(connections_.get_context(), read->query.index, std::move(answer)));
+  SignedTransfer transfer =
+      verify_signed_transfer(connections_.get_context(), read->query.index, std::move(answer));
+  auto& [confirms_condition, replicas] = read->answers;
+  if (transfer.condition || !confirms_condition || !needs_confirmation(*read) ||
+      std::popcount(replicas |= to_replica_set(replica)) > 1)
+    return finish_read(*read, std::move(transfer));
+  request_confirmation(read, replica, create_unconfirmed_error(replica, "absence of a condition"));
+}
+
+void Reader::accept_answer(const std::shared_ptr<PaymentRead>& read, ReplicaId replica,
+                           PaymentAnswer answer) {
+  auto& [confirmation, candidates] = read->answers;
+  std::optional<PaymentAnswer> page =
+      needs_confirmation(*read) ? confirmation.add_page(replica, std::move(answer)) : std::move(answer);
+  if (!page) return request_confirmation(read, replica, create_unconfirmed_error(replica, "search"));
+  // Each page can repeat the markers before its first_index.
+  const LogIndex last_index = candidates.empty() ? 0 : candidates.back().index;
+  std::ranges::copy_if(page->candidates, std::back_inserter(candidates),
+                       [&](const PaymentCandidate& candidate) { return candidate.index > last_index; });
+  if (!page->has_next_page()) {
+    page->candidates = std::move(candidates);
+    return finish_read(*read, std::move(*page));
+  }
+  read->query.first_index = page->searched_id.index + 1;
+  confirmation = {};
+  read->unconfirmed_replicas = 0;
+  read->confirmation_count = 0;
+  read->backoff.reset_delay();
+  retry_read(read, Error(ErrorCode::unavailable, "the search has further pages"));
 }
 
 }  // namespace lemark

@@ -19,15 +19,18 @@ class Reader {
     // A replica that has already answered `expired`.
     ReplicaId unconfirmed_replica = no_replica;
     bool wait_while_pending = false;
+    TimePoint deadline = TimePoint::max();  // Of the call that the read is a stage of.
   };
 
   explicit Reader(Connections& connections) : connections_(connections), batcher_(connections) {}
 
   void read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback,
                     TimePoint deadline = TimePoint::max());
+  // A reference finds its transfer in any spelling.
   void read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback);
   void read_transfers(WatchQuery query, Callback<TransferPage> callback);
-  void read_signed_transfer(LogIndex index, Callback<SignedTransfer> callback);
+  void read_signed_transfer(LogIndex index, bool confirms_condition, Callback<SignedTransfer> callback);
+  void read_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
   void read_consistency(ConsistencyQuery query, ReplicaId replica, Callback<ConsistencyAnswer> callback);
   // Only on the executor's thread, after the connections are closed.
   void close_streams() { batcher_.close_streams(); }
@@ -39,6 +42,7 @@ class Reader {
   using ConsistencyRead = Read<ConsistencyQuery, ConsistencyAnswer>;
   using StatusRead = Read<StatusQuery, TransferAnswer>;
   using FeedRead = Read<WatchQuery, TransferPage>;
+  using PaymentRead = Read<PaymentQuery, PaymentAnswer>;
   using SignedTransferRead = Read<SignedTransferQuery, SignedTransfer>;
 
   template <typename ReadType>
@@ -77,6 +81,7 @@ class Reader {
   void accept_answer(const std::shared_ptr<FeedRead>& read, ReplicaId replica, WatchAnswer answer);
   void accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId replica,
                      SignedTransferAnswer answer);
+  void accept_answer(const std::shared_ptr<PaymentRead>& read, ReplicaId replica, PaymentAnswer answer);
 
   Connections& connections_;
   ReadBatcher batcher_;

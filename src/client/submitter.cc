@@ -121,6 +121,8 @@ void Submitter::enqueue_transfer(const TransferRequest& request, Callback<Transf
                                  TimePoint deadline, SendCondition condition) {
   try {
     validate_transfer(request.get_view());
+    if (request.condition != TransferCondition())
+      throw_error(ErrorCode::invalid_argument, "a transfer with a condition requires format version 4");
   } catch (const Error& error) {
     return callback(error);
   }

@@ -40,7 +40,12 @@ SignedTransfer verify_signed_transfer(ClientContext& context, LogIndex index, Si
   }
   verify_authorization(*context.get_configurations(), receipt.get_transfer(), answer.payload,
                        answer.authorization);
-  return {receipt, std::move(answer.payload), std::move(answer.authorization)};
+  std::optional<TransferCondition> condition;
+  if (answer.condition) {
+    verify_condition_proof(answer.authorization, *answer.condition);
+    condition = answer.condition->condition;
+  }
+  return {receipt, std::move(answer.payload), std::move(answer.authorization), condition};
 }
 
 void SequenceChecker::check_entry(const Leaf& leaf, FeedCursor cursor) {

@@ -32,6 +32,7 @@ struct SignedTransfer {
   Receipt receipt;
   Bytes payload;
   Authorization authorization;
+  std::optional<TransferCondition> condition;  // Verified. Nothing for a batch before version 4.
 };
 
 // Throws an Error unless `answer` proves the transfer at `index`.

@@ -5,11 +5,10 @@
 #include <string>
 
 #include "api/requests.h"
+#include "client/batch_attempts.h"
 #include "client/receipt.h"
 
 namespace lemark {
-
-class BatchAttempts;
 
 // A transfer that owns its data. Every retry must repeat all fields, created_at included.
 struct TransferRequest {
@@ -21,6 +20,8 @@ struct TransferRequest {
   uint64_t amount_minor = 0;
   std::string currency;
   std::string payload;
+  // With `identity` or `is_checked`, the answer can have a skip_reason, which the caller resolves.
+  TransferCondition condition;
 
   static TransferRequest from_view(const Transfer& transfer) {
     return {transfer.operation,
@@ -50,6 +51,12 @@ struct TransferAnswer {
   // Of submit_unused_reference_async, with `unknown`: the transfer, with the spelling to look up.
   std::shared_ptr<const TransferRequest> unsent_transfer;
   std::shared_ptr<BatchAttempts> attempts;  // With unsent_transfer. One of them may still execute it.
+  // Only for a request with a condition: reference_used or search_required. The status is then `unknown`.
+  // It is no proof, so if the lookup or the search finds nothing, submit the transfer again.
+  std::optional<SkipReason> skip_reason;
+
+  // Requires skip_reason. False, at most once per entry, if an attempt of this call has created `entry`.
+  bool is_replay_of(const Receipt& entry) const { return attempts->resolve_replay(entry.get_leaf(), true); }
 };
 
 inline bool is_rejected_as_duplicate(const Result<TransferAnswer>& result) {
