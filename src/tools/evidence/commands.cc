@@ -74,7 +74,7 @@ void print_evidence_report(const EvidenceOptions& options, const Json& report) {
 void run_export(const EvidenceOptions& options) {
   const auto client = connect_for_lookup(options.lookup);
   const EntryId id = look_up_receipt(*client, options.lookup).get_leaf().id;
-  const auto [receipt, payload, authorization] = client->get_signed_transfer(id.index);
+  const auto [receipt, payload, authorization, condition] = client->get_signed_transfer(id.index);
   if (receipt.get_leaf().id != id) {
     throw_error(ErrorCode::unavailable,
                 "a disaster recovery has revoked transaction {}; run the command again",
