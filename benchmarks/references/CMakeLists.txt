@@ -1,2 +1,4 @@
-add_executable(reference_benchmark reference_benchmark.cc)
-target_link_libraries(reference_benchmark PRIVATE lemark_snapshot CLI11::CLI11 nlohmann_json::nlohmann_json)
+foreach(name reference_benchmark key_benchmark)
+  add_executable(${name} ${name}.cc)
+  target_link_libraries(${name} PRIVATE lemark_snapshot CLI11::CLI11 nlohmann_json::nlohmann_json)
+endforeach()

@@ -1,13 +1,12 @@
 // Fills the duplicate window on disk, then times lookups and loading. Prints one JSON object.
 
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 #include <random>
 
 #include "common/error.h"
 #include "snapshot/run_tree.h"
+#include "usage.h"
 
 namespace lemark {
 namespace {
@@ -45,29 +44,10 @@ class RunTreeWindow {
   RunTree tree_;
 };
 
-struct Usage {
-  double cpu_seconds = 0;
-  double written_bytes = 0;
-};
-
-// The usage of all threads during `operation`.
-Usage measure_usage(const auto& operation) {
-  constexpr double output_block_bytes = 512;
-  rusage before{};
-  rusage after{};
-  getrusage(RUSAGE_SELF, &before);
-  const std::clock_t start = std::clock();
-  operation();
-  const std::clock_t end = std::clock();
-  getrusage(RUSAGE_SELF, &after);
-  return {static_cast<double>(end - start) / CLOCKS_PER_SEC,
-          static_cast<double>(after.ru_oublock - before.ru_oublock) * output_block_bytes};
-}
-
 double measure_lookup_microseconds(const RunTreeWindow& window, std::span<const RecordKey> keys,
                                    size_t expected_count) {
   size_t found_count = 0;
-  const Usage usage = measure_usage([&] {
+  const Usage usage = Usage().measure_operation([&] {
     for (size_t offset = 0; offset < keys.size(); offset += lookup_batch_size) {
       found_count +=
           window.find_records(keys.subspan(offset, std::min(lookup_batch_size, keys.size() - offset))).size();
@@ -89,8 +69,7 @@ nlohmann::json measure_window(RunTreeWindow window, size_t table_count) {
                          {key, random(), table_index * table_record_count + position, table_index});
       if (position < lookup_batch_size) present_keys.push_back(key);
     }
-    const Usage usage = measure_usage([&] { window.add_table(table); });
-    fill = {fill.cpu_seconds + usage.cpu_seconds, fill.written_bytes + usage.written_bytes};
+    fill.measure_operation([&] { window.add_table(table); });
   }
   std::ranges::shuffle(present_keys, random);
   std::vector<RecordKey> absent_keys(1'000'000);
@@ -100,7 +79,7 @@ nlohmann::json measure_window(RunTreeWindow window, size_t table_count) {
   return {{"record_count", record_count},
           {"insert_cpu_us", 1e6 * fill.cpu_seconds / record_count},
           {"written_bytes_per_record", fill.written_bytes / record_count},
-          {"load_cpu_seconds", measure_usage([&] { window.reopen_window(); }).cpu_seconds},
+          {"load_cpu_seconds", Usage().measure_operation([&] { window.reopen_window(); }).cpu_seconds},
           {"absent_lookup_us", measure_lookup_microseconds(window, absent_keys, 0)},
           {"present_lookup_us", measure_lookup_microseconds(window, present_keys, present_keys.size())},
           {"memory_bytes_per_record", static_cast<double>(window.get_memory_bytes()) / record_count}};

@@ -18,6 +18,8 @@ class File {
 
   // Returns the number of bytes read, which is less than output.size() only at the end of the file.
   virtual size_t read_at(uint64_t offset, std::span<uint8_t> output) const = 0;
+  // Starts to read the range into the page cache, without waiting.
+  virtual void prefetch_range(uint64_t /*offset*/, size_t /*size*/) const {}
   virtual void write_at(uint64_t offset, ByteView data) = 0;
   // Fills an empty file. Large content bypasses the page cache, through which it would reach the disk in one
   // burst that delays the log's syncs.

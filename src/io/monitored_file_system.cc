@@ -43,6 +43,7 @@ class MonitoredFileSystem::MonitoredFile final : public File {
     }
     return total_bytes;
   }
+  void prefetch_range(uint64_t offset, size_t size) const override { file_->prefetch_range(offset, size); }
   void write_at(uint64_t offset, ByteView data) override { file_->write_at(offset, data); }
   void write_content(ByteView content) override { file_->write_content(content); }
   void allocate_space(uint64_t size) override { file_->allocate_space(size); }

@@ -61,6 +61,10 @@ class PosixFile final : public File {
     return total_size;
   }
 
+  void prefetch_range(uint64_t offset, size_t size) const override {
+    ::posix_fadvise(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_WILLNEED);
+  }
+
   void write_at(uint64_t offset, ByteView data) override {
     while (!data.empty()) {
       const ssize_t size = run_system_call("write", path_, [&] {

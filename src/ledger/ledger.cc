@@ -44,13 +44,14 @@ void close_delta(LedgerState& state, uint8_t manifest_version) {
   const FrameBoundary& end = state.committed;
   end.verify_configuration();
   LedgerDelta delta = std::exchange(state.open_delta, {});
-  delta.summary = {
-      end.last_id,
-      build_frontier(state.tree.get_node_reader(), end.last_id.index + 1),
-      end.ledger_time,
-      end.retention_horizon,
-      *end.configuration_state,
-      end.configuration_state->frozen_keys.empty() ? manifest_version : frozen_keys_manifest_version};
+  delta.summary = {end.last_id,
+                   build_frontier(state.tree.get_node_reader(), end.last_id.index + 1),
+                   end.ledger_time,
+                   end.retention_horizon,
+                   *end.configuration_state,
+                   end.configuration_state->frozen_keys.empty()
+                       ? manifest_version
+                       : std::max(manifest_version, frozen_keys_manifest_version)};
   delta.references = state.references.share_next_table();
   state.table_start_indexes.push_back(end.last_id.index);
   state.closed_deltas.push_back(std::move(delta));

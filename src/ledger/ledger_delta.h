@@ -5,12 +5,15 @@
 
 #include "ledger/configuration_state.h"
 #include "ledger/reference_table.h"
+#include "ledger/stored_keys.h"
 #include "receipt/merkle.h"
 
 namespace lemark {
 
 // The version of every manifest with ConfigurationState::frozen_keys.
 constexpr uint8_t frozen_keys_manifest_version = 3;
+// The first version with permanent keys.
+constexpr uint8_t permanent_keys_manifest_version = 4;
 
 // The state at a snapshot point, apart from accounts and references.
 struct LedgerSummary {
@@ -25,6 +28,7 @@ struct LedgerSummary {
     return std::tie(self.last_id, self.frontier, self.ledger_time, self.retention_horizon,
                     self.configuration_state);
   }
+  static auto tie_version_4_fields(auto& /*self*/) { return std::tie(); }
 };
 
 struct AccountName {
@@ -40,6 +44,7 @@ struct LedgerDelta {
   Bytes opened_accounts;                        // Encoded AccountNames, in the order of their IDs.
   std::deque<std::vector<Movement>> movements;  // By frame.
   std::shared_ptr<const ReferenceTable> references;
+  KeyLists keys;
   uint64_t checksum = 0;  // sum_bytes of opened_accounts, plus compute_movement_checksum of each frame.
 
   // Throws MemoryCorruption.

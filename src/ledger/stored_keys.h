@@ -25,7 +25,7 @@ enum class KeySet : uint8_t {
   names,  // Normalised references and message keys.
   flags,  // The fingerprints of flagged payments.
 };
-constexpr std::array all_key_sets = {KeySet::names, KeySet::flags};
+inline constexpr std::array<KeySet, 2> all_key_sets = {KeySet::names, KeySet::flags};
 
 template <typename Value>
 struct PerKeySet {

@@ -7,14 +7,14 @@
 
 #include "common/error.h"
 #include "ledger/reference_record.h"
+#include "ledger/stored_keys.h"
 #include "receipt/batch.h"
 
 namespace lemark {
 
-// The reference records of a snapshot, on disk. Immutable and thread-safe.
-class StoredReferences {
+// The reference records and permanent keys of a snapshot, on disk. Immutable and thread-safe.
+class StoredReferences : public StoredKeys {
  public:
-  virtual ~StoredReferences() = default;
   // Returns the newest record of each key that has one, in any order, expired or not.
   // Throws Error(corrupt_data) or Error(io_failure), and never omits a record.
   virtual std::vector<ReferenceRecord> find_records(std::span<const RecordKey> keys) const = 0;

@@ -6,8 +6,9 @@
 
 namespace lemark {
 
-// Verifies one piece of accounts or links per scrub interval, and has a damaged one fetched from a peer.
-// These pieces are otherwise read only at a start, so damage could collect on every replica.
+// Per scrub interval, verifies one piece that only a start reads, and one run of permanent keys, which no
+// merge may read for months. Damage could otherwise collect on every replica. A damaged piece is fetched from
+// a peer.
 class PieceScrub : public Component {
  public:
   PieceScrub(Runtime& runtime, const Ledger& ledger, Snapshotter& snapshotter)
@@ -23,6 +24,7 @@ class PieceScrub : public Component {
   Snapshotter& snapshotter_;
 
   PieceId last_piece_;
+  std::optional<uint64_t> key_run_counter_;
   Duration next_scrub_time_;
 };
 

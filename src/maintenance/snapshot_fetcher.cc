@@ -196,21 +196,32 @@ void SnapshotFetcher::submit_download_job(JobQueue queue, ReplicaId source, Down
 }
 
 void SnapshotFetcher::store_manifest(AssembledPiece piece) {
-  submit_download_job(
-      JobQueue::snapshot, download_->cause.sender,
-      [this, piece = std::move(piece), proof = *download_->proof,
-       known = configurations_.get_configurations()](SnapshotStore& store) -> Completion {
-        const CertifiedSnapshot certified = store.add_manifest(*known, proof, piece.verify_content());
-        return [this, certified, missing_pieces = store.list_missing_pieces(*certified.snapshot)] {
-          download_->certified = certified;
-          partial_snapshot_ = certified.snapshot;
-          remove_abandoned_pieces();
-          request_pieces(missing_pieces);
-          spdlog::info("fetching {} pieces of the snapshot at index {} from {} and {} more peers",
-                       missing_pieces.size(), certified.snapshot->id.last_id.index,
-                       format_replica_name(download_->cause.sender), download_->senders.size() - 1);
-        };
-      });
+  submit_download_job(JobQueue::snapshot, download_->cause.sender,
+                      [this, piece = std::move(piece), proof = *download_->proof,
+                       known = configurations_.get_configurations()](SnapshotStore& store) -> Completion {
+                        return plan_requests(store,
+                                             store.add_manifest(*known, proof, piece.verify_content()));
+                      });
+}
+
+// The key directory comes first. Until it names the runs, those of an earlier download must not be removed.
+Completion SnapshotFetcher::plan_requests(SnapshotStore& store, CertifiedSnapshot certified) {
+  std::vector<PieceId> missing_pieces;
+  if (const KeyDirectory& keys = certified.snapshot->manifest.keys; !keys.is_loaded()) {
+    missing_pieces = store.get_pieces().list_missing_pieces({keys.pieces.begin(), keys.pieces.end()});
+    if (missing_pieces.empty()) certified = store.load_key_directory(certified);
+  }
+  if (missing_pieces.empty()) missing_pieces = store.list_missing_pieces(*certified.snapshot);
+  return [this, certified, missing_pieces] {
+    download_->certified = certified;
+    request_pieces(missing_pieces);
+    if (!certified.snapshot->manifest.keys.is_loaded()) return;
+    partial_snapshot_ = certified.snapshot;
+    remove_abandoned_pieces();
+    spdlog::info("fetching {} pieces of the snapshot at index {} from {} and {} more peers",
+                 missing_pieces.size(), certified.snapshot->id.last_id.index,
+                 format_replica_name(download_->cause.sender), download_->senders.size() - 1);
+  };
 }
 
 // The leader's uplink carries the live frames, so it sends pieces only if it is the source.
@@ -241,8 +252,12 @@ void SnapshotFetcher::continue_download() {
   send_requests(download.cause.sender);  // It is the nearest, and is sure to have every piece.
   for (const auto& [replica, sender] : download.senders) send_requests(replica);
   if (!download.has_piece_list || !download.assembler.is_finished() || download.running_job_count > 0) return;
-  if (download.certified) return load_snapshot();
-  finish_download();
+  if (!download.certified) return finish_download();
+  if (download.certified->snapshot->manifest.keys.is_loaded()) return load_snapshot();
+  submit_download_job(JobQueue::snapshot, download.cause.sender,
+                      [this, certified = *download.certified](SnapshotStore& store) {
+                        return plan_requests(store, certified);
+                      });
 }
 
 void SnapshotFetcher::load_snapshot() {
@@ -252,10 +267,8 @@ void SnapshotFetcher::load_snapshot() {
        hash_seed = runtime_.environment.draw_random_number()](SnapshotStore& store) -> Completion {
         const auto loaded =
             std::make_shared<LoadedSnapshot>(store.load_snapshot(certified.snapshot, hash_seed));
-        if (const uint8_t version = certified.snapshot->manifest.summary.manifest_version; version > 1) {
-          runtime_.environment.record_format_version(
-              version < frozen_keys_manifest_version ? salted_format_version : guarded_format_version);
-        }
+        if (const uint8_t version = certified.snapshot->manifest.summary.manifest_version; version > 1)
+          runtime_.environment.record_format_version(version);
         if (!is_repair) store.save_certified(certified);
         return [this, certified, loaded, is_repair] {
           const Cause cause = download_->cause;

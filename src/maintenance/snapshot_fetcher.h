@@ -103,6 +103,8 @@ class SnapshotFetcher : public Component {
   // An Error of `job` counts as a failure of `source`.
   void submit_download_job(JobQueue queue, ReplicaId source, DownloadJob job);
   void store_manifest(AssembledPiece piece);
+  // Runs on the snapshot queue. Its result requests the missing pieces of `certified`.
+  Completion plan_requests(SnapshotStore& store, CertifiedSnapshot certified);
   void request_pieces(const std::vector<PieceId>& pieces);
   void continue_download();
   void load_snapshot();

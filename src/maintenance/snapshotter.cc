@@ -250,7 +250,7 @@ void Snapshotter::save_latest_certified() {
       if (certified.snapshot->id.last_id.index > get_certified_index()) certified_ = certified;
       runtime_.environment.increment_counter("snapshot_certified");
       runtime_.submit_job(JobQueue::snapshot, [this] {
-        store_.remove_unused_pieces();
+        store_.remove_unused_pieces_if_due();
         return Completion();
       });
     };
@@ -261,10 +261,15 @@ Duration Snapshotter::get_repair_duration() const {
   return repair_start_time_ ? runtime_.get_time() - *repair_start_time_ : Duration{};
 }
 
+void Snapshotter::retain_damage_marks(const SharedSnapshot& snapshot) {
+  std::set<PieceId> unused_pieces = store_.get_pieces().get_damaged_pieces();
+  if (snapshot) snapshot->manifest.visit_pieces([&](const PieceId& id) { unused_pieces.erase(id); });
+  store_.get_pieces().clear_damage_marks(unused_pieces);
+}
+
 void Snapshotter::track_repair() {
   const PieceStore& pieces = store_.get_pieces();
-  if (is_repairing())
-    pieces.retain_damage_marks(built_ ? built_->manifest.list_pieces() : std::set<PieceId>());
+  if (is_repairing()) retain_damage_marks(built_);
   if (is_repairing() == repair_start_time_.has_value()) return;
   if (std::exchange(repair_start_time_, std::nullopt)) {
     spdlog::info("the duplicate window is repaired");

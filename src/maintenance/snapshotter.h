@@ -90,6 +90,8 @@ class Snapshotter : public Component, public LogObserver {
   // Loads the filters of the runs of `state` in the background.
   void load_filters(const BuilderState& state);
   void reset_builder(BuilderState state);
+  // Clears the mark of every piece that is not part of `snapshot`, which may be null.
+  void retain_damage_marks(const SharedSnapshot& snapshot);
   void track_repair();
   void add_candidate(LedgerDelta delta);
   void record_attestations(const LogFrame& frame);

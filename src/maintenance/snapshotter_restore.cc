@@ -31,15 +31,17 @@ void reject_discarded_certificate(const ConfigurationHistory& known, const Certi
 
 // A lookup that needs a filter before its job has reached it loads the filter itself.
 void Snapshotter::load_filters(const BuilderState& state) {
-  const auto runs = std::make_shared<const RunTree::RunList>(state.runs.list_runs());
+  const auto loads = std::make_shared<std::vector<std::function<void()>>>();
+  for (const auto& run : state.keys.list_runs()) loads->emplace_back([run] { run->load_filter(); });
+  for (const auto& run : state.runs.list_runs()) loads->emplace_back([run] { run->load_filter(); });
   const uint64_t load_count = ++filter_load_count_;
-  for (size_t loader = 0; loader < std::min(filter_loader_count, runs->size()); ++loader) {
+  for (size_t loader = 0; loader < std::min(filter_loader_count, loads->size()); ++loader) {
     runtime_.environment.submit_job(
-        JobQueue::history, [this, load_count, runs, loader, snapshot = state.snapshot] {
-          for (size_t offset = loader; offset < runs->size() && filter_load_count_ == load_count;
+        JobQueue::history, [this, load_count, loads, loader, snapshot = state.snapshot] {
+          for (size_t offset = loader; offset < loads->size() && filter_load_count_ == load_count;
                offset += filter_loader_count) {
             // Damage starts a repair, and the first lookup that needs the filter reports any other Error.
-            describe_failure([&] { (*runs)[offset]->load_filter(); });
+            describe_failure((*loads)[offset]);
           }
           return Completion();
         });
@@ -62,7 +64,7 @@ void Snapshotter::replace_builds(const SharedSnapshot& snapshot, LoadedSnapshot 
       *own_checkpoint == checkpoint) {
     ledger_.substitute_stored_references(loaded.ledger.get_stored_references(), checkpoint.id.index);
     replay_check_.confirm_frames_through(checkpoint.id.index);
-    store_.get_pieces().retain_damage_marks(snapshot->manifest.list_pieces());
+    retain_damage_marks(snapshot);
     return runtime_.environment.increment_counter("snapshot_references_substituted");
   }
   const auto is_replaced = [&](const auto& input) {

@@ -15,12 +15,34 @@ void verify_proposal_signature(const Manifest& manifest, const Signature& signat
                             {{election.ballot.candidate, signature}});
 }
 
+// The fields that follow those of version 2.
+void visit_later_fields(auto& manifest, const auto& visit_fields) {
+  const uint8_t version = manifest.summary.manifest_version;
+  if (version >= frozen_keys_manifest_version) visit_fields(manifest.summary.configuration_state.frozen_keys);
+  if (version < permanent_keys_manifest_version) return;
+  visit_fields(manifest.keys);
+  std::apply(visit_fields, LedgerSummary::tie_version_4_fields(manifest.summary));
+}
+
 }  // namespace
 
+void Manifest::visit_pieces(const std::function<void(const PieceId&)>& visit_piece) const {
+  std::ranges::for_each(link_pieces, visit_piece);
+  for (const AccountGroupDescriptor& group : account_groups) {
+    visit_piece(group.names);
+    visit_piece(group.balances);
+  }
+  for (const RunDescriptor& run : references.runs) {
+    visit_piece(run.records);
+    visit_piece(run.filter);
+  }
+  std::ranges::for_each(keys.pieces, visit_piece);
+  for (const KeyRunDescriptor& run : *keys.runs) visit_piece(run.piece.id);
+}
+
 std::set<PieceId> Manifest::list_pieces() const {
-  std::set<PieceId> pieces(link_pieces.begin(), link_pieces.end());
-  for (const AccountGroupDescriptor& group : account_groups) pieces.insert({group.names, group.balances});
-  for (const RunDescriptor& run : references.runs) pieces.insert({run.records, run.filter});
+  std::set<PieceId> pieces;
+  visit_pieces([&](const PieceId& id) { pieces.insert(id); });
   return pieces;
 }
 
@@ -30,9 +52,10 @@ Bytes encode_manifest(const Manifest& manifest) {
   Manifest shortened = manifest;
   ConfigurationHistory& history = shortened.summary.configuration_state.history;
   history = history.copy_prefix(0);
-  if (version == 2) return encode_fields(version, shortened, manifest.link_pieces);
-  return encode_fields(version, shortened, manifest.link_pieces,
-                       manifest.summary.configuration_state.frozen_keys);
+  Bytes encoded = encode_fields(version, shortened, manifest.link_pieces);
+  ByteWriter writer(encoded);
+  visit_later_fields(manifest, [&](const auto&... fields) { writer.write_fields(fields...); });
+  return encoded;
 }
 
 Manifest parse_manifest(ByteView encoded) {
@@ -44,8 +67,7 @@ Manifest parse_manifest(ByteView encoded) {
   auto manifest = reader.read_value<Manifest>();
   manifest.summary.manifest_version = version;
   if (version >= 2) reader.read_fields(manifest.link_pieces);
-  if (version >= frozen_keys_manifest_version)
-    reader.read_fields(manifest.summary.configuration_state.frozen_keys);
+  visit_later_fields(manifest, [&](auto&... fields) { reader.read_fields(fields...); });
   reader.expect_end();
   if (manifest.summary.configuration_state.history.find_configuration(0) == nullptr)
     throw_error(ErrorCode::invalid_argument, "the manifest has no genesis");
@@ -113,6 +135,7 @@ Manifest verify_manifest(const ConfigurationHistory& known, const SnapshotProof&
                    checkpoint.root);
   verify_snapshot_attestation(configuration, attestation);
   verify_proposal_signature(manifest, proof.proposal_signature);
+  if (read_piece) manifest.keys.load_runs(read_piece);
   return manifest;
 }
 

@@ -2,12 +2,13 @@
 
 #include "consensus/term_runs.h"
 #include "snapshot/account_image.h"
+#include "snapshot/key_directory.h"
 #include "snapshot/run_tree.h"
 #include "wire/election.h"
 
 namespace lemark {
 
-constexpr uint8_t max_manifest_version = frozen_keys_manifest_version;
+constexpr uint8_t max_manifest_version = permanent_keys_manifest_version;
 
 constexpr size_t max_manifest_bytes = size_t{64} << 20;
 
@@ -28,8 +29,10 @@ struct Manifest {
   RunTreeDescriptor references;
   // Version 2 encodes only genesis of the configuration history. These pieces hold the links.
   std::vector<PieceId> link_pieces;
+  KeyDirectory keys;  // From version 4 on.
 
-  // Without the manifest itself.
+  // Both omit the manifest itself, and the runs of `keys` until those are loaded.
+  void visit_pieces(const std::function<void(const PieceId&)>& visit_piece) const;
   std::set<PieceId> list_pieces() const;
   static auto tie_fields(auto& self) {
     return std::tie(self.log, self.summary, self.account_groups, self.references);
@@ -44,8 +47,6 @@ Manifest parse_manifest(ByteView encoded);
 std::vector<PieceId> write_link_pieces(const PieceStore& store, const ConfigurationHistory& history,
                                        const std::vector<PieceId>& previous_pieces);
 
-// Returns the content of a piece, verified against its digest.
-using PieceReader = std::function<Bytes(const PieceId&)>;
 // Sets the configuration history of a manifest of version 2 or later. Links beyond `known` are verified.
 // Without `read_piece`, the links are those of `known`, which prove the same configurations.
 void load_links(Manifest& manifest, const ConfigurationHistory& known, const PieceReader& read_piece);

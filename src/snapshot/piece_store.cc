@@ -151,10 +151,15 @@ Bytes PieceStore::read_piece(const PieceId& id) const {
               get_path(id).string());
 }
 
+std::shared_ptr<const File> PieceStore::open_piece(const PieceId& id) const {
+  return state_->file_system.open_file(get_path(id), OpenMode::read_random);
+}
+
+uint64_t PieceStore::get_write_count() const { return state_->write_count; }
+
 Bytes PieceStore::read_range(const PieceId& id, uint64_t offset, size_t size) const {
   try {
-    return read_range_around_damage(*state_->file_system.open_file(get_path(id), OpenMode::read_random),
-                                    offset, size);
+    return read_range_around_damage(*open_piece(id), offset, size);
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::io_failure) throw;
     throw_error(ErrorCode::corrupt_data, "snapshot piece {}: {}", to_hex(id.digest), error.what());
@@ -172,9 +177,9 @@ std::set<PieceId> PieceStore::get_damaged_pieces() const {
   return state_->damaged_pieces;
 }
 
-void PieceStore::retain_damage_marks(const std::set<PieceId>& required_pieces) const {
+void PieceStore::clear_damage_marks(const std::set<PieceId>& pieces) const {
   state_->change_damaged_pieces([&](std::set<PieceId>& damaged_pieces) {
-    std::erase_if(damaged_pieces, [&](const PieceId& id) { return !required_pieces.contains(id); });
+    for (const PieceId& id : pieces) damaged_pieces.erase(id);
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "io/file_system.h"
@@ -14,6 +15,9 @@ std::vector<Digest> hash_piece_blocks(ByteView content);
 PieceId combine_block_digests(std::span<const Digest> block_digests, uint64_t piece_size);
 PieceId compute_piece_id(ByteView content);
 bool is_piece_name(std::string_view name);
+
+// Returns the content of a piece, verified against its digest.
+using PieceReader = std::function<Bytes(const PieceId&)>;
 
 // A directory of immutable files, each named by the digest of its content. A file has its name only
 // once its content is durable. Copies are cheap and share their state. Thread-safe.
@@ -35,14 +39,16 @@ class PieceStore {
   Bytes read_piece(const PieceId& id) const;
   // The caller verifies the result. Throws Error(corrupt_data) if the file is absent or too short.
   Bytes read_range(const PieceId& id, uint64_t offset, size_t size) const;
+  // Throws Error(not_found) if the file is absent.
+  std::shared_ptr<const File> open_piece(const PieceId& id) const;
+  uint64_t get_write_count() const;
 
   // A damaged piece keeps its file until a peer's copy replaces it, so that a restart still finds a
   // complete snapshot.
   void mark_damaged(const PieceId& id) const;
   bool has_damaged_piece() const;
   std::set<PieceId> get_damaged_pieces() const;
-  // Clears the mark of every piece that is not in `required_pieces`.
-  void retain_damage_marks(const std::set<PieceId>& required_pieces) const;
+  void clear_damage_marks(const std::set<PieceId>& pieces) const;
   // It only renames them, since a read error also marks a piece.
   void remove_damaged_pieces() const;
   // Takes back each renamed piece that is readable and intact, and deletes each that is readable and is not.

@@ -9,7 +9,6 @@
 #include <map>
 
 #include "ledger/reference_table.h"
-#include "ledger/stored_references.h"
 #include "snapshot/reference_run.h"
 
 namespace lemark {
@@ -31,7 +30,7 @@ struct RunTreeDescriptor {
 };
 
 // A copy shares the runs. Const methods are thread-safe.
-class RunTree final : public StoredReferences {
+class RunTree {
  public:
   using RunList = std::vector<std::shared_ptr<const ReferenceRun>>;
 
@@ -46,8 +45,9 @@ class RunTree final : public StoredReferences {
   // Upper levels first.
   RunList list_runs() const;
   RunTreeDescriptor get_descriptor() const;
-  std::vector<ReferenceRecord> find_records(std::span<const RecordKey> keys) const override;
-  void scrub_memory(uint64_t step_number) const override;
+  // See StoredReferences.
+  std::vector<ReferenceRecord> find_records(std::span<const RecordKey> keys) const;
+  void scrub_memory(uint64_t step_number) const;
 
  private:
   struct NodeRun {

@@ -9,10 +9,27 @@ namespace {
 constexpr uint8_t certified_file_version = 1;
 constexpr std::string_view certified_file_name = "certified";
 
-SharedStoredReferences share_references(SharedSnapshot snapshot, const RunTree& runs) {
-  const auto owner = std::make_shared<const std::pair<SharedSnapshot, RunTree>>(std::move(snapshot), runs);
-  return {owner, &owner->second};
-}
+// Unused pieces stay until they may be this fraction of all pieces.
+constexpr size_t unused_piece_divisor = 256;
+
+class SnapshotReferences final : public StoredReferences {
+ public:
+  SnapshotReferences(SharedSnapshot snapshot, RunTree runs, KeyLevels keys)
+      : snapshot_(std::move(snapshot)), runs_(std::move(runs)), keys_(std::move(keys)) {}
+
+  std::vector<ReferenceRecord> find_records(std::span<const RecordKey> keys) const override {
+    return runs_.find_records(keys);
+  }
+  std::vector<PermanentKey> find_keys(KeySet set, std::span<const PermanentKey> keys) const override {
+    return keys_.find_keys(set, keys);
+  }
+  void scrub_memory(uint64_t step_number) const override { runs_.scrub_memory(step_number); }
+
+ private:
+  SharedSnapshot snapshot_;  // Keeps the pieces from deletion.
+  RunTree runs_;
+  KeyLevels keys_;
+};
 
 // Changes no file, unlike PieceStore::read_piece.
 Bytes read_saved_manifest(FileSystem& file_system, const std::filesystem::path& directory) {
@@ -81,11 +98,18 @@ BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& d
   const LedgerSummary& summary = delta.summary;
   RunTree runs = builder_state_.runs;
   runs.add_table(pieces_, *delta.references, summary.retention_horizon);
+  KeyLevels keys = builder_state_.keys;
+  keys.add_keys(pieces_, delta.keys);
   builder_state_.runs = std::move(runs);
+  builder_state_.keys = std::move(keys);
   Manifest manifest{std::move(log), summary, builder_state_.accounts.apply_delta(pieces_, delta),
                     builder_state_.runs.get_descriptor()};
+  const Snapshot* previous = builder_state_.snapshot.get();
+  manifest.keys = write_key_directory(pieces_, builder_state_.keys,
+                                      previous != nullptr ? previous->manifest.keys : KeyDirectory());
+  LEMARK_CHECK(manifest.keys.pieces.empty() || summary.manifest_version >= permanent_keys_manifest_version,
+               "a manifest of version {} cannot hold permanent keys", summary.manifest_version);
   if (summary.manifest_version > 1) {
-    const Snapshot* previous = builder_state_.snapshot.get();
     if (previous != nullptr) manifest.link_pieces = previous->manifest.link_pieces;
     const ConfigurationState& state = summary.configuration_state;
     if (manifest.link_pieces.empty() || previous == nullptr ||
@@ -95,7 +119,8 @@ BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& d
   const SnapshotId id{summary.last_id, summary.configuration_state.configuration.number,
                       pieces_.write_piece(encode_manifest(manifest))};
   builder_state_.snapshot = register_snapshot(id, std::move(manifest));
-  return {builder_state_.snapshot, share_references(builder_state_.snapshot, builder_state_.runs)};
+  return {builder_state_.snapshot, std::make_shared<SnapshotReferences>(
+                                       builder_state_.snapshot, builder_state_.runs, builder_state_.keys)};
 }
 
 CertifiedSnapshot SnapshotStore::add_manifest(const ConfigurationHistory& known, const SnapshotProof& proof,
@@ -105,12 +130,20 @@ CertifiedSnapshot SnapshotStore::add_manifest(const ConfigurationHistory& known,
   return certified;
 }
 
+CertifiedSnapshot SnapshotStore::load_key_directory(const CertifiedSnapshot& certified) {
+  Manifest manifest = certified.snapshot->manifest;
+  manifest.keys.load_runs(create_piece_reader());
+  return register_certified(certified.proof, std::move(manifest));
+}
+
 std::vector<PieceId> SnapshotStore::list_missing_pieces(const Snapshot& snapshot) const {
   return pieces_.list_missing_pieces(snapshot.manifest.list_pieces());
 }
 
 LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed) const {
   Manifest manifest = snapshot->manifest;
+  LEMARK_CHECK(manifest.keys.is_loaded(), "the key directory of the snapshot at index {} is not loaded",
+               snapshot->id.last_id.index);
   if (const size_t count = list_missing_pieces(*snapshot).size(); count > 0) {
     throw_error(ErrorCode::not_found, "snapshot at index {} lacks {} pieces", snapshot->id.last_id.index,
                 count);
@@ -118,10 +151,11 @@ LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint
   load_links(manifest, snapshot->manifest.summary.configuration_state.history, create_piece_reader());
   // Loading every filter can take longer than the interval between snapshots.
   RunTree runs(pieces_, manifest.references, builder_state_.runs.list_runs());
-  Ledger ledger(manifest.summary, share_references(snapshot, runs), hash_seed);
+  KeyLevels keys(pieces_, *manifest.keys.runs, manifest.keys.cursors, builder_state_.keys.list_runs());
+  Ledger ledger(manifest.summary, std::make_shared<SnapshotReferences>(snapshot, runs, keys), hash_seed);
   AccountImage accounts(pieces_, manifest.account_groups, ledger);
   ledger.finish_restore();
-  return {std::move(ledger), {snapshot, std::move(accounts), std::move(runs)}};
+  return {std::move(ledger), {snapshot, std::move(accounts), std::move(runs), std::move(keys)}};
 }
 
 void SnapshotStore::save_certified(const CertifiedSnapshot& certified) {
@@ -148,10 +182,15 @@ void SnapshotStore::remove_unused_pieces() {
   for (const auto& weak_snapshot : snapshots_) {
     if (const SharedSnapshot snapshot = weak_snapshot.lock()) {
       used_pieces.insert(snapshot->id.manifest);
-      used_pieces.merge(snapshot->manifest.list_pieces());
+      snapshot->manifest.visit_pieces([&](const PieceId& id) { used_pieces.insert(id); });
     }
   }
   pieces_.remove_other_pieces(used_pieces);
+  next_removal_write_count_ = pieces_.get_write_count() + used_pieces.size() / unused_piece_divisor;
+}
+
+void SnapshotStore::remove_unused_pieces_if_due() {
+  if (pieces_.get_write_count() >= next_removal_write_count_) remove_unused_pieces();
 }
 
 }  // namespace lemark

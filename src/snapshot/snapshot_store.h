@@ -22,6 +22,7 @@ struct BuilderState {
   SharedSnapshot snapshot;  // Null for an empty ledger.
   AccountImage accounts;
   RunTree runs;
+  KeyLevels keys;
 };
 
 struct LoadedSnapshot {
@@ -65,6 +66,8 @@ class SnapshotStore {
   // Verifies and stores a manifest, and protects its pieces, present or not, from deletion.
   CertifiedSnapshot add_manifest(const ConfigurationHistory& known, const SnapshotProof& proof,
                                  ByteView encoded_manifest);
+  // Extends a result of add_manifest by the runs of permanent keys. Requires the pieces of its KeyDirectory.
+  CertifiedSnapshot load_key_directory(const CertifiedSnapshot& certified);
   std::vector<PieceId> list_missing_pieces(const Snapshot& snapshot) const;
   // Throws an Error if a piece is missing, or one of accounts is corrupt. Runs are verified on use.
   LoadedSnapshot load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed) const;
@@ -79,6 +82,8 @@ class SnapshotStore {
   }
 
   void remove_unused_pieces();
+  // The same, but only once enough pieces were written to amortise a pass over all of them.
+  void remove_unused_pieces_if_due();
 
  private:
   CertifiedSnapshot register_certified(const SnapshotProof& proof, Manifest manifest);
@@ -90,6 +95,7 @@ class SnapshotStore {
   BuilderState builder_state_;
   SharedSnapshot last_saved_;
   std::vector<std::weak_ptr<const Snapshot>> snapshots_;
+  uint64_t next_removal_write_count_ = 0;
 };
 
 }  // namespace lemark

@@ -16,7 +16,7 @@ Bytes encode_snapshot_marker(uint8_t format_version) {
 
 std::optional<SnapshotAttestation> parse_snapshot_entry(ByteView body) {
   if (body.empty()) return std::nullopt;
-  if (body.size() == 1 && (body[0] == salted_format_version || body[0] == guarded_format_version))
+  if (body.size() == 1 && body[0] >= salted_format_version && body[0] <= format_version_4)
     return std::nullopt;
   return decode_value<SnapshotAttestation>(body);
 }

@@ -47,8 +47,11 @@ StoredSnapshot open_snapshot(const SnapshotId& id, const std::filesystem::path& 
   snapshot.manifest = parse_manifest(snapshot.read_piece(id.manifest));
   for (const PieceId& piece : snapshot.manifest.link_pieces)
     snapshot.piece_paths[piece] = piece_directory / to_hex(piece.digest);
-  load_links(snapshot.manifest, snapshot.get_configurations(),
-             std::bind_front(&StoredSnapshot::read_piece, &snapshot));
+  for (const PieceId& piece : snapshot.manifest.keys.pieces)
+    snapshot.piece_paths[piece] = piece_directory / to_hex(piece.digest);
+  const PieceReader read_piece = std::bind_front(&StoredSnapshot::read_piece, &snapshot);
+  load_links(snapshot.manifest, snapshot.get_configurations(), read_piece);
+  snapshot.manifest.keys.load_runs(read_piece);
   return snapshot;
 }
 
