@@ -135,7 +135,7 @@ void synthesize_window(const Options& options) {
   SnapshotStore store(get_posix_file_system(), directory);
   const CertifiedSnapshot original = store.read_certified(genesis).value();
   Manifest manifest = original.snapshot->manifest;
-  RunTreeDescriptor tree = write_runs(options, directory / "pieces", manifest.summary.ledger_time);
+  RunTreeDescriptor tree = write_runs(options, directory / "pieces", manifest.summary.time.ledger_time);
   uint64_t record_bytes = 0;
   for (const RunDescriptor& run : tree.runs) record_bytes += run.records.size;
   std::ranges::copy(manifest.references.runs, std::back_inserter(tree.runs));

@@ -13,12 +13,6 @@ namespace {
 // Prefetches are issued back to back for this many transfers, so that their page walks overlap.
 constexpr size_t prefetch_group_size = 32;
 
-Timestamp compute_window_start(Timestamp ledger_time, uint64_t window_seconds) {
-  constexpr uint64_t microseconds_per_second = 1'000'000;
-  if (window_seconds > ledger_time / microseconds_per_second) return 0;
-  return ledger_time - window_seconds * microseconds_per_second;
-}
-
 TransferResult make_retry_result(LogIndex index) {
   return {Disposition::retry, {.detail = static_cast<int64_t>(index)}};
 }
@@ -36,15 +30,8 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
       state.tree.get_size());
   FrameBoundary& end = changes_.end;
   end.verify_checksum();
-  if (input.ledger_time < end.ledger_time) {
-    throw_error(ErrorCode::invalid_argument, "ledger_time {} precedes the previous frame's {}",
-                input.ledger_time, end.ledger_time);
-  }
   end.configuration_state = apply_control_entries(end.configuration_state, input, state.tree);
-  end.ledger_time = input.ledger_time;
-  end.retention_horizon =
-      std::max(end.retention_horizon,
-               compute_window_start(input.ledger_time, get_configuration().duplicate_window_seconds));
+  end.time.advance_to(input.ledger_time, get_configuration().duplicate_window_seconds, input.version);
   for (const ControlEntry& entry : input.control_entries) inspect_control_entry(entry);
 
   prepare_batches();
@@ -53,10 +40,8 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
 void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
   if (entry.kind == EntryKind::governance) {
     const Proposal proposal = decode_value<SignedProposal>(entry.body).proposal;
-    if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) {
-      changes_.end.ledger_time = std::min(changes_.end.ledger_time, reset->time);
-      changes_.end.retention_horizon = std::min(changes_.end.retention_horizon, reset->time);
-    }
+    if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery))
+      changes_.end.time.apply_reset(reset->time);
   }
   if (entry.kind != EntryKind::snapshot) return;
   if (const auto attestation = parse_snapshot_entry(entry.body)) {
@@ -143,7 +128,7 @@ void FrameExecutor::execute_transfers() {
 TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
                                                const RecordKey& identity_key, uint64_t identity_hash) {
   if (!transfer.is_authorized) return {Disposition::unauthorized};
-  if (transfer.created_at < changes_.end.retention_horizon) return {Disposition::too_old};
+  if (transfer.created_at < changes_.end.time.retention_horizon) return {Disposition::too_old};
   if (transfer.created_at > input_.ledger_time &&
       transfer.created_at - input_.ledger_time > static_cast<Timestamp>(max_clock_skew.count())) {
     return {Disposition::in_future};
@@ -193,13 +178,13 @@ TransferResult FrameExecutor::append_transfer(const ExecutionResult& result) {
 }
 
 bool FrameExecutor::is_retained(const ReferenceRecord* record) const {
-  return record != nullptr && record->created_at >= changes_.end.retention_horizon;
+  return record != nullptr && record->created_at >= changes_.end.time.retention_horizon;
 }
 
 // A check_time is a committed ledger time, so it is ahead only after a reset of that time.
 bool FrameExecutor::is_check_expired(const PreparedTransfer& transfer) const {
-  return transfer.check_time &&
-         (*transfer.check_time < changes_.end.retention_horizon || *transfer.check_time > input_.ledger_time);
+  return transfer.check_time && (*transfer.check_time < changes_.end.time.retention_horizon ||
+                                 *transfer.check_time > input_.ledger_time);
 }
 
 void FrameExecutor::store_record(uint64_t hash, const ReferenceRecord& record) {

@@ -44,10 +44,7 @@ void close_delta(LedgerState& state, uint8_t manifest_version) {
   const FrameBoundary& end = state.committed;
   end.verify_configuration();
   LedgerDelta delta = std::exchange(state.open_delta, {});
-  delta.summary = {end.last_id,
-                   build_frontier(state.tree.get_node_reader(), end.last_id.index + 1),
-                   end.ledger_time,
-                   end.retention_horizon,
+  delta.summary = {end.last_id, build_frontier(state.tree.get_node_reader(), end.last_id.index + 1), end.time,
                    *end.configuration_state,
                    end.configuration_state->frozen_keys.empty()
                        ? manifest_version
@@ -110,7 +107,7 @@ Ledger::Ledger(const LedgerSummary& summary, SharedStoredReferences references, 
   state_->tree = MerkleTree(summary.frontier);
   state_->table_start_indexes = {summary.last_id.index};
   state_->variants = RecentVariants(summary.last_id.index);
-  state_->committed = {summary.last_id, summary.ledger_time, summary.retention_horizon,
+  state_->committed = {summary.last_id, summary.time,
                        std::make_shared<const ConfigurationState>(summary.configuration_state)};
 }
 
@@ -211,9 +208,11 @@ const SharedStoredReferences& Ledger::get_stored_references() const {
 
 const MerkleTree& Ledger::get_tree() const { return state_->tree; }
 
-Timestamp Ledger::get_time() const { return state_->get_latest().ledger_time; }
+const LedgerTime& Ledger::get_time_state() const { return state_->get_latest().time; }
 
-Timestamp Ledger::get_retention_horizon() const { return state_->get_latest().retention_horizon; }
+Timestamp Ledger::get_time() const { return get_time_state().ledger_time; }
+
+Timestamp Ledger::get_retention_horizon() const { return get_time_state().retention_horizon; }
 
 std::shared_ptr<const Configuration> Ledger::get_configuration() const {
   const SharedConfigurationState& state = state_->get_latest().configuration_state;
@@ -237,7 +236,7 @@ std::optional<std::vector<TransferResult>> Ledger::find_originals(const SignedBa
     const ReferenceRecord* record =
         state_->references.find_record(lookup, state_->references.hash_key(key), key);
     if (record == nullptr || record->index > last_index ||
-        item.fields.created_at < state_->committed.retention_horizon ||
+        item.fields.created_at < state_->committed.time.retention_horizon ||
         record->content_tag != get_content_tag(item.transfer_digest)) {
       return std::nullopt;
     }
@@ -299,7 +298,7 @@ std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::str
   const ReferenceRecord* record =
       state_->references.find_record(lookup, state_->references.hash_key(key), key);
   const auto is_retained = [&](const ReferenceRecord* candidate) {
-    return candidate != nullptr && candidate->created_at >= state_->committed.retention_horizon;
+    return candidate != nullptr && candidate->created_at >= state_->committed.time.retention_horizon;
   };
   // An uncommitted frame may have reused the reference, at a ledger time after the original's window.
   if (record != nullptr && record->index > state_->committed.last_id.index) {
@@ -310,14 +309,15 @@ std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::str
                                                                         : std::nullopt;
 }
 
-Timestamp Ledger::get_committed_time() const {
+const LedgerTime& Ledger::get_committed_time_state() const {
   state_->committed.verify_checksum();
-  return state_->committed.ledger_time;
+  return state_->committed.time;
 }
 
+Timestamp Ledger::get_committed_time() const { return get_committed_time_state().ledger_time; }
+
 Timestamp Ledger::get_committed_retention_horizon() const {
-  state_->committed.verify_checksum();
-  return state_->committed.retention_horizon;
+  return get_committed_time_state().retention_horizon;
 }
 
 std::optional<AccountState> Ledger::find_committed_account(std::string_view name,

@@ -13,9 +13,6 @@
 
 namespace lemark {
 
-// How far created_at may exceed ledger time, and ledger time a follower's clock.
-constexpr Duration max_clock_skew = std::chrono::seconds(5);
-
 // In a lookup_index: only a use in another spelling makes the batch stale. To a replica that does not know
 // the flag, such an index is never stale.
 constexpr LogIndex variants_only_flag = LogIndex{1} << 63;
@@ -102,6 +99,7 @@ class Ledger {
 
   // These include uncommitted entries.
   const MerkleTree& get_tree() const;
+  const LedgerTime& get_time_state() const;
   Timestamp get_time() const;
   Timestamp get_retention_horizon() const;
   std::shared_ptr<const Configuration> get_configuration() const;
@@ -132,8 +130,8 @@ class Ledger {
   LogIndex get_stored_index() const;
 
   const SharedConfigurationState& get_committed_configuration_state() const;
+  const LedgerTime& get_committed_time_state() const;
   Timestamp get_committed_time() const;
-  // A transfer whose created_at precedes this can never execute.
   Timestamp get_committed_retention_horizon() const;
   std::optional<AccountState> find_committed_account(std::string_view name, std::string_view currency) const;
 

@@ -4,6 +4,7 @@
 // applies deltas to it, so that taking a snapshot costs the replica thread no copy of the state.
 
 #include "ledger/configuration_state.h"
+#include "ledger/ledger_time.h"
 #include "ledger/reference_table.h"
 #include "ledger/stored_keys.h"
 #include "receipt/merkle.h"
@@ -19,16 +20,15 @@ constexpr uint8_t permanent_keys_manifest_version = 4;
 struct LedgerSummary {
   EntryId last_id;
   MerkleFrontier frontier;
-  Timestamp ledger_time = 0;
-  Timestamp retention_horizon = 0;
+  LedgerTime time;
   ConfigurationState configuration_state;
   uint8_t manifest_version = 1;  // The marker selects it, and the manifest encodes it.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.last_id, self.frontier, self.ledger_time, self.retention_horizon,
+    return std::tie(self.last_id, self.frontier, self.time.ledger_time, self.time.retention_horizon,
                     self.configuration_state);
   }
-  static auto tie_version_4_fields(auto& /*self*/) { return std::tie(); }
+  static auto tie_version_4_fields(auto& self) { return std::tie(self.time.confirmed_time); }
 };
 
 struct AccountName {

@@ -18,9 +18,7 @@ uint64_t compute_configuration_checksum(const ConfigurationState& state);
 // The scalar state at the end of a frame.
 struct FrameBoundary {
   EntryId last_id;
-  Timestamp ledger_time = 0;
-  // The earliest created_at that can execute. It never falls, even if the duplicate window grows.
-  Timestamp retention_horizon = 0;
+  LedgerTime time;
   SharedConfigurationState configuration_state;
   size_t account_count = 0;
   size_t record_count = 0;     // In the newest reference table.
@@ -30,8 +28,8 @@ struct FrameBoundary {
   StateSample sample;
 
   uint64_t sum_fields() const {
-    return sum_words(last_id.term, last_id.index, ledger_time, retention_horizon, account_count, record_count,
-                     marker_version);
+    return sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon,
+                     time.confirmed_time, account_count, record_count, marker_version);
   }
   void update_checksum() { checksum = sum_fields(); }
   // Both throw MemoryCorruption.

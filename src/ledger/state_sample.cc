@@ -16,9 +16,9 @@ uint64_t extend_digest(uint64_t digest, const std::array<uint64_t, 4>& words) {
 
 uint64_t compute_digest(const LedgerState& state, const FrameBoundary& boundary, const StateSample& sample,
                         const auto& read_account) {
-  uint64_t digest = extend_digest(boundary.last_id.index,
-                                  {boundary.ledger_time, boundary.retention_horizon, boundary.account_count,
-                                   boundary.configuration_state->configuration.number});
+  uint64_t digest = extend_digest(
+      boundary.last_id.index, {boundary.time.ledger_time, boundary.time.retention_horizon,
+                               boundary.account_count, boundary.configuration_state->configuration.number});
   for (const AccountId id : sample.accounts) {
     if (id == no_account) continue;
     state.accounts.verify_account(id);
@@ -57,7 +57,7 @@ StateReport Ledger::report_committed_state() const {
           compute_digest(*state_, state_->committed, sample, read_account)};
 }
 
-Timestamp Ledger::report_committed_horizon() const { return state_->committed.retention_horizon; }
+Timestamp Ledger::report_committed_horizon() const { return state_->committed.time.get_final_horizon(); }
 
 bool Ledger::has_committed_account(LogIndex commit_index, std::string_view name, std::string_view currency,
                                    const std::optional<AccountState>& expected) const {

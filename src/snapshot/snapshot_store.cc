@@ -97,7 +97,7 @@ BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& d
   delta.verify_checksums();
   const LedgerSummary& summary = delta.summary;
   RunTree runs = builder_state_.runs;
-  runs.add_table(pieces_, *delta.references, summary.retention_horizon);
+  runs.add_table(pieces_, *delta.references, summary.time.get_final_horizon());
   KeyLevels keys = builder_state_.keys;
   keys.add_keys(pieces_, delta.keys);
   builder_state_.runs = std::move(runs);

@@ -49,7 +49,7 @@ std::vector<ReferenceUse> check_frames(ExecutionModel& model, const std::vector<
 ModelCheck::ModelCheck(WorkerPool& pool, const Configuration& genesis, const SharedStoredSnapshot& start)
     : pool_(pool),
       model_(start ? start->get_configurations().get_latest() : genesis,
-             start ? start->manifest.summary.retention_horizon : 0) {
+             start ? start->manifest.summary.time.retention_horizon : 0) {
   if (!start) return;
   tasks_.push_back(run_on_pool(account_thread_, [this, start] { restore_accounts(*start); }));
   tasks_.push_back(run_on_pool(reference_thread_, [this, start] { restore_references(*start); }));
@@ -75,7 +75,8 @@ void ModelCheck::restore_references(const StoredSnapshot& snapshot) {
       ReferenceUse summary;
       uint64_t content_tag = 0;
       reader.read_fields(summary.key, content_tag, summary.original_index, summary.created_at);
-      if (summary.created_at >= snapshot.manifest.summary.retention_horizon) references_.add_use(summary);
+      if (summary.created_at >= snapshot.manifest.summary.time.retention_horizon)
+        references_.add_use(summary);
     }
   }
 }
