@@ -10,10 +10,8 @@ namespace lemark {
 constexpr size_t max_extension_record_count = 32;
 // More segments are proposed only to reach a boundary that all replicas share.
 constexpr size_t max_extension_segment_count = 1024;
-// The limit of replicas that do not support guarded_format_version.
-constexpr size_t max_short_extension_bytes = (3 * max_extension_record_count + 1) * catalog_entry_bytes;
 constexpr size_t max_extension_bytes =
-    max_short_extension_bytes + max_extension_segment_count * catalog_entry_bytes;
+    (3 * max_extension_record_count + 1 + max_extension_segment_count) * catalog_entry_bytes;
 
 // One replica's records of what follows a certified catalog. Other replicas may have built other objects for
 // the same entries: with another closing certificate, other segment boundaries, or another release.

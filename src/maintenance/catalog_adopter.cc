@@ -48,15 +48,6 @@ void CatalogAdopter::add_catalog(CertifiedCatalog catalog) {
   has_candidate_failed_ = false;
 }
 
-void CatalogAdopter::broadcast_message(const PeerMessage& message, FormatVersion min_version) {
-  for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
-    if (replica.id != runtime_.get_self() &&
-        runtime_.environment.get_announced_version(replica.id) >= min_version) {
-      messenger_.send_message(replica.id, message);
-    }
-  }
-}
-
 // A replica that is catching up keeps its candidate, since it might never reach the latest.
 void CatalogAdopter::handle_message(const Cause& cause, const CatalogAnnouncement& message) {
   Peer& peer = peers_[cause.sender];
@@ -201,7 +192,7 @@ void CatalogAdopter::handle_tick() {
   const bool has_catalog = current_->version.last_index > 0;
   if (has_catalog && now >= next_announcement_time_) {
     next_announcement_time_ = now + runtime_.options.election_timeout;
-    broadcast_message(CatalogAnnouncement{current_->version}, salted_format_version);
+    messenger_.broadcast_message(CatalogAnnouncement{current_->version});
   }
   if (is_job_running_) return;
   if (can_verify_candidate()) return verify_candidate();

@@ -35,8 +35,6 @@ class CatalogAdopter : public Component {
   LogIndex get_pending_index() const;
   // Takes `catalog`, whose signatures are verified, if it is the latest.
   void add_catalog(CertifiedCatalog catalog);
-  // Omits the peers that announce an earlier version than `min_version`.
-  void broadcast_message(const PeerMessage& message, FormatVersion min_version);
 
   void handle_message(const Cause& cause, const CatalogAnnouncement& message);
   void handle_message(const Cause& cause, const CatalogRequest& message);

@@ -134,8 +134,7 @@ void CatalogCertifier::handle_tick() {
   } else if (now >= next_send_time_) {
     next_send_time_ = now + runtime_.options.election_timeout;
     ++proposal_->send_count;
-    const bool is_short = proposal_->message.tail.size() <= max_short_extension_bytes;
-    adopter_.broadcast_message(proposal_->message, is_short ? salted_format_version : guarded_format_version);
+    messenger_.broadcast_message(proposal_->message);
   }
 }
 

@@ -54,8 +54,9 @@ FormatVersion FrameLog::get_log_format_version() const {
 
 FormatVersion FrameLog::get_format_version() const {
   // Followers must read the frames of this log before any later one, also those that have not committed.
-  return std::max(get_log_format_version(),
-                  format_activation_.get_active_version(runtime_.environment, *configurations_.get_latest()));
+  return std::max(
+      {min_peer_protocol_version, get_log_format_version(),
+       format_activation_.get_active_version(runtime_.environment, *configurations_.get_latest())});
 }
 
 void FrameLog::handle_term_start(const ElectionCertificate& election, Timestamp ledger_time) {
@@ -81,7 +82,7 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
       ledger_.get_tree().get_size() == 1
           ? FormatActivation::get_founding_version(runtime_.environment, *configurations_.get_latest())
           : get_format_version();
-  if (input.version >= salted_format_version) input.salt_key = draw_salt_key(runtime_.environment);
+  input.salt_key = draw_salt_key(runtime_.environment);
   FrameOutput output = ledger_.execute_frame(input);
   // An origin looks for its batches in the log, so a frame of retries needs an entry too.
   if (output.entry_count == 0) {

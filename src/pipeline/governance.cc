@@ -88,13 +88,6 @@ void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback
 void Governance::record_frozen_key(const MemberRecord& member, const SignedProposal& signed_proposal,
                                    const Callback<std::string>& callback) {
   if (ledger_.get_configuration_state()->has_frozen_key(member.public_key)) return callback(std::string());
-  if (conditions_.get_format_version() < guarded_format_version) {
-    throw_error(
-        ErrorCode::permission_denied,
-        "the key of {} is NOT frozen, because a suspended member cannot freeze it until every replica "
-        "is upgraded; ask the governors to pass --rotate-key before they resume the member",
-        member.name);
-  }
   spdlog::info("recording the frozen key of {}", member.name);
   request_ = {signed_proposal.proposal, callback, member.public_key};
   proposer_.append_control_entry({EntryKind::governance, encode_fields(signed_proposal)});

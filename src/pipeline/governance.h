@@ -5,7 +5,6 @@
 #include "ledger/ledger.h"
 #include "pipeline/proposer.h"
 #include "protocol/leadership.h"
-#include "protocol/local_conditions.h"
 #include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
 
@@ -15,10 +14,9 @@ namespace lemark {
 // once the first has committed. Any later leader finishes a change that it finds in its log.
 class Governance : public Component {
  public:
-  Governance(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-             const Consensus& consensus, ProtocolLog& log, Leadership& leadership, Proposer& proposer)
+  Governance(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, ProtocolLog& log,
+             Leadership& leadership, Proposer& proposer)
       : Component(runtime),
-        conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         log_(log),
@@ -49,7 +47,6 @@ class Governance : public Component {
   void answer_request();
   void hand_over_if_demoted();
 
-  const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   ProtocolLog& log_;

@@ -42,12 +42,9 @@ QueuedGroup verify_group(const Configuration& configuration, SignatureCache& sig
 void GroupInbox::handle_message(const Cause& cause, const BatchGroup& message) {
   if (message.lookup_indexes.size() > max_group_batch_count)
     throw_error(ErrorCode::invalid_argument, "the group has {} batches", message.lookup_indexes.size());
-  if (!proposer_.accepts_batches() || conditions_.get_format_version() == initial_format_version) return;
+  if (!proposer_.accepts_batches()) return;
   // A delayed group of an earlier term would overtake the groups that the end of that term has dropped.
-  if (conditions_.get_format_version() >= guarded_format_version &&
-      !is_stream_of_term(message.stream_id, consensus_.get_term())) {
-    return;
-  }
+  if (!is_stream_of_term(message.stream_id, consensus_.get_term())) return;
   Stream& stream = streams_[cause.sender];
   if (message.sequence == 0 && std::exchange(stream.id, message.stream_id) != message.stream_id)
     stream.next_sequence = 0;

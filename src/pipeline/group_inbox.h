@@ -18,10 +18,9 @@ constexpr size_t origin_window_bytes = size_t{8} << 20;
 // and queues their batches in order.
 class GroupInbox : public Component {
  public:
-  GroupInbox(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-             const Consensus& consensus, Messenger& messenger, Leadership& leadership, Proposer& proposer)
+  GroupInbox(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, Messenger& messenger,
+             Leadership& leadership, Proposer& proposer)
       : Component(runtime),
-        conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         messenger_(messenger),
@@ -57,7 +56,6 @@ class GroupInbox : public Component {
   void start_verification(const std::shared_ptr<ReceivedGroup>& group);
   void queue_batches(Stream& stream, ReceivedGroup& group);
 
-  const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   Messenger& messenger_;

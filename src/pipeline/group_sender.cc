@@ -12,25 +12,8 @@ constexpr int groups_per_checkpoint = 3;
 
 }  // namespace
 
-// A replica of format version 1 knows no lookup_index. As the leader, it ignores that of its own clients too.
-// As a follower, it would pass the batch on without it, so it gets none.
-void GroupSender::send_single_batch(ReplicaId peer, const QueuedBatch& queued) {
-  const FormatVersion peer_version =
-      std::max(conditions_.get_format_version(), runtime_.environment.get_announced_version(peer));
-  if (queued.lookup_index && peer_version > initial_format_version) {
-    messenger_.send_message(peer, ConditionalBatch{*queued.lookup_index, queued.batch->encoded});
-  } else if (!queued.lookup_index || peer == leader_) {
-    messenger_.send_message(peer, ForwardedBatch{queued.batch->encoded});
-  }
-}
-
-bool GroupSender::can_use_groups() const {
-  return leader_ == runtime_.get_self() || conditions_.get_format_version() > initial_format_version;
-}
-
 void GroupSender::start_stream(ReplicaId leader, Term term) {
   leader_ = leader;
-  uses_groups_ = can_use_groups();
   stream_id_ = make_stream_id(runtime_.environment.draw_random_number(), term);
   next_sequence_ = 0;
   batches_.clear();
@@ -43,24 +26,20 @@ void GroupSender::start_stream(ReplicaId leader, Term term) {
 
 uint64_t GroupSender::send_batch(const QueuedBatch& queued, uint64_t deadline_milliseconds) {
   const uint64_t sequence = next_sequence_;
-  if (!uses_groups_) {
-    send_single_batch(leader_, queued);
-  } else {
-    batches_.push_back(queued.batch);
-    lookup_indexes_.push_back(queued.lookup_index);
-    submission_ids_.push_back(queued.submission_id);
-    deadline_milliseconds_ = std::min(deadline_milliseconds_, deadline_milliseconds);
-    byte_count_ += queued.batch->encoded.size();
-    if (byte_count_ >= std::min(group_target_bytes, runtime_.options.frame_target_bytes) ||
-        batches_.size() == max_group_batch_count)
-      close_group();
-    runtime_.request_progress();
-  }
+  batches_.push_back(queued.batch);
+  lookup_indexes_.push_back(queued.lookup_index);
+  submission_ids_.push_back(queued.submission_id);
+  deadline_milliseconds_ = std::min(deadline_milliseconds_, deadline_milliseconds);
+  byte_count_ += queued.batch->encoded.size();
+  if (byte_count_ >= std::min(group_target_bytes, runtime_.options.frame_target_bytes) ||
+      batches_.size() == max_group_batch_count)
+    close_group();
+  runtime_.request_progress();
   return sequence;
 }
 
 void GroupSender::probe_stream() {
-  if (uses_groups_ && leader_ != runtime_.get_self() &&
+  if (leader_ != runtime_.get_self() &&
       runtime_.get_time() - last_close_time_ >= runtime_.options.heartbeat_interval) {
     close_group();
   }
@@ -89,10 +68,8 @@ void GroupSender::close_group() {
   const auto group = closed_groups_.emplace_back(std::make_shared<OutgoingGroup>());
   group->message = {stream_id_, next_sequence_++, std::exchange(lookup_indexes_, {}),
                     is_sharing() && !batches_.empty()};
-  if (conditions_.get_format_version() >= guarded_format_version)
-    group->message.submission_ids = submission_ids_;
+  group->message.submission_ids = std::exchange(submission_ids_, {});
   group->message.deadline_milliseconds = std::exchange(deadline_milliseconds_, UINT64_MAX);
-  submission_ids_.clear();
   byte_count_ = 0;
   last_close_time_ = runtime_.get_time();
   runtime_.submit_job(JobQueue::pool, [group, batches = std::exchange(batches_, {})]() -> Completion {

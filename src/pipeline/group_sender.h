@@ -35,14 +35,8 @@ class GroupSender : public Component {
   // Forgets the groups that are not sent yet.
   void start_stream(ReplicaId leader, Term term);
   uint64_t get_stream_id() const { return stream_id_; }
-  // False while some replica reads only format version 1. Each batch then travels alone, and may be lost.
-  bool uses_groups() const { return uses_groups_; }
-  // True if the format version has left or returned to version 1 since start_stream.
-  bool is_stream_outdated() const { return uses_groups_ != can_use_groups(); }
   // Returns the sequence number of the batch's group. See BatchGroup::deadline_milliseconds.
   uint64_t send_batch(const QueuedBatch& queued, uint64_t deadline_milliseconds = UINT64_MAX);
-  // Sends one batch outside the stream, in a message of format version 1 or 2 that `peer` reads.
-  void send_single_batch(ReplicaId peer, const QueuedBatch& queued);
   // Sends an empty group if the stream has been idle, so that the leader notices a loss at its end.
   void probe_stream();
 
@@ -55,7 +49,6 @@ class GroupSender : public Component {
     SharedBlock block;  // Null unless the group is shared.
   };
 
-  bool can_use_groups() const;
   bool is_sharing() const;
   void close_group();
   void send_group(OutgoingGroup& group);
@@ -66,7 +59,6 @@ class GroupSender : public Component {
   Proposer& proposer_;
 
   ReplicaId leader_ = no_replica;
-  bool uses_groups_ = false;
   uint64_t stream_id_ = 0;
   uint64_t next_sequence_ = 0;
 

@@ -52,7 +52,6 @@ void BacklogMonitor::update_own_notice() {
                                            commit_lag_.get_duration() > max_lag};
   if (notice.is_lagging) recent_lag_deadline_ = now + options.election_timeout;
   const bool has_changed = std::exchange(own_notice_, notice) != notice;
-  if (conditions_.get_format_version() < guarded_format_version) return;
   if (has_changed || (notice != BacklogNotice{} && now >= next_notice_time_)) {
     next_notice_time_ = now + options.election_timeout / 2;
     messenger_.broadcast_message(notice);

@@ -11,7 +11,6 @@ namespace lemark {
 constexpr int max_slow_link_duration = 128;
 
 // Exchanges BacklogNotices, and so knows which replicas wait for slow links, and which lag behind the commit.
-// It sends nothing before guarded_format_version.
 class BacklogMonitor : public Component {
  public:
   BacklogMonitor(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,

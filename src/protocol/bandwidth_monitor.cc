@@ -16,8 +16,7 @@ constexpr int probe_timeout = 128;
 
 const BandwidthMonitor::Probe* BandwidthMonitor::poll_probe(ReplicaId peer, bool is_upload) {
   Environment& environment = runtime_.environment;
-  if (peer == runtime_.get_self() || environment.get_announced_version(peer) < guarded_format_version)
-    return nullptr;
+  if (peer == runtime_.get_self()) return nullptr;
   const Duration now = runtime_.get_time();
   Probe& probe = probes_.at(peer);
   if (now >= probe.next_send_time) {

@@ -7,7 +7,7 @@
 namespace lemark {
 
 // Finds out whether a slow transfer would be faster with another peer, or is limited by this replica's own
-// link. It sends probes only while it is polled, and only to peers that announce guarded_format_version.
+// link. It sends probes only while it is polled.
 // A bad peer can answer probes quickly and then serve nothing, so callers must limit how often they switch.
 class BandwidthMonitor : public Component {
  public:

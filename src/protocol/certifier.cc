@@ -90,7 +90,6 @@ void Certifier::add_cosignature(const Checkpoint& checkpoint, const ReplicaSigna
       std::make_shared<const CommitCertificate>(CommitCertificate{checkpoint, std::move(set.signatures)});
   signer_.check_freshness(*certificate, set.signers, cause);
   log_.commit_checkpoint(certificate, set.signers, cause);
-  if (!are_cosignatures_shared()) messenger_.broadcast_message(CertificateNotice{*certificate});
 }
 
 void Certifier::learn_certificate(const CommitCertificate& certificate, const Cause& cause) {
@@ -129,7 +128,6 @@ void Certifier::apply_certificates() {
 
 void Certifier::make_progress() {
   cosignatures_.erase(cosignatures_.begin(), cosignatures_.upper_bound(consensus_.get_commit_id()));
-  if (conditions_.get_log_format_version() > initial_format_version) signer_.enable_trace_backups();
   signer_.restore_state(log_.get_commit_signers());
   apply_early_cosignatures();
   if (!consensus_.is_voter(runtime_.get_self())) return;
@@ -171,11 +169,8 @@ void Certifier::raise_mark() {
 
 void Certifier::send_cosignature(const CoSignature& cosignature) {
   last_send_time_ = runtime_.get_time();
-  if (is_cosignature_unconfirmed_)
-    return messenger_.broadcast_unconfirmed(UnconfirmedCoSignature{cosignature});
-  if (are_cosignatures_shared()) return messenger_.broadcast_message(cosignature);
-  const ReplicaId leader = log_.get_last_proposal().election->ballot.candidate;
-  if (leader != runtime_.get_self()) messenger_.send_message(leader, cosignature);
+  if (is_cosignature_unconfirmed_) return messenger_.broadcast_message(UnconfirmedCoSignature{cosignature});
+  messenger_.broadcast_message(cosignature);
 }
 
 void Certifier::handle_tick() {

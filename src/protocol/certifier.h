@@ -74,8 +74,6 @@ class Certifier : public Component {
     Duration next_verification_time{};
   };
 
-  // In format version 1, the leader collects them and sends the certificate.
-  bool are_cosignatures_shared() const { return conditions_.get_format_version() > initial_format_version; }
   SignatureSet& get_signature_set(const Checkpoint& checkpoint);
   void receive_cosignature(const ReceivedCosignature& received);
   void verify_cosignature(const ReceivedCosignature& received);

@@ -8,8 +8,7 @@ namespace lemark {
 namespace {
 
 // Runs on the thread of the save.
-StateAttachment finish_trace_backup(Environment& environment, const PendingBackup& backup) {
-  if (backup.ring_bytes > 0) environment.record_format_version(salted_format_version);
+StateAttachment finish_trace_backup(const PendingBackup& backup) {
   if (backup.sync_trace) backup.sync_trace();
   return {backup.content, backup.ring_bytes};
 }
@@ -27,7 +26,6 @@ DurableSigner::DurableSigner(Runtime& runtime, Consensus& consensus, const Confi
       leader_monitor_(leader_monitor),
       signer_(runtime_.environment.get_file_system(), runtime_.options.signer_directory,
               runtime_.environment.open_volatile_record()) {
-  if (signer_.has_attachments()) runtime_.environment.record_format_version(salted_format_version);
   const auto configuration = configurations_.get_latest();
   const ReplicaRecord* record = configuration->find_replica(runtime_.get_self());
   if (record->public_key != signer_.get_key().get_public_key()) {
@@ -91,7 +89,7 @@ void DurableSigner::check_freshness(const CommitCertificate& certificate, Replic
                                                                  : "signer_unused");
   consensus_.lose_signer(runtime_.environment.draw_random_number(), /*is_restart=*/false, cause);
   runtime_.submit_job(JobQueue::signer, [this, backup = prepare_trace_backup()] {
-    signer_.discard_state(finish_trace_backup(runtime_.environment, backup));
+    signer_.discard_state(finish_trace_backup(backup));
     return Completion();
   });
 }
@@ -176,13 +174,7 @@ void DurableSigner::make_progress() {
 }
 
 PendingBackup DurableSigner::prepare_trace_backup() {
-  TraceSink& trace_sink = runtime_.environment.get_trace_sink();
-  if (!stores_trace_backups_) {
-    // The first election precedes every frame, and so every format version that permits backups.
-    if (consensus_.is_signer_lost() || consensus_.get_signer_state().highest_signed != EntryId{}) return {};
-    return {.sync_trace = trace_sink.prepare_sync()};
-  }
-  PendingBackup backup = trace_sink.prepare_backup();
+  PendingBackup backup = runtime_.environment.get_trace_sink().prepare_backup();
   if (backup.sync_trace) runtime_.environment.increment_counter("signer_waited_for_trace");
   return backup;
 }
@@ -193,7 +185,7 @@ void DurableSigner::save_state() {
   runtime_.submit_job(
       JobQueue::signer,
       [this, state = consensus_.get_signer_state(), backup = prepare_trace_backup()]() -> Completion {
-        signer_.save_state(state, finish_trace_backup(runtime_.environment, backup));
+        signer_.save_state(state, finish_trace_backup(backup));
         return [this, state] {
           is_saving_ = false;
           runtime_.record_stage("signer_sync", save_start_time_);

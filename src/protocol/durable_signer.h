@@ -32,8 +32,6 @@ class DurableSigner : public Component {
     return is_saving_ ? runtime_.get_time() - save_start_time_ : Duration{};
   }
 
-  // Every later save stores the unsynced trace, which a build of format version 1 cannot read.
-  void enable_trace_backups() { stores_trace_backups_ = true; }
   // Saves the current term even without a vote, so that no restart returns to an earlier one.
   void request_term_save() { required_term_ = consensus_.get_term(); }
   // Treats the state as lost if the verified `certificate` shows that it is stale.
@@ -66,7 +64,6 @@ class DurableSigner : public Component {
   LeaderMonitor& leader_monitor_;
 
   Signer signer_;
-  bool stores_trace_backups_ = signer_.has_attachments();
   bool is_saving_ = false;
   Duration save_start_time_{};
   Term required_term_ = 0;

@@ -125,8 +125,7 @@ void Election::send_requests() {
   if (pre_vote_term_ != 0) {
     pre_vote_term_ = std::max(pre_vote_term_, consensus_.get_term() + 1);
     for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
-      if (consensus_.is_voter(replica.id) && replica.id != runtime_.get_self() &&
-          can_exchange_votes(replica.id))
+      if (consensus_.is_voter(replica.id) && replica.id != runtime_.get_self())
         messenger_.send_message(replica.id,
                                 PreVoteRequest{pre_vote_term_, consensus_.get_last_checkpoint().id});
     }
@@ -151,9 +150,8 @@ void Election::handle_message(const Cause& cause, const PreVoteRequest& message)
   const bool is_open = is_open_to_candidate(cause.sender);
   if (is_open) yield_learner_log(message.checkpoint);
   const EntryId own_checkpoint = consensus_.get_last_checkpoint().id;
-  const bool is_granted = is_open && message.term > consensus_.get_term() &&
-                          consensus_.can_support_candidate(message.checkpoint) &&
-                          can_exchange_votes(cause.sender);
+  const bool is_granted =
+      is_open && message.term > consensus_.get_term() && consensus_.can_support_candidate(message.checkpoint);
   // Of two simultaneous pre-votes one yields, which avoids most split votes.
   if (is_granted && (message.checkpoint > own_checkpoint || cause.sender < runtime_.get_self()))
     pre_vote_term_ = 0;
@@ -203,8 +201,7 @@ void Election::send_vote_request(ReplicaId voter) {
   VoteRequest request{election_.ballot, vote_proofs_.build_vote_evidence(peer_checkpoints_.at(voter))};
   if (!contains_replica(unconfirmed_voters_, runtime_.get_self()))
     return messenger_.send_message(voter, std::move(request));
-  if (messenger_.accepts_unconfirmed(voter))
-    messenger_.send_message(voter, UnconfirmedVoteRequest{std::move(request)});
+  messenger_.send_message(voter, UnconfirmedVoteRequest{std::move(request)});
 }
 
 void Election::handle_request(const ReceivedRequest& request) {
@@ -224,8 +221,7 @@ void Election::handle_request(const ReceivedRequest& request) {
   observe_claimed_term(ballot.term, cause, max_voter_term_step);
   // A correct candidate that is far ahead needs several steps, which observe_claimed_term limits.
   const bool has_moved_term = consensus_.get_term() != previous_term && consensus_.get_term() == ballot.term;
-  const bool is_eligible =
-      is_supported && ballot.term == consensus_.get_term() && can_exchange_votes(cause.sender);
+  const bool is_eligible = is_supported && ballot.term == consensus_.get_term();
   const bool is_granting = is_eligible && consensus_.can_grant_vote(ballot.candidate, ballot.checkpoint.id);
   if ((has_moved_term || is_granting) &&
       ++unused_vote_counts_.at(ballot.candidate) % max_unused_vote_count == 0) {

@@ -90,10 +90,6 @@ class Election : public Component {
 
   void handle_pre_vote(const Cause& cause, const PreVoteReply& message, bool is_unconfirmed);
   void handle_request(const ReceivedRequest& request);
-  // An unconfirmed replica takes part in no election with a peer of an earlier format version.
-  bool can_exchange_votes(ReplicaId peer) const {
-    return !consensus_.is_signer_unconfirmed() || messenger_.accepts_unconfirmed(peer);
-  }
   ReplicaSet get_self_if_unconfirmed() const {
     return consensus_.is_signer_unconfirmed() ? to_replica_set(runtime_.get_self()) : 0;
   }

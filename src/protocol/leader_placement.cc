@@ -24,7 +24,7 @@ void LeaderPlacement::hand_over_leadership(ReplicaId target, Callback<ReplicaId>
 void LeaderPlacement::announce_handover(ReplicaId successor, HandoverReason reason) {
   const HandoverNotice notice{consensus_.get_term(), successor, reason};
   record_notice(notice);
-  if (conditions_.get_format_version() > initial_format_version) messenger_.broadcast_message(notice);
+  messenger_.broadcast_message(notice);
 }
 
 void LeaderPlacement::handle_message(const Cause& cause, const HandoverNotice& message) {

@@ -28,7 +28,6 @@ void LinkMonitor::handle_message(const Cause& cause, const LinkProbe& message) {
     throw_error(ErrorCode::invalid_argument, "the report has {} links, expected at most {}",
                 message.report.links.size(), max_replica_count);
   }
-  if (cause.sender == leader_monitor_.get_leader()) has_leader_left_initial_version_ = true;
   Link& link = links_[cause.sender];
   link.report = message.report;
   link.report_time = runtime_.get_time();
@@ -159,8 +158,6 @@ void LinkMonitor::handle_tick() {
   sample_timer_delay();
   if (runtime_.get_time() < next_round_time_) return;
   next_round_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
-  if (conditions_.get_format_version() == initial_format_version) return links_.clear();
-  if (consensus_.is_leader()) has_leader_left_initial_version_ = true;
   std::erase_if(links_, [this](const auto& entry) { return !configurations_.has_replica(entry.first); });
   const bool probes_all_peers = round_count_++ % probe_interval == 0;
   if (probes_all_peers) sample_load();

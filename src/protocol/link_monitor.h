@@ -19,7 +19,6 @@ inline uint64_t get_monotonic_milliseconds(Environment& environment) {
 }
 
 // Measures the round trip to every peer, and exchanges the results and this replica's health with them.
-// It sends nothing at the initial format version.
 class LinkMonitor : public Component {
  public:
   LinkMonitor(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,
@@ -42,8 +41,6 @@ class LinkMonitor : public Component {
   bool is_draining() const { return is_draining_; }
   // Whether the frames to all followers have recently needed over half of a leader's uplink.
   bool is_load_high() const { return runtime_.get_time() < high_load_deadline_; }
-  // Whether a leader, which may be this replica, has sent probes. None does so at the initial format version.
-  bool has_leader_left_initial_version() const { return has_leader_left_initial_version_; }
   // The age of the first probe since the last reply of `peer`, or zero.
   Duration get_silence_duration(ReplicaId peer) const;
   // A monotonic time after which the leader sent the latest heartbeat that has arrived.
@@ -51,7 +48,7 @@ class LinkMonitor : public Component {
   // Returns nullptr unless `replica` is this one, or responds and has sent a report recently.
   const LinkReport* find_report(ReplicaId replica) const;
   // The monotonic clock of `peer` in milliseconds, less the transit time of its last probe. It is empty
-  // before that probe, and meaningful only from guarded_format_version on.
+  // before that probe.
   std::optional<uint64_t> estimate_peer_time(ReplicaId peer) const;
 
  private:
@@ -89,7 +86,6 @@ class LinkMonitor : public Component {
   Duration next_round_time_{};
   uint64_t round_count_ = 0;
   bool is_draining_ = false;
-  bool has_leader_left_initial_version_ = false;
 
   Duration sync_delay_{};
   Duration timer_delay_{};

@@ -14,6 +14,8 @@ class LocalConditions {
   virtual FormatVersion get_format_version() const = 0;
   // The version of the latest frames in the log. It does not depend on this replica's view of its peers.
   virtual FormatVersion get_log_format_version() const = 0;
+  // True if the log ends with a frame of a version that this release reads, but does not write.
+  virtual bool has_outdated_log() const = 0;
   // The encoded size of all frames that the log has gained since the start, without their shared blocks.
   virtual uint64_t get_appended_bytes() const = 0;
   virtual bool has_space_for_writes() const = 0;

@@ -12,13 +12,17 @@ bool holds_any(const PeerMessage& message) {
   return (std::holds_alternative<Messages>(message) || ...);
 }
 
+bool is_election_message(const PeerMessage& message) {
+  return holds_any<PreVoteRequest, PreVoteReply, UnconfirmedPreVote, VoteRequest, UnconfirmedVoteRequest,
+                   VoteReply, QualifiedVote>(message);
+}
+
 }  // namespace
 
 // Messages that concern the position in a frame stream travel in order with its frames.
 Channel select_channel(const PeerMessage& message) {
-  if (holds_any<SnapshotChunk, HistoryReply, ConfigurationReply, CatalogOffer, ForwardedBatch,
-                ConditionalBatch, AddressedBatch, BandwidthProbe, BandwidthProbeReply, ForwardedProposal>(
-          message))
+  if (holds_any<SnapshotChunk, HistoryReply, ConfigurationReply, CatalogOffer, AddressedBatch, BandwidthProbe,
+                BandwidthProbeReply, ForwardedProposal>(message))
     return Channel::bulk;
   return holds_any<FrameDelivery, Divergence, SubscriptionEnd, BatchGroup, BlockDelivery, CompactFrame>(
              message)
@@ -26,24 +30,31 @@ Channel select_channel(const PeerMessage& message) {
              : Channel::control;
 }
 
+FormatVersion Messenger::get_message_version(const PeerMessage& message) const {
+  // These hold batches, frames or snapshots, whose versions are at most that of the log.
+  if (holds_any<FrameDelivery, CompactFrame, BatchGroup, BlockDelivery, AddressedBatch, HistoryReply,
+                SnapshotOffer, SnapshotChunk>(message))
+    return std::max(conditions_.get_log_format_version(), min_peer_protocol_version);
+  return std::visit(
+      []<typename Message>(const Message& /*body*/) -> FormatVersion {
+        if constexpr (requires { Message::min_version; }) return Message::min_version;
+        return min_peer_protocol_version;
+      },
+      message);
+}
+
 void Messenger::send_message(ReplicaId peer, PeerMessage message, Duration max_delay) {
   const Channel channel = select_channel(message);
+  const FormatVersion version = get_message_version(message);
   EncodedEnvelope encoded = encode_envelope({consensus_.get_stamp(), std::move(message)});
-  if (max_delay > Duration::zero())
+  if (max_delay > Duration::zero() && version == min_peer_protocol_version)
     return runtime_.environment.defer_message(peer, std::move(encoded.head), max_delay);
-  runtime_.environment.send_message(peer, channel, std::move(encoded.head), std::move(encoded.tail));
+  runtime_.environment.send_message(peer, channel, std::move(encoded.head), std::move(encoded.tail), version);
 }
 
 void Messenger::broadcast_message(const PeerMessage& message) {
   for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
     if (replica.id != runtime_.get_self()) send_message(replica.id, message);
-  }
-}
-
-void Messenger::broadcast_unconfirmed(const PeerMessage& message) {
-  for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
-    if (replica.id != runtime_.get_self() && accepts_unconfirmed(replica.id))
-      send_message(replica.id, message);
   }
 }
 
@@ -59,6 +70,11 @@ void Messenger::receive_message(ReplicaId sender, const SharedBytes& encoded, co
     consensus_.observe_stamp(envelope.stamp);
     if (!configurations_.has_replica(sender))
       return runtime_.environment.increment_counter("message_from_removed_replica");
+    // As the leader, the previous release could continue such a log under rules that this one lacks.
+    if (is_election_message(envelope.message) && conditions_.has_outdated_log() &&
+        runtime_.environment.get_announced_version(sender) < max_format_version) {
+      return runtime_.environment.increment_counter("election_message_from_previous_release");
+    }
     message_name = std::visit([](const auto& body) { return body.name; }, envelope.message);
     handle_message(cause, envelope.message);
   } catch (const Error& error) {

@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
+#include "protocol/local_conditions.h"
 #include "protocol/peer_throttle.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
@@ -18,21 +19,16 @@ class Messenger {
  public:
   using Handler = std::function<void(const Cause& cause, const PeerMessage& message)>;
 
-  Messenger(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
-            PeerThrottle& peer_throttle)
+  Messenger(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus,
+            const ConfigurationChain& configurations, PeerThrottle& peer_throttle)
       : runtime_(runtime),
+        conditions_(conditions),
         consensus_(consensus),
         configurations_(configurations),
         peer_throttle_(peer_throttle) {}
 
   // See Environment::defer_message for `max_delay`, which needs a control message.
   void send_message(ReplicaId peer, PeerMessage message, Duration max_delay = {});
-  // Whether `peer` reads the messages of a replica whose signer state is unconfirmed.
-  bool accepts_unconfirmed(ReplicaId peer) const {
-    return runtime_.environment.get_announced_version(peer) >= guarded_format_version;
-  }
-  // Sends `message` to every peer that accepts_unconfirmed.
-  void broadcast_unconfirmed(const PeerMessage& message);
   void broadcast_message(const PeerMessage& message);
   // `sender` is authenticated. An Error from `handle_message` rejects the message.
   void receive_message(ReplicaId sender, const SharedBytes& encoded, const Handler& handle_message);
@@ -40,10 +36,13 @@ class Messenger {
   void reject_message(const Cause& cause, std::string_view message_name, const Error& error);
 
  private:
+  // The version that a peer needs to read `message`.
+  FormatVersion get_message_version(const PeerMessage& message) const;
   // Asks `peer` for later configurations, at a limited rate.
   void request_configurations(ReplicaId peer);
 
   Runtime& runtime_;
+  const LocalConditions& conditions_;
   Consensus& consensus_;
   const ConfigurationChain& configurations_;
   PeerThrottle& peer_throttle_;

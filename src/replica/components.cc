@@ -28,14 +28,6 @@ ReplicaComponents::ReplicaComponents(ReplicaOptions options, Environment& enviro
   catalog_adopter.set_backfill_failure_predicate([this] { return history_backfill.is_history_lost(); });
 }
 
-// A leader that lacks one announcement would drop this replica's groups, and its clients' salted batches.
-FormatVersion ReplicaComponents::get_format_version() const {
-  const bool is_waiting_for_leader = !link_monitor.has_leader_left_initial_version() &&
-                                     !consensus.is_leader() && consensus.get_last_id().index > 0 &&
-                                     frame_log.get_log_format_version() == initial_format_version;
-  return is_waiting_for_leader ? initial_format_version : frame_log.get_format_version();
-}
-
 bool ReplicaComponents::is_backfilling() const {
   const HistoryStatus status = history_indexer.get_status();
   const bool lacks_entries = status.missing_entry_count > 0 || status.damaged_segment_count > 0;

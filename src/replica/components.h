@@ -69,8 +69,11 @@ namespace lemark {
 struct ReplicaComponents final : LocalConditions {
   ReplicaComponents(ReplicaOptions options, Environment& environment);
 
-  FormatVersion get_format_version() const override;
+  FormatVersion get_format_version() const override { return frame_log.get_format_version(); }
   FormatVersion get_log_format_version() const override { return frame_log.get_log_format_version(); }
+  bool has_outdated_log() const override {
+    return consensus.get_last_id().index > 0 && get_log_format_version() < min_peer_protocol_version;
+  }
   uint64_t get_appended_bytes() const override { return frame_log.get_appended_bytes(); }
   bool has_space_for_writes() const override { return log_writer.has_space_for_writes(); }
   Duration get_log_stall_duration() const override { return log_writer.get_stall_duration(); }
@@ -101,9 +104,8 @@ struct ReplicaComponents final : LocalConditions {
   AnswerSteps answer_steps{consensus};
   LedgerClock ledger_clock{runtime.environment.get_wall_time(), runtime.environment.get_monotonic_time()};
 
-  ReplicaSet reverted_peers = 0;  // Those whose earlier build has been logged.
   PeerThrottle peer_throttle{runtime};
-  Messenger messenger{runtime, consensus, configurations, peer_throttle};
+  Messenger messenger{runtime, *this, consensus, configurations, peer_throttle};
   SignatureChecks signatures{runtime, consensus, configurations};
   DisasterRecovery recovery{ledger, consensus, configurations};
   LeaderMonitor leader_monitor{runtime, consensus, messenger};
@@ -151,8 +153,8 @@ struct ReplicaComponents final : LocalConditions {
                            leader_monitor, link_monitor, backlog_monitor, block_cache};
   FrameAssembler frame_assembler{runtime, messenger, backlog_monitor, block_cache, frame_receiver};
   Proposer proposer{runtime, ledger, consensus, leader_monitor, log, leadership, log_writer, frame_log};
-  Governance governance{runtime, *this, ledger, consensus, log, leadership, proposer};
-  GroupInbox group_inbox{runtime, *this, ledger, consensus, messenger, leadership, proposer};
+  Governance governance{runtime, ledger, consensus, log, leadership, proposer};
+  GroupInbox group_inbox{runtime, ledger, consensus, messenger, leadership, proposer};
   GroupSender group_sender{runtime, *this, messenger, block_router, proposer};
 
   ConfigurationExchange configuration_exchange{runtime, configurations, messenger, leader_monitor, signer};
@@ -192,7 +194,7 @@ struct ReplicaComponents final : LocalConditions {
   StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
-  ProposalIntake proposal_intake{runtime, *this, ledger, consensus, leadership, governance, history_queries};
+  ProposalIntake proposal_intake{runtime, ledger, consensus, leadership, governance, history_queries};
   ProposalForwarder proposal_forwarder{runtime,        *this,           ledger,     consensus,      messenger,
                                        leader_monitor, backlog_monitor, governance, proposal_intake};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};

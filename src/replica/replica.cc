@@ -1,7 +1,5 @@
 #include "replica/replica.h"
 
-#include <spdlog/spdlog.h>
-
 #include "replica/components.h"
 #include "replica/health.h"
 
@@ -18,32 +16,10 @@ void dispatch_message(const Cause& cause, const Message& message, Component& com
   }
 }
 
-// The messages of earlier builds that ask for a vote, or count toward a quorum.
-template <typename Message>
-constexpr bool is_quorum_message =
-    std::is_same_v<Message, PreVoteRequest> || std::is_same_v<Message, PreVoteReply> ||
-    std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, VoteReply> ||
-    std::is_same_v<Message, CoSignature> || std::is_same_v<Message, BarrierReply> ||
-    std::is_same_v<Message, BranchReply>;
-
-// A build before guarded_format_version does not report that it is unconfirmed. Every replica announced that
-// version before its first frame, so a peer that announces less has been reverted.
-bool check_reverted_peer(ReplicaComponents& components, ReplicaId peer) {
-  Environment& environment = components.runtime.environment;
-  if (environment.get_announced_version(peer) >= guarded_format_version ||
-      components.frame_log.get_log_format_version() < guarded_format_version) {
-    components.reverted_peers &= ~to_replica_set(peer);
-    return false;
-  }
-  environment.increment_counter("message_from_reverted_replica");
-  if (!contains_replica(components.reverted_peers, peer)) {
-    spdlog::warn(
-        "{} runs a build before format version {}, which this log has; it counts in no quorum until it is "
-        "upgraded",
-        format_replica_name(peer), guarded_format_version);
-  }
-  components.reverted_peers |= to_replica_set(peer);
-  return true;
+template <size_t Tag, typename Component, typename... Others>
+void dispatch_message(const Cause& /*cause*/, const RetiredMessage<Tag>& /*message*/,
+                      Component& /*component*/, Others&... /*others*/) {
+  throw_error(ErrorCode::invalid_argument, "message type {} is no longer in use", Tag);
 }
 
 std::string get_role_name(const Consensus& consensus) {
@@ -72,8 +48,7 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
   ReplicaComponents& components = *components_;
   components.messenger.receive_message(sender, message, [&](const Cause& cause, const PeerMessage& decoded) {
     std::visit(
-        [&]<typename Message>(const Message& body) {
-          if (is_quorum_message<Message> && check_reverted_peer(components, sender)) return;
+        [&](const auto& body) {
           dispatch_message(cause, body, components.leader_monitor, components.link_monitor,
                            components.backlog_monitor, components.bandwidth_monitor, components.placement,
                            components.certifier, components.election, components.heartbeat_handler,

@@ -13,6 +13,10 @@
 
 namespace lemark {
 
+// The latest version of the previous release. A replica connects to no peer below it, and writes no frame
+// below it.
+constexpr FormatVersion min_peer_protocol_version = guarded_format_version;
+
 // Jobs of one queue run one at a time and in order, except those of `pool` and `history`.
 enum class JobQueue : uint8_t {
   log,          // Appends, truncates and syncs the log.
@@ -52,10 +56,13 @@ class Environment {
   virtual void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) = 0;
   virtual void schedule_callback(Duration delay, Completion callback) = 0;
   // The peer receives `head` and `tail` as one message. A message may be lost, duplicated or reordered.
-  virtual void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) = 0;
-  // A control message that may wait up to `max_delay`, to share a packet with the next one.
+  // It is dropped unless the process that would receive it has announced at least `version`.
+  virtual void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
+                            FormatVersion version) = 0;
+  // A control message that every peer reads, and that may wait up to `max_delay`, to share a packet with the
+  // next one.
   virtual void defer_message(ReplicaId peer, Bytes message, Duration /*max_delay*/) {
-    send_message(peer, Channel::control, std::move(message), {});
+    send_message(peer, Channel::control, std::move(message), {}, min_peer_protocol_version);
   }
   // Announces the peers and clients to accept: once at start, and after each change.
   virtual void apply_configuration(std::shared_ptr<const Configuration> configuration) = 0;

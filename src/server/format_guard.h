@@ -11,14 +11,14 @@ namespace lemark {
 // directories. Those builds would take the later formats for damage. docs/storage.md lists the files.
 class FormatGuard {
  public:
-  // Completes the files of the version that the directories' identities record. `config` must outlive it.
+  // Writes the files of min_peer_protocol_version, or of the later version that the directories' identities
+  // record. `config` must outlive it.
   explicit FormatGuard(const ServerConfig& config);
 
   // Durable on return. Call it before anything of `version` is written. Thread-safe.
   void record_version(FormatVersion version);
 
  private:
-  void refuse_version_1_builds() const;
   void refuse_builds_below(FormatVersion version) const;
 
   const ServerConfig& config_;

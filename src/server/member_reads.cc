@@ -8,10 +8,8 @@ namespace {
 
 constexpr size_t max_check_request_bytes = size_t{128} << 10;
 
-// A plain index does not show whether it was read before or after a recovery. During an upgrade from format
-// version 1, its clients get the same answer from every replica.
+// A plain index does not show whether it was read before or after a recovery.
 std::optional<Error> find_unchecked_cursor_error(const Replica& replica, LogIndex cursor) {
-  if (replica.get_format_version() == initial_format_version) return std::nullopt;
   for (const Recovery& recovery : list_recoveries(*replica.get_configurations())) {
     if (cursor <= recovery.certified_index) continue;
     return Error(

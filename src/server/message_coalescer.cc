@@ -2,10 +2,13 @@
 
 namespace lemark {
 
-void MessageCoalescer::send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail) {
+void MessageCoalescer::send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
+                                    FormatVersion version) {
   std::vector<Bytes> earlier_messages;
-  if (channel == Channel::control) earlier_messages.swap(deferred_messages_[peer].messages);
-  transport_.send_message(peer, channel, head, std::move(tail), earlier_messages);
+  // A message of a later version may be dropped, along with those in its write.
+  if (channel == Channel::control && version == min_peer_protocol_version)
+    earlier_messages.swap(deferred_messages_[peer].messages);
+  transport_.send_message(peer, channel, head, std::move(tail), earlier_messages, version);
 }
 
 void MessageCoalescer::defer_message(ReplicaId peer, Bytes message, Duration max_delay) {
@@ -26,7 +29,7 @@ void MessageCoalescer::send_overdue_messages() {
     }
     const Bytes last_message = std::move(deferred.messages.back());
     deferred.messages.pop_back();
-    send_message(peer, Channel::control, last_message, {});
+    send_message(peer, Channel::control, last_message, {}, min_peer_protocol_version);
   }
   is_timer_scheduled_ = next_deadline != Clock::time_point::max();
   if (is_timer_scheduled_) loop_.schedule_task(next_deadline - now, [this] { send_overdue_messages(); });

@@ -12,7 +12,8 @@ class MessageCoalescer {
  public:
   MessageCoalescer(TaskLoop& loop, PeerTransport& transport) : loop_(loop), transport_(transport) {}
 
-  void send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail);
+  void send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
+                    FormatVersion version);
   void defer_message(ReplicaId peer, Bytes message, Duration max_delay);
 
  private:

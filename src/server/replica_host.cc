@@ -136,9 +136,10 @@ void ReplicaHost::schedule_callback(Duration delay, Completion callback) {
   loop_.schedule_task(delay, std::move(callback));
 }
 
-void ReplicaHost::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) {
+void ReplicaHost::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
+                               FormatVersion version) {
   trace_sink_.prepare_send();
-  coalescer_.send_message(peer, channel, head, std::move(tail));
+  coalescer_.send_message(peer, channel, head, std::move(tail), version);
 }
 
 void ReplicaHost::defer_message(ReplicaId peer, Bytes message, Duration max_delay) {

@@ -44,7 +44,8 @@ class ReplicaHost : private Environment {
  private:
   void submit_job(JobQueue queue, Job job) override;
   void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) override;
-  void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
+  void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
+                    FormatVersion version) override;
   void defer_message(ReplicaId peer, Bytes message, Duration max_delay) override;
   void register_keys(const Configuration& configuration) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;

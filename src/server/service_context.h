@@ -20,7 +20,7 @@ struct ServiceContext {
   // Batches and reads that were accepted and are not yet answered.
   std::atomic<size_t> active_request_count = 0;
   // The replica's, as of its latest request.
-  std::atomic<FormatVersion> format_version = initial_format_version;
+  std::atomic<FormatVersion> format_version = min_peer_protocol_version;
   // Only for the replica thread.
   ReadScheduler read_scheduler{
       {.get_time = &std::chrono::steady_clock::now,

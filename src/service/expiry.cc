@@ -34,11 +34,8 @@ std::optional<Error> ExpiryGuard::find_early_expiry_error(Timestamp created_at) 
         "created_at precedes the duplicate window, but is ahead of the replica's clock, apart from its "
         "forward steps; check the clocks and retry. A restart of the replica confirms a step");
   }
-  // A reset lowers only a ledger time that is ahead. The initial format version has neither resets nor
-  // probes.
-  if (ledger_.get_committed_time() <= time + max_clock_skew.count() ||
-      conditions_.get_format_version() == initial_format_version)
-    return std::nullopt;
+  // A reset lowers only a ledger time that is ahead.
+  if (ledger_.get_committed_time() <= time + max_clock_skew.count()) return std::nullopt;
   // The other half of the allowance covers the difference between this clock and the leader's.
   if (committed_sample_ && committed_sample_->last_id.term == consensus_.get_term() &&
       now - committed_sample_->monotonic_time <= Duration(time - created_at) + Duration(max_clock_skew) / 2)

@@ -14,14 +14,6 @@ constexpr Duration max_stated_age = 24h;
 
 }  // namespace
 
-void ForwardingInbox::handle_message(const Cause& cause, const ForwardedBatch& message) {
-  enqueue_batch({cause, message.tail, std::nullopt, intake_.get_leader()});
-}
-
-void ForwardingInbox::handle_message(const Cause& cause, const ConditionalBatch& message) {
-  enqueue_batch({cause, message.tail, message.lookup_index, intake_.get_leader()});
-}
-
 void ForwardingInbox::handle_message(const Cause& cause, const AddressedBatch& message) {
   const uint64_t now = get_monotonic_milliseconds(runtime_.environment);
   const std::chrono::milliseconds transit_time(now -
@@ -59,7 +51,7 @@ void ForwardingInbox::start_verification(Inbox& inbox) {
                           inbox.batches.pop_front();
                           inbox.is_verifying = false;
                           if (const auto* error = std::get_if<Error>(&result))
-                            return messenger_.reject_message(received.cause, ForwardedBatch::name, *error);
+                            return messenger_.reject_message(received.cause, "forwarded_batch", *error);
                           intake_.forward_batch({std::get<SharedBatch>(result), received.cause.sender,
                                                  received.lookup_index, received.submission_id},
                                                 received.leader, received.age);

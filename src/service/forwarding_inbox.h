@@ -16,8 +16,6 @@ class ForwardingInbox : public Component {
   ForwardingInbox(Runtime& runtime, Messenger& messenger, Intake& intake)
       : Component(runtime), messenger_(messenger), intake_(intake) {}
 
-  void handle_message(const Cause& cause, const ForwardedBatch& message);
-  void handle_message(const Cause& cause, const ConditionalBatch& message);
   void handle_message(const Cause& cause, const AddressedBatch& message);
   void make_progress() override;
 

@@ -59,7 +59,7 @@ bool Intake::accepts_submissions(bool may_forward) const {
   if (proposer_.accepts_batches()) return true;
   const bool is_lagging = log_.get_highest_certified_id() > consensus_.get_commit_id() &&
                           commit_lag_.get_duration() > runtime_.options.election_timeout / 2;
-  return may_forward && !consensus_.is_recovering() && !is_lagging &&
+  return may_forward && !consensus_.is_recovering() && !is_lagging && !conditions_.has_outdated_log() &&
          (leader_monitor_.get_leader() != no_replica || runtime_.get_time() < leader_deadline_);
 }
 
@@ -72,8 +72,7 @@ SubmitUpdate Intake::create_redirection() const {
 }
 
 std::optional<Error> Intake::find_admission_error(const SignedBatch& batch) const {
-  if (batch.get_version() > initial_format_version &&
-      batch.get_version() > conditions_.get_format_version()) {
+  if (batch.get_version() > conditions_.get_format_version()) {
     return Error(ErrorCode::unavailable,
                  fmt::format("not every replica reads batch version {} yet", batch.get_version()));
   }
@@ -101,7 +100,7 @@ void Intake::submit_batch(Submission submission, const BatchLookup& lookup) {
     return batch_answers_.answer_committed_batch(std::move(submission), {*results});
   if (auto error = find_admission_error(batch)) return submission.callback(create_refusal(std::move(*error)));
 
-  if (!batch.salt_seed && batch.items.size() > 1 && conditions_.get_format_version() >= salted_format_version)
+  if (!batch.salt_seed && batch.items.size() > 1)
     runtime_.environment.increment_counter("unsalted_batch_admitted");
   const QueuedBatch queued{submission.batch, runtime_.get_self(), submission.lookup_index,
                            open_batches_.create_submission_id()};
@@ -177,9 +176,7 @@ void Intake::handle_message(const Cause& cause, const GroupRequest& message) {
 }
 
 bool Intake::has_stream_capacity() const {
-  const size_t sent_bytes = open_batches_.get_totals().sent_bytes;
-  if (group_sender_.uses_groups()) return sent_bytes < origin_window_bytes;
-  return sent_bytes < forwarding_window_bytes && next_send_offset_ < forwarding_window_batch_count;
+  return open_batches_.get_totals().sent_bytes < origin_window_bytes;
 }
 
 // The leader takes an origin's batches in order. So a backlog stays here, where members take turns and
@@ -320,8 +317,6 @@ void Intake::refuse_unrepeatable_batches() {
 }
 
 void Intake::send_single_batch(ReplicaId peer, const OpenBatch& open) {
-  if (conditions_.get_format_version() < guarded_format_version)
-    return group_sender_.send_single_batch(peer, open.queued);
   // A copy of a batch whose client still waits must last until its holder can complain.
   const Duration age = is_abandoned(open) ? get_age(open) : std::min(get_age(open), wait_time_);
   messenger_.send_message(
@@ -468,7 +463,7 @@ void Intake::make_progress() {
   const std::pair stream(select_leader(), consensus_.get_term());
   if (stream.first == no_replica) return;
   if (stream.first != stream_.first) wait_time_ = {};
-  if (std::exchange(stream_, stream) != stream || group_sender_.is_stream_outdated()) restart_stream(0);
+  if (std::exchange(stream_, stream) != stream) restart_stream(0);
   send_waiting_batches();
 }
 

@@ -24,7 +24,7 @@
 
 namespace lemark {
 
-// A replica of format version 1 forwards at most this much at a time, plus one batch.
+// The limits on the single batches of one peer that wait here, apart from its last batch.
 constexpr size_t forwarding_window_bytes = size_t{2} << 20;
 constexpr size_t forwarding_window_batch_count = 64;
 

@@ -21,8 +21,7 @@ constexpr int min_send_count = 3;
 // Only the leader knows whether a new voter has caught up.
 bool ProposalForwarder::is_executable(const SignedProposal& signed_proposal) const {
   const ReplicaSet voters = signed_proposal.proposal.configuration.get_voters();
-  return !consensus_.is_leader() && conditions_.get_log_format_version() >= guarded_format_version &&
-         conditions_.get_format_version() >= guarded_format_version &&
+  return !consensus_.is_leader() &&
          (voters & ~ledger_.get_configuration_state()->configuration.get_voters()) == 0 &&
          contains_replica(voters, runtime_.get_self()) && governance_.is_proposal_valid(signed_proposal);
 }

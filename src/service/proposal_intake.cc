@@ -5,8 +5,6 @@
 namespace lemark {
 
 void ProposalIntake::check_time_reset(const TimeReset& reset, std::optional<Timestamp> forgotten_time) const {
-  if (conditions_.get_format_version() == initial_format_version)
-    throw_error(ErrorCode::invalid_argument, "upgrade every replica before resetting ledger time");
   Timestamp time = runtime_.environment.get_wall_time();
   if (consensus_.is_leader()) {
     // Its own clock may be slow, and the followers answer `expired` by theirs.

@@ -9,11 +9,9 @@ namespace lemark {
 // executed or expired could execute afterwards.
 class ProposalIntake {
  public:
-  ProposalIntake(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-                 const Consensus& consensus, const Leadership& leadership, Governance& governance,
-                 HistoryQueries& history_queries)
+  ProposalIntake(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
+                 const Leadership& leadership, Governance& governance, HistoryQueries& history_queries)
       : runtime_(runtime),
-        conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         leadership_(leadership),
@@ -27,7 +25,6 @@ class ProposalIntake {
   void check_time_reset(const TimeReset& reset, std::optional<Timestamp> forgotten_time) const;
 
   Runtime& runtime_;
-  const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   const Leadership& leadership_;

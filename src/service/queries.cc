@@ -170,10 +170,8 @@ void Queries::resolve_reference(const SharedRead& read) {
   find_committed_match(read, std::get<0>(entry), [this, read] { resolve_after_barrier(read); });
 }
 
-// A leader of the initial format version ignores the lookup_index that makes a stale absence safe to act on.
 void Queries::resolve_latest_use(const SharedRead& read) {
-  if (!read->query.allow_stale_absence || conditions_.get_format_version() == initial_format_version)
-    return resolve_after_barrier(read);
+  if (!read->query.allow_stale_absence) return resolve_after_barrier(read);
   const auto entry = find_retained_entry(*read);
   if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
   if (std::get<0>(entry)) return resolve_after_barrier(read);

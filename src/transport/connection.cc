@@ -160,13 +160,15 @@ void Connection::deliver_message(SharedBytes message) {
   set_phase(Phase::established);
 }
 
-bool Connection::send_message(ByteView prefix, SharedBytes tail) {
+bool Connection::send_message(ByteView prefix, SharedBytes tail, FormatVersion version) {
   {
     const std::scoped_lock lock(mutex_);
     const size_t size = prefix.size() + tail.size();
     if (is_closed_ || queued_bytes_ + size > options_.max_queue_bytes) return false;
     queued_bytes_ += size;
-    if (queued_buffers_.empty() || !queued_buffers_.back().tail.empty()) queued_buffers_.emplace_back();
+    if (queued_buffers_.empty() || !queued_buffers_.back().tail.empty() ||
+        queued_buffers_.back().version != version)
+      queued_buffers_.push_back({.version = version});
     OutputBuffer& buffer = queued_buffers_.back();
     ByteWriter(buffer.prefix).write_raw(prefix);
     if (tail.size() <= max_copied_tail_bytes) {
@@ -179,8 +181,8 @@ bool Connection::send_message(ByteView prefix, SharedBytes tail) {
   return true;
 }
 
-bool Connection::try_send_message(ByteView prefix, ByteView tail) {
-  if (prefix.size() + tail.size() > max_copied_tail_bytes) return false;
+bool Connection::try_send_message(ByteView prefix, ByteView tail, FormatVersion version) {
+  if (prefix.size() + tail.size() > max_copied_tail_bytes || version > peer_version_) return false;
   const std::scoped_lock lock(mutex_);
   Bytes& output = tls_.get_output();
   if (!is_established() || is_closed_ || queued_bytes_ > 0 || !writing_bytes_.empty() || !output.empty()) {
@@ -210,8 +212,10 @@ void Connection::flush_queue() {
   Bytes& output = tls_.get_output();
   while (is_established() && !queued_buffers_.empty() && output.size() < io_block_bytes) {
     const OutputBuffer& buffer = queued_buffers_.front();
-    tls_.encrypt_bytes(buffer.prefix);
-    if (!buffer.tail.empty()) tls_.encrypt_bytes(buffer.tail.get_view());
+    if (buffer.version <= peer_version_) {
+      tls_.encrypt_bytes(buffer.prefix);
+      if (!buffer.tail.empty()) tls_.encrypt_bytes(buffer.tail.get_view());
+    }
     queued_bytes_ -= buffer.prefix.size() + buffer.tail.size();
     queued_buffers_.pop_front();
   }

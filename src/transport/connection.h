@@ -8,6 +8,7 @@
 
 #include "common/bytes.h"
 #include "common/types.h"
+#include "receipt/format_version.h"
 #include "transport/tls_context.h"
 
 namespace lemark {
@@ -42,11 +43,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start_client(const Tcp::endpoint& endpoint);
   void start_server();
   // Queues the messages in `prefix`, the last of which ends with `tail`, also before the start. Returns false
-  // if the queue is full.
-  bool send_message(ByteView prefix, SharedBytes tail);
+  // if the queue is full. They are dropped instead of written if `version` exceeds that of set_peer_version.
+  bool send_message(ByteView prefix, SharedBytes tail, FormatVersion version = 0);
   // Sends a small message on the calling thread, which saves waking the connection's thread. Returns false,
   // without effect, if the message is large or the connection is not established and idle.
-  bool try_send_message(ByteView prefix, ByteView tail);
+  bool try_send_message(ByteView prefix, ByteView tail, FormatVersion version = 0);
+  // Call it from Handlers::accept_hello, with the latest version that the peer reads.
+  void set_peer_version(FormatVersion version) { peer_version_ = version; }
   void close_connection(const std::string& reason);
   void post_close(std::string reason);
 
@@ -59,6 +62,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   struct OutputBuffer {
     Bytes prefix;
     SharedBytes tail;
+    FormatVersion version = 0;
   };
 
   // Wraps the continuation of an operation: a failure, or an Error that it throws, closes the connection
@@ -84,6 +88,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Counted in ticks, not clock time, so that a pause of this process does not count as silence.
   unsigned silent_tick_count_ = 0;
   std::atomic<bool> has_written_since_tick_ = false;
+  std::atomic<FormatVersion> peer_version_ = 0;
 
   Bytes input_buffer_;
   uint32_t message_size_ = 0;

@@ -7,9 +7,8 @@
 
 namespace lemark {
 
-// The peer protocol versions that this build speaks. Two builds connect if their ranges overlap, so a
-// release that changes the protocol keeps the previous version for the duration of a rolling upgrade.
-constexpr uint16_t min_peer_protocol_version = 1;
+// Two builds connect if their ranges of versions overlap, so a replica runs only beside its own release and
+// the previous one.
 constexpr uint16_t max_peer_protocol_version = max_format_version;
 
 constexpr size_t channel_count = 3;

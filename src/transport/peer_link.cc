@@ -16,14 +16,13 @@ constexpr size_t max_logged_reason_count = 16;
 
 PeerLink::PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
                    std::shared_ptr<const Configuration> configuration, Target target,
-                   TransportCounters& counters, VersionRecorder record_version, HelloHandler handle_hello)
+                   TransportCounters& counters, HelloHandler handle_hello)
     : context_(context),
       tls_context_(tls_context),
       options_(std::move(options)),
       configuration_(std::move(configuration)),
       target_(std::move(target)),
       counters_(counters),
-      record_version_(std::move(record_version)),
       handle_hello_(std::move(handle_hello)),
       endpoints_(parse_socket_address(target_.address)),
       retry_timer_(context) {}
@@ -39,28 +38,28 @@ void PeerLink::stop_link() {
   });
 }
 
-void PeerLink::send_message(Bytes prefix, SharedBytes tail) {
+void PeerLink::send_message(Bytes prefix, SharedBytes tail, FormatVersion version) {
   const auto now = std::chrono::steady_clock::now();
   const bool is_in_burst =
       target_.channel == Channel::frames && now - last_send_time_.exchange(now) < min_direct_frame_interval;
   // A direct send must not overtake a posted message.
   if (const auto connection = get_established_connection();
       connection && !is_in_burst && posted_message_count_ == 0 &&
-      connection->try_send_message(prefix, tail.get_view())) {
+      connection->try_send_message(prefix, tail.get_view(), version)) {
     counters_.sent_bytes += prefix.size() + tail.size();
     return;
   }
   ++posted_message_count_;
-  asio::post(context_,
-             [self = shared_from_this(), prefix = std::move(prefix), tail = std::move(tail)]() mutable {
-               const size_t size = prefix.size() + tail.size();
-               if (self->connection_ && self->connection_->send_message(prefix, std::move(tail))) {
-                 self->counters_.sent_bytes += size;
-               } else {
-                 ++self->counters_.dropped_message_count;
-               }
-               --self->posted_message_count_;
-             });
+  asio::post(context_, [self = shared_from_this(), prefix = std::move(prefix), tail = std::move(tail),
+                        version]() mutable {
+    const size_t size = prefix.size() + tail.size();
+    if (self->connection_ && self->connection_->send_message(prefix, std::move(tail), version)) {
+      self->counters_.sent_bytes += size;
+    } else {
+      ++self->counters_.dropped_message_count;
+    }
+    --self->posted_message_count_;
+  });
 }
 
 std::shared_ptr<Connection> PeerLink::get_established_connection() const {
@@ -101,15 +100,9 @@ size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
     throw_error(ErrorCode::permission_denied, "the address belongs to r{}", hello.sender);
   }
   endpoints_.confirm_endpoint();
-  const uint64_t rollback_count = record_version_(hello);
-  if (std::exchange(rollback_count_, rollback_count) != rollback_count) stale_queue_count_ = 2;
-  if (stale_queue_count_ == 0) set_established_connection(connection_);
+  connection_->set_peer_version(hello.max_version);
+  set_established_connection(connection_);
   handle_hello_(hello, encoded);
-  if (stale_queue_count_ > 0) {
-    --stale_queue_count_;
-    throw_error(ErrorCode::unavailable,
-                "the peer has returned to version {}, so its queued messages are dropped", hello.max_version);
-  }
   // The accepting side sends only keepalives.
   return 0;
 }

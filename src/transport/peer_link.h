@@ -22,18 +22,16 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
 
   // Runs when a connection has opened.
   using HelloHandler = std::function<void(const Hello& hello, ByteView encoded)>;
-  // Records the peer's version, and returns how often it has decreased on connections in either direction.
-  using VersionRecorder = std::function<uint64_t(const Hello& hello)>;
 
   // `configuration` holds the peer. `tls_context` and `counters` must outlive the io_context's handlers.
   PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
            std::shared_ptr<const Configuration> configuration, Target target, TransportCounters& counters,
-           VersionRecorder record_version, HelloHandler handle_hello);
+           HelloHandler handle_hello);
 
   void start_link();
   void stop_link();
   // See Connection::send_message.
-  void send_message(Bytes prefix, SharedBytes tail);
+  void send_message(Bytes prefix, SharedBytes tail, FormatVersion version);
   const Target& get_target() const { return target_; }
   bool is_connected() const { return get_established_connection() != nullptr; }
 
@@ -54,7 +52,6 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   const std::shared_ptr<const Configuration> configuration_;
   const Target target_;
   TransportCounters& counters_;
-  const VersionRecorder record_version_;
   const HelloHandler handle_hello_;
   std::atomic<size_t> posted_message_count_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> last_send_time_{};
@@ -65,11 +62,6 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   PeerEndpoints endpoints_;
   asio::steady_timer retry_timer_;
   std::shared_ptr<Connection> connection_;
-  uint64_t rollback_count_ = 0;
-  // The connections to discard after a rollback of the peer, since they may queue messages that it cannot
-  // read: the one that shows the rollback, and the next, which gets the messages that were being sent just
-  // then.
-  int stale_queue_count_ = 0;
   std::set<std::string> logged_close_reasons_;
   std::chrono::steady_clock::time_point last_close_time_;
 };

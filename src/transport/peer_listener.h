@@ -20,12 +20,8 @@ class PeerListener {
   // The first call starts accepting.
   void apply_configuration(std::shared_ptr<const Configuration> configuration, Connection::Options options);
   FormatVersion get_announced_version(ReplicaId peer) const { return announced_versions_.at(peer); }
-  // Returns how often the sender's version has decreased.
-  uint64_t record_announced_version(const Hello& hello) {
-    const std::scoped_lock lock(version_mutex_);
-    if (announced_versions_.at(hello.sender).exchange(hello.max_version) > hello.max_version)
-      ++rollback_counts_.at(hello.sender);
-    return rollback_counts_.at(hello.sender);
+  void record_announced_version(const Hello& hello) {
+    announced_versions_.at(hello.sender) = hello.max_version;
   }
   PartialMessage get_partial_message(ReplicaId peer, Channel channel) const {
     return partial_messages_.at(peer).at(static_cast<size_t>(channel));
@@ -54,8 +50,6 @@ class PeerListener {
   ConnectionLimiter handshakes_{max_replica_count * channel_count};
   ConnectionLimiter unknown_peers_{4};
   std::array<std::atomic<FormatVersion>, max_replica_count> announced_versions_{};
-  std::mutex version_mutex_;  // Guards rollback_counts_, and the changes of announced_versions_.
-  std::array<uint64_t, max_replica_count> rollback_counts_{};
   std::array<std::array<std::atomic<PartialMessage>, channel_count>, max_replica_count> partial_messages_{};
 
   std::mutex mutex_;

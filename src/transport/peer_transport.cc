@@ -38,7 +38,7 @@ class PeerTransport::State {
   }
 
   void send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
-                    std::span<const Bytes> earlier_messages) {
+                    std::span<const Bytes> earlier_messages, FormatVersion version) {
     const size_t size = head.size() + tail.size();
     if (size > get_max_message_bytes(channel)) {
       ++counters_.dropped_message_count;
@@ -50,7 +50,7 @@ class PeerTransport::State {
     Bytes prefix;
     for (const Bytes& message : earlier_messages) append_message_prefix(prefix, message, 0);
     append_message_prefix(prefix, head, tail.size());
-    get_link(peer, channel)->send_message(std::move(prefix), std::move(tail));
+    get_link(peer, channel)->send_message(std::move(prefix), std::move(tail), version);
   }
 
   ReplicaSet get_connected_peers() {
@@ -100,6 +100,8 @@ class PeerTransport::State {
   }
 
   void handle_outgoing_hello(Channel channel, const Hello& hello, ByteView encoded) {
+    // A peer announces its version in both directions, so one of them may be broken or open later.
+    listener_.record_announced_version(hello);
     const auto number = parse_hello_configuration_number(encoded);
     if (channel == Channel::bulk && number && handle_peer_configuration_)
       handle_peer_configuration_(hello.sender, *number);
@@ -123,15 +125,10 @@ class PeerTransport::State {
     std::shared_ptr<PeerLink>& link = get_link(peer, channel);
     if (link && link->get_target() != target) std::exchange(link, nullptr)->stop_link();
     if (link || !target) return;
-    // A peer announces its version in both directions, so one of them may be broken or open later.
-    const auto record_version = [this](const Hello& hello) {
-      return listener_.record_announced_version(hello);
-    };
     // Consecutive indexes spread the busy `frames` links over the threads.
     link = std::make_shared<PeerLink>(threads_.get_context(peer + static_cast<size_t>(channel)), tls_context_,
                                       get_connection_options(*configuration, channel), configuration, *target,
-                                      counters_, record_version,
-                                      [this, channel](const Hello& hello, ByteView encoded) {
+                                      counters_, [this, channel](const Hello& hello, ByteView encoded) {
                                         handle_outgoing_hello(channel, hello, encoded);
                                       });
     link->start_link();
@@ -165,8 +162,8 @@ void PeerTransport::connect_removed_replicas(const std::vector<ReplicaRecord>& r
 }
 
 void PeerTransport::send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
-                                 std::span<const Bytes> earlier_messages) {
-  state_->send_message(peer, channel, head, std::move(tail), earlier_messages);
+                                 std::span<const Bytes> earlier_messages, FormatVersion version) {
+  state_->send_message(peer, channel, head, std::move(tail), earlier_messages, version);
 }
 
 ReplicaSet PeerTransport::get_connected_peers() const { return state_->get_connected_peers(); }

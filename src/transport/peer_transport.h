@@ -60,9 +60,10 @@ class PeerTransport {
   void apply_configuration(const std::shared_ptr<const Configuration>& configuration);
   // See Environment::connect_removed_replicas. Requires apply_configuration.
   void connect_removed_replicas(const std::vector<ReplicaRecord>& replicas);
-  // The small `earlier_messages` precede it in the same write.
+  // The small `earlier_messages` precede it in the same write. See Environment::send_message for `version`.
   void send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
-                    std::span<const Bytes> earlier_messages = {});
+                    std::span<const Bytes> earlier_messages = {},
+                    FormatVersion version = min_peer_protocol_version);
 
   // The peers to which every channel is open.
   ReplicaSet get_connected_peers() const;

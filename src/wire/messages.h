@@ -244,26 +244,8 @@ struct ConfigurationReply {
 };
 
 // A member's signed batch: for the leader to propose, or for a follower to forward because the leader has
-// not.
-struct ForwardedBatch {
-  static constexpr std::string_view name = "forwarded_batch";
-  SharedBytes tail;
-
-  static auto tie_fields(auto& self) { return std::tie(self.tail); }
-};
-
-// A ForwardedBatch whose client has sent a lookup_index.
-struct ConditionalBatch {
-  static constexpr std::string_view name = "conditional_batch";
-  LogIndex lookup_index = 0;
-  SharedBytes tail;
-
-  static auto tie_fields(auto& self) { return std::tie(self.lookup_index, self.tail); }
-};
-
-// From format version 3 on, it replaces the previous two. An abandoned batch must not execute later than its
-// origin would have sent it, so the receiver passes it to `leader` only, and counts its age from
-// `age_microseconds`.
+// not. An abandoned batch must not execute later than its origin would have sent it, so the receiver passes
+// it to `leader` only, and counts its age from `age_microseconds`.
 struct AddressedBatch {
   static constexpr std::string_view name = "addressed_batch";
   ReplicaId leader = no_replica;
@@ -280,7 +262,7 @@ struct AddressedBatch {
   }
 };
 
-// From format version 3 on, a stream's ID ends with the 32 low bits of the term that it is for.
+// A stream's ID ends with the 32 low bits of the term that it is for.
 constexpr uint64_t make_stream_id(uint64_t random_number, Term term) {
   return random_number << 32 | static_cast<uint32_t>(term.get_number());
 }
@@ -298,7 +280,7 @@ struct BatchGroup {
   std::vector<std::optional<LogIndex>> lookup_indexes;  // One per batch.
   bool is_shared = false;                               // The other voters get `tail` as a BlockDelivery.
   SharedBytes tail;                                     // compress_batches.
-  // One per batch from format version 3 on, and otherwise empty. encode_envelope writes them.
+  // One per batch. encode_envelope writes them.
   std::vector<SubmissionId> submission_ids;
   // On the leader's monotonic clock. It drops a group that arrives later. Encoded only with submission_ids.
   uint64_t deadline_milliseconds = UINT64_MAX;
@@ -394,8 +376,7 @@ struct BranchReply {
   }
 };
 
-// The state of the sender's input, repeated while it differs from the default. It needs format version 3, and
-// never affects safety.
+// The state of the sender's input, repeated while it differs from the default. It never affects safety.
 struct BacklogNotice {
   static constexpr std::string_view name = "backlog_notice";
   ReplicaSet slow_senders = 0;  // Their messages on the frames channel arrive slowly.
@@ -405,7 +386,7 @@ struct BacklogNotice {
   static auto tie_fields(auto& self) { return std::tie(self.slow_senders, self.is_lagging); }
 };
 
-// Measures the bulk channel, from format version 3 on. Either the probe or its reply has padding in `tail`.
+// Measures the bulk channel. Either the probe or its reply has padding in `tail`.
 struct BandwidthProbe {
   static constexpr std::string_view name = "bandwidth_probe";
   uint64_t nonce = 0;
@@ -422,9 +403,8 @@ struct BandwidthProbeReply {
   static auto tie_fields(auto& self) { return std::tie(self.nonce, self.tail); }
 };
 
-// The next four exist from format version 3 on, for a replica whose signer state is unconfirmed. It counts
-// only in a quorum that does not need it, so it sends no vote or co-signature to a peer that cannot read
-// them.
+// The next four are for a replica whose signer state is unconfirmed. It counts only in a quorum that does not
+// need it.
 
 struct UnconfirmedPreVote {
   static constexpr std::string_view name = "unconfirmed_pre_vote";
@@ -461,7 +441,7 @@ struct UnconfirmedCoSignature {
   static auto tie_fields(auto& self) { return std::tie(self.cosignature); }
 };
 
-// A client's encoded SignedProposal, from a follower to the leader. It needs format version 3.
+// A client's encoded SignedProposal, from a follower to the leader.
 struct ForwardedProposal {
   static constexpr std::string_view name = "forwarded_proposal";
   SharedBytes tail;
@@ -469,14 +449,25 @@ struct ForwardedProposal {
   static auto tie_fields(auto& self) { return std::tie(self.tail); }
 };
 
-// The position of an alternative is its type tag on the wire, so new ones go last.
+// Reserves the type tag of a message that no supported release sends.
+template <size_t Tag>
+struct RetiredMessage {
+  static constexpr std::string_view name = "retired_message";
+  SharedBytes tail;
+
+  static auto tie_fields(auto& self) { return std::tie(self.tail); }
+};
+
+// The position of an alternative is its type tag on the wire, so new ones go last. One that the previous
+// release cannot read declares `static constexpr FormatVersion min_version`, and is then never delivered to
+// it.
 using PeerMessage =
     std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
                  Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
                  CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
                  SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
-                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
-                 Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup, GroupRequest,
+                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, RetiredMessage<28>,
+                 Complaint, BranchRequest, BranchReply, RetiredMessage<32>, BatchGroup, GroupRequest,
                  BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
                  CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
                  AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,

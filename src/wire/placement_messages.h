@@ -1,6 +1,6 @@
 #pragma once
 
-// The peer messages that select the leader's location. They need format version 2, and never affect safety.
+// The peer messages that select the leader's location. They never affect safety.
 
 #include <string_view>
 #include <tuple>

@@ -275,7 +275,9 @@ void SimulatedHost::schedule_callback(Duration delay, Completion callback) {
   });
 }
 
-void SimulatedHost::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) {
+void SimulatedHost::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
+                                 FormatVersion version) {
+  if (version > get_announced_version(peer)) return;
   head.insert(head.end(), tail.data(), tail.data() + tail.size());
   observer_.handle_sent_message(options_.id, peer, channel, SharedBytes(std::move(head)));
 }

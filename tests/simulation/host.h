@@ -75,7 +75,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
   void advance_monotonic_clock(Duration amount) { monotonic_clock_offset_ += amount; }
   // To this host, `peers` announce only `version`.
-  void set_outdated_peers(ReplicaSet peers, FormatVersion version = initial_format_version) {
+  void set_outdated_peers(ReplicaSet peers, FormatVersion version = min_peer_protocol_version) {
     outdated_peers_ = peers;
     outdated_version_ = version;
   }
@@ -115,7 +115,8 @@ class SimulatedHost final : private Environment, private TraceSink {
     run_serial_loop(count, body);
   }
   void schedule_callback(Duration delay, Completion callback) override;
-  void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
+  void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
+                    FormatVersion version) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   FormatVersion get_announced_version(ReplicaId replica) override {
     return contains_replica(outdated_peers_, replica) ? outdated_version_ : max_format_version;
@@ -155,7 +156,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   std::optional<Duration> read_stall_start_time_;
   ReplicaSet peers_ = 0;
   ReplicaSet outdated_peers_ = 0;
-  FormatVersion outdated_version_ = initial_format_version;
+  FormatVersion outdated_version_ = min_peer_protocol_version;
   uint64_t start_count_ = 0;
   bool is_damaged_ = false;
   bool is_signer_stale_ = false;

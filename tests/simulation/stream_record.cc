@@ -10,7 +10,6 @@ struct TransferRecord {
   size_t call_count = 0;
   size_t receipt_count = 0;
   size_t first_execution_count = 0;  // Of the receipts without is_replay.
-  bool has_submission_ids = true;
 };
 using TransferRecords = std::map<std::string, TransferRecord, std::less<>>;
 
@@ -25,7 +24,6 @@ TransferRecords collect_transfers(const PromiseChecker& checker, const std::dequ
     ++transfer.call_count;
     transfer.receipt_count += call.is_replay ? 1 : 0;
     transfer.first_execution_count += call.is_replay == false ? 1 : 0;
-    transfer.has_submission_ids &= call.has_submission_ids;
   }
   for (LogIndex index = 1; const std::optional<Leaf> leaf = checker.find_leaf(index); ++index) {
     if (const auto* body = std::get_if<TransferBody>(&leaf->body))
@@ -36,7 +34,7 @@ TransferRecords collect_transfers(const PromiseChecker& checker, const std::dequ
 
 void check_replay_flags(const TransferRecords& transfers) {
   for (const auto& [reference, transfer] : transfers) {
-    require_condition(transfer.first_execution_count <= 1 || !transfer.has_submission_ids,
+    require_condition(transfer.first_execution_count <= 1,
                       "K5: {} calls got the receipt of {} without is_replay", transfer.first_execution_count,
                       reference);
     require_condition(transfer.call_count != 1 || transfer.first_execution_count == transfer.receipt_count,

@@ -13,8 +13,6 @@ struct StreamCall {
   bool has_final_update = false;
   bool is_refused = false;        // It got an error while its stream was open.
   std::optional<bool> is_replay;  // Set by a receipt.
-  bool has_submission_ids =
-      false;  // Its origin had format version 3, without which is_replay can be missing.
   // For a batch that was abandoned unanswered: the replicas that it may have been sent to.
   std::optional<ReplicaSet> possible_leaders;
   Timestamp abandonment_time = 0;  // With possible_leaders.

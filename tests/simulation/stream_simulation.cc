@@ -92,7 +92,6 @@ class StreamWorkload {
   void read_next_call(Stream& stream, Replica& replica) {
     StreamCall& call = *stream.unread_calls.front();
     stream.unread_calls.pop_front();
-    call.has_submission_ids = replica.get_format_version() >= guarded_format_version;
     const SubmitCallback callback = [this, &stream, &call](const SubmitUpdate& update) {
       cluster_.get_checker().record_submit_update(call.batch, update);
       if (!update.is_final || *stream.is_cancelled) return;
@@ -184,7 +183,7 @@ void run_outage_simulation(SimulatedCluster& cluster) {
   const auto blocked_receivers = std::make_shared<std::array<ReplicaSet, max_replica_count>>();
   cluster.get_network().set_filter([blocked_receivers](const Packet& packet) {
     return contains_replica(blocked_receivers->at(packet.sender), packet.receiver) &&
-                   is_message<BatchGroup, ForwardedBatch, AddressedBatch>(packet)
+                   is_message<BatchGroup, AddressedBatch>(packet)
                ? FilterAction::drop
                : FilterAction::deliver;
   });

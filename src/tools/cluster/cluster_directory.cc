@@ -190,15 +190,6 @@ void ClusterDirectory::apply_settings(ReplicaId id, const std::vector<std::strin
   replace_file(config_path, text);
 }
 
-std::filesystem::path ClusterDirectory::write_first_release_config(const std::string& name) const {
-  toml::table table = toml::parse_file(get_config_path(name).string());
-  auto* history = table["history"].as_table();
-  if (history == nullptr || history->erase("allow_local_archives") == 0) return get_config_path(name);
-  std::filesystem::path path = get_config_path(name).string() + "-1.0.0";
-  replace_file(path, format_table(table));
-  return path;
-}
-
 std::set<uint16_t> ClusterDirectory::list_assigned_ports(const Configuration& configuration) const {
   std::set<uint16_t> ports;
   for (const ReplicaRecord& replica : configuration.replicas) {

@@ -43,8 +43,6 @@ class ClusterDirectory {
   ReplicaRecord create_successor(const Configuration& configuration, const ReplicaRecord& predecessor,
                                  ReplicaId id) const;
 
-  // Returns the path of the replica's config without the key that apply_settings adds and 1.0.0 refuses.
-  std::filesystem::path write_first_release_config(const std::string& name) const;
   ValidatorAddresses load_validator_addresses() const;
   const std::filesystem::path& get_path() const { return path_; }
   std::filesystem::path get_genesis_path() const { return path_ / "genesis.toml"; }

@@ -13,7 +13,6 @@ namespace lemark {
 namespace {
 
 constexpr auto status_timeout = std::chrono::seconds(2);
-constexpr auto version_timeout = std::chrono::seconds(60);
 
 std::string read_last_line(const std::filesystem::path& path) {
   std::ifstream file(path);
@@ -21,19 +20,6 @@ std::string read_last_line(const std::filesystem::path& path) {
   for (std::string line; std::getline(file, line);) last_line = line;
   const Json record = Json::parse(last_line, nullptr, false);
   return record.is_object() ? record.value("message", last_line) : last_line;
-}
-
-// Returns "" for a script, which may ignore its arguments and start a replica.
-std::string read_program_version(const std::filesystem::path& program,
-                                 const std::filesystem::path& lock_path) {
-  if (std::ifstream(program).peek() == '#') return "";
-  const std::filesystem::path output_path = lock_path.string() + ".version";
-  std::filesystem::remove(output_path);
-  start_background_process({program, "--version"}, lock_path, output_path);
-  wait_until(version_timeout, [&] {
-    return find_background_process(lock_path) ? program.string() + " --version has not exited" : "";
-  });
-  return read_last_line(output_path);
 }
 
 }  // namespace
@@ -53,12 +39,9 @@ bool LocalCluster::is_running(const std::string& process_name) const {
 
 void LocalCluster::start_replica(ReplicaId id, const std::filesystem::path& program) const {
   const std::string name = format_replica_name(id);
-  const bool is_first_release =
-      !program.empty() && read_program_version(program, directory_.get_lock_path(name)) == "1.0.0";
-  start_background_process(
-      {program.empty() ? get_sibling_program("lemarkd") : program, "--config",
-       is_first_release ? directory_.write_first_release_config(name) : directory_.get_config_path(name)},
-      directory_.get_lock_path(name), directory_.get_log_path(name));
+  start_background_process({program.empty() ? get_sibling_program("lemarkd") : program, "--config",
+                            directory_.get_config_path(name)},
+                           directory_.get_lock_path(name), directory_.get_log_path(name));
 }
 
 void LocalCluster::start_validator() const {

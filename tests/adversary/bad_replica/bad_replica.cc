@@ -36,7 +36,7 @@ void Interception::send_envelope(ReplicaId receiver, Envelope envelope) const {
   const Channel channel = select_channel(envelope.message);
   EncodedEnvelope encoded = encode_envelope(std::move(envelope));
   components.runtime.environment.send_message(receiver, channel, std::move(encoded.head),
-                                              std::move(encoded.tail));
+                                              std::move(encoded.tail), min_peer_protocol_version);
 }
 
 void Interception::send_message(ReplicaId receiver, PeerMessage added_message) const {

@@ -17,8 +17,7 @@ void refuse_batch(const SubmitCallback& callback) {
 
 bool ignore_forwarded_batches(Interception& interception) {
   return interception.is_withheld = interception.components.consensus.get_role() != Role::follower &&
-                                    (interception.find_incoming<ForwardedBatch>() != nullptr ||
-                                     interception.find_incoming<AddressedBatch>() != nullptr ||
+                                    (interception.find_incoming<AddressedBatch>() != nullptr ||
                                      interception.find_incoming<BatchGroup>() != nullptr);
 }
 

@@ -138,7 +138,7 @@ bool send_truncated_message(Interception& interception) {
   Bytes encoded = encode_envelope({{}, interception.message}).head;
   encoded.resize(interception.random.draw_in_range(1, encoded.size() - 1));
   interception.components.runtime.environment.send_message(interception.draw_peer(), Channel::control,
-                                                           encoded, {});
+                                                           encoded, {}, min_peer_protocol_version);
   return true;
 }
 

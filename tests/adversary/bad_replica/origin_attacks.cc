@@ -26,7 +26,8 @@ SharedBytes forge_batch(const ReplicaComponents& components) {
 
 bool forward_forged_batch(Interception& interception) {
   if (interception.find_outgoing<HeartbeatReply>() == nullptr) return false;
-  interception.send_message(interception.peer, ForwardedBatch{forge_batch(interception.components)});
+  interception.send_message(interception.peer, AddressedBatch{.leader = interception.peer,
+                                                              .tail = forge_batch(interception.components)});
   return true;
 }
 
@@ -102,7 +103,9 @@ void equivocate_on_blocks(Interception& interception, const Batches& batches) {
 
 // Makes every follower wait for a batch that creates no entry, and complains.
 void replay_through_followers(Interception& interception, const Batches& batches) {
-  interception.broadcast_message(ConditionalBatch{0, batches.front()->encoded});
+  interception.broadcast_message(AddressedBatch{.leader = interception.components.leader_monitor.get_leader(),
+                                                .lookup_index = 0,
+                                                .tail = batches.front()->encoded});
   interception.broadcast_message(Complaint{interception.components.consensus.get_term()});
 }
 

@@ -33,7 +33,7 @@ LEMARK_SCENARIO(follower_answers_forwarded_batch_and_its_retry, 3) {
 // The client reaches only r1, which must involve the other followers.
 LEMARK_SCENARIO(leader_that_ignores_forwarded_batch_is_replaced, 3) {
   script.start_cluster(5);
-  script.drop_messages<BatchGroup, ForwardedBatch, AddressedBatch>(all_replicas, make_set({0}));
+  script.drop_messages<BatchGroup, AddressedBatch>(all_replicas, make_set({0}));
   const SharedBatch batch = script.make_batch();
   const auto record = forward_batch(script, 1, batch);
   script.run_for(7s);
@@ -46,7 +46,7 @@ LEMARK_SCENARIO(leader_that_ignores_forwarded_batch_is_replaced_during_upgrade, 
     script.get_host(replica).set_outdated_peers(make_set({4}));
   script.elect_leader(0);
   script.commit_transfer();
-  script.drop_messages<ForwardedBatch>(all_replicas, make_set({0}));
+  script.drop_messages<BatchGroup, AddressedBatch>(all_replicas, make_set({0}));
   const auto record = forward_batch(script, 1, script.make_batch());
   script.run_for(7s);
   LEMARK_REQUIRE(record->has_receipts() && script.get_status(0).role != "leader");
@@ -67,7 +67,7 @@ LEMARK_SCENARIO(full_queue_of_one_member_refuses_no_other_member, 2) {
 
 LEMARK_SCENARIO(complaints_of_minority_cause_no_election, 2) {
   script.start_cluster(5);
-  script.drop_messages<BatchGroup, ForwardedBatch, AddressedBatch>(make_set({1, 2}));
+  script.drop_messages<BatchGroup, AddressedBatch>(make_set({1, 2}));
   const auto record = forward_batch(script, 1, script.make_batch());
   forward_batch(script, 2, script.make_batch());
   script.wait_until([&] { return record->final_update.has_value(); });
@@ -137,7 +137,7 @@ LEMARK_SCENARIO(full_disks_cause_no_election, 2) {
 // dropped, so that no batch reaches the complaint timeout.
 LEMARK_SCENARIO(leader_that_ignores_cancelled_batches_is_replaced, 2) {
   script.start_cluster(5);
-  script.drop_messages<ForwardedBatch, AddressedBatch>(all_replicas, make_set({0}));
+  script.drop_messages<AddressedBatch>(all_replicas, make_set({0}));
   script.hold_messages<BatchGroup>(all_replicas, make_set({0}));
   for (int round = 0; round < 30; ++round) {
     const auto record = forward_batch(script, 1, script.make_batch());
@@ -154,7 +154,7 @@ LEMARK_SCENARIO(leader_that_ignores_cancelled_batches_is_replaced, 2) {
 // The leader gets only the oldest batch, every 2 s.
 LEMARK_SCENARIO(leader_that_orders_one_batch_per_timeout_is_replaced, 2) {
   script.start_cluster(5);
-  script.drop_messages<BatchGroup, ForwardedBatch, AddressedBatch>(all_replicas, make_set({0}));
+  script.drop_messages<BatchGroup, AddressedBatch>(all_replicas, make_set({0}));
   std::vector<SharedBatch> batches(30);
   std::shared_ptr<const SubmitRecord> last_record;
   for (SharedBatch& batch : batches) {
@@ -176,7 +176,7 @@ LEMARK_SCENARIO(follower_passes_on_few_batches_of_peer, 1) {
   script.commit_batch(batch);
   const LogIndex last_index = script.get_status(0).last_index;
   for (int count = 0; count < 50; ++count) {
-    script.forge_message(4, 1, ForwardedBatch{batch->encoded});
+    script.forge_message(4, 1, AddressedBatch{.leader = 0, .tail = batch->encoded});
     script.run_for(20ms);
   }
   LEMARK_REQUIRE(script.get_status(0).last_index == last_index + 2);

@@ -117,7 +117,7 @@ LEMARK_SCENARIO(retries_are_answered_without_being_ordered, 3) {
 // The follower r2 has also got the batch from its origin.
 LEMARK_SCENARIO(passed_on_batch_of_departed_client_reaches_no_new_leader, 2) {
   script.start_cluster(3);
-  script.drop_messages<BatchGroup, ForwardedBatch, AddressedBatch>(all_replicas, make_set({0}));
+  script.drop_messages<BatchGroup, AddressedBatch>(all_replicas, make_set({0}));
   const auto record = submit_to_origin(script, 1, script.make_batch());
   script.run_for(3s);
   record->cancel_request();
@@ -346,17 +346,6 @@ LEMARK_SCENARIO(follower_redirects_request_without_forward_flag, 1) {
   script.wait_until([&] { return record->final_update.has_value(); });
   LEMARK_REQUIRE(!record->has_receipts() && record->final_update->leader_hint == 0 &&
                  record->final_update->error->get_code() == ErrorCode::not_leader);
-}
-
-LEMARK_SCENARIO(origin_sends_no_group_or_block_before_upgrade, 2) {
-  script.get_options().replica.min_sharing_bytes_per_second = 0;
-  script.start_replicas(3);
-  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_outdated_peers(all_replicas);
-  script.elect_leader(0);
-  script.wait_until_converged();
-  wait_for_receipt(script, submit_to_origin(script, 1, script.make_batch()));
-  LEMARK_REQUIRE(std::ranges::none_of(script.get_network().get_sent_packets(),
-                                      is_message<BatchGroup, GroupRequest, BlockDelivery, CompactFrame>));
 }
 
 }  // namespace lemark::simulation

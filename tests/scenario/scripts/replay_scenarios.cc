@@ -32,7 +32,7 @@ LEMARK_SCENARIO(one_of_concurrent_submissions_is_no_replay, 4) {
 // No origin reaches the leader, so the batch executes through a copy that an origin has passed to a peer.
 LEMARK_SCENARIO(passed_on_batch_is_no_replay_for_one_origin, 4) {
   script.start_cluster(5);
-  script.drop_messages<BatchGroup, ForwardedBatch, AddressedBatch>(make_set({1, 2}), make_set({0}));
+  script.drop_messages<BatchGroup, AddressedBatch>(make_set({1, 2}), make_set({0}));
   const SharedBatch batch = script.make_batch();
   const SharedRecord first = submit_with_forwarding(script, 1, batch);
   if (script.get_options().seed % 2 == 0) {

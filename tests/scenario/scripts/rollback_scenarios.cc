@@ -165,25 +165,4 @@ LEMARK_SCENARIO(new_ledger_without_volatile_records_needs_five_of_seven, 3) {
   script.wait_until_converged(make_set({0, 1, 2, 3, 4}));
 }
 
-// To r2, as after its upgrade, the peers read no message of an unconfirmed replica.
-LEMARK_SCENARIO(outdated_peers_confirm_rebooted_replica_and_never_count_it, 3) {
-  script.start_replicas(3);
-  for (const ReplicaId replica : {0, 1, 2})
-    script.get_host(replica).set_outdated_peers(make_set({0, 1}), salted_format_version);
-  script.elect_leader(0);
-  script.commit_transfer();
-  script.wait_until_converged();
-  script.crash_replicas(make_set({1}), CrashKind::kill);
-  script.crash_replicas(make_set({2}));
-  script.hold_messages<UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote, UnconfirmedCoSignature,
-                       CoSignature>(make_set({2}));
-  script.start_processes(make_set({2}));
-  script.run_for(3s);
-  require_group_is_silent(script, make_set({2}));
-  LEMARK_REQUIRE(script.get_network().take_held_packets().empty());
-  script.clear_message_rules();
-  script.start_processes(make_set({1}));
-  script.wait_for_step(2, Step::confirm_signer);
-}
-
 }  // namespace lemark::simulation

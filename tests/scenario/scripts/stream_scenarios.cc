@@ -56,13 +56,13 @@ LEMARK_SCENARIO(abandoned_batch_expires_on_follower_with_full_disk, 2) {
 // newer.
 LEMARK_SCENARIO(passed_on_batch_expires_with_its_original, 2) {
   script.start_cluster(5);
-  script.drop_messages<BatchGroup, ForwardedBatch, AddressedBatch>(all_replicas);
+  script.drop_messages<BatchGroup, AddressedBatch>(all_replicas);
   const SharedRecord record = submit_to_follower(script, script.make_batch());
   script.run_for(1s);
   record->cancel_request();
   script.run_for(11s);
   script.clear_message_rules();
-  script.drop_messages<BatchGroup, ForwardedBatch, AddressedBatch>(all_replicas, make_set({0}));
+  script.drop_messages<BatchGroup, AddressedBatch>(all_replicas, make_set({0}));
   script.run_for(3500ms);
   script.clear_message_rules();
   script.run_for(5s);
@@ -72,8 +72,8 @@ LEMARK_SCENARIO(passed_on_batch_expires_with_its_original, 2) {
 LEMARK_SCENARIO(delayed_copy_of_abandoned_batch_reaches_no_new_leader, 3) {
   script.start_cluster(5);
   script.drop_messages<BatchGroup>(make_set({1}));
-  script.drop_messages<ForwardedBatch, AddressedBatch>(make_set({1}), make_set({0}));
-  script.hold_messages<ForwardedBatch, AddressedBatch>(make_set({1}), make_set({2, 3, 4}));
+  script.drop_messages<AddressedBatch>(make_set({1}), make_set({0}));
+  script.hold_messages<AddressedBatch>(make_set({1}), make_set({2, 3, 4}));
   const SharedRecord record = submit_to_follower(script, script.make_batch());
   script.run_for(100ms);
   record->cancel_request();
@@ -111,7 +111,7 @@ LEMARK_SCENARIO(delayed_group_does_not_overtake_under_reelected_leader, 3) {
   const SharedRecord first = submit_to_follower(script, script.make_batch());
   script.run_for(10ms);
   script.hold_messages<BatchGroup>(make_set({1}));
-  script.drop_messages<ForwardedBatch, AddressedBatch>(make_set({1}));
+  script.drop_messages<AddressedBatch>(make_set({1}));
   const SharedRecord second = submit_to_follower(script, script.make_batch());
   std::vector<Packet> delayed_groups = script.wait_for_held_packets();
   if (is_restarted) {
@@ -133,7 +133,7 @@ LEMARK_SCENARIO(delayed_group_does_not_overtake_under_reelected_leader, 3) {
 // As after a lookup that only the leader's snapshot makes stale, the log has just the second batch.
 LEMARK_SCENARIO(overtaken_batch_is_refused_under_new_leader, 3) {
   script.start_cluster(5);
-  script.drop_messages<BatchGroup, ForwardedBatch, AddressedBatch>(make_set({1}));
+  script.drop_messages<BatchGroup, AddressedBatch>(make_set({1}));
   const auto first = std::make_shared<SubmitRecord>();
   script.get_cluster().submit_batch(
       1, script.make_batch(),

@@ -6,13 +6,11 @@
 namespace lemark::simulation {
 namespace {
 
-// At format version 1, followers forward single batches and only the leader collects co-signatures.
-template <FormatVersion Version>
 SeedResult run_seed_with_upgrade(uint64_t seed, bool /*is_verbose*/) {
   SimulatedCluster cluster(draw_cluster_options(seed));
   for (const ReplicaId replica : list_replica_ids(cluster.get_replicas())) {
     SimulatedHost& host = cluster.get_host(replica);
-    host.set_outdated_peers(cluster.get_replicas(), Version);
+    host.set_outdated_peers(cluster.get_replicas());
     cluster.get_context().schedule_event(std::chrono::milliseconds(1000 * (1 + seed % 8) + 100 * replica),
                                          [&host] { host.set_outdated_peers(0); });
   }
@@ -28,8 +26,7 @@ TEST(UpgradeSimulationTest, PromisesHoldBeforeAndAcrossTheActivation) {
   const auto check_result = [](const SeedResult& result) {
     EXPECT_EQ(result.failure, "") << "seed " << result.seed;
   };
-  run_seeds(1, 100, 2, check_result, run_seed_with_upgrade<initial_format_version>);
-  run_seeds(101, 50, 2, check_result, run_seed_with_upgrade<salted_format_version>);
+  run_seeds(1, 150, 2, check_result, run_seed_with_upgrade);
 }
 
 }  // namespace

@@ -101,6 +101,19 @@ TEST_F(PeerTransportTest, DeliversMessagesOfEverySizeInOrder) {
   }
 }
 
+TEST_F(PeerTransportTest, DropsQueuedAndDirectMessagesOfALaterVersionThanThePeers) {
+  const auto receiver = start_peer(1);
+  const auto sender = start_peer(0);
+  // The first messages are queued before the peer's hello arrives.
+  ASSERT_TRUE(wait_until([&] {
+    sender->transport.send_message(1, Channel::control, {1}, {}, {}, max_format_version + 1);
+    sender->transport.send_message(1, Channel::control, {0}, {}, {}, max_format_version);
+    return receiver->get_messages().size() >= 100;
+  }));
+  for (const auto& [sender_id, message] : receiver->get_messages())
+    EXPECT_EQ(to_bytes(message.get_view()), Bytes{0});
+}
+
 TEST_F(PeerTransportTest, DeferredMessagesLeaveWithTheNextControlMessageOrAtTheirDeadline) {
   const auto sender = start_peer(0);
   const auto receiver = start_peer(1);
@@ -108,7 +121,7 @@ TEST_F(PeerTransportTest, DeferredMessagesLeaveWithTheNextControlMessageOrAtThei
   TaskLoop loop;
   MessageCoalescer coalescer(loop, sender->transport);
   coalescer.defer_message(1, {0}, std::chrono::milliseconds(1));
-  coalescer.send_message(1, Channel::control, {1}, {});
+  coalescer.send_message(1, Channel::control, {1}, {}, min_peer_protocol_version);
   for (const uint8_t number : {2, 3}) coalescer.defer_message(1, {number}, std::chrono::milliseconds(1));
   ASSERT_TRUE(wait_until([&] { return receiver->get_messages().size() >= 2; }));
   const std::jthread thread([&] { loop.run_loop(); });
@@ -198,6 +211,7 @@ TEST_F(PeerTransportTest, HelloNeedsCommonVersionAndOrigin) {
   const std::string origin = configuration_.origin;
   verify({.max_version = 9, .origin = origin, .sender = 1});
   EXPECT_ERROR(verify({8, 9, origin, 1}), invalid_argument, "protocol versions 8 to 9");
+  EXPECT_ERROR(verify({1, 2, origin, 1}), invalid_argument, "protocol versions 1 to 2");
   EXPECT_ERROR(verify({.origin = "other", .sender = 1}), permission_denied, "origin");
   EXPECT_ERROR(verify({.origin = origin, .sender = 1, .channel = Channel{3}}), invalid_argument, "channel 3");
 }
