@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "archive/archive.h"
+#include "archive/lifecycle_rules.h"
 #include "common/text.h"
 #include "crypto/hash.h"
 
@@ -26,6 +27,7 @@ constexpr long min_bytes_per_second = 1024;
 constexpr unsigned max_attempt_count = 6;
 // The delay before a retry is random, up to this value doubled for each earlier retry.
 constexpr Duration base_retry_delay = std::chrono::milliseconds(50);
+constexpr Duration max_rule_age = std::chrono::seconds(1);
 
 using CurlHandle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
 using CurlHeaders = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
@@ -141,6 +143,8 @@ class S3Archive final : public Archive {
 
   void write_object(const std::string& name, ByteView content) override {
     LEMARK_CHECK(!content.empty(), "object {} is empty", name);
+    // Some servers fix an object's expiry when it is written, so removing the rule would not save it.
+    require_no_expiration(name, Duration::zero());
     // A gateway can apply a failed attempt after its retry, which would change Last-Modified.
     const bool is_marker =
         name.starts_with(archive_marker_directory) || name.starts_with(archive_generation_directory);
@@ -197,7 +201,44 @@ class S3Archive final : public Archive {
                   "a lifecycle rule of the bucket deletes {}; remove the expiration from {}", name,
                   get_location());
     }
+    require_no_expiration(name, max_rule_age);
     return response;
+  }
+
+  // Uses rules that were requested at most `max_age` before the call.
+  void require_no_expiration(const std::string& name, Duration max_age) {
+    const auto call_time = std::chrono::steady_clock::now();
+    std::unique_lock lock(mutex_);
+    std::vector<ExpirationRule> rules = rules_;
+    if (!rules_time_ || call_time - *rules_time_ > max_age) {
+      lock.unlock();
+      rules = fetch_expiration_rules();
+      lock.lock();
+      rules_ = rules;
+      rules_time_ = call_time;
+    }
+    for (const ExpirationRule& rule : rules) {
+      if (!(key_prefix_ + name).starts_with(rule.key_prefix)) continue;
+      throw_error(
+          ErrorCode::unavailable,
+          "the lifecycle rule {} may delete {}; remove its expiration, or give it a prefix outside {}",
+          quote_text(rule.id), name, get_location());
+    }
+  }
+
+  std::vector<ExpirationRule> fetch_expiration_rules() {
+    const HttpRequest request{.url = bucket_url_ + "?lifecycle=", .max_response_bytes = max_listing_bytes};
+    const HttpResponse response = send_request(request);
+    const std::string code = parse_error_code(response);
+    // A server that does not implement the call accepts no rules either.
+    if (code == "NoSuchLifecycleConfiguration" || code == "NotImplemented") return {};
+    if (response.status != 200) {
+      throw_error(ErrorCode::unavailable,
+                  "{} returned HTTP status {} with error code {}; reading the lifecycle rules needs the "
+                  "permission s3:GetLifecycleConfiguration",
+                  request.url, response.status, quote_text(code));
+    }
+    return parse_expiration_rules(response.body);
   }
 
   // A server that fails a listing without a prefix is asked for each initial letter and digit.
@@ -332,6 +373,8 @@ class S3Archive final : public Archive {
   std::string key_prefix_;
   std::mutex mutex_;
   std::vector<CurlHandle> idle_handles_;
+  std::vector<ExpirationRule> rules_;
+  std::optional<std::chrono::steady_clock::time_point> rules_time_;
 };
 
 }  // namespace

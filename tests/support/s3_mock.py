@@ -54,6 +54,8 @@ class RequestHandler(BaseHTTPRequestHandler):
                 self.server.gateway_timeout_pattern = None
                 return 504, "GatewayTimeout"
             return 200, b""
+        if url.query == "lifecycle=":
+            return self.server.lifecycle_response
         if url.query:
             return 200, self.build_listing(dict(urllib.parse.parse_qsl(url.query)))
         self.server.read_keys.append(key)
@@ -102,6 +104,7 @@ def s3_mock():
         # The next PUT whose key matches the pattern is applied, and answered with status 504.
         server.gateway_timeout_pattern, server.write_counts = None, Counter()
         server.expiring_suffix = None  # A lifecycle rule selects the keys that end with it.
+        server.lifecycle_response = 404, "NoSuchLifecycleConfiguration"
         server.read_delay_seconds = 0
         server.throttling_response = 503, "SlowDown"
         server.url = f"http://127.0.0.1:{server.server_port}"
