@@ -45,6 +45,36 @@ paths:
             text/csv:
               schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: findTransfer
+      summary: Read the status of one of the member's transfers
+      parameters:
+        - $ref: "#/components/parameters/referenceQuery"
+        - $ref: "#/components/parameters/createdAt"
+        - $ref: "#/components/parameters/minCommitIndex"
+        - $ref: "#/components/parameters/receipt"
+      responses:
+        "200":
+          description: The status. Only `committed` and `expired` are final
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/receipts:
+    get:
+      operationId: findReceipt
+      summary: Download the receipt of one of the member's transfers
+      parameters:
+        - $ref: "#/components/parameters/referenceQuery"
+        - $ref: "#/components/parameters/createdAt"
+        - $ref: "#/components/parameters/minCommitIndex"
+      responses:
+        "200":
+          description: A C2SP tlog-proof file
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/transfers/{reference}:
     get:
       operationId: getTransfer
@@ -97,6 +127,10 @@ paths:
       summary: Download the payload of a transfer, such as the pacs.008 of an incoming payment
       parameters:
         - $ref: "#/components/parameters/transactionId"
+        - name: allow_mismatch
+          in: query
+          description: Without it, a payment message that contradicts its transfer gets 409 with the code payload_mismatch
+          schema: {type: boolean, default: false}
       responses:
         "200":
           description: The bytes that the submitting member signed
@@ -175,6 +209,12 @@ components:
     token: {type: http, scheme: bearer, description: The content of the gateway's token file}
   parameters:
     reference: {name: reference, in: path, required: true, schema: {type: string, maxLength: 64}}
+    referenceQuery:
+      name: reference
+      in: query
+      required: true
+      description: Unlike a path, it passes a proxy unchanged. Write a space as %20
+      schema: {type: string, maxLength: 64}
     transactionId: {name: transaction_id, in: path, required: true, schema: {type: string, examples: ["2.1045"]}}
     createdAt:
       name: created_at

@@ -54,11 +54,13 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [hung-storage](hung-storage.md) | Archives and disks that do not respond |
 | [memory-corruption](memory-corruption.md) | Checksums of the state in memory |
 | [leads-on-lost-data](leads-on-lost-data.md) | Suspected losses of data, and what became of each |
+| [bucket-lifecycle-rules](bucket-lifecycle-rules.md) | A bucket's lifecycle rules are read |
 
 ## Clients, payments and proofs
 
 | Entry | Subject |
 |---|---|
+| [payload-check](payload-check.md) | The reader compares a payload with its transfer |
 | [client-origins](client-origins.md) | How a client selects a replica |
 | [client-batching](client-batching.md) | When the client library sends a batch |
 | [python-client](python-client.md) | The Python client and the browser verifier |

@@ -7,6 +7,7 @@ from .errors import (
     InvalidArgumentError,
     LemarkError,
     NotFoundError,
+    PayloadMismatchError,
     PermissionDeniedError,
     ReusedReferenceError,
     RevokedCursorError,
@@ -18,6 +19,7 @@ from .evidence import Evidence, verify_evidence
 from .feed import TransferPage
 from .keys import load_signing_key
 from .leaf import EntryKind, ExecutedTransfer, Leaf, Outcome, TransactionId
+from .payload import check_payload
 from .receipt import Receipt
 from .statement import Statement, verify_statement
 from .transfer import Operation, Transfer, normalize_reference
@@ -37,6 +39,7 @@ __all__ = [
     "NotFoundError",
     "Operation",
     "Outcome",
+    "PayloadMismatchError",
     "PermissionDeniedError",
     "Receipt",
     "ReusedReferenceError",
@@ -50,6 +53,7 @@ __all__ = [
     "UnknownConfigurationError",
     "VerificationError",
     "Verifier",
+    "check_payload",
     "load_signing_key",
     "normalize_reference",
     "verify_evidence",

@@ -25,6 +25,7 @@ from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page,
 from .keys import load_signing_key
 from .leaf import TransactionId
 from .lookup_queue import AsyncCall, LookupQueue
+from .payload import check_payload
 from .reader import read_status
 from .receipt import Receipt
 from .references import list_spellings, resolve_transfers, select_answer, select_check
@@ -212,9 +213,15 @@ class Client:
             self._connections, ledger_pb2.GetStatusRequest(transaction_id=key), self._get_deadline()
         )
 
-    def get_payload(self, receipt: Receipt) -> bytes:
-        """Fetches the payload of a committed transfer, and verifies it and the member's signature."""
-        return read_payload(self._connections, receipt, self._get_deadline())
+    def get_payload(self, receipt: Receipt, *, allow_mismatch: bool = False) -> bytes:
+        """Fetches the payload of a committed transfer, and verifies it and the member's signature.
+
+        Without `allow_mismatch`, the payload must also pass check_payload.
+        """
+        payload = read_payload(self._connections, receipt, self._get_deadline())
+        if not allow_mismatch:
+            check_payload(receipt, payload)
+        return payload
 
     def read_transfers(
         self, cursor: int | None = 0, member: str | None = None, wait: bool = False

@@ -42,6 +42,10 @@ class UnknownConfigurationError(VerificationError):
     """A certificate names a configuration that the history does not reach."""
 
 
+class PayloadMismatchError(VerificationError):
+    """The member has signed a payment message that contradicts its transfer."""
+
+
 class PermissionDeniedError(LemarkError):
     """The key is not authorised for the operation."""
 

@@ -7,6 +7,7 @@ from .certificate import Checkpoint
 from .encoding import DIGEST_SIZE, KEY_SIZE, SIGNATURE_SIZE, ByteReader, LineReader
 from .errors import VerificationError
 from .merkle import verify_consistency
+from .payload import check_payload
 from .proof_file import ProofFileReader
 from .receipt import Receipt
 from .verifier import Verifier
@@ -37,8 +38,13 @@ def _verify_checkpoint_link(verifier: Verifier, receipt: Receipt, encoded: bytes
     return linked
 
 
-def verify_evidence(verifier: Verifier, text: str, checkpoint_text: str | None = None) -> Evidence:
-    """`checkpoint_text` is an independently obtained checkpoint or receipt that the evidence must link to."""
+def verify_evidence(
+    verifier: Verifier, text: str, checkpoint_text: str | None = None, *, allow_mismatch: bool = False
+) -> Evidence:
+    """`checkpoint_text` is an independently obtained checkpoint or receipt that the evidence must link to.
+
+    Without `allow_mismatch`, the payload must also pass check_payload.
+    """
     verifier = verifier.copy_history()
     # Every link is read before anything is verified, since a later one may revoke a certificate.
     lines = ProofFileReader(verifier, text, EVIDENCE_HEADERS)
@@ -61,4 +67,6 @@ def verify_evidence(verifier: Verifier, text: str, checkpoint_text: str | None =
     linked = None if encoded_link is None else _verify_checkpoint_link(verifier, receipt, encoded_link)
     if checkpoint_text is not None and linked != verifier.verify_checkpoint(checkpoint_text):
         raise VerificationError("the evidence has no consistency proof to the given checkpoint")
+    if not allow_mismatch:
+        check_payload(receipt, payload)
     return Evidence(receipt, payload, linked)

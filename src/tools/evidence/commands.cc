@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "common/file.h"
+#include "payload/payload_check.h"
 #include "receipt/evidence.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
@@ -21,6 +22,7 @@ struct EvidenceOptions {
   std::vector<std::filesystem::path> input_paths;
   std::filesystem::path checkpoint_path;
   std::filesystem::path payload_path;
+  bool allow_mismatch = false;
 };
 
 CheckpointLink fetch_checkpoint_link(Client& client, const Checkpoint& receipt_checkpoint,
@@ -46,13 +48,21 @@ Json verify_evidence_stream(ConfigurationHistory history, std::istream& input,
                 "it has no consistency proof to {}; export it again with that --checkpoint",
                 options.checkpoint_path.string());
   }
-  if (!options.payload_path.empty()) replace_file(options.payload_path, to_string_view(evidence.payload));
-
   const CommitCertificate& certificate = evidence.receipt.certificate;
   const Leaf leaf = parse_leaf(evidence.receipt.leaf);
+  const Configuration& configuration = history.get_certifying_configuration(certificate.checkpoint);
+  const PayloadCheck check =
+      check_payload(configuration, std::get<TransferBody>(leaf.body).fields, evidence.payload);
+  if (!options.allow_mismatch && !check.mismatch.empty()) {
+    throw_error(ErrorCode::invalid_argument, "{}; --allow-mismatch verifies that the member has signed both",
+                check.mismatch);
+  }
+  if (!options.payload_path.empty()) replace_file(options.payload_path, to_string_view(evidence.payload));
+
   Json report = {{"valid", true}};
-  report.update(
-      describe_receipt(history.get_certifying_configuration(certificate.checkpoint), leaf, certificate));
+  report.update(describe_receipt(configuration, leaf, certificate));
+  report["payload_check"] = check.get_verdict();
+  if (!check.mismatch.empty()) report["payload_mismatch"] = check.mismatch;
   report["payload_bytes"] = evidence.payload.size();
   if (evidence.linked_checkpoint)
     report["consistent_tree_size"] = evidence.linked_checkpoint->get_tree_size();
@@ -64,6 +74,8 @@ void print_evidence_report(const EvidenceOptions& options, const Json& report) {
   if (options.lookup.use_json) return;
   fmt::print("  {:<16}by the key of {}, with a payload of {} bytes\n", "signed",
              report["member"].get<std::string>(), report["payload_bytes"].get<size_t>());
+  if (report.contains("payload_mismatch"))
+    fmt::print("  {:<16}{}\n", "MISMATCH", report["payload_mismatch"].get<std::string>());
   if (report.contains("consistent_tree_size")) {
     fmt::print("  {:<16}with {} checkpoint of {} entries\n", "consistent",
                options.checkpoint_path.empty() ? "the file's own" : "your",
@@ -122,7 +134,10 @@ void register_evidence_commands(CLI::App& app) {
   export_command.add_option(
       "--checkpoint", options->checkpoint_path,
       "Include a consistency proof to this checkpoint or receipt, which the verifier obtained");
-  export_command.callback([options] { run_export(*options); });
+  export_command.callback([options] {
+    options->allow_mismatch = true;  // A mismatch can be the subject of the dispute.
+    run_export(*options);
+  });
 
   CLI::App& verify_command = *group.add_subcommand("verify", "Verify evidence files offline");
   verify_command.add_option("file", options->input_paths, "One or more evidence files")->required();
@@ -132,6 +147,8 @@ void register_evidence_commands(CLI::App& app) {
       "Require a consistency proof to this independently obtained checkpoint or receipt");
   add_output_option(verify_command, "--payload-output", options->payload_path,
                     "Save the verified payload to this file");
+  verify_command.add_flag("--allow-mismatch", options->allow_mismatch,
+                          "Report a payment message that contradicts its transfer, instead of failing");
   add_json_option(verify_command, options->lookup.use_json);
   verify_command.footer(
       "Exit status: 0 if every file is valid, whether its transfer settled or was rejected.");

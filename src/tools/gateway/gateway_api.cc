@@ -7,6 +7,7 @@
 
 #include "api/reference.h"
 #include "common/text.h"
+#include "payload/payload_check.h"
 #include "receipt/amount.h"
 #include "receipt/recovery.h"
 #include "tools/common/created_at.h"
@@ -32,6 +33,16 @@ struct GatewayApi::Call {
   std::optional<std::string> find_parameter(const std::string& name) const {
     const auto parameter = target.parameters.find(name);
     return parameter == target.parameters.end() ? std::nullopt : std::optional(parameter->second);
+  }
+  std::string get_reference() const {
+    if (target.components.size() > 2) {
+      if (!target.has_empty_component) return get_identifier();
+      throw_error(ErrorCode::invalid_argument,
+                  "a slash in the path may be part of the reference; use the query parameter reference");
+    }
+    std::string reference = find_parameter("reference").value_or("");
+    if (reference.empty()) throw_error(ErrorCode::invalid_argument, "query parameter reference is missing");
+    return reference;
   }
   LogIndex get_min_commit_index() const {
     return parse_decimal("min_commit_index", find_parameter("min_commit_index").value_or("0"));
@@ -208,24 +219,33 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
        {"v1", "transfers", "*"},
        {"created_at", "receipt", "min_commit_index"},
        &GatewayApi::get_transfer},
+      {"GET",
+       {"v1", "transfers"},
+       {"reference", "created_at", "receipt", "min_commit_index"},
+       &GatewayApi::get_transfer},
+      {"GET", {"v1", "receipts"}, {"reference", "created_at", "min_commit_index"}, &GatewayApi::get_receipt},
       {"GET", {"v1", "transactions", "*"}, {"receipt", "min_commit_index"}, &GatewayApi::get_transaction},
       {"GET", {"v1", "receipts", "*"}, {"created_at", "min_commit_index"}, &GatewayApi::get_receipt},
       {"GET", {"v1", "balances", "*"}, {"account", "min_commit_index"}, &GatewayApi::get_balance, true},
       {"GET", {health_target.substr(1)}, {}, &GatewayApi::get_health},
       {"GET", {metrics_target.substr(1)}, {}, &GatewayApi::get_metrics},
-      {"GET", {"v1", "transactions", "*", "payload"}, {}, &GatewayApi::get_payload},
+      {"GET", {"v1", "transactions", "*", "payload"}, {"allow_mismatch"}, &GatewayApi::get_payload},
       {"GET",
        {"v1", "incoming-payments"},
        {"cursor", "limit", "wait", "receipt"},
        &GatewayApi::get_incoming_payments},
   };
   RequestTarget target = parse_request_target(request.target);
-  const auto route = std::ranges::find_if(routes, [&target](const Route& candidate) {
+  const auto has_path = [&target](const Route& candidate) {
     return std::ranges::equal(candidate.components, target.components,
                               [](std::string_view pattern, std::string_view component) {
                                 return pattern == "*" || pattern == component;
                               });
+  };
+  auto route = std::ranges::find_if(routes, [&](const Route& candidate) {
+    return candidate.method == request.method && has_path(candidate);
   });
+  if (route == routes.end()) route = std::ranges::find_if(routes, has_path);
   if (route == routes.end())
     throw_error(ErrorCode::not_found, "no route matches {}", quote_text(request.target));
   if (route->method != request.method) {
@@ -389,11 +409,11 @@ void GatewayApi::submit_payment_file(const Call& call) const {
 
 ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {
   const auto created_at = call.find_parameter("created_at");
-  if (!is_printable_ascii(normalize_reference(call.get_identifier()))) {
+  if (!is_printable_ascii(normalize_reference(call.get_reference()))) {
     throw_error(ErrorCode::invalid_argument, "reference {} is not printable ASCII",
-                quote_text(call.get_identifier()));
+                quote_text(call.get_reference()));
   }
-  return {client_.get_name(), call.get_identifier(),
+  return {client_.get_name(), call.get_reference(),
           created_at ? std::optional(parse_timestamp(*created_at)) : std::nullopt};
 }
 
@@ -449,10 +469,16 @@ void GatewayApi::get_balance(const Call& call) const {
 
 void GatewayApi::get_payload(const Call& call) const {
   const EntryId id = parse_transaction_id(call.get_identifier());
-  const auto format_response = [id](const SignedTransfer& transfer) {
+  const auto format_response = [id, allow_mismatch =
+                                        call.get_flag("allow_mismatch")](const SignedTransfer& transfer) {
     if (transfer.receipt.get_leaf().id != id) {
       throw_error(ErrorCode::not_found, "transaction {} is invalid", format_transaction_id(id));
     }
+    const PayloadCheck check =
+        check_payload(*transfer.receipt.get_range().configuration,
+                      std::get<TransferBody>(transfer.receipt.get_leaf().body).fields, transfer.payload);
+    if (!check.mismatch.empty() && !allow_mismatch)
+      return make_error_response(HttpStatus::conflict, "payload_mismatch", check.mismatch);
     return HttpResponse{HttpStatus::ok, "application/octet-stream",
                         std::string(to_string_view(transfer.payload))};
   };

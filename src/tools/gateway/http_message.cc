@@ -1,5 +1,6 @@
 #include "tools/gateway/http_message.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include "common/text.h"
@@ -66,12 +67,17 @@ RequestTarget parse_request_target(std::string_view target) {
   const TextPair path_and_query =
       absl::StrSplit(absl::string_view(target.data(), target.size()), absl::MaxSplits('?', 1));
   RequestTarget parsed;
+  parsed.has_empty_component =
+      absl::StrContains(path_and_query.first, "//") || absl::EndsWith(path_and_query.first, "/");
   for (const absl::string_view component : absl::StrSplit(path_and_query.first, '/', absl::SkipEmpty())) {
     parsed.components.push_back(decode_percent_escapes(component));
   }
   for (const absl::string_view parameter : absl::StrSplit(path_and_query.second, '&', absl::SkipEmpty())) {
     const TextPair name_and_value = absl::StrSplit(parameter, absl::MaxSplits('=', 1));
     const std::string name = decode_percent_escapes(name_and_value.first);
+    if (name == "reference" && absl::StrContains(name_and_value.second, '+'))
+      throw_error(ErrorCode::invalid_argument,
+                  "a + in query parameter reference is ambiguous; write %2B or %20");
     if (!parsed.parameters.emplace(name, decode_percent_escapes(name_and_value.second)).second) {
       throw_error(ErrorCode::invalid_argument, "query parameter {} is repeated", quote_text(name));
     }
@@ -80,7 +86,11 @@ RequestTarget parse_request_target(std::string_view target) {
 }
 
 HttpResponse make_error_response(HttpStatus status, std::string_view message) {
-  const Json body = {{"error", {{"code", get_error_name(status)}, {"message", message}}}};
+  return make_error_response(status, get_error_name(status), message);
+}
+
+HttpResponse make_error_response(HttpStatus status, std::string_view code, std::string_view message) {
+  const Json body = {{"error", {{"code", code}, {"message", message}}}};
   return {status, "application/json", body.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n"};
 }
 

@@ -52,6 +52,7 @@ using HttpHandler = std::function<void(HttpRequest, const HttpResponder&)>;
 struct RequestTarget {
   std::vector<std::string> components;
   std::map<std::string, std::string> parameters;
+  bool has_empty_component = false;  // `components` omits it.
 };
 
 // Throws Error(invalid_argument) for a malformed escape or a repeated parameter.
@@ -59,6 +60,7 @@ RequestTarget parse_request_target(std::string_view target);
 
 // Has the body {"error": {"code": ..., "message": ...}}.
 HttpResponse make_error_response(HttpStatus status, std::string_view message);
+HttpResponse make_error_response(HttpStatus status, std::string_view code, std::string_view message);
 HttpResponse make_error_response(const std::exception& exception);
 
 }  // namespace lemark

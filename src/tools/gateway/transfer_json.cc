@@ -4,6 +4,7 @@
 
 #include "api/reference.h"
 #include "common/text.h"
+#include "payload/payload_check.h"
 #include "receipt/amount.h"
 #include "tools/common/created_at.h"
 #include "tools/common/formats.h"
@@ -99,6 +100,7 @@ class TransferParser final : public Json::json_sax_t {
     if (values_[created_at]) transfer.created_at = parse_created_at(*values_[created_at]);
     const std::string normalized_reference = validate_normalized_transfer(transfer.get_view());
     check_unreserved_reference(normalized_reference);
+    check_payload(configuration_, transfer.get_view()).require_no_mismatch();
     if (output_.is_array && !references_.insert(normalized_reference).second) {
       throw_error(ErrorCode::invalid_argument, "reference {} is repeated", quote_text(transfer.reference));
     }

@@ -27,6 +27,7 @@ Configuration apply_actions(const ConfigurationActions& actions, Configuration t
   if (!actions.allow_nonstandard_digits) reject_nonstandard_digits(additions.currencies);
   add_records(target, additions);
   apply_replica_actions(actions, target);
+  for (const auto& text : actions.bics) set_bic(target, text);
   rotate_keys(target, load_public_files(actions.rotated_paths));
   for (const auto& name : actions.removed_parties) remove_party(target, name);
   for (const auto& name : actions.suspended_members) get_member_record(target, name).is_suspended = true;
@@ -51,6 +52,7 @@ CLI::App& add_action_options(CLI::App& command, ConfigurationActions& actions) {
   group.add_option("--remove-replica", actions.removed_replicas, "Replica that leaves, such as r3");
   group.add_option("--rotate-key", actions.rotated_paths,
                    "Public file with the new key of a member or other party");
+  group.add_option("--bic", actions.bics, "MEMBER=BIC, to add or change a member's BIC");
   group.add_option("--remove-party", actions.removed_parties,
                    "Governor, auditor, operator or validator that leaves");
   group.add_option("--suspend-member", actions.suspended_members,

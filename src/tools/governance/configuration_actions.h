@@ -15,7 +15,7 @@ struct ConfigurationActions {
   Paths added_paths, learner_paths, rotated_paths;
   Names removed_replicas, promoted_replicas, demoted_replicas;
   Names removed_parties, suspended_members, resumed_members;
-  Names added_currencies, debit_caps;
+  Names added_currencies, debit_caps, bics;
   std::optional<uint32_t> governor_threshold, rules_version;
   std::optional<uint64_t> duplicate_window_seconds;
   bool allow_nonstandard_digits = false;

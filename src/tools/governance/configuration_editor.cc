@@ -1,5 +1,8 @@
 #include "tools/governance/configuration_editor.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <map>
 
@@ -95,7 +98,14 @@ void rotate_keys(Configuration& configuration, const Configuration& rotations) {
                 "a replica's key is rotated by adding a replica with a new ID and removing the old one");
   }
   for (const MemberRecord& member : rotations.members) {
-    get_member_record(configuration, member.name).public_key = member.public_key;
+    MemberRecord& record = get_member_record(configuration, member.name);
+    if (!member.bic.empty() && !absl::EqualsIgnoreCase(member.bic, record.bic)) {
+      throw_error(ErrorCode::invalid_argument,
+                  "the public file of {0} has the BIC {1}, but the configuration has {2}; add --bic {0}={1} "
+                  "to change it",
+                  member.name, member.bic, quote_text(record.bic));
+    }
+    record.public_key = member.public_key;
   }
   for (const auto parties : party_lists) {
     for (const PartyRecord& party : rotations.*parties)
@@ -135,6 +145,14 @@ CurrencyRecord parse_currency_option(std::string_view text) {
   }
   return {std::string(text.substr(0, 3)),
           static_cast<uint8_t>(parse_decimal("minor digits", text.substr(4)))};
+}
+
+void set_bic(Configuration& configuration, std::string_view text) {
+  const size_t equals_offset = text.find('=');
+  if (equals_offset == std::string_view::npos)
+    throw_error(ErrorCode::invalid_argument, "--bic {} is not MEMBER=BIC", quote_text(text));
+  get_member_record(configuration, text.substr(0, equals_offset)).bic =
+      absl::AsciiStrToUpper(std::string(text.substr(equals_offset + 1)));
 }
 
 void set_debit_cap(Configuration& configuration, std::string_view text) {

@@ -31,6 +31,8 @@ MemberRecord& get_member_record(Configuration& configuration, std::string_view n
 
 // `text` is "CODE:MINOR_DIGITS", such as "EUR:2".
 CurrencyRecord parse_currency_option(std::string_view text);
+// `text` is "MEMBER=BIC", or "MEMBER=" to remove the BIC.
+void set_bic(Configuration& configuration, std::string_view text);
 // `text` is "MEMBER:CODE=AMOUNT", or "CODE=AMOUNT" for every member.
 void set_debit_cap(Configuration& configuration, std::string_view text);
 

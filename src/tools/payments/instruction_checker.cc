@@ -8,6 +8,7 @@
 
 #include "api/reference.h"
 #include "common/text.h"
+#include "payload/payload_check.h"
 
 namespace lemark {
 namespace {
@@ -119,6 +120,10 @@ void InstructionChecker::check_instruction(const PaymentInstruction& instruction
                 "created_at {} is in the future; if the file has local times, set --time-zone",
                 format_timestamp(instruction.transfer.created_at));
   }
+  // Without these options, the fields of an ISO 20022 transfer are those of its payload.
+  if (instruction.identifiers.message_name.empty() || !options_.bic_aliases.empty() ||
+      !options_.ignored_elements.empty())
+    check_payload(configuration_, instruction.transfer.get_view()).require_no_mismatch();
 }
 
 void InstructionChecker::add_instruction(uint64_t line_number,

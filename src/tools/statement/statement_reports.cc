@@ -1,6 +1,7 @@
 #include "tools/statement/statement_reports.h"
 
 #include "api/reference.h"
+#include "payload/payload_check.h"
 #include "tools/common/formats.h"
 #include "tools/payments/iso20022_schema.h"
 #include "tools/payments/payment_payload.h"
@@ -132,7 +133,12 @@ void StatementReports::write_entry(const StatementEntry& entry) {
       throw_error(ErrorCode::unavailable, "a disaster recovery has replaced transaction {}; export again",
                   format_transaction_id(entry.id));
     }
-    camt_file_->write_text(format_camt_entry(entry, payload));
+    const PayloadCheck check = check_payload(configuration_, entry.fields, to_byte_view(payload));
+    if (!check.mismatch.empty()) {
+      fmt::print(stderr, "warning: the camt.053 omits the details of transaction {}, because {}\n",
+                 format_transaction_id(entry.id), check.mismatch);
+    }
+    camt_file_->write_text(format_camt_entry(entry, check.mismatch.empty() ? payload : ""));
   }
   if (!csv_file_) return;
   const TransferFields& fields = entry.fields;

@@ -1,6 +1,7 @@
 #include "tools/transfer/verify_command.h"
 
 #include "common/file.h"
+#include "payload/payload_check.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/receipt_files.h"
 #include "tools/transfer/receipt_report.h"
@@ -15,13 +16,18 @@ struct VerifyOptions {
   bool use_json = false;
 };
 
-void check_payload(const Leaf& leaf, const std::filesystem::path& payload_path) {
-  const Digest digest = compute_sha256({to_byte_view(read_text_file(payload_path, max_payload_bytes))});
+PayloadCheck verify_payload_file(const Configuration& configuration, const Leaf& leaf,
+                                 const std::filesystem::path& payload_path) {
+  const std::string payload = read_text_file(payload_path, max_payload_bytes);
+  const Digest digest = compute_sha256({to_byte_view(payload)});
   const auto* transfer = std::get_if<TransferBody>(&leaf.body);
   if (transfer == nullptr || transfer->fields.payload_digest != digest) {
     throw_error(ErrorCode::bad_signature, "{} is not the payload of transaction {}", payload_path.string(),
                 format_transaction_id(leaf.id));
   }
+  PayloadCheck check = check_payload(configuration, transfer->fields, to_byte_view(payload));
+  check.require_no_mismatch();
+  return check;
 }
 
 Json verify_journal(const ConfigurationHistory& history, const std::filesystem::path& path) {
@@ -53,11 +59,11 @@ Json verify_receipt_file(const VerifyOptions& options, const ConfigurationHistor
   }
   const VerifiedReceipt receipt = verify_receipt(history, read_text_file(path, max_receipt_bytes));
   const Leaf leaf = parse_leaf(receipt.leaf);
-  if (!options.payload_path.empty()) check_payload(leaf, options.payload_path);
+  const Configuration& configuration = history.get_certifying_configuration(receipt.certificate.checkpoint);
   Json report = {{"valid", true}};
-  report.update(
-      describe_receipt(*history.find_configuration(receipt.certificate.checkpoint.configuration_number), leaf,
-                       receipt.certificate));
+  report.update(describe_receipt(configuration, leaf, receipt.certificate));
+  if (!options.payload_path.empty())
+    report["payload_check"] = verify_payload_file(configuration, leaf, options.payload_path).get_verdict();
   return report;
 }
 

@@ -4,6 +4,7 @@
 
 #include "common/file.h"
 #include "crypto/random_text.h"
+#include "payload/payload_check.h"
 #include "tools/common/connect.h"
 #include "tools/common/created_at.h"
 #include "tools/common/output_option.h"
@@ -36,6 +37,7 @@ TransferRequest build_request(const WriteOptions& options, Client& client) {
   if (request.reference.empty()) request.reference = generate_random_hex(16);
   request.created_at =
       options.created_at.empty() ? get_current_timestamp() : parse_created_at(options.created_at);
+  check_payload(*client.get_context().get_configuration(), request.get_view()).require_no_mismatch();
   return request;
 }
 

@@ -10,6 +10,7 @@ import {
 import * as codec from "./encoding.js";
 import { LineReader, areBytesEqual, concatenateBytes, decodeText, decodeValue } from "./encoding.js";
 import { transferFieldsCodec } from "./leaf.js";
+import { checkPayload } from "./payload.js";
 import { ProofFileReader } from "./proof_file.js";
 
 export const evidenceHeaders = ["lemark/evidence/v1", "lemark/evidence/v2"];
@@ -101,5 +102,6 @@ export async function verifyEvidence(verifier, text) {
         decodeValue(checkpointLinkCodec, values.consistency),
       )
     : null;
+  checkPayload(receipt.configuration, receipt.leaf.body.fields, authorization.payload);
   return { ...receipt, payload: authorization.payload, linkedCheckpoint };
 }

@@ -1,0 +1,16 @@
+# The reader compares a payload with its transfer
+
+**Problem.** A transfer of 0.01 could carry a pacs.008 for 1,000,000. The creditor's gateway served it, and `receipt verify --payload-file` succeeded, since the digest was right.
+
+| Option | Result |
+|---|---|
+| Replicas parse and refuse it | Not built. XML parsing would become part of consensus, on seven replicas per payment, and stored payloads would stay unchecked |
+| Only the sender checks | A sender can skip it. The tools do check, to catch mistakes |
+| Reuse the file reader | It depends on the sender's options (`--bic`, `--ignore-element`) and on the date, and Python and the browser lack it |
+| One small rule, in each verifier | Chosen. `docs/formats.md` defines it, and one test gives 24 payloads to C++, Python and the browser |
+
+Whether a payload is a payment message is decided from its bytes, and not by the parser. Otherwise a sender could make ours fail, and so get `unchecked`, for a message that a bank's more lenient parser reads.
+
+Only the agent nearest to the ledger is compared, since a member may act for any bank. The configuration is that of the receipt's certificate, which can be a little later than the entry. So a payment can be reported as a mismatch if its BIC has just passed to another member. That errs on the safe side.
+
+`get_signed_transfer` in C++ stays raw, because the search for originals reads any payload with it. Python's `get_payload` is what a bank books from, so it raises.

@@ -1,0 +1,139 @@
+"""Every interface that hands over or verifies a payment message reports one that contradicts its transfer."""
+
+import pytest
+
+import lemark
+from interop.verifiers import get_browser_verdicts, get_cpp_verdicts, get_python_verdict
+from support.gateway import Gateway
+from support.governance import apply_change
+from support.programs import run_lemark, run_lemark_json
+
+
+def format_agent(name, bic):
+    return f"<{name}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{name}>"
+
+
+AMOUNT = '<IntrBkSttlmAmt Ccy="EUR">10.50</IntrBkSttlmAmt>'
+TRANSACTION = (
+    f"<CdtTrfTxInf><PmtId><EndToEndId>Rechnung-ä</EndToEndId></PmtId>{AMOUNT}"
+    f"{format_agent('DbtrAgt', '{bank01}')}{format_agent('CdtrAgt', '{bank02}')}</CdtTrfTxInf>"
+)
+MESSAGE = (
+    '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>'
+    f"<GrpHdr><NbOfTxs>7</NbOfTxs></GrpHdr>{TRANSACTION}</FIToFICstmrCdtTrf></Document>"
+)
+PREFIXED_MESSAGE = MESSAGE.replace("<", "<p:").replace("<p:/", "</p:").replace("xmlns", "xmlns:p")
+MATCHES = {
+    "plain": MESSAGE,
+    "prefixed": PREFIXED_MESSAGE,
+    "declared": '\ufeff<?xml version="1.0" encoding="UTF-8"?>\n' + MESSAGE,
+    "spelling": MESSAGE.replace("10.50", " +010.500\n").replace("EUR", "eur"),
+    "pacs009": MESSAGE.replace("FIToFICstmrCdtTrf", "FICdtTrf"),
+    "branch": MESSAGE.replace("{bank02}", "{bank02}123"),
+    "indirect": MESSAGE.replace("{bank02}", "OTHRGB2L"),
+    "intermediary": MESSAGE.replace("{bank02}", "{bank03}").replace(
+        AMOUNT, AMOUNT + format_agent("IntrmyAgt1", "{bank02}")
+    ),
+}
+UNCHECKED = {"text": "1000000 EUR", "invoice": "<Invoice><IntrBkSttlmAmt>7</IntrBkSttlmAmt></Invoice>"}
+MISMATCHES = {
+    "amount": MESSAGE.replace("10.50", "1000000.00"),
+    "shifted": MESSAGE.replace("10.50", "105.0"),
+    "fraction": MESSAGE.replace("10.50", "10.501"),
+    "prefixed-amount": PREFIXED_MESSAGE.replace("10.50", "1050"),
+    "currency": MESSAGE.replace("EUR", "GBP"),
+    "debtor": MESSAGE.replace("{bank01}", "{bank03}"),
+    "creditor": MESSAGE.replace("{bank02}", "{bank03}123"),
+    "instructed": MESSAGE.replace("</GrpHdr>", format_agent("InstdAgt", "{bank03}") + "</GrpHdr>"),
+    "no-amount": MESSAGE.replace(AMOUNT, ""),
+    "two-amounts": MESSAGE.replace(AMOUNT, AMOUNT * 2),
+    "two-transactions": MESSAGE.replace(TRANSACTION, TRANSACTION * 2),
+    "two-documents": MESSAGE * 2,
+    "truncated": MESSAGE[:-5],
+    "entity": '<!DOCTYPE d [<!ENTITY m "&#60;&#70;ICdtTrf/>">]><d>&m;</d>',
+}
+TEXTS = MATCHES | UNCHECKED | MISMATCHES
+
+
+@pytest.fixture(scope="module")
+def payments(shared_cluster):
+    """Maps each name of TEXTS to its receipt and payload."""
+    bics = {"bank01": "AAAADEFF001", "bank02": "BBBBFRPP", "bank03": "AAAADEFF"}
+    apply_change(shared_cluster, *(f"--bic={name}={bic}" for name, bic in bics.items()))
+    client, payments = shared_cluster.connect_client("bank01"), {}
+    for name, text in TEXTS.items():
+        payload = text.format(**bics).encode()
+        transfer = lemark.Transfer(name, "bank01", "bank02", 1050, "EUR", payload=payload)
+        payments[name] = client.submit_transfer(transfer).receipt, payload
+    return payments
+
+
+def test_all_verifiers_of_evidence_agree(shared_cluster, payments, browser, tmp_path):
+    genesis_path, paths = shared_cluster.genesis_path, [tmp_path / name for name in TEXTS]
+    for path in paths:
+        options = ("--member", "bank01", "--reference", path.name, "--output", path)
+        expected = "match" if path.name in MATCHES else "unchecked" if path.name in UNCHECKED else "mismatch"
+        assert shared_cluster.run_json("evidence", "export", *options)["payload_check"] == expected, path.name
+    expected_verdicts = {name: "invalid" if name in MISMATCHES else "settled" for name in TEXTS}
+    for verdicts in (
+        get_cpp_verdicts(genesis_path, paths, None),
+        [get_python_verdict(genesis_path, path, None) for path in paths],
+        get_browser_verdicts(browser, [(genesis_path, path) for path in paths]),
+    ):
+        assert dict(zip(TEXTS, verdicts)) == expected_verdicts
+    options = ("--genesis", genesis_path, "--allow-mismatch")
+    report = run_lemark_json("evidence", "verify", tmp_path / "amount", *options)
+    assert "1000000.00 EUR" in report["payload_mismatch"] and report["amount"] == "10.50"
+
+
+def test_receipt_verify_prints_both_values(shared_cluster, payments, tmp_path):
+    receipt, payload = payments["amount"]
+    (tmp_path / "receipt").write_text(receipt.format_text())
+    (tmp_path / "payload").write_bytes(payload)
+    options = ("--genesis", shared_cluster.genesis_path, "--payload-file", tmp_path / "payload")
+    result = run_lemark("receipt", "verify", tmp_path / "receipt", *options, check=False)
+    assert result.returncode == 1 and "1000000.00 EUR" in result.stderr and "10.50 EUR" in result.stderr
+
+
+def test_creditor_gets_the_money_but_not_the_message(shared_cluster, payments, tmp_path):
+    gateway = Gateway(shared_cluster, "bank02", tmp_path / "token")
+    client = shared_cluster.connect_client("bank02")
+    _, page = gateway.send_request("GET", "/v1/incoming-payments")
+    assert [payment["reference"] for payment in page["payments"]] == list(TEXTS)
+    for name, (receipt, payload) in payments.items():
+        path = f"/v1/transactions/{receipt.leaf.transaction_id}/payload"
+        status, body = gateway.send_request("GET", path)
+        if name in MISMATCHES:
+            assert (status, body["error"]["code"]) == (409, "payload_mismatch")
+            with pytest.raises(lemark.PayloadMismatchError):
+                client.get_payload(receipt)
+            status, body = gateway.send_request("GET", path + "?allow_mismatch=true")
+        assert (status, body) == (200, payload.decode())
+        assert client.get_payload(receipt, allow_mismatch=name in MISMATCHES) == payload
+
+
+def test_camt053_omits_the_details(shared_cluster, payments, tmp_path):
+    options = ("--account", "bank02", "--currency", "EUR", "--output", tmp_path / "statement")
+    result = shared_cluster.run_command("statement", "export", *options, "--camt053", tmp_path / "camt.xml")
+    assert result.stderr.count("contradicts its transfer") == len(MISMATCHES)
+    report = (tmp_path / "camt.xml").read_text()
+    assert (report.count("<Ntry>"), report.count("Rechnung-ä")) == (len(TEXTS), len(MATCHES))
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
+def test_transfer_command_sends_no_mismatch(shared_cluster, payments, tmp_path, encoding):
+    (tmp_path / "payload").write_text(payments["amount"][1].decode(), encoding)
+    options = ("--from", "bank03", "--to", "bank04", "--amount", "10.50", "--currency", "EUR")
+    options += ("--payload-file", tmp_path / "payload")
+    result = shared_cluster.run_command("transfer", *options, check=False)
+    assert result.returncode != 0 and "1000000.00 EUR" in result.stderr
+
+
+def test_gateway_sends_no_mismatch(shared_cluster, payments, tmp_path):
+    gateway, payload = Gateway(shared_cluster, "bank01", tmp_path / "token"), payments["plain"][1].decode()
+    fields = {"reference": "new", "created_at": "2026-01-31T09:30:00Z", "debtor_account": "bank01"}
+    fields |= {"creditor_account": "bank02", "amount": "0.01", "currency": "EUR", "payload": payload}
+    rows = ",".join(fields) + "\n" + ",".join(fields.values()).replace('"', "'") + "\n"
+    for body, content_type in ((fields, "application/json"), (rows.encode(), "text/csv")):
+        status, answer = gateway.send_request("POST", "/v1/transfers", body, content_type)
+        assert status == 400 and "0.01 EUR" in answer["error"]["message"]
