@@ -181,6 +181,8 @@ struct ReplicaStatus {
   LogIndex commit_index = 0;
   uint64_t configuration_number = 0;
   FormatVersion format_version = initial_format_version;  // The latest that every replica reads.
+  bool is_upgraded = false;                               // The ledger began before format version 4.
+  uint64_t unimported_entry_count = 0;                    // The entries whose keys version 4 still waits for.
   uint64_t trace_event_count = 0;                         // Since the process started.
   Timestamp ledger_time = 0;
   bool is_healthy = false;

@@ -78,6 +78,7 @@ SharedConfigurationState apply_control_entry(const SharedConfigurationState& sta
                                              const MerkleTree& tree) {
   switch (leaf.kind) {
     case EntryKind::term_start:
+    case EntryKind::key_import:
       return state;
     case EntryKind::nonce:
       // No signature covers the body, so a larger one would let a leader commit content of its choice.

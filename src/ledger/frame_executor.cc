@@ -33,6 +33,8 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
   end.configuration_state = apply_control_entries(end.configuration_state, input, state.tree);
   end.time.advance_to(input.ledger_time, get_configuration().duplicate_window_seconds, input.version);
   for (const ControlEntry& entry : input.control_entries) inspect_control_entry(entry);
+  imported_keys_ = end.key_import.apply_import(get_configuration(), input.version, input.control_entries,
+                                               !input.batches.empty());
 
   prepare_batches();
 }
@@ -91,6 +93,7 @@ void FrameExecutor::finish_frame() {
   changes_.is_snapshot_point = changes_.manifest_version != 0;
   if (changes_.is_snapshot_point) state_.references.add_table();
   end.last_id = {input_.term, get_next_index() - 1};
+  if (input_.version < format_version_4) end.key_import.target_index = end.last_id.index;
   end.account_count = state_.accounts.get_account_count();
   end.record_count = state_.references.get_newest_table().get_records().size();
   changes_.update_checksums();

@@ -34,6 +34,7 @@ class FrameExecutor {
   const BatchLookup* lookup_ = input_.lookup;
   BatchLookup repeated_lookup_;
   SharedPreparedTransfers prepared_ = input_.prepared;
+  KeyLists imported_keys_;
   FrameChanges changes_;
   FrameOutput output_;
 };

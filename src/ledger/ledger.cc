@@ -49,6 +49,7 @@ void close_delta(LedgerState& state, uint8_t manifest_version) {
                    end.configuration_state->frozen_keys.empty()
                        ? manifest_version
                        : std::max(manifest_version, frozen_keys_manifest_version)};
+  delta.summary.key_import = end.key_import;
   delta.references = state.references.share_next_table();
   state.table_start_indexes.push_back(end.last_id.index);
   state.closed_deltas.push_back(std::move(delta));
@@ -109,6 +110,9 @@ Ledger::Ledger(const LedgerSummary& summary, SharedStoredReferences references, 
   state_->variants = RecentVariants(summary.last_id.index);
   state_->committed = {summary.last_id, summary.time,
                        std::make_shared<const ConfigurationState>(summary.configuration_state)};
+  state_->committed.key_import = summary.manifest_version >= permanent_keys_manifest_version
+                                     ? summary.key_import
+                                     : KeyImportProgress{.target_index = summary.last_id.index};
 }
 
 void Ledger::restore_account(std::string_view name, std::string_view currency, AccountBalance balance) {
@@ -205,6 +209,10 @@ void Ledger::substitute_stored_references(SharedStoredReferences references, Log
 const SharedStoredReferences& Ledger::get_stored_references() const {
   return state_->references.get_stored_references();
 }
+
+const KeyImportProgress& Ledger::get_key_import() const { return state_->get_latest().key_import; }
+
+const KeyImportProgress& Ledger::get_committed_key_import() const { return state_->committed.key_import; }
 
 const MerkleTree& Ledger::get_tree() const { return state_->tree; }
 

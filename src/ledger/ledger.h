@@ -104,6 +104,7 @@ class Ledger {
   Timestamp get_retention_horizon() const;
   std::shared_ptr<const Configuration> get_configuration() const;
   const SharedConfigurationState& get_configuration_state() const;
+  const KeyImportProgress& get_key_import() const;
   PreparationBasis get_preparation_basis() const;
   // The index of the first entry with this identity, while the reference is retained.
   // It reads from disk unless `lookup` is a look_up_reference in the current stored references.
@@ -131,6 +132,7 @@ class Ledger {
 
   const SharedConfigurationState& get_committed_configuration_state() const;
   const LedgerTime& get_committed_time_state() const;
+  const KeyImportProgress& get_committed_key_import() const;
   Timestamp get_committed_time() const;
   Timestamp get_committed_retention_horizon() const;
   std::optional<AccountState> find_committed_account(std::string_view name, std::string_view currency) const;

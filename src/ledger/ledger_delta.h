@@ -4,6 +4,7 @@
 // applies deltas to it, so that taking a snapshot costs the replica thread no copy of the state.
 
 #include "ledger/configuration_state.h"
+#include "ledger/key_import.h"
 #include "ledger/ledger_time.h"
 #include "ledger/reference_table.h"
 #include "ledger/stored_keys.h"
@@ -23,12 +24,13 @@ struct LedgerSummary {
   LedgerTime time;
   ConfigurationState configuration_state;
   uint8_t manifest_version = 1;  // The marker selects it, and the manifest encodes it.
+  KeyImportProgress key_import;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.last_id, self.frontier, self.time.ledger_time, self.time.retention_horizon,
                     self.configuration_state);
   }
-  static auto tie_version_4_fields(auto& self) { return std::tie(self.time.confirmed_time); }
+  static auto tie_version_4_fields(auto& self) { return std::tie(self.time.confirmed_time, self.key_import); }
 };
 
 struct AccountName {

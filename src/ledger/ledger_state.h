@@ -23,13 +23,15 @@ struct FrameBoundary {
   size_t account_count = 0;
   size_t record_count = 0;     // In the newest reference table.
   uint8_t marker_version = 0;  // Of the last snapshot marker since the last snapshot point, or 0.
+  KeyImportProgress key_import;
   uint64_t configuration_checksum = 0;
   uint64_t checksum = 0;
   StateSample sample;
 
   uint64_t sum_fields() const {
     return sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon,
-                     time.confirmed_time, account_count, record_count, marker_version);
+                     time.confirmed_time, account_count, record_count, marker_version,
+                     key_import.imported_index, key_import.target_index);
   }
   void update_checksum() { checksum = sum_fields(); }
   // Both throw MemoryCorruption.

@@ -9,6 +9,8 @@ namespace lemark {
 namespace {
 
 constexpr uint64_t checkpoint_entry_weight = 20;
+// Two imported keys count as one entry.
+constexpr uint64_t import_bytes_per_entry = 24;
 // Each queued build holds a reference table in memory, and each candidate its pieces on disk.
 constexpr size_t max_queued_build_count = 4;
 constexpr size_t max_candidate_count = 8;
@@ -74,6 +76,10 @@ void Snapshotter::handle_commit(LogIndex first_index) {
     const Frame& frame = *entry.frame;
     record_attestations(entry);
     weighted_entry_count_ += frame.header.entry_count + (frame.proposal ? checkpoint_entry_weight : 0);
+    for (const ControlEntry& control_entry : frame.control_entries) {
+      if (control_entry.kind == EntryKind::key_import)
+        weighted_entry_count_ += control_entry.body.size() / import_bytes_per_entry;
+    }
     frame_bytes_ += frame.encoded.size();
     if (next_delta != deltas.end() && next_delta->summary.last_id == frame.header.get_last_id()) {
       add_candidate(std::move(*next_delta++));

@@ -48,6 +48,8 @@ class Snapshotter : public Component, public LogObserver {
   // How long the current repair has lasted, or zero.
   Duration get_repair_duration() const;
 
+  // True for a leader without a handover or a pending configuration change.
+  bool can_append_entry() const;
   bool has_pending_build() const { return !build_queue_.empty(); }
   // The snapshots since the last attested one that lack an attestation, or even a marker.
   uint64_t count_overdue_snapshots() const;
@@ -100,7 +102,6 @@ class Snapshotter : public Component, public LogObserver {
   // Destroys a large object off the replica thread.
   void free_on_snapshot_queue(std::shared_ptr<const void> object);
   void send_signatures();
-  bool can_append_entry() const;
   void append_marker();
   void append_attestation(Candidate& candidate);
   void save_latest_certified();

@@ -53,10 +53,23 @@ FormatVersion FrameLog::get_log_format_version() const {
 }
 
 FormatVersion FrameLog::get_format_version() const {
-  // Followers must read the frames of this log before any later one, also those that have not committed.
-  return std::max(
-      {min_peer_protocol_version, get_log_format_version(),
-       format_activation_.get_active_version(runtime_.environment, *configurations_.get_latest())});
+  const bool has_all_keys =
+      ledger_.get_committed_key_import().imported_index == ledger_.get_key_import().target_index;
+  return has_all_keys ? std::max(guarded_format_version, get_log_format_version()) : guarded_format_version;
+}
+
+// An existing ledger reaches version 4 only with its first key import (maintenance/key_importer.h).
+FormatVersion FrameLog::select_frame_version(std::span<const ControlEntry> entries) const {
+  if (std::ranges::count(entries, EntryKind::key_import, &ControlEntry::kind) > 0) return format_version_4;
+  if (ledger_.get_tree().get_size() > 1) return std::max(min_peer_protocol_version, get_log_format_version());
+  // A replica that has not connected has no data to upgrade, so it does not hold a new ledger at an older
+  // version.
+  FormatVersion founding_version = max_format_version;
+  for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
+    if (const FormatVersion version = runtime_.environment.get_announced_version(replica.id); version != 0)
+      founding_version = std::min(founding_version, version);
+  }
+  return founding_version;
 }
 
 void FrameLog::handle_term_start(const ElectionCertificate& election, Timestamp ledger_time) {
@@ -78,10 +91,7 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
                    .lookup = preparation.lookup ? &*preparation.lookup : nullptr,
                    .prepared = preparation.transfers,
                    .defers_leaves = true};
-  input.version =
-      ledger_.get_tree().get_size() == 1
-          ? FormatActivation::get_founding_version(runtime_.environment, *configurations_.get_latest())
-          : get_format_version();
+  input.version = select_frame_version(draft.control_entries);
   input.salt_key = draw_salt_key(runtime_.environment);
   FrameOutput output = ledger_.execute_frame(input);
   // An origin looks for its batches in the log, so a frame of retries needs an entry too.
@@ -257,7 +267,6 @@ void FrameLog::handle_commit(LogIndex first_index) {
   LEMARK_CHECK(find_frame(first_index) != nullptr, "the uncommitted entry {} is not in memory", first_index);
   const LogIndex commit_index = consensus_.get_commit_id().index;
   ledger_.commit_through(commit_index);
-  format_activation_.record_committed_version(find_frame(commit_index)->frame->get_version());
   if (!is_replaying_) log_writer_.write_certificate(log_.get_certificate());
   ledger_.prune_tree_below(frames_.front().frame->header.first_index);
 }

@@ -5,7 +5,6 @@
 #include "common/sampler.h"
 #include "consensus/consensus.h"
 #include "ledger/frame_check.h"
-#include "pipeline/format_activation.h"
 #include "pipeline/log_writer.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/disaster_recovery.h"
@@ -91,6 +90,7 @@ class FrameLog : public LogObserver {
   uint64_t count_bytes_after(LogIndex index) const;
   uint64_t get_appended_bytes() const { return appended_bytes_; }
   // The latest version that every replica reads.
+  // It stays below 4 until the last key import has committed, although the frames have that version sooner.
   FormatVersion get_format_version() const;
   // That of the last frame in memory.
   FormatVersion get_log_format_version() const;
@@ -124,6 +124,7 @@ class FrameLog : public LogObserver {
   void recheck_signatures(LogIndex index, std::span<const SharedBatch> batches);
   void store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedElection election,
                    const FramePreparation& preparation);
+  FormatVersion select_frame_version(std::span<const ControlEntry> entries) const;
   void evict_frames();
 
   Runtime& runtime_;
@@ -142,7 +143,6 @@ class FrameLog : public LogObserver {
   std::vector<FrameObserver*> observers_;
   LogIndex embedded_certificate_index_ = 0;
   FormatVersion snapshot_version_ = initial_format_version;  // Of the entries before frames_.
-  FormatActivation format_activation_;
   Sampler signature_sampler_{/*burst_count=*/4};
   size_t rechecked_signature_count_ = 0;
   bool is_replaying_ = false;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
+#include "ledger/key_import.h"
 
 namespace lemark {
 namespace {
@@ -66,6 +67,11 @@ std::optional<Signature> DurableSigner::attest_catalog(const CatalogVersion& ver
   const CatalogToken token = consensus_.attest_catalog(version);
   return signer_.get_key().sign_message(
       encode_catalog_statement(runtime_.get_origin(), token.get_statement()));
+}
+
+KeyImportSignature DurableSigner::attest_key_import(const Digest& content_digest) const {
+  return {content_digest,
+          signer_.get_key().sign_message(encode_key_import_statement(runtime_.get_origin(), content_digest))};
 }
 
 SnapshotSignature DurableSigner::attest_snapshot(const SnapshotId& snapshot) {

@@ -26,6 +26,8 @@ class DurableSigner : public Component {
   SnapshotSignature attest_snapshot(const SnapshotId& snapshot);
   // Takes the attest_catalog step first. Returns nothing until the commit covers the catalog.
   std::optional<Signature> attest_catalog(const CatalogVersion& version);
+  // The statement is a function of committed entries, so it needs no step.
+  KeyImportSignature attest_key_import(const Digest& content_digest) const;
   bool is_saving() const { return is_saving_; }
   // How long the save in progress has taken so far, or zero.
   Duration get_save_duration() const {

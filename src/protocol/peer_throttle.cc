@@ -24,7 +24,8 @@ Duration estimate_cost(const Message& message, size_t encoded_bytes) {
   constexpr bool is_expensive =
       std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, UnconfirmedVoteRequest> ||
       std::is_same_v<Message, Subscribe> || std::is_same_v<Message, SnapshotRequest> ||
-      std::is_same_v<Message, BranchRequest> || std::is_same_v<Message, BranchReply>;
+      std::is_same_v<Message, BranchRequest> || std::is_same_v<Message, BranchReply> ||
+      std::is_same_v<Message, KeyImportSignature>;
   return (is_expensive ? expensive_message_cost : message_cost) +
          Duration(encoded_bytes / decoded_bytes_per_microsecond);
 }

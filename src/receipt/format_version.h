@@ -2,7 +2,7 @@
 
 // One number orders all formats that replicas exchange: batches, frames and peer messages. A build reads
 // every version up to its maximum, and writes a version only once each replica reads it
-// (pipeline/format_activation.h).
+// (FrameLog::select_frame_version).
 
 #include <cstdint>
 

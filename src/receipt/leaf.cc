@@ -60,7 +60,7 @@ Leaf parse_leaf(ByteView encoded) {
   }
   Leaf leaf;
   reader.read_fields(leaf.kind, leaf.id, leaf.ledger_time);
-  if (leaf.kind > EntryKind::configuration) {
+  if (leaf.kind > EntryKind::key_import) {
     throw_error(ErrorCode::invalid_argument, "unknown entry kind {}", static_cast<unsigned>(leaf.kind));
   }
   if (leaf.kind == EntryKind::transfer) {

@@ -19,6 +19,7 @@ enum class EntryKind : uint8_t {
   snapshot = 5,
   governance = 6,
   configuration = 7,
+  key_import = 8,  // Body: the SHA-256 of a KeyImport, whose keys would let a reader test guessed references.
 };
 
 // `settled`, or a rejection with its ISO 20022 reason code.

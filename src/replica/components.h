@@ -10,6 +10,7 @@
 #include "maintenance/history_indexer.h"
 #include "maintenance/history_queries.h"
 #include "maintenance/history_verifier.h"
+#include "maintenance/key_importer.h"
 #include "maintenance/log_replay.h"
 #include "maintenance/memory_scrub.h"
 #include "maintenance/piece_scrub.h"
@@ -164,6 +165,9 @@ struct ReplicaComponents final : LocalConditions {
   Snapshotter snapshotter{runtime,    ledger,    consensus,  messenger, leader_monitor, signer,      log,
                           leadership, certifier, log_writer, frame_log, proposer,       replay_check};
   SnapshotMonitor snapshot_monitor{runtime, *this, consensus, leader_monitor, leadership, snapshotter};
+  KeyImporter key_importer{runtime,        ledger,   consensus,  configurations, messenger,
+                           leader_monitor, signer,   leadership, log_writer,     history,
+                           frame_log,      proposer, snapshotter};
   PieceScrub piece_scrub{runtime, ledger, snapshotter};
   SnapshotSender snapshot_sender{runtime, messenger, snapshotter};
   SnapshotFetcher snapshot_fetcher{

@@ -56,7 +56,7 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
                            components.frame_receiver, components.block_router, components.frame_assembler,
                            components.proposer, components.group_inbox, components.configuration_exchange,
                            components.snapshotter, components.snapshot_sender, components.snapshot_fetcher,
-                           components.history_exchange, components.catalog_adopter,
+                           components.key_importer, components.history_exchange, components.catalog_adopter,
                            components.catalog_certifier, components.intake, components.forwarding_inbox,
                            components.proposal_forwarder);
         },
@@ -175,6 +175,7 @@ ReplicaStatus Replica::get_status() const {
   HistoryStatus history = components_->history_indexer.get_status();
   history.certified_index = components_->catalog_adopter.get_version().last_index;
   const std::string health_detail = describe_health_problem(*components_);
+  const KeyImportProgress& key_import = components_->ledger.get_committed_key_import();
   return {.id = consensus.get_self(),
           .role = get_role_name(consensus),
           .term = consensus.get_term(),
@@ -185,6 +186,8 @@ ReplicaStatus Replica::get_status() const {
           .commit_index = consensus.get_commit_id().index,
           .configuration_number = components_->configurations.get_latest()->number,
           .format_version = get_format_version(),
+          .is_upgraded = key_import.is_upgraded(),
+          .unimported_entry_count = key_import.target_index - key_import.imported_index,
           .trace_event_count = consensus.get_stamp().sequence,
           .ledger_time = components_->ledger.get_time(),
           .is_healthy = health_detail.empty(),

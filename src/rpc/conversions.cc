@@ -403,6 +403,7 @@ v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status) {
   message.set_commit_index(status.commit_index);
   message.set_configuration_number(status.configuration_number);
   message.set_format_version(status.format_version);
+  message.set_is_upgraded(status.is_upgraded);
   message.set_trace_event_count(status.trace_event_count);
   message.set_is_healthy(status.is_healthy);
   message.set_health_detail(status.health_detail);
@@ -420,6 +421,7 @@ ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message) {
           .commit_index = message.commit_index(),
           .configuration_number = message.configuration_number(),
           .format_version = std::max(message.format_version(), initial_format_version),
+          .is_upgraded = message.is_upgraded(),
           .trace_event_count = message.trace_event_count(),
           .is_healthy = message.is_healthy(),
           .health_detail = message.health_detail()};

@@ -120,6 +120,8 @@ void Monitor::update_status_metrics() {
             get_current_timestamp() / microseconds_per_second);
   set_gauge("configuration_number", "The number of the current configuration.", status.configuration_number);
   set_gauge("format_version", "The latest format version that every replica reads.", status.format_version);
+  set_gauge("unimported_entries", "The earlier entries whose keys format version 4 still waits for.",
+            status.unimported_entry_count);
   set_gauge("voters", "Voting replicas in the current configuration.",
             std::popcount(context_.host.get_configuration()->get_voters()));
   set_gauge("connected_peers", "Peers to which every channel is open.",

@@ -46,7 +46,7 @@ void validate_header(const FrameHeader& header) {
 void validate_entries(const FrameContent& content) {
   const FrameHeader& header = content.header;
   for (const ControlEntry& entry : content.control_entries) {
-    if (entry.kind < EntryKind::term_start || entry.kind > EntryKind::configuration) {
+    if (entry.kind < EntryKind::term_start || entry.kind > EntryKind::key_import) {
       throw_error(ErrorCode::invalid_argument, "control entry has kind {}", static_cast<int>(entry.kind));
     }
   }
@@ -205,7 +205,13 @@ LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBat
     leaves.append({kind, {header.term, header.first_index + leaves.size()}, header.ledger_time, body});
   };
 
-  for (const ControlEntry& entry : frame.control_entries) append_entry(entry.kind, ByteView(entry.body));
+  for (const ControlEntry& entry : frame.control_entries) {
+    if (entry.kind == EntryKind::key_import) {
+      append_entry(entry.kind, ByteView(compute_sha256({entry.body})));
+    } else {
+      append_entry(entry.kind, ByteView(entry.body));
+    }
+  }
   size_t transfer_count = 0;
   for (const SharedBatch& batch : batches) {
     for (const BatchItem& item : batch->items) {

@@ -31,7 +31,7 @@ struct FrameHeader {
   }
 };
 
-// An entry other than a transfer or a checkpoint. `body` is the body of its leaf.
+// An entry other than a transfer or a checkpoint. `body` is the body of its leaf, except for a key import.
 struct ControlEntry {
   EntryKind kind = EntryKind::term_start;
   Bytes body;

@@ -10,6 +10,7 @@
 #include "wire/block.h"
 #include "wire/catalog_messages.h"
 #include "wire/election.h"
+#include "wire/key_import_messages.h"
 #include "wire/placement_messages.h"
 #include "wire/snapshot_messages.h"
 
@@ -471,7 +472,8 @@ using PeerMessage =
                  BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
                  CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
                  AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
-                 UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal>;
+                 UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal,
+                 KeyImportRequest, KeyImportSignature>;
 
 struct Envelope {
   Stamp stamp;

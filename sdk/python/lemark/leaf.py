@@ -28,6 +28,7 @@ class EntryKind(IntEnum):
     SNAPSHOT = 5
     GOVERNANCE = 6
     CONFIGURATION = 7
+    KEY_IMPORT = 8
 
 
 class Outcome(IntEnum):

@@ -67,8 +67,8 @@ std::string_view format_operation(Operation operation) {
 }
 
 Json describe_leaf(const Configuration& configuration, const Leaf& leaf) {
-  constexpr std::array kind_names = {"genesis", "transfer", "checkpoint", "term_start",
-                                     "nonce",   "snapshot", "governance", "configuration"};
+  constexpr std::array kind_names = {"genesis",  "transfer",   "checkpoint",    "term_start", "nonce",
+                                     "snapshot", "governance", "configuration", "key_import"};
   Json output = {{"transaction_id", format_transaction_id(leaf.id)},
                  {"index", leaf.id.index},
                  {"kind", kind_names.at(static_cast<size_t>(leaf.kind))},

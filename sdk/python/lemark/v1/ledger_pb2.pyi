@@ -141,13 +141,14 @@ class GetReplicaStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class GetReplicaStatusResponse(_message.Message):
-    __slots__ = ["commit_index", "configuration_number", "durable_index", "format_version", "health_detail", "is_healthy", "last_checkpoint_index", "last_index", "leader_id", "replica_id", "role", "term", "trace_event_count"]
+    __slots__ = ["commit_index", "configuration_number", "durable_index", "format_version", "health_detail", "is_healthy", "is_upgraded", "last_checkpoint_index", "last_index", "leader_id", "replica_id", "role", "term", "trace_event_count"]
     COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
     DURABLE_INDEX_FIELD_NUMBER: _ClassVar[int]
     FORMAT_VERSION_FIELD_NUMBER: _ClassVar[int]
     HEALTH_DETAIL_FIELD_NUMBER: _ClassVar[int]
     IS_HEALTHY_FIELD_NUMBER: _ClassVar[int]
+    IS_UPGRADED_FIELD_NUMBER: _ClassVar[int]
     LAST_CHECKPOINT_INDEX_FIELD_NUMBER: _ClassVar[int]
     LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
     LEADER_ID_FIELD_NUMBER: _ClassVar[int]
@@ -161,6 +162,7 @@ class GetReplicaStatusResponse(_message.Message):
     format_version: int
     health_detail: str
     is_healthy: bool
+    is_upgraded: bool
     last_checkpoint_index: int
     last_index: int
     leader_id: int
@@ -168,7 +170,7 @@ class GetReplicaStatusResponse(_message.Message):
     role: str
     term: int
     trace_event_count: int
-    def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ..., format_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ..., format_version: _Optional[int] = ..., is_upgraded: bool = ...) -> None: ...
 
 class GetSignedTransferRequest(_message.Message):
     __slots__ = ["index", "min_commit_index"]

@@ -1,0 +1,53 @@
+#pragma once
+
+// Frames before format version 4 stored no permanent keys. After an upgrade, `key_import` entries bring the
+// keys of those frames into the state, range by range. So the state stays a function of the log, and neither
+// a restart, an audit from a snapshot nor a disaster recovery reads older history.
+
+#include "ledger/entry_payments.h"
+#include "ledger/stored_keys.h"
+
+namespace lemark {
+
+// What the whole frames from first_index through last_index contribute, in their order.
+struct KeyImportContent {
+  LogIndex first_index = 0;
+  LogIndex last_index = first_index - 1;
+  KeyLists keys;
+  std::vector<EntryPayment> payments;  // The records of markers, for history's index.
+
+  // `frame` follows last_index, and `batches` are its decompressed batches.
+  void add_frame(const FrameContent& frame, std::span<const SharedBatch> batches);
+  Digest compute_digest() const;
+  static auto tie_fields(auto& self) {
+    return std::tie(self.first_index, self.last_index, self.keys, self.payments);
+  }
+};
+
+// The body of a `key_import` entry. Each signer has read the content from its own history, so one bad replica
+// cannot omit or add a key.
+struct KeyImport {
+  KeyImportContent content;
+  std::vector<ReplicaSignature> signatures;
+
+  static auto tie_fields(auto& self) { return std::tie(self.content, self.signatures); }
+};
+
+Bytes encode_key_import_statement(std::string_view origin, const Digest& content_digest);
+// Returns nullopt for an entry of another kind. Throws Error(invalid_argument).
+std::optional<KeyImport> parse_key_import(const ControlEntry& entry);
+
+struct KeyImportProgress {
+  LogIndex imported_index = 0;  // At most target_index.
+  LogIndex target_index = 0;    // The last entry of a frame before version 4.
+
+  // Only then does the absence of a key prove that no entry has used it.
+  bool is_complete() const { return imported_index == target_index; }
+  bool is_upgraded() const { return target_index > 0; }
+  // Applies the import of a frame, if it has one, and returns its keys. Throws Error(invalid_argument).
+  KeyLists apply_import(const Configuration& configuration, FormatVersion frame_version,
+                        std::span<const ControlEntry> entries, bool has_batches);
+  static auto tie_fields(auto& self) { return std::tie(self.imported_index, self.target_index); }
+};
+
+}  // namespace lemark
