@@ -48,6 +48,12 @@ inline std::string normalize_reference(std::string_view text) {
   return reference;
 }
 
+inline bool is_same_reference(std::string_view left, std::string_view right) {
+  if (left == right) return true;
+  return !(is_normalized_reference(left) && is_normalized_reference(right)) &&
+         normalize_reference(left) == normalize_reference(right);
+}
+
 // Runs validate_transfer with the normalised reference, and returns that.
 inline std::string validate_normalized_transfer(Transfer transfer) {
   std::string reference = normalize_reference(transfer.reference);

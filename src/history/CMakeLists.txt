@@ -1,1 +1,1 @@
-lemark_add_library(history lemark_storage lemark_archive PkgConfig::Sodium)
+lemark_add_library(history lemark_ledger lemark_storage lemark_archive PkgConfig::Sodium)

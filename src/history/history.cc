@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "api/reference.h"
 #include "common/codec.h"
+#include "common/sort_unique.h"
 #include "history/ledger_match.h"
 
 namespace lemark {
@@ -12,10 +14,34 @@ Digest derive_catalog_key(const Digest& genesis_leaf_hash, const SigningKey& rep
   return compute_sha256({to_byte_view("lemark/catalog-key/v1"), genesis_leaf_hash, replica_key.get_seed()});
 }
 
-// A filter with the catalog's own key may have been built from reference tables of version 2.
-Digest derive_filter_key(const Digest& genesis_leaf_hash, const SigningKey& replica_key) {
-  return compute_sha256(
-      {to_byte_view("lemark/filter-key/v2"), derive_catalog_key(genesis_leaf_hash, replica_key)});
+// Release 1.2.0 kept a cache of all reference keys in `directory`, and rebuilds it after a downgrade.
+void remove_reference_filter(FileSystem& file_system, const std::filesystem::path& directory) {
+  if (!file_system.has_path(directory)) return;
+  for (const std::string& name : file_system.list_directory(directory)) {
+    if (name.ends_with(".keys") || name.ends_with(".keys.tmp")) file_system.remove_file(directory / name);
+  }
+}
+
+// Returns the part of `range` whose frames have a version below 4. No such frame follows one of version 4.
+IndexRange clip_to_old_frames(SegmentReader& segment, IndexRange range) {
+  for (LogIndex index = range.first_index; index <= range.last_index;) {
+    const LogIndex middle_index = index + (range.last_index - index) / 2;
+    if (segment.read_frames(middle_index).front()->version < format_version_4) {
+      index = middle_index + 1;
+    } else {
+      range.last_index = middle_index - 1;
+    }
+  }
+  return range;
+}
+
+// True if entry `index` is readable, and execution has checked that no earlier one has its reference.
+bool is_checked_use(const History& history, LogIndex index) {
+  const Result<StoredTransfer> result = capture_error([&] { return history.read_transfer(index); });
+  const auto* transfer = std::get_if<StoredTransfer>(&result);
+  if (transfer == nullptr || transfer->batch->get_version() < format_version_4) return false;
+  const TransferCondition& condition = transfer->batch->items[transfer->offset].condition;
+  return condition.is_checked && !condition.duplicate_of;
 }
 
 template <typename Element>
@@ -40,9 +66,9 @@ History::History(FileSystem& file_system, const std::filesystem::path& directory
       store_(file_system, directory, derive_catalog_key(genesis_leaf_hash_, replica_key), options, log),
       reference_tree_(file_system, directory / "references",
                       derive_catalog_key(genesis_leaf_hash_, replica_key), options, store_, log),
-      reference_filter_(file_system, directory / "filter",
-                        derive_filter_key(genesis_leaf_hash_, replica_key)),
-      spellings_(file_system, directory / "spellings", derive_catalog_key(genesis_leaf_hash_, replica_key)) {}
+      spellings_(file_system, directory / "spellings", derive_catalog_key(genesis_leaf_hash_, replica_key)) {
+  describe_failure([&] { remove_reference_filter(file_system, directory / "filter"); });
+}
 
 History::UnsealedSegments History::get_unsealed_segments() const {
   const std::lock_guard lock(mutex_);
@@ -106,11 +132,39 @@ StoredTransfer History::read_transfer(LogIndex index) const {
 
 std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& search,
                                                     LogIndex* covered_index) const {
+  if (search.known_use_index != 0 && store_.get_catalog().get_totals().evicted_count > 0 &&
+      is_checked_use(*this, search.known_use_index))
+    return read_receipts(search.known_use_index, 1);
+  const std::string reference = normalize_reference(search.reference);
+  std::vector<std::string> spellings;
+  const LogIndex last_index = get_last_index();
+  const bool lacks_spellings = search.any_spelling && spellings_.get_known_index(search.member) < last_index;
+  if (search.any_spelling) spellings = spellings_.list_spellings(search.member, reference);
+  spellings.insert(spellings.end(), {reference, search.reference});
+  sort_unique(spellings);
+  const auto compute_rank = [&](const ReceiptRange& receipt) {
+    const Outcome outcome =
+        std::get<TransferBody>(parse_leaf(receipt.leaves.get_leaf(0)).body).result.outcome;
+    return std::pair(search.accepts_outcome(outcome),
+                     search.is_forward() ? UINT64_MAX - receipt.first_index : receipt.first_index);
+  };
+  std::optional<ReceiptRange> result;
+  for (const std::string& spelling : spellings) {
+    std::optional<ReceiptRange> receipt = find_spelling(search, spelling, covered_index);
+    if (receipt && (!result || compute_rank(*receipt) > compute_rank(*result))) result = std::move(receipt);
+  }
+  if (lacks_spellings && !(result && search.transfer_digest))
+    throw_error(ErrorCode::unavailable, "this replica is still reading the history");
+  return result;
+}
+
+std::optional<ReceiptRange> History::find_spelling(const ReferenceSearch& search, std::string_view spelling,
+                                                   LogIndex* covered_index) const {
   const uint64_t loss_count = store_.get_catalog().get_loss_count();
   const UnsealedSegments unsealed = get_unsealed_segments();
   // Read before the records, so that a range that is filled meanwhile is either searched or reported.
   std::vector<IndexRange> missing_ranges = find_missing_ranges(unsealed);
-  ReferenceFinder finder(search, options_.run_archive_loop);
+  ReferenceFinder finder(search, compute_reference_key(search.member, spelling), options_.run_archive_loop);
   const auto search_unsealed = [&] {
     return std::ranges::any_of(search.is_forward() ? unsealed.builders : reverse_order(unsealed.builders),
                                [&](const auto& builder) {
@@ -121,9 +175,7 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
                                  return false;
                                });
   };
-  const auto search_sealed = [&] {
-    return finder.search_sealed_segments(store_, reference_tree_, reference_filter_);
-  };
+  const auto search_sealed = [&] { return finder.search_sealed_segments(store_, reference_tree_); };
   const bool is_found =
       search.is_forward() ? search_sealed() || search_unsealed() : search_unsealed() || search_sealed();
   std::optional<ReceiptRange> result = finder.take_result();
@@ -145,27 +197,18 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
   return result;
 }
 
-std::vector<bool> History::match_references(std::span<const ReferenceName> names, TimeRange created_at,
-                                            LogIndex last_index) const {
-  ReferenceMatches matches(names, created_at, last_index);
-  if (names.empty() || last_index == 0) return matches.take_matches();
+LogIndex History::estimate_last_index_created_by(Timestamp max_time, LogIndex last_index) const {
   const uint64_t loss_count = store_.get_catalog().get_loss_count();
-  const bool has_last_index = get_last_index() >= last_index;
+  if (get_last_index() < last_index) return last_index;
   const UnsealedSegments unsealed = get_unsealed_segments();
-  const bool is_complete = has_last_index && find_missing_ranges(unsealed).empty() &&
-                           matches.add_sealed_segments(store_, reference_filter_) &&
-                           store_.get_catalog().get_loss_count() == loss_count;
-  if (!is_complete) matches.add_all_names();
-  for (const auto& builder : unsealed.builders) matches.add_unsealed_segment(*builder);
-  return matches.take_matches();
-}
-
-// A segment that cannot be scanned must not stop the filter.
-bool History::index_references(bool may_merge) const {
-  const Result<bool> has_scanned = capture_error([&] { return extend_spelling_index(); });
-  const bool has_extended_filter = extend_reference_filter(may_merge);
-  if (const auto* error = std::get_if<Error>(&has_scanned)) throw *error;
-  return has_extended_filter || std::get<bool>(has_scanned);
+  if (!find_missing_ranges(unsealed).empty()) return last_index;
+  LogIndex index =
+      store_.get_catalog().estimate_range_created_in({0, max_time}).value_or(IndexRange()).last_index;
+  for (const auto& builder : unsealed.builders) {
+    if (builder->get_created_at_range().min_time <= max_time)
+      index = std::max(index, builder->get_range().last_index);
+  }
+  return store_.get_catalog().get_loss_count() == loss_count ? std::min(index, last_index) : last_index;
 }
 
 bool History::extend_spelling_index() const {
@@ -199,55 +242,11 @@ void History::scan_spellings(LogIndex index) const {
        first_index += read_entry_count) {
     const IndexRange part = clip_range(*segment, first_index, read_entry_count);
     if (segment->is_evicted()) segment->prefetch_pages(part);
-    spellings_.add_leaves(segment->read_leaves(part));
+    if (SpellingIndex::has_irregular_reference(segment->read_leaves(part)))
+      spellings_.add_leaves(segment->read_leaves(clip_to_old_frames(*segment, part)));
   }
   spellings_.add_scanned_range(range);
   spellings_.save_changes(/*includes_ranges=*/true);
-}
-
-bool History::extend_reference_filter(bool may_merge) const {
-  // The archiver's step, which follows this one, can take many times as long as sealing a segment.
-  constexpr size_t max_step_segment_count = 16;
-  bool has_progressed = false;
-  for (size_t count = 0; count < max_step_segment_count; ++count) {
-    has_progressed |= may_merge && reference_filter_.advance_merge();
-    const auto record = reference_filter_.find_uncovered_segment(store_.get_catalog());
-    if (!record) break;
-    if (record->state == SegmentState::evicted) {
-      bool has_used_table = false;
-      describe_failure([&] { has_used_table = index_reference_table(*record); });
-      if (has_used_table) return true;
-      store_.cache_layout(*record);
-    }
-    reference_filter_.add_segment(store_, *record);
-    has_progressed = true;
-    // Reading adopted segments must leave the archiver enough steps for the new ones.
-    if (record->state == SegmentState::evicted) break;
-  }
-  return has_progressed;
-}
-
-bool History::index_reference_table(const SegmentRecord& record) const {
-  // A segment's key table also has about two account keys per transfer.
-  constexpr uint64_t key_table_size_ratio = 3;
-  const IndexRange uncovered_range =
-      subtract_runs({1, record.range.last_index}, reference_filter_.get_runs()).back();
-  reference_tree_.cache_layouts(uncovered_range.last_index);
-  const auto table_range = reference_tree_.find_base_table_range(uncovered_range.last_index);
-  if (!table_range) return false;
-  const IndexRange range = intersect_ranges(uncovered_range, *table_range);
-  if (range.get_entry_count() * key_table_size_ratio < table_range->get_entry_count()) return false;
-  TimeRange created_at;
-  for (LogIndex index = range.last_index; index >= range.first_index;) {
-    const auto segment = store_.get_catalog().find_record_through(index);
-    if (!segment || !segment->range.contains_index(index)) return false;
-    store_.cache_layout(*segment);
-    created_at = {std::min(created_at.min_time, segment->created_at.min_time),
-                  std::max(created_at.max_time, segment->created_at.max_time)};
-    index = segment->range.first_index - 1;
-  }
-  reference_filter_.add_run(range, created_at, reference_tree_.read_base_table(range.last_index));
-  return true;
 }
 
 std::optional<Timestamp> History::find_latest_created_at(TimeRange range) const {
@@ -292,7 +291,7 @@ void History::append_commit(const std::optional<MerkleFrontier>& start,
                              : get_unsealed_segments().builders.back()};
   for (const CommittedFrame& committed : frames) {
     const FrameHeader& header = committed.frame->header;
-    spellings_.add_leaves(*committed.leaves);
+    if (committed.frame->version < format_version_4) spellings_.add_leaves(*committed.leaves);
     spellings_.add_scanned_range({header.first_index, header.get_last_id().index});
     builders.back()->append_frame(committed);
     if (is_segment_end(options_, *committed.frame, builders.back()->get_frame_bytes())) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "history/reference_finder.h"
-#include "history/reference_matches.h"
 #include "history/spelling_index.h"
 
 namespace lemark {
@@ -38,10 +37,9 @@ class History {
   // ReferenceFinder::compute_covered_index.
   std::optional<ReceiptRange> find_reference(const ReferenceSearch& search,
                                              LogIndex* covered_index = nullptr) const;
-  // An element is false only if no transfer through `last_index` has that name and a time in `created_at`.
-  // It reads no archive and throws no Error.
-  std::vector<bool> match_references(std::span<const ReferenceName> names, TimeRange created_at,
-                                     LogIndex last_index) const;
+  // Returns an index after which no entry through `last_index` has a created_at up to `max_time`. It reads
+  // only memory.
+  LogIndex estimate_last_index_created_by(Timestamp max_time, LogIndex last_index) const;
 
   // Returns the latest created_at in `range` of any transfer. It reads every segment that may have one.
   std::optional<Timestamp> find_latest_created_at(TimeRange range) const;
@@ -62,9 +60,9 @@ class History {
   size_t get_closed_segment_count() const;
   // Writes the oldest of them to the disk. Calls must not overlap.
   void seal_segment();
-  // Takes a bounded step in building the reference filter and the spelling index. Returns false if both are
-  // complete. Calls must not overlap.
-  bool index_references(bool may_merge) const;
+  // Takes a bounded step in building the spelling index. Returns false if it is complete. Calls must not
+  // overlap.
+  bool extend_spelling_index() const;
   // Adds the leaves of the sealed segment that holds `index` to the spelling index, unless it has had them.
   void scan_spellings(LogIndex index) const;
   // The ranges before the unsealed entries that no segment holds, in index order.
@@ -82,12 +80,8 @@ class History {
     std::shared_ptr<const CommitCertificate> certificate;   // Null if `builders` is empty.
   };
 
-  // Builds a run of the filter from the reference table of the newest entry of `record` that no run covers.
-  // Returns false if the segments have to be read instead.
-  bool index_reference_table(const SegmentRecord& record) const;
-  // The two parts of index_references.
-  bool extend_spelling_index() const;
-  bool extend_reference_filter(bool may_merge) const;
+  std::optional<ReceiptRange> find_spelling(const ReferenceSearch& search, std::string_view spelling,
+                                            LogIndex* covered_index) const;
   UnsealedSegments get_unsealed_segments() const;
   std::vector<IndexRange> find_missing_ranges(const UnsealedSegments& unsealed) const;
 
@@ -96,7 +90,6 @@ class History {
   const LogStore& log_;
   mutable SegmentStore store_;
   mutable ReferenceTree reference_tree_;
-  mutable ReferenceFilter reference_filter_;
   mutable SpellingIndex spellings_;
 
   mutable std::mutex mutex_;

@@ -8,7 +8,6 @@
 namespace lemark {
 namespace {
 
-constexpr uint64_t reference_flag = key_value_mask + 1;
 constexpr size_t bucket_target_entry_count = 1024;
 // Of the 16 bits that select a bucket, a member key uses only the first four.
 constexpr unsigned member_prefix_shift = 60;
@@ -24,12 +23,12 @@ constexpr uint64_t get_member_index_marker(uint64_t prefix) {
 // Members choose references freely, so this hash must make collisions expensive to find.
 SearchKey compute_reference_key(std::string_view member, std::string_view reference) {
   const Digest digest = compute_sha256({to_byte_view(member), to_byte_view("/"), to_byte_view(reference)});
-  return (ByteReader(digest).read_value<uint64_t>() & ~key_value_mask) | reference_flag;
+  return (ByteReader(digest).read_value<uint64_t>() & ~key_value_mask) | tree_key_flag;
 }
 
 SearchKey compute_account_key(std::string_view account, std::string_view currency) {
   return compute_checksum(to_byte_view(account), compute_checksum(to_byte_view(currency))) &
-         ~(key_value_mask | reference_flag);
+         ~(key_value_mask | tree_key_flag);
 }
 
 SearchKey compute_member_key(std::string_view member) {
@@ -47,14 +46,26 @@ bool has_member_index_marker(std::span<const uint64_t> entries, SearchKey member
   return std::ranges::count(entries, get_member_index_marker(member_key >> member_prefix_shift)) > 0;
 }
 
-bool is_reference_entry(uint64_t entry) { return (entry & reference_flag) != 0; }
-
 std::vector<uint16_t> find_key_values(std::span<const uint64_t> entries, SearchKey key) {
   std::vector<uint16_t> values;
   for (const uint64_t entry : entries) {
     if ((entry & ~key_value_mask) == key) values.push_back(entry & key_value_mask);
   }
   return values;
+}
+
+// A bitmap spares almost all entries the binary search.
+void append_matching_entries(std::span<const uint64_t> entries, std::span<const uint64_t> keys,
+                             uint64_t value_mask, std::vector<uint64_t>& matches) {
+  constexpr uint64_t odd_multiplier = 0x9e37'79b9'7f4a'7c15;
+  const unsigned bit_count = std::bit_width(keys.size()) + 6;
+  const auto hash_key = [&](uint64_t key) { return key * odd_multiplier >> (64 - bit_count); };
+  std::vector<bool> bitmap(size_t{1} << bit_count);
+  for (const uint64_t key : keys) bitmap[hash_key(key)] = true;
+  for (const uint64_t entry : entries) {
+    const uint64_t key = entry & ~value_mask;
+    if (bitmap[hash_key(key)] && std::ranges::binary_search(keys, key)) matches.push_back(entry);
+  }
 }
 
 void append_key_table(std::span<const uint64_t> entries, EncodedSegment& segment) {

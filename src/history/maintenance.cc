@@ -62,7 +62,7 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   if (!is_disk_low) {
     total.error = describe_failure([&] { total.has_progressed = reference_tree_.build_next_table(); });
   }
-  merge_step([&] { return ArchiverStep{.has_progressed = history_.index_references(!is_disk_low)}; }, total);
+  merge_step([&] { return ArchiverStep{.has_progressed = history_.extend_spelling_index()}; }, total);
   // An upgrade also starts a refill, which ends last.
   const bool is_reading_old_segments = total.has_progressed && get_refill_count() > 0;
   total.add_step({.error = describe_failure([&] { registry_.record_configured_locations(); })});

@@ -340,12 +340,16 @@ CommittedFrame append_frame_to_tree(const SharedFrame& frame, MerkleTree& tree) 
     throw_error(ErrorCode::invalid_argument, "frame starts at index {}, expected {}",
                 frame->header.first_index, tree.get_size());
   }
-  auto leaves = std::make_shared<const LeafList>(build_frame_leaves(*frame));
+  const std::vector<SharedBatch> batches = decompress_batches(frame->batches);
+  auto leaves = std::make_shared<const LeafList>(build_frame_leaves(*frame, batches));
   tree.prune_below(tree.get_size());
   for (size_t offset = 0; offset < leaves->size(); ++offset) {
     tree.append_leaf_hash(hash_leaf(leaves->get_leaf(offset)));
   }
-  return make_committed_frame(frame, std::move(leaves), tree);
+  CommittedFrame committed = make_committed_frame(frame, std::move(leaves), tree);
+  committed.payments =
+      std::make_shared<const std::vector<EntryPayment>>(list_entry_payments(*frame, batches));
+  return committed;
 }
 
 std::shared_ptr<HistorySource> make_history_source(const History& history) {

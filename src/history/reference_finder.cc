@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/reference.h"
 #include "common/error.h"
 
 namespace lemark {
@@ -28,20 +29,14 @@ bool ReferenceFinder::search_segment(SegmentReader& segment) {
   return search_segment(segment, covered_ranges_.emplace_back(segment.get_range()));
 }
 
-bool ReferenceFinder::search_sealed_segments(SegmentStore& store, ReferenceTree& tree,
-                                             const ReferenceFilter& filter) {
+bool ReferenceFinder::search_sealed_segments(SegmentStore& store, ReferenceTree& tree) {
   const LogIndex last_sealed_index = store.get_catalog().get_gaps().back().first_index - 1;
-  const std::optional<IndexRange> range = store.get_catalog().find_range_created_in(search_.created_at);
-  std::vector<IndexRange> ranges;
-  if (range) ranges = filter.find_candidate_ranges(key_, *range);
-  LogIndex next_index = 1;
-  for (const IndexRange candidate : ranges)
-    exclude_range({std::exchange(next_index, candidate.last_index + 1), candidate.first_index - 1});
-  exclude_range({next_index, last_sealed_index});
-  if (search_.is_forward())
-    return std::ranges::any_of(ranges, [&](IndexRange part) { return search_range(store, tree, part); });
-  while (!ranges.empty()) {
-    if (search_last_parts(store, tree, ranges)) return true;
+  IndexRange range = store.get_catalog().find_range_created_in(search_.created_at).value_or(IndexRange{1, 0});
+  exclude_range({1, range.first_index - 1});
+  exclude_range({range.last_index + 1, last_sealed_index});
+  if (search_.is_forward()) return range.get_entry_count() > 0 && search_range(store, tree, range);
+  while (range.get_entry_count() > 0) {
+    if (search_last_parts(store, tree, range)) return true;
   }
   return false;
 }
@@ -64,20 +59,17 @@ bool ReferenceFinder::search_range(SegmentStore& store, ReferenceTree& tree, Ind
   return tree.visit_candidates(key_, range, search_.is_forward(), visit_candidate) || search_pending();
 }
 
-bool ReferenceFinder::search_last_parts(SegmentStore& store, ReferenceTree& tree,
-                                        std::vector<IndexRange>& ranges) {
+bool ReferenceFinder::search_last_parts(SegmentStore& store, ReferenceTree& tree, IndexRange& range) {
   std::vector<IndexRange> parts;
-  while (!ranges.empty() && parts.size() < max_parallel_part_count) {
-    ranges.back().last_index = parts.emplace_back(tree.find_last_part(ranges.back())).first_index - 1;
-    if (ranges.back().get_entry_count() == 0) ranges.pop_back();
-  }
+  while (range.get_entry_count() > 0 && parts.size() < max_parallel_part_count)
+    range.last_index = parts.emplace_back(tree.find_last_part(range)).first_index - 1;
   return search_parts(store, parts.size(), [&](ReferenceFinder& finder, size_t index) {
     return finder.search_range(store, tree, parts[index]);
   });
 }
 
 bool ReferenceFinder::search_parts(SegmentStore& store, size_t part_count, const PartSearch& search_part) {
-  std::vector finders(part_count, ReferenceFinder(search_, run_loop_));
+  std::vector finders(part_count, ReferenceFinder(search_, key_, run_loop_));
   std::vector<Result<bool>> outcomes(part_count);
   const LoopBody run_search = [&](size_t index) {
     finders[index].searched_segment_count_ = searched_segment_count_;
@@ -158,16 +150,18 @@ bool ReferenceFinder::search_leaves(SegmentReader& segment, IndexRange range) {
     const Leaf leaf = parse_leaf(segment.read_leaf(index));
     const auto* transfer = std::get_if<TransferBody>(&leaf.body);
     if (transfer == nullptr || !is_match(transfer->fields)) continue;
-    const bool is_final = search_.transfer_digest || transfer->result.outcome != Outcome::duplicate;
+    const bool is_final = search_.accepts_outcome(transfer->result.outcome);
     if (is_final || !result_) result_ = segment.read_receipts({index, index});
     if (is_final) return true;
   }
   return false;
 }
 
-bool ReferenceFinder::is_match(const TransferFields& fields) const {
-  return fields.reference == search_.reference && fields.member == search_.member &&
-         search_.created_at.overlaps_range({fields.created_at, fields.created_at}) &&
+bool ReferenceFinder::is_match(TransferFields fields) const {
+  if (fields.member != search_.member || !is_same_reference(fields.reference, search_.reference))
+    return false;
+  if (search_.any_spelling) fields.reference = search_.reference;
+  return search_.created_at.overlaps_range({fields.created_at, fields.created_at}) &&
          (!search_.transfer_digest || compute_transfer_digest(fields) == search_.transfer_digest);
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "history/reference_filter.h"
 #include "history/reference_tree.h"
 
 namespace lemark {
@@ -9,24 +8,34 @@ struct ReferenceSearch {
   std::string member;
   std::string reference;
   TimeRange created_at = all_times;
-  // If set, only a transfer with this compute_transfer_digest matches.
+  // If set, only a transfer with this compute_transfer_digest matches: with any_spelling, apart from its
+  // spelling.
   std::optional<Digest> transfer_digest;
+  // Without it, a frame below version 4 is searched only for `reference` and its normalised spelling.
+  bool any_spelling = false;
+  bool is_first_use = false;  // Finds the oldest match, even if that is a rejected duplicate.
+  // With is_first_use: a committed use of the reference, or 0. It can spare the search of the archives.
+  LogIndex known_use_index = 0;
 
-  // A search by date or time finds the oldest match, and any other the newest. The oldest spans of the
+  // A search by date or time finds the oldest match too, and any other the newest. The oldest spans of the
   // reference tree are the largest, so a forward search usually ends in its first few tables.
-  bool is_forward() const { return created_at.min_time > 0; }
+  bool is_forward() const { return is_first_use || created_at.min_time > 0; }
+  // If not, the search prefers any other match.
+  bool accepts_outcome(Outcome outcome) const {
+    return is_first_use || transfer_digest || outcome != Outcome::duplicate;
+  }
 };
 
-// The state of one search. The search methods return true if the result is final.
+// The state of a search for the key of one spelling. The search methods return true if the result is final.
 class ReferenceFinder {
  public:
-  ReferenceFinder(const ReferenceSearch& search, const ParallelLoop& run_loop)
-      : search_(search), run_loop_(run_loop), key_(compute_reference_key(search.member, search.reference)) {}
+  ReferenceFinder(const ReferenceSearch& search, SearchKey key, const ParallelLoop& run_loop)
+      : search_(search), run_loop_(run_loop), key_(key) {}
 
   bool search_segment(SegmentReader& segment);
-  // Declares that a summary, such as a range of times or the filter, rules out a match in `range`.
+  // Declares that a range of times rules out a match in `range`.
   void exclude_range(IndexRange range) { covered_ranges_.push_back(range); }
-  bool search_sealed_segments(SegmentStore& store, ReferenceTree& tree, const ReferenceFilter& filter);
+  bool search_sealed_segments(SegmentStore& store, ReferenceTree& tree);
   std::optional<ReceiptRange> take_result() { return std::move(result_); }
   // Without a result, every entry through the returned index has been searched or excluded.
   LogIndex compute_covered_index();
@@ -38,15 +47,15 @@ class ReferenceFinder {
   // precedence.
   bool search_parts(SegmentStore& store, size_t part_count, const PartSearch& search_part);
   bool search_range(SegmentStore& store, ReferenceTree& tree, IndexRange range);
-  // Searches the last tables and segments of `ranges` at once, and removes them from it.
-  bool search_last_parts(SegmentStore& store, ReferenceTree& tree, std::vector<IndexRange>& ranges);
+  // Searches the last tables and segments of `range` at once, and removes them from it.
+  bool search_last_parts(SegmentStore& store, ReferenceTree& tree, IndexRange& range);
   bool search_candidate(SegmentStore& store, const ReferenceCandidate& candidate);
   // A backward search of `candidate`, which is inside `record`, in at most two rounds of reads.
   bool search_evicted_segment(SegmentStore& store, const SegmentRecord& record,
                               const ReferenceCandidate& candidate);
   bool search_segment(SegmentReader& segment, IndexRange range);
   bool search_leaves(SegmentReader& segment, IndexRange range);
-  bool is_match(const TransferFields& fields) const;
+  bool is_match(TransferFields fields) const;
 
   const ReferenceSearch& search_;
   const ParallelLoop& run_loop_;

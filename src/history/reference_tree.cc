@@ -92,6 +92,11 @@ std::optional<SegmentRecord> ReferenceTree::find_table(TableId id) const {
   return record && record->range.contains_index(id.to_index()) ? record : std::nullopt;
 }
 
+// The last partition of a span is built last.
+bool ReferenceTree::has_tables(unsigned level, uint64_t span) const {
+  return find_table({level, span, get_partition(level, UINT64_MAX)}).has_value();
+}
+
 bool ReferenceTree::visit_candidates(SearchKey key, IndexRange range, bool is_forward,
                                      const CandidateVisitor& visit_candidate) {
   return visit_spans(max_level, range, {key, is_forward, visit_candidate});
@@ -101,8 +106,7 @@ IndexRange ReferenceTree::find_last_part(IndexRange range) const {
   for (unsigned level = max_level; level > 0; --level) {
     const uint64_t span = get_span_number(level, range.last_index);
     const IndexRange part = intersect_ranges(range, get_span_range(level, span));
-    // The last partition of a span is built last.
-    if (!is_short_range(part) && find_table({level, span, get_partition(level, UINT64_MAX)})) return part;
+    if (!is_short_range(part) && has_tables(level, span)) return part;
   }
   const auto record = segments_.get_catalog().find_record_through(range.last_index);
   return {std::max(range.first_index, record ? record->range.first_index : 0), range.last_index};
@@ -155,24 +159,43 @@ std::optional<std::vector<uint64_t>> ReferenceTree::find_blocks(unsigned level, 
   return blocks;
 }
 
-std::optional<IndexRange> ReferenceTree::find_base_table_range(LogIndex index) const {
-  const uint64_t span = get_span_number(1, index);
-  return find_table({1, span}) ? std::optional(get_span_range(1, span)) : std::nullopt;
-}
-
-std::vector<uint64_t> ReferenceTree::read_base_table(LogIndex index) {
-  const auto record = find_table({1, get_span_number(1, index)});
-  if (!record) throw_error(ErrorCode::unavailable, "no reference table covers entry {}", index);
-  return tables_.read_key_entries(*record, tables_.read_manifest(*record), 0, UINT64_MAX);
-}
-
-// Each level has at most as many tables as level 1, and numbers them from 0.
-void ReferenceTree::cache_layouts(LogIndex index) {
-  for (unsigned level = 1; level <= max_level; ++level) {
-    const auto record =
-        find_table(TableId::from_index(TableId{level}.to_index() + get_span_number(1, index)));
-    if (record && record->state == SegmentState::evicted) tables_.cache_layout(*record);
+std::vector<KeySearchPart> ReferenceTree::split_search(std::span<const SearchKey> keys, IndexRange range,
+                                                       unsigned end_level) const {
+  const unsigned level = std::min(end_level - 1, max_level);
+  if (level == 0 || is_short_range(range)) return {{0, range, keys}};
+  std::vector<KeySearchPart> parts;
+  for (uint64_t span = get_span_number(level, range.first_index);
+       span <= get_span_number(level, range.last_index); ++span) {
+    const IndexRange span_range = intersect_ranges(range, get_span_range(level, span));
+    if (!has_tables(level, span)) {
+      std::ranges::copy(split_search(keys, span_range, level), std::back_inserter(parts));
+      continue;
+    }
+    for (auto begin = keys.begin(); begin != keys.end();) {
+      const auto end = std::partition_point(begin, keys.end(), [&](SearchKey key) {
+        return get_partition(level, key) == get_partition(level, *begin);
+      });
+      parts.push_back({level, span_range, {std::exchange(begin, end), end}});
+    }
   }
+  return parts;
+}
+
+std::vector<KeyHit> ReferenceTree::search_table(const KeySearchPart& part) {
+  const TableId id{part.level, get_span_number(part.level, part.range.first_index),
+                   get_partition(part.level, part.keys.front())};
+  const auto record = find_table(id);
+  if (!record) throw_error(ErrorCode::unavailable, "reference table {} is missing", id.to_index());
+  std::vector<uint64_t> stored_keys(part.keys.begin(), part.keys.end());
+  for (uint64_t& key : stored_keys) key <<= get_prefix_bit_count(id.level);
+  const uint64_t block_mask = get_block_mask(id.level);
+  std::vector<KeyHit> hits;
+  for (const uint64_t entry :
+       tables_.find_key_entries(*record, *tables_.load_manifest(*record), stored_keys, block_mask)) {
+    const size_t offset = std::ranges::lower_bound(stored_keys, entry & ~block_mask) - stored_keys.begin();
+    hits.push_back({id.span * get_span_block_count(id.level) + (entry & block_mask), part.keys[offset]});
+  }
+  return hits;
 }
 
 // The tables of a level are built in the order of their IDs.
@@ -223,7 +246,7 @@ std::vector<uint64_t> ReferenceTree::read_segment_entries(uint64_t span) {
          segments_.read_key_entries(*record, segments_.read_manifest(*record), 0, UINT64_MAX)) {
       // It wraps around for a block before the span.
       const uint64_t block = first_block + (entry & key_value_mask) - span * block_count;
-      if (is_reference_entry(entry) && block < block_count)
+      if ((entry & tree_key_flag) != 0 && block < block_count)
         entries.push_back((entry & ~key_value_mask) | block);
     }
     index = record->range.last_index + 1;

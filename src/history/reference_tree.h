@@ -1,5 +1,7 @@
 #pragma once
 
+#include <climits>
+
 #include "history/segment_store.h"
 
 namespace lemark {
@@ -10,7 +12,15 @@ struct ReferenceCandidate {
   bool is_block = false;  // A table names this block. Otherwise no table covers the range.
 };
 
-// Finds the blocks that hold a reference, with one read for each of a few large spans of the history.
+// A part of a search for many keys.
+struct KeySearchPart {
+  unsigned level = 0;  // Of the one table that covers the part, or 0 if its segments must be read.
+  IndexRange range;
+  std::span<const SearchKey> keys;  // Sorted.
+};
+
+// Finds the blocks that hold a reference or a payment key, with one read for each of a few large spans of the
+// history.
 //
 // The entries are divided into spans. A span of level 0 has about the size of a segment, and a span of
 // level L has 16 children of level L - 1. For a span of level L >= 1, key tables map each reference to its
@@ -34,13 +44,11 @@ class ReferenceTree {
                         const CandidateVisitor& visit_candidate);
   // Returns the longest suffix of `range` that one table or one segment covers.
   IndexRange find_last_part(IndexRange range) const;
-  // Returns the range of the span of level 1 that holds `index`, if it has a table.
-  std::optional<IndexRange> find_base_table_range(LogIndex index) const;
-  // Returns the entries of that span's table, in the format of a segment's. Throws an Error if it is
-  // unavailable.
-  std::vector<uint64_t> read_base_table(LogIndex index);
-  // Caches the layout of one table per level. Calls for all spans of level 1 cover all tables.
-  void cache_layouts(LogIndex index);
+  // Divides a search for the sorted `keys` in `range` among the fewest tables below `end_level`.
+  std::vector<KeySearchPart> split_search(std::span<const SearchKey> keys, IndexRange range,
+                                          unsigned end_level = UINT_MAX) const;
+  // `part` has a table. Throws an Error if that is unavailable. The result may have blocks outside the range.
+  std::vector<KeyHit> search_table(const KeySearchPart& part);
   // Builds one table that is damaged, or absent with complete inputs. Returns false if there is none.
   // Calls must not overlap.
   bool build_next_table();
@@ -62,6 +70,7 @@ class ReferenceTree {
   // True if `range` is searched in its segments, without a table.
   bool is_short_range(IndexRange range) const;
   std::optional<SegmentRecord> find_table(TableId id) const;
+  bool has_tables(unsigned level, uint64_t span) const;
   // Returns the blocks of the span that may hold `key`, in order, or nothing if its table is unavailable.
   std::optional<std::vector<uint64_t>> find_blocks(unsigned level, uint64_t span, SearchKey key);
   bool visit_spans(unsigned level, IndexRange range, const Search& search);

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "api/reference.h"
 #include "common/codec.h"
+#include "history/payment_keys.h"
 
 namespace lemark {
 namespace {
@@ -72,6 +74,13 @@ class SegmentBuilder::Reader final : public SegmentReader {
          std::shared_ptr<const SegmentBuilder> builder, const LogStore& log)
       : SegmentReader(range, std::move(certificate)), builder_(std::move(builder)), log_(log) {}
 
+  std::vector<uint64_t> find_key_entries(std::span<const SearchKey> keys) override {
+    const std::lock_guard lock(builder_->mutex_);
+    std::vector<uint64_t> matches;
+    append_matching_entries(builder_->key_entries_, keys, key_value_mask, matches);
+    return matches;
+  }
+
  private:
   std::vector<SharedFrame> read_chunk(LogIndex index) override {
     std::unique_lock lock(builder_->mutex_);
@@ -129,13 +138,22 @@ SegmentBuilder::SegmentBuilder(const MerkleFrontier& start)
 void SegmentBuilder::append_frame(const CommittedFrame& committed) {
   const Frame& frame = *committed.frame;
   const LeafList& leaves = *committed.leaves;
+  // Replicas of release 1.2.0 seal earlier frames too, and must get the same key table.
+  std::span<const EntryPayment> payments;
+  if (committed.payments && frame.version >= format_version_4) payments = *committed.payments;
   const std::lock_guard lock(mutex_);
   LEMARK_CHECK(
       frame.header.first_index == end_frontier_.tree_size && leaves.size() == frame.header.entry_count,
       "frame at index {} with {} leaves does not continue a tree of size {}", frame.header.first_index,
       leaves.size(), end_frontier_.tree_size);
   for (size_t offset = 0; offset < leaves.size(); ++offset) {
-    index_leaf(frame.header.first_index + offset, leaves.get_leaf(offset));
+    const LogIndex index = frame.header.first_index + offset;
+    const auto add_key = [&](SearchKey key) { add_key_entry(key | blocks_.size()); };
+    if (offset < frame.control_entries.size())
+      std::ranges::for_each(list_import_keys(frame.control_entries[offset]), add_key);
+    for (; !payments.empty() && payments.front().index == index; payments = payments.subspan(1))
+      PaymentKeys(payments.front().member).visit_keys(payments.front().identity, add_key);
+    index_leaf(index, leaves.get_leaf(offset), frame.version);
   }
   for (const Digest& root : committed.block_roots) block_tree_.append_leaf_hash(root);
   end_frontier_ = committed.end_frontier;
@@ -143,15 +161,19 @@ void SegmentBuilder::append_frame(const CommittedFrame& committed) {
   frame_bytes_ += frame.encoded.size();
 }
 
-void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf) {
+void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf, FormatVersion version) {
   const Leaf leaf = parse_leaf(encoded_leaf);
   if (const auto* transfer = std::get_if<TransferBody>(&leaf.body)) {
     const TransferFields& fields = transfer->fields;
     const uint64_t block = blocks_.size();
     created_at_.add_time(fields.created_at);
-    key_entries_.push_back(compute_reference_key(fields.member, fields.reference) | block);
-    add_account_entry(compute_account_key(fields.debtor_account, fields.currency) | block);
-    add_account_entry(compute_account_key(fields.creditor_account, fields.currency) | block);
+    const SearchKey reference_key =
+        version < format_version_4 || is_normalized_reference(fields.reference)
+            ? compute_reference_key(fields.member, fields.reference)
+            : compute_reference_key(fields.member, normalize_reference(fields.reference));
+    key_entries_.push_back(reference_key | block);
+    add_key_entry(compute_account_key(fields.debtor_account, fields.currency) | block);
+    add_key_entry(compute_account_key(fields.creditor_account, fields.currency) | block);
     add_member_entry(compute_member_key(fields.member) | block);
     add_member_entry(compute_member_key(get_account_owner(fields.creditor_account)) | block);
   }
@@ -161,9 +183,10 @@ void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf) {
   partial_block_.reset_block();
 }
 
-// Drops most repeats of a busy account or member within one block. An unused slot equals the valid entry 0.
-void SegmentBuilder::add_account_entry(uint64_t entry) {
-  if (std::exchange(recent_account_entries_[entry >> 56], entry) != entry) key_entries_.push_back(entry);
+// Drops most repeats of a busy account, message or member within one block. An unused slot equals the valid
+// entry 0.
+void SegmentBuilder::add_key_entry(uint64_t entry) {
+  if (std::exchange(recent_key_entries_[entry >> 56], entry) != entry) key_entries_.push_back(entry);
 }
 
 void SegmentBuilder::add_member_entry(uint64_t entry) {

@@ -5,6 +5,7 @@
 #include "history/leaf_block.h"
 #include "history/options.h"
 #include "history/segment_reader.h"
+#include "ledger/entry_payments.h"
 #include "storage/log_store.h"
 
 namespace lemark {
@@ -15,6 +16,8 @@ struct CommittedFrame {
   std::shared_ptr<const LeafList> leaves;
   std::vector<Digest> block_roots;  // Of the blocks that end in this frame.
   MerkleFrontier end_frontier;
+  // The frame's list_entry_payments, which is indexed from version 4 on. Null counts as empty.
+  std::shared_ptr<const std::vector<EntryPayment>> payments;
 };
 
 // `tree` holds the leaves of `frame`.
@@ -49,10 +52,6 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   TimeRange get_created_at_range() const;
   uint64_t get_frame_bytes() const;
   MerkleFrontier get_end_frontier() const;
-  void visit_key_entries(const auto& visit_entry) const {
-    const std::lock_guard lock(mutex_);
-    for (const uint64_t entry : key_entries_) visit_entry(entry);
-  }
   // `certificate` bounds the reader of an unclosed segment, and must be for one of its tree sizes.
   // The reader takes frames from `log`.
   std::unique_ptr<SegmentReader> open_reader(std::shared_ptr<const CommitCertificate> certificate,
@@ -61,8 +60,8 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
  private:
   class Reader;
 
-  void index_leaf(LogIndex index, ByteView encoded_leaf);
-  void add_account_entry(uint64_t entry);
+  void index_leaf(LogIndex index, ByteView encoded_leaf, FormatVersion version);
+  void add_key_entry(uint64_t entry);
   void add_member_entry(uint64_t entry);
   void encode_blocks(EncodedSegment& segment) const;
   std::vector<TreeNode> collect_nodes() const;
@@ -77,7 +76,7 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   // Both are in block order. Each value is a block number, relative to the first block.
   std::vector<uint64_t> key_entries_;
   std::vector<uint64_t> member_entries_;
-  std::array<uint64_t, 256> recent_account_entries_{};
+  std::array<uint64_t, 256> recent_key_entries_{};
   std::array<uint64_t, 1024> recent_member_entries_{};
   std::vector<FrameChunk> chunks_;
   uint64_t frame_bytes_ = 0;

@@ -26,6 +26,8 @@ class SegmentReader {
   ReceiptRange read_receipts(IndexRange range);
   // Returns, in increasing order, the blocks that may hold a leaf with `key`, from `first_index` on.
   std::vector<IndexRange> find_key_ranges(SearchKey key, LogIndex first_index = 0);
+  // Returns the key table's entries with any of the sorted `keys`, which are no member keys.
+  virtual std::vector<uint64_t> find_key_entries(std::span<const SearchKey> keys) = 0;
   // If not, find_key_ranges finds nothing for `member_key`.
   virtual bool has_member_index(SearchKey /*member_key*/) { return true; }
   // True if each read is a request to an archive.

@@ -13,6 +13,9 @@ namespace {
 constexpr size_t max_cached_manifest_bytes = size_t{64} << 20;
 // About one part for each of 40 feeds.
 constexpr size_t max_cached_index_part_bytes = size_t{64} << 20;
+constexpr size_t max_bucket_read_bytes = size_t{4} << 20;
+// A request to an archive costs more than reading this many unneeded bytes.
+constexpr size_t max_archive_gap_bytes = size_t{256} << 10;
 constexpr size_t max_suspect_count = 1024;
 constexpr size_t max_recent_check_count = 128;
 constexpr std::array all_object_kinds{ObjectKind::manifest, ObjectKind::index, ObjectKind::frames};
@@ -33,6 +36,9 @@ class SealedSegmentReader final : public SegmentReader {
 
   bool has_member_index(SearchKey member_key) override {
     return has_member_index_marker(load_bucket(member_key), member_key);
+  }
+  std::vector<uint64_t> find_key_entries(std::span<const SearchKey> keys) override {
+    return store_.find_key_entries(record_, *manifest_, keys, key_value_mask);
   }
   bool is_evicted() const override { return record_.state == SegmentState::evicted; }
   void prefetch_pages(IndexRange range) override {
@@ -321,6 +327,42 @@ std::vector<uint64_t> SegmentStore::read_key_entries(const SegmentRecord& record
     std::memcpy(entries.data(), content.data(), entries.size() * sizeof(uint64_t));
   });
   return entries;
+}
+
+std::vector<uint64_t> SegmentStore::find_key_entries(const SegmentRecord& record,
+                                                     const SegmentManifest& manifest,
+                                                     std::span<const uint64_t> keys, uint64_t value_mask) {
+  const auto get_bucket = [&](uint64_t key) {
+    return &manifest.buckets[get_bucket_index(key, manifest.buckets.size())];
+  };
+  const size_t max_gap_bytes = record.state == SegmentState::evicted ? max_archive_gap_bytes : 0;
+  std::vector<uint64_t> matches;
+  std::vector<uint64_t> entries;
+  for (auto begin = keys.begin(); begin != keys.end();) {
+    Extent extent = *get_bucket(*begin);
+    auto end = begin + 1;
+    for (; end != keys.end() && extent.size < max_bucket_read_bytes; ++end) {
+      const Extent& bucket = *get_bucket(*end);
+      if (bucket.offset > extent.offset + extent.size + max_gap_bytes) break;
+      extent.size = bucket.offset + bucket.size - extent.offset;
+    }
+    // After a damaged bucket, the next copy continues at that bucket.
+    const auto search_buckets = [&](const Bytes& content) {
+      while (begin != end) {
+        const Extent* bucket = get_bucket(*begin);
+        const ByteView bytes = slice_extent(content, {bucket->offset - extent.offset, bucket->size});
+        verify_extent(bytes, *bucket);
+        entries.resize(bytes.size() / sizeof(uint64_t));
+        if (!entries.empty()) std::memcpy(entries.data(), bytes.data(), entries.size() * sizeof(uint64_t));
+        const auto next = std::find_if(begin, end, [&](uint64_t key) { return get_bucket(key) != bucket; });
+        append_matching_entries(entries, {std::exchange(begin, next), next}, value_mask, matches);
+      }
+    };
+    if (extent.size > 0)
+      read_any_copy(record, ObjectKind::index, manifest.index_object.digest, extent, search_buckets);
+    begin = end;
+  }
+  return matches;
 }
 
 Bytes SegmentStore::read_verified_extent(const SegmentRecord& record, ObjectKind kind,

@@ -70,6 +70,9 @@ class SegmentStore {
   // Returns the entries of the buckets from that of `min_key` to that of `max_key`, in one read.
   std::vector<uint64_t> read_key_entries(const SegmentRecord& record, const SegmentManifest& manifest,
                                          SearchKey min_key, SearchKey max_key);
+  // Returns the entries that append_matching_entries selects. It reads nearby buckets together.
+  std::vector<uint64_t> find_key_entries(const SegmentRecord& record, const SegmentManifest& manifest,
+                                         std::span<const uint64_t> keys, uint64_t value_mask);
   std::vector<SharedFrame> read_chunk(const SegmentRecord& record, const SegmentManifest& manifest,
                                       const FrameChunk& chunk);
 

@@ -25,6 +25,17 @@ std::set<std::string> list_members(const SpellingIndex::CatalogElements& element
   return members;
 }
 
+std::vector<TransferFields> list_irregular_transfers(const LeafList& leaves) {
+  std::vector<TransferFields> transfers;
+  for (size_t offset = 0; offset < leaves.size(); ++offset) {
+    const Leaf leaf = parse_leaf(leaves.get_leaf(offset));
+    const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+    if (transfer != nullptr && !is_normalized_reference(transfer->fields.reference))
+      transfers.push_back(transfer->fields);
+  }
+  return transfers;
+}
+
 }  // namespace
 
 SpellingIndex::Pattern SpellingIndex::Pattern::from_spelling(std::string_view spelling,
@@ -107,13 +118,14 @@ void SpellingIndex::save_changes(bool includes_ranges) {
   saved_ranges_ = std::move(ranges);
 }
 
+bool SpellingIndex::has_irregular_reference(const LeafList& leaves) {
+  return !list_irregular_transfers(leaves).empty();
+}
+
 void SpellingIndex::add_leaves(const LeafList& leaves) {
-  for (size_t offset = 0; offset < leaves.size(); ++offset) {
-    const Leaf leaf = parse_leaf(leaves.get_leaf(offset));
-    const auto* transfer = std::get_if<TransferBody>(&leaf.body);
-    if (transfer == nullptr || is_normalized_reference(transfer->fields.reference)) continue;
+  for (const TransferFields& fields : list_irregular_transfers(leaves)) {
     const std::lock_guard lock(mutex_);
-    add_spelling(transfer->fields.member, transfer->fields.reference);
+    add_spelling(fields.member, fields.reference);
   }
 }
 

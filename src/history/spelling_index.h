@@ -12,9 +12,10 @@
 
 namespace lemark {
 
-// The spellings in which each member has stored references that are not normalised, and the entries for which
-// that is known. A client that does not normalise has only a few patterns. A spelling that none of them
-// yields is an exception, and is listed by itself. Thread-safe.
+// Before format version 4, key tables and the duplicate window stored a reference as it was spelled. This
+// lists the spellings in which each member has stored such references that are not normalised, and the
+// entries for which that is known. A client that does not normalise has only a few patterns. A spelling that
+// none of them yields is an exception, and is listed by itself. Thread-safe.
 class SpellingIndex {
  public:
   // Each exception takes about 60 bytes of memory.
@@ -23,6 +24,7 @@ class SpellingIndex {
   // Loads the file at `path`. If it is missing, or `mac_key` does not authenticate it, no entry is known.
   SpellingIndex(FileSystem& file_system, std::filesystem::path path, const Digest& mac_key);
 
+  static bool has_irregular_reference(const LeafList& leaves);
   void add_leaves(const LeafList& leaves);
   // add_leaves has had every leaf of `range`.
   void add_scanned_range(IndexRange range);

@@ -14,7 +14,8 @@ SharedHashedLeaves hash_stated_leaves(const FrameContent& frame, std::span<const
   for (size_t offset = 0; offset < hashes.size(); ++offset)
     hashes[offset] = hash_leaf(leaves->get_leaf(offset));
   return std::make_shared<const HashedLeaves>(
-      HashedLeaves{std::move(*leaves), hash_range(frame.header.first_index, std::move(hashes))});
+      HashedLeaves{std::move(*leaves), hash_range(frame.header.first_index, std::move(hashes)),
+                   list_entry_payments(frame, batches)});
 }
 
 }  // namespace lemark

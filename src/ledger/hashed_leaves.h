@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/entry_payments.h"
 #include "receipt/merkle.h"
 #include "wire/frame.h"
 
@@ -8,6 +9,8 @@ namespace lemark {
 struct HashedLeaves {
   LeafList leaves;
   HashedRange nodes;
+  std::vector<EntryPayment>
+      payments;  // No leaf has them, and history would have to decompress the batches again.
 };
 using SharedHashedLeaves = std::shared_ptr<const HashedLeaves>;
 

@@ -60,6 +60,7 @@ void HistoryIndexer::handle_commit(LogIndex first_index) {
   for (next_index_ = first_index; next_index_ <= commit_index;) {
     const LogFrame& frame = *frame_log_.find_frame(next_index_);
     frames.push_back(make_committed_frame(frame.frame, frame.leaves, ledger_.get_tree()));
+    frames.back().payments = {frame.hashed_leaves, &frame.hashed_leaves->payments};
     frame_bytes += estimate_memory_bytes(frame);
     next_index_ += frame.leaves->size();
   }

@@ -70,6 +70,8 @@ void HistoryQueries::refuse_query() {
 bool HistoryQueries::can_start_job(const PartyQueue& queue) {
   const size_t thread_count = runtime_.options.history.lookup_thread_count;
   if (queue.kind == QueryKind::lookup) return queue.running_job_count < thread_count - thread_count / 4;
+  if (queue.kind == QueryKind::payment_search)
+    return queue.running_job_count * 4 < thread_count && running_job_counts_[queue.kind] * 3 < thread_count;
   return queue.running_job_count < max_party_feed_job_count &&
          running_job_counts_[queue.kind] * feed_thread_divisor < thread_count;
 }

@@ -11,8 +11,8 @@
 
 namespace lemark {
 
-// A page of a feed takes up to a thousand times the CPU time of a lookup, so feeds get few threads.
-enum class QueryKind : uint8_t { lookup, live_feed, feed_backlog };
+// The other kinds take a thousand times the CPU time of a lookup or more, so they get few threads.
+enum class QueryKind : uint8_t { lookup, live_feed, feed_backlog, payment_search };
 
 // Runs reads of the History on JobQueue::history. Their concurrency and their queues are bounded, so that
 // they leave threads for lagging peers, and cores for the write path. Each party has a queue, and the queues

@@ -27,6 +27,7 @@ class RetryClaims {
   struct Claim {
     SharedBatch batch;
     size_t offset = 0;
+    FormatVersion version = initial_format_version;  // Of the frame.
   };
 
   std::multimap<LogIndex, Claim> claims_;

@@ -20,7 +20,8 @@ SaltKey draw_salt_key(Environment& environment) {
 
 size_t estimate_memory_bytes(const LogFrame& frame) {
   constexpr size_t frame_overhead_bytes = 512;
-  return frame_overhead_bytes + frame.frame->encoded.size() + frame.leaves->size() * typical_leaf_bytes;
+  return frame_overhead_bytes + frame.frame->encoded.size() + frame.leaves->size() * typical_leaf_bytes +
+         frame.hashed_leaves->payments.capacity() * sizeof(EntryPayment);
 }
 
 FrameLog::FrameLog(Runtime& runtime, const LocalConditions& conditions, Ledger& ledger,

@@ -205,8 +205,8 @@ struct ReplicaComponents final : LocalConditions {
   Intake intake{runtime,        *this,         ledger,       consensus,    messenger,
                 leader_monitor, log,           commit_lag,   leadership,   proposer,
                 group_sender,   batch_answers, open_batches, link_monitor, bandwidth_monitor};
-  ReferenceChecker reference_checker{runtime, *this,           ledger,       consensus, leadership,
-                                     history, history_indexer, read_barrier, intake};
+  ReferenceChecker reference_checker{runtime, *this,           ledger,          consensus,    leadership,
+                                     history, history_indexer, history_queries, read_barrier, intake};
   ForwardingInbox forwarding_inbox{runtime, messenger, intake};
   LedgerTimeMonitor ledger_time_monitor{runtime,        ledger,    ledger_clock,
                                         leader_monitor, frame_log, expiry_guard};

@@ -130,6 +130,15 @@ void Replica::read_signed_transfer(SignedTransferQuery query, Callback<SignedTra
   components_->runtime.make_progress();
 }
 
+void Replica::find_payments(PaymentQuery query, Callback<PaymentAnswer> callback) {
+  if (get_format_version() < format_version_4)
+    return callback(
+        Error(ErrorCode::unavailable, "FindPayments needs format version 4, which is not active yet"));
+  callback = components_->answer_gate.guard_callback(query, std::move(callback));
+  components_->member_reads.find_payments(std::move(query), std::move(callback));
+  components_->runtime.make_progress();
+}
+
 void Replica::submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback) {
   components_->proposal_forwarder.submit_proposal(signed_proposal,
                                                   components_->answer_gate.guard_callback(callback));

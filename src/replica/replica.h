@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "api/payment_search.h"
 #include "api/requests.h"
 #include "api/signed_transfer.h"
 #include "api/unused_references.h"
@@ -49,6 +50,7 @@ class Replica {
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);
   void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
+  void find_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
   // `callback` gets no error if get_configurations has every configuration that had committed before this
   // call.

@@ -7,6 +7,7 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_check_request_bytes = size_t{128} << 10;
+constexpr size_t max_search_request_bytes = max_searched_payment_count * 64;
 
 // A plain index does not show whether it was read before or after a recovery.
 std::optional<Error> find_unchecked_cursor_error(const Replica& replica, LogIndex cursor) {
@@ -22,15 +23,17 @@ std::optional<Error> find_unchecked_cursor_error(const Replica& replica, LogInde
   return std::nullopt;
 }
 
+void require_known_member(const std::string& member, const Configuration& configuration) {
+  if (configuration.find_member(member) == nullptr)
+    throw_error(ErrorCode::not_found, "{} is not a member", member);
+}
+
 void handle_watch(ServiceContext& context, UnaryCall<v1::WatchRequest, v1::WatchResponse>& call) {
   call.begin_client_request();
   WatchQuery query = from_proto(call.get_request());
   call.get_caller().require_account_access(query.member);
   query.caller_name = call.get_caller().name;
-  const auto require_member = [member = query.member](const Configuration& configuration) {
-    if (configuration.find_member(member) == nullptr)
-      throw_error(ErrorCode::not_found, "{} is not a member", member);
-  };
+  const auto require_member = std::bind_front(require_known_member, query.member);
   const LogIndex min_commit_index = query.min_commit_index;
   const auto callback = call.create_read_callback<WatchAnswer>(
       [](const WatchAnswer& answer) { return to_proto(answer); }, ResponseThread::worker);
@@ -63,6 +66,22 @@ void handle_get_signed_transfer(
   });
 }
 
+void handle_find_payments(ServiceContext& context,
+                          UnaryCall<v1::FindPaymentsRequest, v1::FindPaymentsResponse>& call) {
+  call.begin_client_request();
+  PaymentQuery query = from_proto(call.get_request());
+  call.get_caller().require_account_access(query.member);
+  query.caller_name = call.get_caller().name;
+  const auto require_member = std::bind_front(require_known_member, query.member);
+  const LogIndex min_commit_index = query.min_commit_index;
+  const auto callback = call.create_read_callback<PaymentAnswer>(
+      [](const PaymentAnswer& answer) { return to_proto(answer); }, ResponseThread::worker);
+  auto find_payments = [query = std::move(query), callback](Replica& replica) mutable {
+    replica.find_payments(std::move(query), callback);
+  };
+  post_checked_request(context.host, min_commit_index, require_member, std::move(find_payments), callback);
+}
+
 void handle_check_references(ServiceContext& /*context*/,
                              UnaryCall<v1::CheckReferencesRequest, v1::CheckReferencesResponse>& call) {
   call.begin_client_request();
@@ -80,6 +99,7 @@ void handle_check_references(ServiceContext& /*context*/,
 void add_member_read_methods(RpcServer& server) {
   server.add_unary_method("/lemark.v1.Ledger/Watch", handle_watch);
   server.add_unary_method("/lemark.v1.Ledger/GetSignedTransfer", handle_get_signed_transfer);
+  server.add_unary_method("/lemark.v1.Ledger/FindPayments", handle_find_payments, max_search_request_bytes);
   server.add_unary_method("/lemark.v1.Ledger/CheckReferences", handle_check_references,
                           max_check_request_bytes);
 }

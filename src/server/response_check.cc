@@ -47,7 +47,11 @@ Bytes serialize_answer(const WatchAnswer& answer) {
 
 Bytes serialize_answer(const SignedTransferAnswer& answer) {
   return encode_fields(serialize_receipts(answer.receipt), answer.payload, answer.authorization,
-                       answer.commit_index);
+                       answer.commit_index, answer.condition);
+}
+
+Bytes serialize_answer(const PaymentAnswer& answer) {
+  return encode_fields(answer.candidates, answer.searched_id, answer.commit_index);
 }
 
 Bytes serialize_answer(const ConsistencyAnswer& answer) {
@@ -57,6 +61,7 @@ Bytes serialize_answer(const ConsistencyAnswer& answer) {
 Bytes serialize_answer(const SubmitUpdate& update) {
   Bytes bytes = encode_fields(update.expired_offsets, update.is_final);
   ByteWriter writer(bytes);
+  for (const auto& [offset, reason] : update.skipped_transfers) writer.write_fields(offset, reason);
   for (const PendingRun& run : update.pending)
     writer.write_fields(run.first_offset, run.count, run.first_id, run.is_replay);
   for (const ReceiptRun& run : update.receipts)

@@ -154,6 +154,22 @@ Callback<SignedTransferAnswer> AnswerGate::guard_callback(SignedTransferQuery qu
   };
 }
 
+Callback<PaymentAnswer> AnswerGate::guard_callback(const PaymentQuery& query,
+                                                   Callback<PaymentAnswer> callback) {
+  return [this, group = answer_steps_.get_read_group(), min_index = query.min_commit_index,
+          callback = std::move(callback)](Result<PaymentAnswer> result) {
+    if (const auto* answer = std::get_if<PaymentAnswer>(&result)) {
+      const LogIndex searched_index = answer->searched_id.index;
+      const bool is_ordered =
+          searched_index <= answer->commit_index &&
+          (answer->candidates.empty() || answer->candidates.back().index <= searched_index);
+      if (auto error = record_answer(*group, min_index, {answer->commit_index, is_ordered}))
+        return callback(*error);
+    }
+    callback(std::move(result));
+  };
+}
+
 Callback<ConsistencyAnswer> AnswerGate::guard_callback(const ConsistencyQuery& query,
                                                        Callback<ConsistencyAnswer> callback) {
   return [this, group = answer_steps_.get_read_group(), query,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/payment_search.h"
 #include "common/sampler.h"
 #include "protocol/answer_steps.h"
 #include "protocol/protocol_log.h"
@@ -58,6 +59,7 @@ class AnswerGate {
   Callback<WatchAnswer> guard_callback(WatchQuery query, Callback<WatchAnswer> callback);
   Callback<SignedTransferAnswer> guard_callback(SignedTransferQuery query,
                                                 Callback<SignedTransferAnswer> callback);
+  Callback<PaymentAnswer> guard_callback(const PaymentQuery& query, Callback<PaymentAnswer> callback);
   Callback<ConsistencyAnswer> guard_callback(const ConsistencyQuery& query,
                                              Callback<ConsistencyAnswer> callback);
   // For the link that answers a proposal.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/reference.h"
 #include "common/codec.h"
 #include "io/checksum.h"
 
@@ -17,7 +18,7 @@ const TransferFields* find_fields(const Leaf& leaf) {
 
 bool has_identity(const Leaf& leaf, std::string_view member, std::string_view reference) {
   const TransferFields* fields = find_fields(leaf);
-  return fields != nullptr && fields->member == member && fields->reference == reference;
+  return fields != nullptr && fields->member == member && is_same_reference(fields->reference, reference);
 }
 
 // A retry is recognised by a short hash, so its member could give it other content than the original has.
@@ -155,16 +156,18 @@ QuerySummary AnswerInspector::summarize_answer(const StatusQuery& query, const S
   const bool may_be_stale = key.created_at || key.created_day
                                 ? is_committed
                                 : query.allow_stale_absence && answer.status == TransferStatus::unknown;
-  return {answer.commit_index, matches_ledger(key, answer), !may_be_stale};
+  return {answer.commit_index, matches_ledger(key, query.first_use, answer), !may_be_stale};
 }
 
-bool AnswerInspector::matches_ledger(const ReferenceKey& key, const StatusAnswer& answer) const {
+bool AnswerInspector::matches_ledger(const ReferenceKey& key, bool is_first_use,
+                                     const StatusAnswer& answer) const {
   const std::optional<Leaf> leaf = answer.id ? find_leaf(answer.id->index) : std::nullopt;
   if (leaf && leaf->id == answer.id && !has_identity(*leaf, key.member, key.reference)) return false;
   const bool has_time = key.created_at || key.created_day;
   const auto use_index = ledger_.find_use_in_memory(key.member, key.reference, answer.commit_index);
   if (answer.status == TransferStatus::committed)
-    return answer.id && (has_time || answer.id->index >= use_index);
+    return answer.id && (is_first_use ? answer.id->index <= use_index.value_or(UINT64_MAX)
+                                      : has_time || answer.id->index >= use_index);
   const std::optional<Leaf> use = find_leaf(use_index);
   if (has_time ? use && has_time_of_key(*use, key) : use_index.has_value()) return false;
   if (answer.status == TransferStatus::pending) return answer.id && answer.id->index > answer.commit_index;

@@ -49,7 +49,7 @@ class AnswerInspector {
 
  private:
   std::optional<Leaf> find_leaf(std::optional<LogIndex> index) const;
-  bool matches_ledger(const ReferenceKey& key, const StatusAnswer& answer) const;
+  bool matches_ledger(const ReferenceKey& key, bool is_first_use, const StatusAnswer& answer) const;
   bool omits_entry(const WatchQuery& query, const WatchAnswer& answer, LogIndex index) const;
 
   const Ledger& ledger_;

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "api/reference.h"
+#include "common/text.h"
+
 namespace lemark {
 namespace {
 
@@ -22,6 +25,65 @@ void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id, boo
     }
   }
   runs.push_back({offset, 1, id, is_replay});
+}
+
+// A client applies a permanent error to every unresolved transfer of the batch, so a retryable one prevails.
+void add_permanent_error(SubmitUpdate& update, std::string message) {
+  if (!update.error) update.error = Error(ErrorCode::invalid_argument, std::move(message));
+}
+
+bool has_reference_check(const Submission& submission, uint32_t offset) {
+  return !submission.reference_checks.empty() && submission.reference_checks[offset] != ReferenceCheck::none;
+}
+
+// The sender of a batch below version 4 does not know skipped_transfers. It gets the refusal that its own
+// check of the reference could have had. `spelling` is that of the earlier use, if it is known to differ.
+void refuse_used_reference(const Submission& submission, uint32_t offset, std::string_view spelling,
+                           SubmitUpdate& update) {
+  const BatchItem& item = submission.batch->items[offset];
+  std::string message =
+      fmt::format("reference {} has been used before; query its status", quote_text(item.fields.reference));
+  if (has_reference_check(submission, offset)) {
+    update.used_references.push_back({offset, std::string(spelling)});
+  } else if (item.condition.is_checked || (submission.lookup_index && submission.reference_checks.empty())) {
+    update.is_lookup_stale = true;
+  } else {
+    return add_permanent_error(update, std::move(message));
+  }
+  update.error = Error(ErrorCode::unavailable, message);
+}
+
+// Returns the first transfer of `run` whose entry has its reference in another spelling, if the batch has a
+// version below 4. Its sender would take that receipt for a wrong answer.
+std::optional<UsedReference> find_other_spelling(const SignedBatch& batch, const ReceiptRun& run) {
+  if (!run.is_replay || batch.get_version() >= format_version_4) return std::nullopt;
+  for (uint32_t position = 0; position < run.get_count(); ++position) {
+    const Leaf leaf = parse_leaf(run.receipts.leaves.get_leaf(position));
+    const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+    const std::string_view reference = batch.items[run.first_offset + position].fields.reference;
+    if (transfer != nullptr && transfer->fields.reference != reference &&
+        is_same_reference(transfer->fields.reference, reference))
+      return UsedReference{run.first_offset + position, std::string(transfer->fields.reference)};
+  }
+  return std::nullopt;
+}
+
+void add_replayed_receipt(const Submission& submission, uint32_t offset, ReceiptRange receipt,
+                          SubmitUpdate& update) {
+  ReceiptRun run{offset, std::move(receipt), {}, /*is_replay=*/true};
+  if (const auto used = find_other_spelling(*submission.batch, run))
+    return refuse_used_reference(submission, offset, used->spelling, update);
+  update.receipts.push_back(std::move(run));
+}
+
+ReferenceSearch create_transfer_search(const Submission& submission, uint32_t offset) {
+  const BatchItem& item = submission.batch->items[offset];
+  return {.member = std::string(item.fields.member),
+          .reference = std::string(item.fields.reference),
+          .created_at = {item.fields.created_at, item.fields.created_at},
+          .transfer_digest = item.transfer_digest,
+          .any_spelling =
+              submission.batch->get_version() >= format_version_4 || has_reference_check(submission, offset)};
 }
 
 }  // namespace
@@ -93,6 +155,7 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
   const auto tracked =
       std::make_shared<TrackedBatch>(TrackedBatch{std::move(submission), list_runs(execution)});
   std::optional<Error>& error = tracked->final_update.error;
+  std::vector<SkippedTransfer>& skipped_transfers = tracked->final_update.skipped_transfers;
   for (uint32_t offset = 0; offset < execution.results.size(); ++offset) {
     const TransferFields& fields = batch->items[offset].fields;
     switch (execution.results[offset].disposition) {
@@ -100,7 +163,7 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
       case Disposition::retry:
         break;
       case Disposition::too_old:
-        tracked->old_offsets.push_back(offset);
+        tracked->skipped_offsets.push_back({offset, Disposition::too_old});
         break;
       case Disposition::in_future:
         if (error) break;
@@ -114,11 +177,24 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
         tracked->final_update.is_lookup_stale = true;
         break;
       case Disposition::reference_used:
+        if (batch->get_version() >= format_version_4) {
+          skipped_transfers.push_back({offset, SkipReason::reference_used});
+        } else {
+          tracked->skipped_offsets.push_back({offset, Disposition::reference_used});
+        }
+        break;
       case Disposition::search_required:
+        skipped_transfers.push_back({offset, SkipReason::search_required});
+        break;
       case Disposition::out_of_order:
+        skipped_transfers.push_back({offset, SkipReason::out_of_order});
+        break;
       case Disposition::marker_refused:
-        error =
-            Error(ErrorCode::unavailable, fmt::format("execution skipped reference {}", fields.reference));
+        add_permanent_error(
+            tracked->final_update,
+            fmt::format("{} has sent ISO 20022 payments with release 1.3.0 or later, so the ledger accepts "
+                        "no more markers from it; upgrade this program, and send the message again",
+                        fields.member));
         break;
       case Disposition::unauthorized:
         error =
@@ -134,14 +210,14 @@ void BatchAnswers::answer_batch(const SharedTrackedBatch& tracked) {
   const std::optional<Error>& error = tracked->final_update.error;
   const size_t run_count = tracked->runs.size();
   while (tracked->lookup_count < max_batch_lookup_count &&
-         tracked->started_lookup_count < run_count + tracked->old_offsets.size() &&
+         tracked->started_lookup_count < run_count + tracked->skipped_offsets.size() &&
          !(error && error->get_code() == ErrorCode::overloaded)) {
     ++tracked->lookup_count;
     const size_t position = tracked->started_lookup_count++;
     if (position < run_count) {
       resolve_run(tracked, tracked->runs[position]);
     } else {
-      resolve_old_transfer(tracked, tracked->old_offsets[position - run_count]);
+      resolve_old_transfer(tracked, tracked->skipped_offsets[position - run_count]);
     }
   }
   tracked->is_starting_lookups = false;
@@ -151,17 +227,25 @@ void BatchAnswers::answer_batch(const SharedTrackedBatch& tracked) {
                                  tracked->expiries);
 }
 
-void BatchAnswers::resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run) {
+void BatchAnswers::resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run, uint32_t max_count) {
   receipt_lookup_.read_receipts(
-      tracked->submission.batch->member, run.first_id.index, run.count,
+      tracked->submission.batch->member, run.first_id.index, std::min(run.count, max_count),
       [this, tracked, run](Result<ReceiptRange> result) {
         auto* receipts = std::get_if<ReceiptRange>(&result);
         if (receipts == nullptr) {
           tracked->final_update.error = std::get<Error>(result);
           return finish_lookup(tracked);
         }
-        const auto count = static_cast<uint32_t>(receipts->leaves.size());
-        tracked->final_update.receipts.push_back({run.first_offset, std::move(*receipts), {}, run.is_replay});
+        auto count = static_cast<uint32_t>(receipts->leaves.size());
+        ReceiptRun receipt_run{run.first_offset, std::move(*receipts), {}, run.is_replay};
+        if (const auto used = find_other_spelling(*tracked->submission.batch, receipt_run)) {
+          if (used->offset > run.first_offset)
+            return resolve_run(tracked, run, used->offset - run.first_offset);
+          refuse_used_reference(tracked->submission, used->offset, used->spelling, tracked->final_update);
+          count = 1;
+        } else {
+          tracked->final_update.receipts.push_back(std::move(receipt_run));
+        }
         if (count == run.count) return finish_lookup(tracked);
         resolve_run(tracked, {run.first_offset + count,
                               run.count - count,
@@ -171,31 +255,44 @@ void BatchAnswers::resolve_run(const SharedTrackedBatch& tracked, const PendingR
 }
 
 // A transfer from before the duplicate window gets its receipt from history, or `expired`.
-void BatchAnswers::resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset) {
+void BatchAnswers::resolve_old_transfer(const SharedTrackedBatch& tracked, SkippedOffset skipped) {
+  const uint32_t offset = skipped.offset;
   const TransferFields& fields = tracked->submission.batch->items[offset].fields;
   if (fields.created_at >= ledger_.get_committed_retention_horizon()) {
+    if (skipped.disposition == Disposition::reference_used) return resolve_used_reference(tracked, offset);
     tracked->final_update.error =
         Error(ErrorCode::unavailable,
               fmt::format("committed time has not passed the window of {}", fields.reference));
     return finish_lookup(tracked);
   }
   receipt_lookup_.search_history(
-      fields.member,
-      {std::string(fields.member),
-       std::string(fields.reference),
-       {fields.created_at, fields.created_at},
-       tracked->submission.batch->items[offset].transfer_digest},
+      fields.member, create_transfer_search(tracked->submission, offset),
       [this, tracked, offset](Result<std::optional<ReceiptRange>> result) {
         SubmitUpdate& update = tracked->final_update;
         if (const auto* error = std::get_if<Error>(&result)) {
           update.error = *error;
         } else if (auto& receipt = std::get<std::optional<ReceiptRange>>(result)) {
-          update.receipts.push_back({offset, std::move(*receipt), {}, /*is_replay=*/true});
+          add_replayed_receipt(tracked->submission, offset, std::move(*receipt), update);
         } else if (auto clock_error = expiry_guard_.find_early_expiry_error(
                        tracked->submission.batch->items[offset].fields.created_at)) {
           update.error = std::move(clock_error);
         } else {
           update.expired_offsets.push_back(offset);
+        }
+        finish_lookup(tracked);
+      });
+}
+
+void BatchAnswers::resolve_used_reference(const SharedTrackedBatch& tracked, uint32_t offset) {
+  receipt_lookup_.find_reference(
+      tracked->submission.batch->member, create_transfer_search(tracked->submission, offset),
+      [this, tracked, offset](Result<std::optional<ReceiptRange>> result) {
+        if (const auto* error = std::get_if<Error>(&result)) {
+          tracked->final_update.error = *error;
+        } else if (auto& receipt = std::get<std::optional<ReceiptRange>>(result)) {
+          add_replayed_receipt(tracked->submission, offset, std::move(*receipt), tracked->final_update);
+        } else {
+          refuse_used_reference(tracked->submission, offset, {}, tracked->final_update);
         }
         finish_lookup(tracked);
       });

@@ -40,13 +40,18 @@ class BatchAnswers {
     Submission submission;
     PendingRun run;
   };
+  // A transfer without a new entry, which the history may have.
+  struct SkippedOffset {
+    uint32_t offset = 0;
+    Disposition disposition = Disposition::too_old;
+  };
   struct TrackedBatch {
     Submission submission;
     std::vector<PendingRun> runs;
-    std::vector<uint32_t> old_offsets;
+    std::vector<SkippedOffset> skipped_offsets;
     SubmitUpdate final_update;
     std::vector<ExpiryToken> expiries;  // Of final_update.expired_offsets.
-    size_t started_lookup_count = 0;    // Among `runs` and then `old_offsets`.
+    size_t started_lookup_count = 0;    // Among `runs` and then `skipped_offsets`.
     size_t lookup_count = 0;            // In progress.
     bool is_starting_lookups = false;
   };
@@ -55,8 +60,10 @@ class BatchAnswers {
   std::vector<PendingRun> list_runs(const BatchExecution& execution) const;
   // Starts the next lookups, or sends the final update once none remains.
   void answer_batch(const SharedTrackedBatch& tracked);
-  void resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run);
-  void resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset);
+  // Its first read has at most `max_count` receipts.
+  void resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run, uint32_t max_count = UINT32_MAX);
+  void resolve_old_transfer(const SharedTrackedBatch& tracked, SkippedOffset skipped);
+  void resolve_used_reference(const SharedTrackedBatch& tracked, uint32_t offset);
   void finish_lookup(const SharedTrackedBatch& tracked);
 
   Runtime& runtime_;

@@ -1,6 +1,7 @@
 #include "service/member_reads.h"
 
 #include "history/feed_scan.h"
+#include "history/payment_finder.h"
 
 namespace lemark {
 namespace {
@@ -56,6 +57,22 @@ void MemberReads::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
       });
 }
 
+template <typename Answer>
+void MemberReads::read_frames(const std::string& party, LogIndex last_index,
+                              const std::function<Answer(const History&)>& read_answer,
+                              const Callback<Answer>& callback, QueryKind kind) {
+  const auto run_query = [=, this](Callback<Answer> handle_result) {
+    history_queries_.run_query<Answer>(party, last_index, read_answer, std::move(handle_result), kind);
+  };
+  if (consensus_.get_durable_id().index >= last_index) return run_query(callback);
+  const Duration deadline = runtime_.get_time() + runtime_.options.read_timeout;
+  run_query([=, this](Result<Answer> result) {
+    const auto* error = std::get_if<Error>(&result);
+    if (error == nullptr || error->get_code() != ErrorCode::unavailable) return callback(std::move(result));
+    waiting_reads_.push_back({last_index, deadline, [=] { run_query(callback); }});
+  });
+}
+
 void MemberReads::read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback) {
   read_barrier_.wait_for_barrier(
       query.min_commit_index, [this, index = query.index, party = query.caller_name,
@@ -66,40 +83,51 @@ void MemberReads::read_signed_transfer(SignedTransferQuery query, Callback<Signe
           return callback(
               Error(ErrorCode::not_found, fmt::format("no transfer has committed at index {}", index)));
         }
-        start_transfer_read({index, runtime_.get_time() + runtime_.options.read_timeout, callback, party});
+        const auto read_transfer = [index, commit_index](const History& history) {
+          const auto [batch, offset] = history.read_transfer(index);
+          return SignedTransferAnswer{history.read_receipts(index, 1), to_bytes(batch->items[offset].payload),
+                                      build_authorization(*batch, offset), commit_index,
+                                      build_condition_proof(*batch, offset)};
+        };
+        read_frames<SignedTransferAnswer>(party, index, read_transfer, callback, QueryKind::lookup);
       });
 }
 
-void MemberReads::start_transfer_read(TransferRead read) {
-  const LogIndex commit_index = consensus_.get_commit_id().index;
-  const auto read_transfer = [index = read.index, commit_index](const History& history) {
-    const auto [batch, offset] = history.read_transfer(index);
-    return SignedTransferAnswer{history.read_receipts(index, 1), to_bytes(batch->items[offset].payload),
-                                build_authorization(*batch, offset), commit_index,
-                                build_condition_proof(*batch, offset)};
+void MemberReads::find_payments(PaymentQuery query, Callback<PaymentAnswer> callback) {
+  const Callback<PaymentAnswer> add_term = [this,
+                                            callback = std::move(callback)](Result<PaymentAnswer> result) {
+    auto* answer = std::get_if<PaymentAnswer>(&result);
+    if (answer == nullptr) return callback(std::move(result));
+    if (answer->commit_index > consensus_.get_commit_id().index)
+      return callback(Error(ErrorCode::unavailable, "the replica has replaced its log during the search"));
+    answer->searched_id = consensus_.get_terms().get_entry_id(answer->searched_id.index);
+    callback(std::move(result));
   };
-  const bool may_wait = is_waiting_for_log(read);
-  history_queries_.run_query<SignedTransferAnswer>(
-      read.caller_name, read.index, read_transfer,
-      [this, read, may_wait](Result<SignedTransferAnswer> result) {
-        const auto* error = std::get_if<Error>(&result);
-        if (may_wait && error != nullptr && error->get_code() == ErrorCode::unavailable)
-          return waiting_transfer_reads_.push_back(read);
-        read.callback(std::move(result));
+  const auto shared_query = std::make_shared<const PaymentQuery>(std::move(query));
+  read_barrier_.wait_for_barrier(
+      shared_query->min_commit_index, [=, this](const std::optional<Error>& error) {
+        if (error) return add_term(*error);
+        const LogIndex commit_index = consensus_.get_commit_id().index;
+        const auto search_history = [shared_query, commit_index](const History& history) {
+          PaymentPage page;
+          // The query is valid, so every failure is this replica's.
+          const std::string failure =
+              describe_failure([&] { page = find_payment_page(history, *shared_query, commit_index); });
+          if (!failure.empty()) throw Error(ErrorCode::unavailable, failure);
+          return PaymentAnswer{std::move(page.candidates), {.index = page.last_index}, commit_index};
+        };
+        read_frames<PaymentAnswer>("payment searches of " + shared_query->caller_name, commit_index,
+                                   search_history, add_term, QueryKind::payment_search);
       });
-}
-
-bool MemberReads::is_waiting_for_log(const TransferRead& read) const {
-  return consensus_.get_durable_id().index < read.index && runtime_.get_time() < read.deadline;
 }
 
 void MemberReads::handle_tick() {
   for (Watch& watch : std::exchange(waiting_watches_, {})) advance_watch(std::move(watch));
-  for (TransferRead& read : std::exchange(waiting_transfer_reads_, {})) {
-    if (is_waiting_for_log(read)) {
-      waiting_transfer_reads_.push_back(std::move(read));
+  for (WaitingRead& read : std::exchange(waiting_reads_, {})) {
+    if (consensus_.get_durable_id().index < read.last_index && runtime_.get_time() < read.deadline) {
+      waiting_reads_.push_back(std::move(read));
     } else {
-      start_transfer_read(std::move(read));
+      read.repeat_read();
     }
   }
 }

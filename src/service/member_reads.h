@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/payment_search.h"
 #include "api/requests.h"
 #include "api/signed_transfer.h"
 #include "api/watch.h"
@@ -24,6 +25,8 @@ class MemberReads : public Component {
   // Answers with one page. Nothing is kept between pages, so a slow consumer costs nothing.
   void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
+  // Requires format version 4, before which the history lacks the payments of earlier frames.
+  void find_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
   void handle_tick() override;
 
  private:
@@ -33,16 +36,18 @@ class MemberReads : public Component {
     Callback<WatchAnswer> callback;
   };
 
-  struct TransferRead {
-    LogIndex index = 0;
+  struct WaitingRead {
+    LogIndex last_index = 0;
     Duration deadline{};
-    Callback<SignedTransferAnswer> callback;
-    std::string caller_name;
+    std::function<void()> repeat_read;
   };
 
-  // A majority can commit a frame before it is in this replica's log file. The read then waits for that.
-  void start_transfer_read(TransferRead read);
-  bool is_waiting_for_log(const TransferRead& read) const;
+  // Runs a query that reads frames through `last_index`. A majority can commit a frame before it is in this
+  // replica's log file. The query then waits for that.
+  template <typename Answer>
+  void read_frames(const std::string& party, LogIndex last_index,
+                   const std::function<Answer(const History&)>& read_answer, const Callback<Answer>& callback,
+                   QueryKind kind);
   // Scans the new entries, answers an expired watch, or makes the watch wait.
   void advance_watch(Watch watch);
   void finish_scan(Watch watch, WatchAnswer answer);
@@ -53,7 +58,7 @@ class MemberReads : public Component {
   HistoryQueries& history_queries_;
 
   std::vector<Watch> waiting_watches_;
-  std::vector<TransferRead> waiting_transfer_reads_;
+  std::vector<WaitingRead> waiting_reads_;
 };
 
 }  // namespace lemark

@@ -98,6 +98,24 @@ void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
   resolve_reference(read);
 }
 
+void Queries::find_first_use(const SharedRead& read, std::optional<EntryId> retained_id) {
+  if (conditions_.get_format_version() < format_version_4)
+    return read->callback(
+        Error(ErrorCode::unavailable, "first_use needs format version 4, which is not active yet"));
+  const ReferenceKey& key = read->get_key();
+  ReferenceSearch search{
+      .member = key.member, .reference = key.reference, .any_spelling = true, .is_first_use = true};
+  if (retained_id && retained_id->index <= read->commit_index) search.known_use_index = retained_id->index;
+  receipt_lookup_.find_reference(read->query.caller_name, std::move(search),
+                                 [read](Result<std::optional<ReceiptRange>> result) {
+                                   if (const auto* error = std::get_if<Error>(&result))
+                                     return read->callback(*error);
+                                   if (auto& receipt = std::get<std::optional<ReceiptRange>>(result))
+                                     return read->answer_with_receipt(std::move(*receipt));
+                                   read->callback(StatusAnswer{.commit_index = read->commit_index});
+                                 });
+}
+
 std::optional<LogIndex> Queries::find_recent_use(const ReferenceKey& key) const {
   BatchLookup empty_lookup = look_up_reference(nullptr, key.member, key.reference);
   empty_lookup.source = ledger_.get_stored_references();
@@ -162,7 +180,7 @@ Result<std::optional<EntryId>> Queries::find_retained_entry(const ReferenceRead&
 // A time or a date names its first match, so only the absence of one needs a barrier.
 void Queries::resolve_reference(const SharedRead& read) {
   if (needs_lookup(*read)) return look_up_stored_reference(read);
-  if (!can_answer_final_status(read->query)) return resolve_after_barrier(read);
+  if (read->query.first_use || !can_answer_final_status(read->query)) return resolve_after_barrier(read);
   if (!has_time(read->get_key())) return resolve_latest_use(read);
   const auto entry = find_retained_entry(*read);
   if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
@@ -197,6 +215,7 @@ void Queries::resolve_current_reference(const SharedRead& read) {
   const auto entry = find_retained_entry(*read);
   if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
   const std::optional<EntryId> id = std::get<0>(entry);
+  if (read->query.first_use) return find_first_use(read, id);
   StatusAnswer answer{.commit_index = read->commit_index};
   if (id && id->index > answer.commit_index) {
     const LogFrame& frame = *frame_log_.find_frame(id->index);
@@ -313,9 +332,7 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
         if (execution.outcome != Outcome::duplicate) return read->answer_with_receipt(std::move(*receipt));
         // A later use on the same date takes precedence over a rejected duplicate.
         if (!read->get_key().created_at && !read->has_passed_barrier) return handle_absence();
-        // The status of a reference is that of its original.
-        answer_entry_status(consensus_.get_terms().get_entry_id(execution.detail),
-                            std::max(read->commit_index, receipt->first_index), read->query, read->callback);
+        answer_with_original(read, std::move(*receipt), execution.detail);
       };
   if (ledger_.get_committed_retention_horizon() < read->horizon) return read->callback(create_reset_error());
   const ReferenceKey& key = read->get_key();
@@ -327,6 +344,24 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
   } else {
     receipt_lookup_.find_reference(read->query.caller_name, std::move(search), std::move(handle_result));
   }
+}
+
+// The sender of a duplicate_of can name any entry, which the caller may not be allowed to read.
+void Queries::answer_with_original(const SharedRead& read, ReceiptRange duplicate, LogIndex original_index) {
+  if (original_index == 0) return read->answer_with_receipt(std::move(duplicate));
+  receipt_lookup_.read_receipts(read->query.caller_name, original_index, 1,
+                                [read, duplicate = std::move(duplicate)](const Result<ReceiptRange>& result) {
+                                  if (const auto* error = std::get_if<Error>(&result))
+                                    return read->callback(*error);
+                                  const auto& original = std::get<ReceiptRange>(result);
+                                  const Leaf leaf = parse_leaf(original.leaves.get_leaf(0));
+                                  const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+                                  const ReferenceKey& key = read->get_key();
+                                  const bool has_reference =
+                                      transfer != nullptr && transfer->fields.member == key.member &&
+                                      is_same_reference(transfer->fields.reference, key.reference);
+                                  read->answer_with_receipt(has_reference ? original : duplicate);
+                                });
 }
 
 bool Queries::is_resume_id(EntryId id) const {

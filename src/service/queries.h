@@ -64,6 +64,9 @@ class Queries {
   void find_committed_match(const SharedRead& read, std::optional<EntryId> retained_id,
                             std::function<void()> handle_absence);
   void search_history(const SharedRead& read, std::function<void()> handle_absence);
+  void find_first_use(const SharedRead& read, std::optional<EntryId> retained_id);
+  // A rejected duplicate counts as its original, if that has the same reference.
+  void answer_with_original(const SharedRead& read, ReceiptRange duplicate, LogIndex original_index);
 
   // True for the ID of a resume checkpoint, which the first entry that its recovery discarded may have had.
   bool is_resume_id(EntryId id) const;

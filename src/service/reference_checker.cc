@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "api/reference.h"
+#include "history/key_search.h"
 #include "protocol/backlog_monitor.h"
 
 namespace lemark {
@@ -25,6 +27,7 @@ struct Probe {
   uint32_t offset = 0;
   std::string other_spelling;  // Empty for the transfer's own.
   bool may_be_in_history = false;
+  SearchKey history_key = 0;  // Set if a search of the history has to decide may_be_in_history.
 };
 
 ReferenceCheck get_strictest_check(const Submission& submission) {
@@ -92,6 +95,7 @@ struct ReferenceChecker::CheckJob {
   std::vector<SharedCheck> checks;
   std::deque<Probe> probes;
   bool is_lookup_complete = true;
+  LogIndex last_old_index = 0;  // No later entry through stored_index has a created_at before `horizon`.
 
   std::vector<std::string> list_other_spellings(const History& history, const Check& check,
                                                 std::string_view reference) {
@@ -105,8 +109,7 @@ struct ReferenceChecker::CheckJob {
   }
 
   void run_lookups(const History& history) {
-    std::vector<ReferenceName> old_names;
-    std::vector<Probe*> old_probes;
+    last_old_index = history.estimate_last_index_created_by(horizon, stored_index);
     for (const SharedCheck& check : checks) {
       const SignedBatch& batch = *check->submission.batch;
       check->known_index = history.get_spellings().get_known_index(batch.member);
@@ -122,9 +125,10 @@ struct ReferenceChecker::CheckJob {
           const std::string_view spelling =
               probe.other_spelling.empty() ? fields.reference : probe.other_spelling;
           lookup.identity_keys.push_back(compute_identity_key(batch.member, spelling));
-          if (!includes_history) return;
-          old_names.push_back({batch.member, spelling});
-          old_probes.push_back(&probe);
+          probe.may_be_in_history = includes_history && last_old_index > 0;
+          // A frame of version 4 is indexed under the normalised spelling, which is then not probed.
+          if (probe.may_be_in_history && is_normalized_reference(fields.reference))
+            probe.history_key = compute_reference_key(batch.member, spelling);
         };
         add_probe({}, kind == ReferenceCheck::any_age);
         if (!has_patterns) continue;
@@ -139,9 +143,6 @@ struct ReferenceChecker::CheckJob {
       if (records) lookup.records = std::move(*records);
       std::ranges::sort(lookup.records, {}, &ReferenceRecord::key);
     }
-    const std::vector<bool> matches = history.match_references(old_names, {0, horizon}, stored_index);
-    for (size_t index = 0; index < matches.size(); ++index)
-      old_probes[index]->may_be_in_history = matches[index];
   }
 };
 
@@ -346,8 +347,33 @@ void ReferenceChecker::start_job() {
   }
   runtime_.submit_job(JobQueue::pool, [this, &history = history_, job]() -> Completion {
     job->run_lookups(history);
-    return [this, job] { finish_job(*job); };
+    return [this, job] { search_history(job); };
   });
+}
+
+// After an error, the clients look the references up.
+void ReferenceChecker::search_history(const std::shared_ptr<CheckJob>& job) {
+  std::vector<SearchKey> keys;
+  for (const Probe& probe : job->probes) {
+    if (probe.history_key != 0) keys.push_back(probe.history_key);
+  }
+  if (keys.empty()) return finish_job(*job);
+  history_queries_.run_query<std::vector<KeyHit>>(
+      "reference checks", /*last_index=*/0,
+      [keys = std::move(keys), last_index = job->last_old_index](const History& history) {
+        return search_keys(history, keys, {1, last_index});
+      },
+      [this, job](Result<std::vector<KeyHit>> result) {
+        if (auto* hits = std::get_if<std::vector<KeyHit>>(&result)) {
+          std::ranges::sort(*hits, {}, &KeyHit::key);
+          for (Probe& probe : job->probes) {
+            if (probe.history_key != 0)
+              probe.may_be_in_history =
+                  std::ranges::binary_search(*hits, probe.history_key, {}, &KeyHit::key);
+          }
+        }
+        finish_job(*job);
+      });
 }
 
 void ReferenceChecker::finish_job(const CheckJob& job) {
@@ -398,7 +424,7 @@ std::vector<UsedReference> ReferenceChecker::find_used_references(const CheckJob
   std::vector<UsedReference> used_references;
   std::optional<uint32_t> decided_offset;
   for (size_t index = check.first_probe; index < check.end_probe; ++index) {
-    const auto& [offset, other_spelling, may_be_in_history] = job.probes[index];
+    const auto& [offset, other_spelling, may_be_in_history, history_key] = job.probes[index];
     if (offset == decided_offset) continue;
     const BatchItem& item = check.submission.batch->items[offset];
     const ReferenceRecord* record = ledger_.find_record(job.lookup.identity_keys[index], job.lookup);

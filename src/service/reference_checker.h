@@ -7,6 +7,7 @@
 #include "history/history.h"
 #include "ledger/ledger.h"
 #include "maintenance/history_indexer.h"
+#include "maintenance/history_queries.h"
 #include "protocol/local_conditions.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
@@ -25,7 +26,8 @@ class ReferenceChecker : public Component {
  public:
   ReferenceChecker(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
                    const Consensus& consensus, const Leadership& leadership, const History& history,
-                   const HistoryIndexer& history_indexer, ReadBarrier& read_barrier, Intake& intake)
+                   const HistoryIndexer& history_indexer, HistoryQueries& history_queries,
+                   ReadBarrier& read_barrier, Intake& intake)
       : Component(runtime),
         conditions_(conditions),
         ledger_(ledger),
@@ -33,6 +35,7 @@ class ReferenceChecker : public Component {
         leadership_(leadership),
         history_(history),
         history_indexer_(history_indexer),
+        history_queries_(history_queries),
         read_barrier_(read_barrier),
         intake_(intake) {}
 
@@ -63,6 +66,7 @@ class ReferenceChecker : public Component {
   void start_barrier(const SharedCheck& check);
   void start_retry_job();
   void start_job();
+  void search_history(const std::shared_ptr<CheckJob>& job);
   void finish_job(const CheckJob& job);
   Result<ReferenceAnswer> answer_query(const CheckJob& job, const Check& check) const;
   std::vector<UsedReference> find_used_references(const CheckJob& job, const Check& check) const;
@@ -74,6 +78,7 @@ class ReferenceChecker : public Component {
   const Leadership& leadership_;
   const History& history_;
   const HistoryIndexer& history_indexer_;
+  HistoryQueries& history_queries_;
   ReadBarrier& read_barrier_;
   Intake& intake_;
 

@@ -51,7 +51,8 @@ void StatusReads::read_one_spelling(StatusQuery query, Callback<StatusAnswer> ca
 
 void StatusReads::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
   const auto* key = std::get_if<ReferenceKey>(&query.key);
-  std::string reference = key != nullptr && query.any_spelling ? normalize_reference(key->reference) : "";
+  std::string reference =
+      key != nullptr && query.any_spelling && !query.first_use ? normalize_reference(key->reference) : "";
   if (reference.empty()) return read_one_spelling(std::move(query), std::move(callback));
   start_read(std::make_shared<Read>(Read{std::move(query), std::move(callback), std::move(reference)}));
 }

@@ -18,7 +18,8 @@ AMOUNT_MINOR = 7654321
 DENIED = grpc.StatusCode.PERMISSION_DENIED
 OUTSIDERS = ["bank03", "operator", "governor1", "validator"]
 # A new call needs a test here, unless it returns no business data.
-TESTED_CALLS = {"Submit", "GetBalance", "GetStatus", "Read", "Watch", "GetSignedTransfer", "CheckReferences"}
+TESTED_CALLS = {"Submit", "GetBalance", "GetStatus", "Read", "Watch", "GetSignedTransfer"}
+TESTED_CALLS |= {"CheckReferences", "FindPayments"}
 PUBLIC_CALLS = {"GetConsistencyProof", "GetReplicaStatus", "GetHistory", "SubmitProposal"}
 OPERATOR_CALLS = re.findall(r"rpc (\w+)\(", (SOURCE_DIRECTORY / "proto/lemark/v1/operator.proto").read_text())
 
@@ -68,6 +69,8 @@ def test_point_reads_are_denied_whether_or_not_the_key_exists(shared_cluster, se
     assert [answer.failure.code for answer in answers] == [DENIED.value[0]] * len(queries)
     assert client.start_call("GetSignedTransfer", index=secret_id["index"]).code() == DENIED
     assert client.start_call("Watch", member="bank01", max_count=100).code() == DENIED
+    payments = [{"identity": bytes(19) + b"\1" + bytes(28)}]
+    assert client.start_call("FindPayments", member="bank01", payments=payments).code() == DENIED
 
 
 @pytest.mark.parametrize("party", ["bank01", "bank02", "auditor"])

@@ -162,9 +162,7 @@ def test_possible_use_of_the_own_spelling_hides_no_other(start_cluster, archives
     time.sleep(window_seconds + 1)
     submit_history(client, "recent")
     wait_until_evicted(cluster)
-    # Without its filter, r2 cannot exclude any reference.
     cluster.stop_replica("r2")
-    shutil.rmtree(cluster.directory / "data/r2/history/filter")
     rename_archives(archives, "", ".offline")
     cluster.start_replica("r2")
     used_references = wait_until(

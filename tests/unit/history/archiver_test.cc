@@ -48,7 +48,7 @@ TEST_F(ArchiverTest, KeepsLocalCopiesUpToTheRetentionLimitUnlessTheDiskIsLow) {
   replica_.archive_segments(UINT64_MAX, true);
   EXPECT_EQ(replica_.get_totals().resident_bytes, 0);
   EXPECT_THAT(file_system_.list_directory("/data/history"),
-              testing::ElementsAre("catalog", "filter", "layouts", "spellings"));
+              testing::ElementsAre("catalog", "layouts", "spellings"));
   EXPECT_FALSE(has_first_log_segment());
   restart_replica();
   replica_.expect_complete_history();

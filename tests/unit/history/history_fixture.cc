@@ -44,6 +44,9 @@ TestChain::TestChain(size_t frame_count, size_t max_frame_transfer_count)
 }
 
 MerkleFrontier TestChain::get_frontier(uint64_t tree_size) const {
+  for (const CommittedFrame& committed : frames) {
+    if (committed.end_frontier.tree_size == tree_size) return committed.end_frontier;
+  }
   return build_frontier(ledger.get_tree().get_node_reader(), tree_size);
 }
 

@@ -51,14 +51,9 @@ class ReferenceFinderTest : public testing::TestWithParam<uint64_t> {
   std::shared_ptr<ReadCounts> counts_ = count_archive_reads(replica_);
 };
 
-TEST_P(ReferenceFinderTest, ArchivedReceiptTakesTwoRoundsOfReadsWithOrWithoutFilter) {
-  EXPECT_EQ(measure_max_round_count(), 2);
-  file_system_.remove_directory("/data/history/filter");
-  EXPECT_EQ(measure_max_round_count(), 2);
-}
+TEST_P(ReferenceFinderTest, ArchivedReceiptTakesTwoRoundsOfReads) { EXPECT_EQ(measure_max_round_count(), 2); }
 
-TEST_P(ReferenceFinderTest, AbsenceWithoutFilterTakesOneRoundOrTwoWithoutLayouts) {
-  file_system_.remove_directory("/data/history/filter");
+TEST_P(ReferenceFinderTest, AbsenceTakesOneRoundOrTwoWithoutLayouts) {
   const auto count_rounds = [&] {
     replica_.restart();
     counts_->read_count = 0;
@@ -72,11 +67,10 @@ TEST_P(ReferenceFinderTest, AbsenceWithoutFilterTakesOneRoundOrTwoWithoutLayouts
   EXPECT_EQ(count_rounds(), 1);
 }
 
-TEST_P(ReferenceFinderTest, FilterRebuildRestoresTheLayouts) {
-  for (const std::string name : {"filter", "layouts", "references/layouts"})
+TEST_P(ReferenceFinderTest, SearchRestoresTheLayouts) {
+  for (const std::string name : {"layouts", "references/layouts"})
     file_system_.remove_directory("/data/history/" + name);
-  replica_.restart();
-  replica_.archive_segments(0);
+  EXPECT_GT(measure_max_round_count(), 2);
   EXPECT_EQ(measure_max_round_count(), 2);
 }
 

@@ -1,6 +1,7 @@
 #include "history/shared_catalog.h"
 
 #include "testing/error_matchers.h"
+#include "testing/test_batch.h"
 #include "testing/test_genesis.h"
 #include "unit/history/history_fixture.h"
 
@@ -94,23 +95,16 @@ TEST_F(SharedCatalogTest, NewReplicaAdoptsSegmentsAndTablesWithoutReadingThem) {
   new_replica_.expect_complete_history(7);
 }
 
-TEST_F(SharedCatalogTest, CheckOfReferencesReadsNoAdoptedPage) {
+TEST_F(SharedCatalogTest, EstimateOfOldEntriesReadsNoAdoptedPage) {
   const CatalogRoot root = certify_history();
   const auto counts = count_archive_reads(new_replica_);
   start_new_replica(root);
   open_replica_catalog(new_replica_).adopt_root(root);
-  const auto match_references = [&] {
-    const ReferenceName names[] = {{"bank01", "r5"}, {"bank01", "absent"}};
-    counts->read_count = 0;
-    const auto matches =
-        new_replica_.history->match_references(names, all_times, get_catalog_chain().get_last_index());
-    EXPECT_EQ(counts->read_count, 0);
-    return matches;
-  };
-  EXPECT_THAT(match_references(), testing::ElementsAre(true, true));
-  while (new_replica_.history->index_references(true)) {
-  }
-  EXPECT_THAT(match_references(), testing::ElementsAre(true, false));
+  counts->read_count = 0;
+  const TestChain& chain = get_catalog_chain();
+  EXPECT_GE(new_replica_.history->estimate_last_index_created_by(test_time + 5, chain.get_last_index()),
+            chain.transfer_indexes[5]);
+  EXPECT_EQ(counts->read_count, 0);
 }
 
 TEST_F(SharedCatalogTest, NewReplicaLearnsTheSpellingsOfAdoptedReferences) {
