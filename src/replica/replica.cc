@@ -149,6 +149,10 @@ std::shared_ptr<const ConfigurationHistory> Replica::get_configurations() const 
   return components_->configurations.get_configurations();
 }
 
+const std::vector<PublicKey>& Replica::get_recorded_frozen_keys() const {
+  return components_->ledger.get_committed_configuration_state()->frozen_keys;
+}
+
 void Replica::read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback) {
   callback = components_->answer_gate.guard_callback(query, std::move(callback));
   components_->receipt_lookup.read_consistency(query, std::move(callback));

@@ -55,6 +55,8 @@ class Replica {
   // `callback` gets no error if get_configurations has every configuration that had committed before this
   // call.
   void wait_for_barrier(LogIndex min_commit_index, std::function<void(const std::optional<Error>&)> callback);
+  // The committed freezes of suspended members, which get_configurations does not show.
+  const std::vector<PublicKey>& get_recorded_frozen_keys() const;
   // Reports that a response differs from the answer that it encodes. That is an illegal step.
   void report_misencoded_answer();
 

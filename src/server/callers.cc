@@ -81,6 +81,11 @@ void CallerRegistry::apply_configuration(const Configuration& configuration) {
   }
 }
 
+void CallerRegistry::set_frozen_keys(std::vector<PublicKey> keys) {
+  const std::scoped_lock lock(mutex_);
+  frozen_keys_ = std::move(keys);
+}
+
 void CallerRegistry::add_caller(Caller caller) {
   std::shared_ptr<CallerUsage>& usage = usages_[{caller.role, caller.name}];
   if (!usage) {
@@ -120,6 +125,10 @@ SharedCaller CallerRegistry::get_caller(const std::optional<PublicKey>& key,
 void CallerRegistry::require_current_caller(const Caller& caller) const {
   const SharedCaller current = get_caller(caller.public_key);
   if (current->role != caller.role || current->name != caller.name) deny_access(caller, "use its former key");
+  if (!current->is_suspended) return;
+  const std::scoped_lock lock(mutex_);
+  if (std::ranges::count(frozen_keys_, caller.public_key) > 0)
+    deny_access(caller, "read with a key that it has frozen");
 }
 
 }  // namespace lemark

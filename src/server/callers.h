@@ -60,11 +60,15 @@ class CallerRegistry {
   explicit CallerRegistry(const CallerLimits& limits) : limits_(limits) {}
 
   void apply_configuration(const Configuration& configuration);
+  // Their members have reported `keys` as stolen. Each remains a caller, for the calls that any party may
+  // make.
+  void set_frozen_keys(std::vector<PublicKey> keys);
   // Throws Error(permission_denied) if no party has `key`. If the key is unknown or suspended, but the client
   // knows a later configuration than this replica, throws Error(unavailable) instead.
   SharedCaller get_caller(const std::optional<PublicKey>& key,
                           uint64_t client_configuration_number = 0) const;
-  // Throws Error(permission_denied) unless the key of `caller` is still that party's.
+  // Throws Error(permission_denied) unless the key of `caller` is still that party's, and is not frozen.
+  // Every confidential answer must pass this check.
   void require_current_caller(const Caller& caller) const;
   uint64_t get_configuration_number() const { return configuration_number_; }
   // Returns null if no party has `key`.
@@ -79,6 +83,7 @@ class CallerRegistry {
   mutable std::mutex mutex_;
   std::atomic<uint64_t> configuration_number_ = 0;
   std::map<PublicKey, SharedCaller> callers_;
+  std::vector<PublicKey> frozen_keys_;
   std::map<std::pair<CallerRole, std::string>, std::shared_ptr<CallerUsage>> usages_;
 };
 

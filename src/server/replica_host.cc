@@ -3,6 +3,7 @@
 #include "common/clock.h"
 #include "common/named_thread.h"
 #include "crypto/known_keys.h"
+#include "receipt/frozen_keys.h"
 #include "server/process.h"
 #include "signer/volatile_record.h"
 
@@ -170,6 +171,14 @@ void ReplicaHost::refresh_callers() {
   const auto history = replica_->get_configurations();
   if (history->get_latest().number != callers_.get_configuration_number())
     callers_.apply_configuration(history->get_latest());
+  const std::pair version(history->get_latest().number, replica_->get_recorded_frozen_keys().size());
+  if (std::exchange(frozen_keys_version_, version) == version) return;
+  std::vector<PublicKey> frozen_keys = replica_->get_recorded_frozen_keys();
+  for (const MemberRecord& member : history->get_latest().members) {
+    if (member.is_suspended && is_key_frozen(*history, member.public_key))
+      frozen_keys.push_back(member.public_key);
+  }
+  callers_.set_frozen_keys(std::move(frozen_keys));
 }
 
 Duration ReplicaHost::get_monotonic_time() {

@@ -35,8 +35,8 @@ class ReplicaHost : private Environment {
   const PublicKey& get_public_key() const { return public_key_; }
   const PeerTransport& get_transport() const { return transport_; }
   // These only on the replica thread.
-  // Gives the CallerRegistry the replica's configuration, which apply_configuration does only after the
-  // answers of the same event.
+  // Gives the CallerRegistry the frozen keys, and the replica's configuration, which apply_configuration does
+  // only after the answers of the same event.
   void refresh_callers();
   Replica& get_replica() { return *replica_; }
   void schedule_callback(Duration delay, Completion callback) override;
@@ -80,6 +80,8 @@ class ReplicaHost : private Environment {
   FormatGuard format_guard_{config_};
   TraceSink& trace_sink_;
   CallerRegistry& callers_;
+  // The configuration number and the count of recorded frozen keys, when callers_ last got the frozen keys.
+  std::pair<uint64_t, size_t> frozen_keys_version_;
   Metrics& metrics_;
   mutable std::mutex configuration_mutex_;
   std::shared_ptr<const Configuration> configuration_;
