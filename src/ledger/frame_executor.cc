@@ -17,6 +17,10 @@ TransferResult make_retry_result(LogIndex index) {
   return {Disposition::retry, {.detail = static_cast<int64_t>(index)}};
 }
 
+ExecutionResult make_duplicate_result(LogIndex original_index) {
+  return {.outcome = Outcome::duplicate, .detail = static_cast<int64_t>(original_index)};
+}
+
 }  // namespace
 
 FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
@@ -30,6 +34,8 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
       state.tree.get_size());
   FrameBoundary& end = changes_.end;
   end.verify_checksum();
+  if (std::exchange(end.has_version_4, has_version_4_) && !has_version_4_)
+    throw_error(ErrorCode::invalid_argument, "a frame of version {} follows one of version 4", input.version);
   end.configuration_state = apply_control_entries(end.configuration_state, input, state.tree);
   end.time.advance_to(input.ledger_time, get_configuration().duplicate_window_seconds, input.version);
   for (const ControlEntry& entry : input.control_entries) inspect_control_entry(entry);
@@ -54,7 +60,7 @@ void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
 }
 
 void FrameExecutor::prepare_batches() {
-  const SharedStoredReferences& stored = state_.references.get_stored_references();
+  const SharedStoredReferences& stored = state_.stored_references;
   if (lookup_ == nullptr || lookup_->source != stored) {
     repeated_lookup_ = look_up_batches(stored, input_.batches);
     lookup_ = &repeated_lookup_;
@@ -75,6 +81,10 @@ FrameOutput FrameExecutor::execute_entries() {
     changes_.end.configuration_checksum = compute_configuration_checksum(*changes_.end.configuration_state);
     state_.accounts.apply_configuration(get_configuration());
   }
+  for (const KeySet set : all_key_sets) {
+    for (const PermanentKey& key : imported_keys_[set])
+      state_.tables.store_key(set, key, output_.first_index);
+  }
   execute_transfers();
   if (input_.ends_with_checkpoint) ++output_.entry_count;
 
@@ -84,36 +94,42 @@ FrameOutput FrameExecutor::execute_entries() {
 
 void FrameExecutor::finish_frame() {
   if (!input_.defers_leaves) append_leaves();
-  for (const auto& [key, offset] : lookup_->variants)
-    state_.variants.add_variant(prepared_->transfers[offset].fields.member, key, output_.first_index);
+  if (has_version_4_) {
+    get_guard().record_frame();
+  } else {
+    for (const auto& [key, offset] : lookup_->variants)
+      state_.variants.add_variant(prepared_->transfers[offset].fields.member, key, output_.first_index);
+  }
   FrameBoundary& end = changes_.end;
   // A pending configuration change needs tree nodes that a snapshot lacks, so it defers the point.
   if (input_.ends_with_checkpoint && !end.configuration_state->pending)
     changes_.manifest_version = std::exchange(end.marker_version, 0);
   changes_.is_snapshot_point = changes_.manifest_version != 0;
-  if (changes_.is_snapshot_point) state_.references.add_table();
+  // No earlier manifest holds the state of version 4, whatever the marker asks for.
+  if (changes_.is_snapshot_point && has_version_4_) changes_.manifest_version = format_version_4;
   end.last_id = {input_.term, get_next_index() - 1};
   if (input_.version < format_version_4) end.key_import.target_index = end.last_id.index;
+  if (changes_.is_snapshot_point) changes_.tables = state_.tables.capture_snapshot(end.last_id.index);
   end.account_count = state_.accounts.get_account_count();
-  end.record_count = state_.references.get_newest_table().get_records().size();
+  end.savepoints = state_.tables.get_savepoints();
   changes_.update_checksums();
   state_.uncommitted.push_back(std::move(changes_));
 }
 
 void FrameExecutor::execute_transfers() {
   const std::span<const PreparedTransfer> transfers = prepared_->transfers;
-  const std::span<const RecordKey> keys = lookup_->identity_keys;
-  prefetch_bytes(get_object_bytes(keys));
+  const std::span<const TransferKeys> keys = lookup_->transfer_keys;
+  prefetch_bytes(get_object_bytes(lookup_->identity_keys));
   prefetch_bytes(get_object_bytes(prepared_->texts));
-  std::array<uint64_t, prefetch_group_size> key_hashes{};
   for (size_t begin = 0; begin < transfers.size(); begin += prefetch_group_size) {
     const size_t end = std::min(begin + prefetch_group_size, transfers.size());
-    prefetch_bytes(
-        get_object_bytes(transfers.subspan(end, std::min(prefetch_group_size, transfers.size() - end))));
+    const size_t next_count = std::min(prefetch_group_size, transfers.size() - end);
+    prefetch_bytes(get_object_bytes(transfers.subspan(end, next_count)));
+    prefetch_bytes(get_object_bytes(keys.subspan(end, next_count)));
     for (size_t offset = begin; offset < end; ++offset) {
       const OperationFields& fields = transfers[offset].fields;
-      key_hashes[offset - begin] = state_.references.hash_key(keys[offset]);
-      state_.references.prefetch_slot(key_hashes[offset - begin]);
+      references_.prefetch_slot(references_.hash_key(keys[offset].reference_key));
+      if (has_version_4_) get_guard().prefetch_slots(keys[offset]);
       state_.accounts.prefetch_slot(fields.debtor_hash);
       state_.accounts.prefetch_slot(fields.creditor_hash);
     }
@@ -121,58 +137,131 @@ void FrameExecutor::execute_transfers() {
       state_.accounts.prefetch_account(transfers[offset].fields.debtor_hash);
       state_.accounts.prefetch_account(transfers[offset].fields.creditor_hash);
     }
-    for (size_t offset = begin; offset < end; ++offset) {
+    for (size_t offset = begin; offset < end; ++offset)
       output_.results.push_back(
-          execute_transfer(transfers[offset], keys[offset], key_hashes[offset - begin]));
-    }
+          execute_transfer(transfers[offset], keys[offset], lookup_->identity_keys[offset]));
   }
 }
 
-TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
-                                               const RecordKey& identity_key, uint64_t identity_hash) {
-  if (!transfer.is_authorized) return {Disposition::unauthorized};
-  if (transfer.created_at < changes_.end.time.retention_horizon) return {Disposition::too_old};
+TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer, const TransferKeys& keys,
+                                               const RecordKey& exact_key) {
+  if (!transfer.batch->is_authorized) return {Disposition::unauthorized};
+  const bool has_key = has_version_4_ && get_guard().is_reference_used(keys);
+  const bool is_used = has_key && transfer.duplicate_of == 0;
+  if (transfer.created_at < changes_.end.time.retention_horizon)
+    return {is_used ? Disposition::reference_used : Disposition::too_old};
   if (transfer.created_at > input_.ledger_time &&
       transfer.created_at - input_.ledger_time > static_cast<Timestamp>(max_clock_skew.count())) {
     return {Disposition::in_future};
   }
+  if (transfer.batch->has_conditions && !accepts_conditions()) return {Disposition::check_expired};
 
-  const ReferenceRecord* original = state_.references.find_record(*lookup_, identity_hash, identity_key);
-  if (is_retained(original)) {
-    if (original->content_tag == transfer.content_tag) return make_retry_result(original->index);
-    return execute_duplicate(transfer, *original);
+  const ReferenceRecord record = make_identity_record(transfer, keys, exact_key);
+  const ReferenceRecord* previous = state_.find_record(*lookup_, record.key);
+  const ReferenceRecord* original = is_retained(previous) ? previous : nullptr;
+  if (original != nullptr && original->content_tag == record.content_tag)
+    return make_retry_result(original->index);
+  // The sender of any other transfer expects a retained reference to give a duplicate's entry.
+  if (is_used && (original == nullptr || (transfer.is_checked && transfer.batch->has_conditions)))
+    return {Disposition::reference_used};
+  const bool is_duplicate = original != nullptr || transfer.duplicate_of != 0;
+  if (const ReferenceRecord* conflict = is_duplicate ? find_conflict_record(transfer, keys) : nullptr)
+    return make_retry_result(conflict->index);
+  if (!is_duplicate && is_check_expired(*transfer.batch)) return {Disposition::check_expired};
+  if (has_version_4_) {
+    if (const auto refusal = admit_transfer(transfer, keys, is_duplicate)) return {*refusal};
   }
-  if (is_check_expired(transfer)) return {Disposition::check_expired};
-  // Another attempt that was checked before this entry has a check_time up to this ledger time.
-  const Timestamp retention_time =
-      transfer.is_checked ? std::max(transfer.created_at, input_.ledger_time) : transfer.created_at;
-  const ReferenceRecord record{identity_key, transfer.content_tag, get_next_index(), retention_time};
-  if (original == nullptr) {
-    state_.references.get_newest_table().insert_record(identity_hash, record);
+
+  if (original != nullptr) return execute_duplicate(transfer, keys, *original);
+  if (has_key) {
+    // The identity record would hide the reference's first entry.
+    store_conflict_record(transfer, keys);
   } else {
-    store_record(identity_hash, record);
+    store_identity_record(record, previous);
   }
+  if (transfer.duplicate_of != 0) return append_transfer(make_duplicate_result(transfer.duplicate_of));
   return append_transfer(
       execute_operation(get_configuration(), transfer.fields, state_.accounts, changes_.movements));
 }
 
-TransferResult FrameExecutor::execute_duplicate(const PreparedTransfer& transfer, ReferenceRecord original) {
-  const RecordKey key = get_conflict_key(transfer.item->transfer_digest);
-  const uint64_t hash = state_.references.hash_key(key);
-  if (const ReferenceRecord* conflict = state_.references.find_record(*lookup_, hash, key);
-      is_retained(conflict)) {
-    return make_retry_result(conflict->index);
+ReferenceRecord FrameExecutor::make_identity_record(const PreparedTransfer& transfer,
+                                                    const TransferKeys& keys,
+                                                    const RecordKey& exact_key) const {
+  ReferenceRecord record{exact_key, transfer.content_tag, get_next_index(), transfer.created_at};
+  // Another attempt that was checked before this entry has a check_time up to this ledger time.
+  if (transfer.is_checked && transfer.batch->check_time)
+    record.created_at = std::max(transfer.created_at, input_.ledger_time);
+  // A frame below version 4 has stored its records under their exact spellings.
+  if (has_version_4_ &&
+      (exact_key == keys.reference_key || !is_retained(state_.find_record(*lookup_, exact_key)))) {
+    record.key = keys.reference_key;
+    record.content_tag = keys.content_tag;
   }
-  store_record(hash, {key, transfer.content_tag, get_next_index(), transfer.created_at});
+  return record;
+}
+
+std::optional<Disposition> FrameExecutor::admit_transfer(const PreparedTransfer& transfer,
+                                                         const TransferKeys& keys, bool is_duplicate) {
+  PaymentGuard guard = get_guard();
+  if (guard.is_marker_refused(keys)) return Disposition::marker_refused;
+  std::optional<StreamSlot> slot;
+  if (const auto& stream = transfer.batch->stream; stream && transfer.batch != ordered_batch_) {
+    slot = find_stream_slot(state_.tables.streams, state_.tables.limits, keys.member_key.high,
+                            stream->stream_id);
+    if (!slot->precedes_batch(*stream)) return Disposition::out_of_order;
+    slot->sequence = stream->sequence;
+    slot->index = get_next_index();
+  }
+  if (guard.is_search_required(keys, transfer.item->condition, get_next_index()))
+    return Disposition::search_required;
+
+  if (slot) state_.tables.streams.store_record(*slot);
+  ordered_batch_ = transfer.batch;
+  guard.record_entry(keys, *transfer.item, get_next_index(), is_duplicate);
+  return std::nullopt;
+}
+
+void FrameExecutor::store_identity_record(const ReferenceRecord& record, const ReferenceRecord* previous) {
+  // A reset of the ledger time can make the previous transfer executable again, and it must then be a retry.
+  if (has_version_4_ && previous != nullptr &&
+      previous->created_at >= changes_.end.time.get_final_horizon()) {
+    ReferenceRecord displaced = *previous;
+    displaced.key = compute_conflict_key(previous->key, previous->content_tag);
+    references_.store_record(displaced);
+  }
+  references_.store_record(record);
+}
+
+const ReferenceRecord* FrameExecutor::find_conflict_record(const PreparedTransfer& transfer,
+                                                           const TransferKeys& keys) const {
+  if (has_version_4_) {
+    const RecordKey key = compute_conflict_key(keys.reference_key, keys.content_tag);
+    if (const ReferenceRecord* record = state_.find_record(*lookup_, key); is_retained(record)) return record;
+  }
+  if (keys.has_identity()) return nullptr;
+  const ReferenceRecord* record =
+      state_.find_record(*lookup_, get_conflict_key(transfer.item->transfer_digest));
+  return is_retained(record) ? record : nullptr;
+}
+
+void FrameExecutor::store_conflict_record(const PreparedTransfer& transfer, const TransferKeys& keys) {
+  const RecordKey key = has_version_4_ ? compute_conflict_key(keys.reference_key, keys.content_tag)
+                                       : get_conflict_key(transfer.item->transfer_digest);
+  references_.store_record({key, transfer.content_tag, get_next_index(), transfer.created_at});
+}
+
+TransferResult FrameExecutor::execute_duplicate(const PreparedTransfer& transfer, const TransferKeys& keys,
+                                                ReferenceRecord original) {
+  store_conflict_record(transfer, keys);
   // Without the extension, a retry of this transfer would execute once the original has expired.
   if (transfer.created_at > original.created_at) {
     // An origin of an earlier release judges a lookup by the extended time, and the leader must agree.
     if (input_.version >= guarded_format_version)
       state_.initial_retention_times.try_emplace(original.index, original.created_at);
     original.created_at = transfer.created_at;
-    store_record(state_.references.hash_key(original.key), original);
+    references_.store_record(original);
   }
-  return append_transfer({.outcome = Outcome::duplicate, .detail = static_cast<int64_t>(original.index)});
+  return append_transfer(make_duplicate_result(original.index));
 }
 
 TransferResult FrameExecutor::append_transfer(const ExecutionResult& result) {
@@ -185,15 +274,9 @@ bool FrameExecutor::is_retained(const ReferenceRecord* record) const {
 }
 
 // A check_time is a committed ledger time, so it is ahead only after a reset of that time.
-bool FrameExecutor::is_check_expired(const PreparedTransfer& transfer) const {
-  return transfer.check_time && (*transfer.check_time < changes_.end.time.retention_horizon ||
-                                 *transfer.check_time > input_.ledger_time);
-}
-
-void FrameExecutor::store_record(uint64_t hash, const ReferenceRecord& record) {
-  if (const auto replaced = state_.references.get_newest_table().store_record(hash, record)) {
-    changes_.replaced_records.push_back(*replaced);
-  }
+bool FrameExecutor::is_check_expired(const PreparedBatch& batch) const {
+  return batch.check_time &&
+         (*batch.check_time < changes_.end.time.retention_horizon || *batch.check_time > input_.ledger_time);
 }
 
 void FrameExecutor::append_leaves() {

@@ -2,6 +2,7 @@
 
 #include "ledger/ledger_state.h"
 #include "ledger/operations.h"
+#include "ledger/payment_guard.h"
 
 namespace lemark {
 
@@ -19,24 +20,44 @@ class FrameExecutor {
   void prepare_batches();
   void finish_frame();
   void execute_transfers();
-  TransferResult execute_transfer(const PreparedTransfer& transfer, const RecordKey& identity_key,
-                                  uint64_t identity_hash);
-  TransferResult execute_duplicate(const PreparedTransfer& transfer, ReferenceRecord original);
+  // `exact_key` is the identity key of the reference as it is spelled.
+  TransferResult execute_transfer(const PreparedTransfer& transfer, const TransferKeys& keys,
+                                  const RecordKey& exact_key);
+  ReferenceRecord make_identity_record(const PreparedTransfer& transfer, const TransferKeys& keys,
+                                       const RecordKey& exact_key) const;
+  // Returns the reason if a rule of version 4 skips the transfer. Otherwise records its entry for those
+  // rules.
+  std::optional<Disposition> admit_transfer(const PreparedTransfer& transfer, const TransferKeys& keys,
+                                            bool is_duplicate);
+  void store_identity_record(const ReferenceRecord& record, const ReferenceRecord* previous);
+  // Returns nullptr unless the record is retained.
+  const ReferenceRecord* find_conflict_record(const PreparedTransfer& transfer,
+                                              const TransferKeys& keys) const;
+  void store_conflict_record(const PreparedTransfer& transfer, const TransferKeys& keys);
+  TransferResult execute_duplicate(const PreparedTransfer& transfer, const TransferKeys& keys,
+                                   ReferenceRecord original);
   TransferResult append_transfer(const ExecutionResult& result);
   bool is_retained(const ReferenceRecord* record) const;
-  bool is_check_expired(const PreparedTransfer& transfer) const;
-  void store_record(uint64_t hash, const ReferenceRecord& record);
+  bool is_check_expired(const PreparedBatch& batch) const;
+  bool accepts_conditions() const { return has_version_4_ && changes_.end.key_import.is_complete(); }
+  PaymentGuard get_guard() const {
+    return {
+        state_.tables, lookup_->stored_keys, {output_.previous_term, output_.first_index - 1}, input_.term};
+  }
   void append_leaves();
   LogIndex get_next_index() const { return output_.first_index + output_.entry_count; }
 
   LedgerState& state_;
+  StateTable<ReferenceRecord>& references_ = state_.tables.references;
   const FrameInput& input_;
+  const bool has_version_4_ = input_.version >= format_version_4;
   const BatchLookup* lookup_ = input_.lookup;
   BatchLookup repeated_lookup_;
   SharedPreparedTransfers prepared_ = input_.prepared;
   KeyLists imported_keys_;
   FrameChanges changes_;
   FrameOutput output_;
+  const PreparedBatch* ordered_batch_ = nullptr;  // The last batch with an entry, whose order is checked.
 };
 
 }  // namespace lemark

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "api/reference.h"
 #include "common/codec.h"
 #include "ledger/frame_executor.h"
 
@@ -31,16 +32,10 @@ void undo_last_frame(LedgerState& state) {
     previous.verify_configuration();
     state.accounts.apply_configuration(previous.configuration_state->configuration);
   }
-  if (changes.is_snapshot_point) state.references.remove_newest_table();
-  ReferenceTable& table = state.references.get_newest_table();
-  const auto& replaced = changes.replaced_records;
-  for (auto record = replaced.rbegin(); record != replaced.rend(); ++record) {
-    table.store_record(table.hash_key(record->key), *record);
-  }
-  table.truncate_to(previous.record_count);
+  state.tables.roll_back_to(previous.savepoints);
 }
 
-void close_delta(LedgerState& state, uint8_t manifest_version) {
+void close_delta(LedgerState& state, uint8_t manifest_version, TableSnapshot tables) {
   const FrameBoundary& end = state.committed;
   end.verify_configuration();
   LedgerDelta delta = std::exchange(state.open_delta, {});
@@ -50,7 +45,7 @@ void close_delta(LedgerState& state, uint8_t manifest_version) {
                        ? manifest_version
                        : std::max(manifest_version, frozen_keys_manifest_version)};
   delta.summary.key_import = end.key_import;
-  delta.references = state.references.share_next_table();
+  delta.tables = std::move(tables);
   state.table_start_indexes.push_back(end.last_id.index);
   state.closed_deltas.push_back(std::move(delta));
 }
@@ -71,19 +66,31 @@ void commit_first_frame(LedgerState& state) {
     record_opened_account(state, id);
   }
   state.committed = std::move(changes.end);
-  if (changes.is_snapshot_point) close_delta(state, changes.manifest_version);
+  state.tables.commit_through(state.committed.savepoints, state.committed.last_id.index);
+  if (changes.is_snapshot_point) close_delta(state, changes.manifest_version, std::move(changes.tables));
   state.uncommitted.pop_front();
 }
 
 const ReferenceRecord* find_committed_record(const LedgerState& state, const BatchLookup& lookup,
                                              const RecordKey& key) {
   const LogIndex commit_index = state.committed.last_id.index;
-  for (const FrameChanges& changes : state.uncommitted) {
-    for (const ReferenceRecord& record : changes.replaced_records) {
-      if (record.key == key && record.index <= commit_index) return &record;
-    }
+  const ReferenceRecord* replaced = state.tables.references.find_replaced_record(key, commit_index);
+  return replaced != nullptr ? replaced : state.find_record(lookup, key, commit_index);
+}
+
+std::optional<LogIndex> find_retained_use(const LedgerState& state, const BatchLookup& lookup,
+                                          const RecordKey& key) {
+  const ReferenceRecord* record = state.find_record(lookup, key);
+  const auto is_retained = [&](const ReferenceRecord* candidate) {
+    return candidate != nullptr && candidate->created_at >= state.committed.time.retention_horizon;
+  };
+  // An uncommitted frame may have reused the reference, at a ledger time after the original's window.
+  if (record != nullptr && record->index > state.committed.last_id.index) {
+    if (const ReferenceRecord* original = find_committed_record(state, lookup, key); is_retained(original))
+      return original->index;
   }
-  return state.references.find_record(lookup, state.references.hash_key(key), key, commit_index);
+  return is_retained(record) && record->index < state.tree.get_size() ? std::optional(record->index)
+                                                                      : std::nullopt;
 }
 
 Timestamp get_initial_retention_time(const LedgerState& state, const ReferenceRecord& record) {
@@ -113,13 +120,20 @@ Ledger::Ledger(const LedgerSummary& summary, SharedStoredReferences references, 
   state_->committed.key_import = summary.manifest_version >= permanent_keys_manifest_version
                                      ? summary.key_import
                                      : KeyImportProgress{.target_index = summary.last_id.index};
+  state_->committed.has_version_4 = summary.manifest_version >= format_version_4;
 }
 
 void Ledger::restore_account(std::string_view name, std::string_view currency, AccountBalance balance) {
   state_->accounts.append_unindexed_account(name, currency, balance);
 }
 
+void Ledger::restore_segment(ByteView encoded) { state_->tables.restore_segment(encoded); }
+
+void Ledger::set_limits(const ExecutionLimits& limits) { state_->tables.limits = limits; }
+
 void Ledger::finish_restore() {
+  state_->committed.savepoints = state_->tables.get_savepoints();
+  state_->tables.commit_through(state_->committed.savepoints, state_->committed.last_id.index);
   state_->accounts.index_all_accounts();
   state_->accounts.apply_configuration(*get_configuration());
   state_->committed.account_count = state_->accounts.get_account_count();
@@ -132,7 +146,7 @@ void Ledger::scrub_memory(uint64_t step_number) const {
   boundary.verify_checksum();
   boundary.verify_configuration();
   state_->accounts.scrub_memory(step_number);
-  state_->references.scrub_memory(step_number);
+  state_->tables.scrub_memory(step_number);
 }
 
 Ledger::Ledger(Ledger&&) noexcept = default;
@@ -164,7 +178,7 @@ void Ledger::roll_back_to(LogIndex last_index) {
   state_->tree.truncate_to(std::min(last_index + 1, state_->tree.get_size()));
   if (last_index < state_->substituted_index) {
     state_->substituted_index = 0;
-    state_->references.substitute_stored_references(std::exchange(state_->original_references, nullptr));
+    state_->stored_references = std::exchange(state_->original_references, nullptr);
   }
 }
 
@@ -191,7 +205,8 @@ std::vector<LedgerDelta> Ledger::take_deltas() { return std::exchange(state_->cl
 void Ledger::replace_stored_references(SharedStoredReferences references) {
   state_->substituted_index = 0;
   state_->original_references = nullptr;
-  state_->references.replace_stored_references(std::move(references));
+  state_->stored_references = std::move(references);
+  state_->tables.remove_stored_segments();
   // A batch that waits across one snapshot still needs the variants before it.
   state_->variants.remove_through(get_stored_index());
   state_->table_start_indexes.pop_front();
@@ -203,12 +218,10 @@ void Ledger::substitute_stored_references(SharedStoredReferences references, Log
   if (std::exchange(state_->substituted_index, snapshot_index) == 0) {
     state_->original_references = get_stored_references();
   }
-  state_->references.substitute_stored_references(std::move(references));
+  state_->stored_references = std::move(references);
 }
 
-const SharedStoredReferences& Ledger::get_stored_references() const {
-  return state_->references.get_stored_references();
-}
+const SharedStoredReferences& Ledger::get_stored_references() const { return state_->stored_references; }
 
 const KeyImportProgress& Ledger::get_key_import() const { return state_->get_latest().key_import; }
 
@@ -241,11 +254,11 @@ std::optional<std::vector<TransferResult>> Ledger::find_originals(const SignedBa
   std::vector<TransferResult> results;
   for (const BatchItem& item : batch.items) {
     const RecordKey key = compute_identity_key(item.fields.member, item.fields.reference);
-    const ReferenceRecord* record =
-        state_->references.find_record(lookup, state_->references.hash_key(key), key);
+    const ReferenceRecord* record = state_->find_record(lookup, key);
     if (record == nullptr || record->index > last_index ||
         item.fields.created_at < state_->committed.time.retention_horizon ||
-        record->content_tag != get_content_tag(item.transfer_digest)) {
+        record->content_tag !=
+            (item.condition.identity ? compute_content_tag(item) : get_content_tag(item.transfer_digest))) {
       return std::nullopt;
     }
     results.push_back({Disposition::retry, {.detail = static_cast<int64_t>(record->index)}});
@@ -267,14 +280,18 @@ bool Ledger::is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index,
   for (size_t offset = 0; offset < batch.items.size(); ++offset) {
     constexpr size_t prefetch_distance = 8;
     if (offset + prefetch_distance < identity_keys.size())
-      state_->references.prefetch_slot(
-          state_->references.hash_key(identity_keys[offset + prefetch_distance]));
+      state_->tables.references.prefetch_slot(
+          state_->tables.references.hash_key(identity_keys[offset + prefetch_distance]));
     const TransferFields& fields = batch.items[offset].fields;
-    const ReferenceRecord* record = find_record(
-        identity_keys.empty() ? compute_identity_key(fields.member, fields.reference) : identity_keys[offset],
-        empty_lookup);
-    if (record != nullptr && record->index > lookup_index &&
-        get_initial_retention_time(*state_, *record) < fields.created_at)
+    const auto has_later_use = [&](const RecordKey& key) {
+      const ReferenceRecord* record = find_record(key, empty_lookup);
+      return record != nullptr && record->index > lookup_index &&
+             get_initial_retention_time(*state_, *record) < fields.created_at;
+    };
+    if (has_later_use(identity_keys.empty() ? compute_identity_key(fields.member, fields.reference)
+                                            : identity_keys[offset]) ||
+        (state_->get_latest().has_version_4 && !is_normalized_reference(fields.reference) &&
+         has_later_use(compute_identity_key(fields.member, normalize_reference(fields.reference)))))
       return true;
   }
   return false;
@@ -287,7 +304,7 @@ bool Ledger::has_variant_after(std::string_view member, std::string_view referen
 LogIndex Ledger::get_variant_base_index() const { return state_->variants.get_base_index(); }
 
 const ReferenceRecord* Ledger::find_record(const RecordKey& key, const BatchLookup& lookup) const {
-  return state_->references.find_record(lookup, state_->references.hash_key(key), key);
+  return state_->find_record(lookup, key);
 }
 
 LogIndex Ledger::get_stored_index() const { return state_->table_start_indexes.front(); }
@@ -302,19 +319,22 @@ std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::str
   if (lookup.identity_keys.empty() || lookup.source != get_stored_references()) {
     lookup = look_up_reference(get_stored_references(), member, reference);
   }
-  const RecordKey& key = lookup.identity_keys.front();
-  const ReferenceRecord* record =
-      state_->references.find_record(lookup, state_->references.hash_key(key), key);
-  const auto is_retained = [&](const ReferenceRecord* candidate) {
-    return candidate != nullptr && candidate->created_at >= state_->committed.time.retention_horizon;
-  };
-  // An uncommitted frame may have reused the reference, at a ledger time after the original's window.
-  if (record != nullptr && record->index > state_->committed.last_id.index) {
-    if (const ReferenceRecord* original = find_committed_record(*state_, lookup, key); is_retained(original))
-      return original->index;
+  for (const RecordKey& key : lookup.identity_keys) {
+    if (const auto index = find_retained_use(*state_, lookup, key)) return index;
   }
-  return is_retained(record) && record->index < state_->tree.get_size() ? std::optional(record->index)
-                                                                        : std::nullopt;
+  return std::nullopt;
+}
+
+std::optional<LogIndex> Ledger::find_key_in_memory(KeySet set, const PermanentKey& key,
+                                                   LogIndex max_index) const {
+  const KeyRecord* record = state_->tables.find_key(set, key, max_index);
+  return record != nullptr ? std::optional(record->index) : std::nullopt;
+}
+
+bool Ledger::has_recent_message(const PermanentKey& message_key) const {
+  const MatchingHorizon horizon = state_->tables.get_matching_horizon();
+  const LogIndex start_index = horizon.get_start_index(state_->get_latest().last_id.index);
+  return horizon.find_last_use_after(message_key.high, start_index) != nullptr;
 }
 
 const LedgerTime& Ledger::get_committed_time_state() const {

@@ -62,16 +62,19 @@ class Ledger {
  public:
   // Starts with the genesis entry. `hash_seed` keys the hash tables and affects no result.
   Ledger(const Configuration& genesis, uint64_t hash_seed);
-  // Starts at a snapshot. Call restore_account for each of its accounts, then finish_restore.
+  // Starts at a snapshot. Restore each of its accounts and segments, then call finish_restore.
   Ledger(const LedgerSummary& summary, SharedStoredReferences references, uint64_t hash_seed);
   Ledger(Ledger&&) noexcept;
   Ledger& operator=(Ledger&&) noexcept;
   ~Ledger();
 
   void restore_account(std::string_view name, std::string_view currency, AccountBalance balance);
+  void restore_segment(ByteView encoded);
   void finish_restore();
+  // For tests. Call it before the first execute_frame, with the same value on every replica.
+  void set_limits(const ExecutionLimits& limits);
 
-  // Throws Error(invalid_argument) if a control entry or the time is invalid, and the errors of
+  // Throws Error(invalid_argument) if a control entry, the time or the version is invalid, and the errors of
   // StoredReferences. It then changes nothing.
   FrameOutput execute_frame(const FrameInput& input);
   // Adds the nodes of the oldest frame whose leaves are deferred. Until then, that frame cannot commit,
@@ -110,6 +113,11 @@ class Ledger {
   // It reads from disk unless `lookup` is a look_up_reference in the current stored references.
   std::optional<LogIndex> find_reference(std::string_view member, std::string_view reference,
                                          BatchLookup lookup = {}) const;
+  // An entry through `max_index` that has stored `key`. Without one, the key may be in the stored references.
+  std::optional<LogIndex> find_key_in_memory(KeySet set, const PermanentKey& key,
+                                             LogIndex max_index = UINT64_MAX) const;
+  // True if an entry within the matching horizon has the message key.
+  bool has_recent_message(const PermanentKey& message_key) const;
   // If every transfer of `batch` has an entry through `last_index`, is retained, and is in memory or in
   // `lookup`, returns the results of executing it again.
   std::optional<std::vector<TransferResult>> find_originals(const SignedBatch& batch, LogIndex last_index,

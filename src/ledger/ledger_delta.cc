@@ -21,7 +21,7 @@ void LedgerDelta::verify_checksums() const {
   for (const std::vector<Movement>& frame_movements : movements)
     actual_checksum += compute_movement_checksum(frame_movements);
   require_intact(actual_checksum == checksum, "the list of changes since the last snapshot");
-  references->verify_records();
+  tables.references->verify_records();
 }
 
 }  // namespace lemark

@@ -5,9 +5,8 @@
 
 #include "ledger/configuration_state.h"
 #include "ledger/key_import.h"
+#include "ledger/ledger_tables.h"
 #include "ledger/ledger_time.h"
-#include "ledger/reference_table.h"
-#include "ledger/stored_keys.h"
 #include "receipt/merkle.h"
 
 namespace lemark {
@@ -45,8 +44,7 @@ struct LedgerDelta {
   LedgerSummary summary;
   Bytes opened_accounts;                        // Encoded AccountNames, in the order of their IDs.
   std::deque<std::vector<Movement>> movements;  // By frame.
-  std::shared_ptr<const ReferenceTable> references;
-  KeyLists keys;
+  TableSnapshot tables;
   uint64_t checksum = 0;  // sum_bytes of opened_accounts, plus compute_movement_checksum of each frame.
 
   // Throws MemoryCorruption.

@@ -19,13 +19,11 @@ void FrameBoundary::verify_configuration() const {
 void FrameChanges::update_checksums() {
   end.update_checksum();
   movement_checksum = compute_movement_checksum(movements);
-  record_checksum = sum_bytes(get_object_bytes(replaced_records));
 }
 
 void FrameChanges::verify_checksums() const {
   end.verify_checksum();
-  require_intact(movement_checksum == compute_movement_checksum(movements) &&
-                     record_checksum == sum_bytes(get_object_bytes(replaced_records)),
+  require_intact(movement_checksum == compute_movement_checksum(movements),
                  "the list of changes of an uncommitted frame");
 }
 

@@ -9,7 +9,6 @@
 #include "ledger/configuration_state.h"
 #include "ledger/ledger.h"
 #include "ledger/recent_variants.h"
-#include "ledger/reference_window.h"
 
 namespace lemark {
 
@@ -21,7 +20,8 @@ struct FrameBoundary {
   LedgerTime time;
   SharedConfigurationState configuration_state;
   size_t account_count = 0;
-  size_t record_count = 0;     // In the newest reference table.
+  LedgerTables::Savepoints savepoints{};
+  bool has_version_4 = false;  // Then no later frame has an earlier version.
   uint8_t marker_version = 0;  // Of the last snapshot marker since the last snapshot point, or 0.
   KeyImportProgress key_import;
   uint64_t configuration_checksum = 0;
@@ -29,9 +29,12 @@ struct FrameBoundary {
   StateSample sample;
 
   uint64_t sum_fields() const {
-    return sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon,
-                     time.confirmed_time, account_count, record_count, marker_version,
-                     key_import.imported_index, key_import.target_index);
+    uint64_t sum = sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon,
+                             time.confirmed_time, account_count, has_version_4, marker_version,
+                             key_import.imported_index, key_import.target_index);
+    for (const auto& [segment_count, record_count, replaced_count] : savepoints)
+      sum += sum_words(segment_count, record_count, replaced_count);
+    return sum;
   }
   void update_checksum() { checksum = sum_fields(); }
   // Both throw MemoryCorruption.
@@ -42,12 +45,11 @@ struct FrameBoundary {
 // What rollback and commit need to know about an uncommitted frame.
 struct FrameChanges {
   FrameBoundary end;
-  bool is_snapshot_point = false;  // Then a new reference table starts after this frame.
-  uint8_t manifest_version = 0;    // Of that snapshot.
+  bool is_snapshot_point = false;
+  uint8_t manifest_version = 0;  // Of that snapshot.
   std::vector<Movement> movements;
-  std::vector<ReferenceRecord> replaced_records;
+  TableSnapshot tables;  // Of that snapshot.
   uint64_t movement_checksum = 0;
-  uint64_t record_checksum = 0;
 
   void update_checksums();
   void verify_checksums() const;
@@ -55,19 +57,29 @@ struct FrameChanges {
 
 struct LedgerState {
   LedgerState(uint64_t hash_seed, SharedStoredReferences stored)
-      : accounts(hash_seed), references(hash_seed, std::move(stored)) {}
+      : accounts(hash_seed), tables(hash_seed), stored_references(std::move(stored)) {}
 
   const FrameBoundary& get_latest() const { return uncommitted.empty() ? committed : uncommitted.back().end; }
+  // Searches the segments, newest first, and then `lookup`, whose source is stored_references. It skips the
+  // segments' records of entries after `max_index`.
+  const ReferenceRecord* find_record(const BatchLookup& lookup, const RecordKey& key,
+                                     LogIndex max_index = UINT64_MAX) const {
+    const ReferenceRecord* record =
+        tables.references.find_record(tables.references.hash_key(key), key, max_index);
+    return record != nullptr ? record : lookup.find_record(key);
+  }
 
   AccountTable accounts;
-  ReferenceWindow references;
-  RecentVariants variants;
+  LedgerTables tables;
+  SharedStoredReferences stored_references;
+  RecentVariants variants;  // Of frames below version 4.
   // The created_at that identity records had before a duplicate extended it, by their index. It is complete
   // after the stored index. Only is_lookup_stale reads it.
   std::map<LogIndex, Timestamp> initial_retention_times;
-  // The committed snapshot points, or genesis, after which the tables of `references` start.
+  // The committed snapshot points, or genesis, after which the segments of tables.references start.
   std::deque<LogIndex> table_start_indexes = {0};
-  // While `references` uses the runs of a later snapshot point: its index, and the runs that they replace.
+  // While stored_references are the runs of a later snapshot point: its index, and the runs that they
+  // replace.
   LogIndex substituted_index = 0;
   SharedStoredReferences original_references;
   MerkleTree tree;

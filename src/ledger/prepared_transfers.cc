@@ -18,6 +18,7 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
     }
   }
   auto prepared = std::make_shared<PreparedTransfers>();
+  prepared->batches.reserve(batches.size());
   prepared->transfers.reserve(transfer_count);
   prepared->texts.resize(text_bytes);
   char* next_text = prepared->texts.data();
@@ -29,6 +30,7 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
   };
   for (const SharedBatch& batch : batches) {
     const bool is_authorized = is_batch_authorized(basis.configuration_state->configuration, *batch);
+    prepared->batches.push_back({is_authorized, batch->has_conditions, batch->check_time, batch->stream});
     const std::string_view member = copy_text(batch->member);
     for (const BatchItem& item : batch->items) {
       const TransferFields& fields = item.fields;
@@ -41,9 +43,9 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
            fields.created_at,
            get_content_tag(item.transfer_digest),
            &item,
-           is_authorized,
+           &prepared->batches.back(),
            item.condition.is_checked,
-           batch->check_time});
+           item.condition.duplicate_of.value_or(0)});
     }
   }
   prepared->basis = std::move(basis);

@@ -13,20 +13,29 @@ struct PreparationBasis {
   bool operator==(const PreparationBasis&) const = default;
 };
 
+struct PreparedBatch {
+  bool is_authorized = false;
+  // As in SignedBatch.
+  bool has_conditions = false;
+  std::optional<Timestamp> check_time;
+  std::optional<StreamPosition> stream;
+};
+
 struct PreparedTransfer {
   OperationFields fields;
   Timestamp created_at = 0;
   uint64_t content_tag = 0;
   const BatchItem* item = nullptr;
-  bool is_authorized = false;
+  const PreparedBatch* batch = nullptr;
   bool is_checked = false;
-  std::optional<Timestamp> check_time;  // Of its batch.
+  LogIndex duplicate_of = 0;  // 0 if its condition has none.
 };
 
-// What execution reads of a frame's transfers, in two arrays. In the batches, which another core has parsed,
-// the same values cost several cache misses per transfer.
+// What execution reads of a frame's transfers, in three arrays. In the batches, which another core has
+// parsed, the same values cost several cache misses per transfer.
 struct PreparedTransfers {
   PreparationBasis basis;
+  std::vector<PreparedBatch> batches;
   std::vector<PreparedTransfer> transfers;
   std::vector<char> texts;  // The strings of `transfers` point into it.
 };

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "common/codec.h"
+
 namespace lemark {
 namespace {
 
@@ -25,5 +27,10 @@ RecordKey compute_identity_key(std::string_view member, std::string_view referen
 }
 
 RecordKey get_conflict_key(const Digest& transfer_digest) { return to_record_key(transfer_digest); }
+
+RecordKey compute_conflict_key(const RecordKey& identity_key, uint64_t content_tag) {
+  return to_record_key(
+      compute_sha256({encode_fields('C', '1', identity_key.high, identity_key.low, content_tag)}));
+}
 
 }  // namespace lemark

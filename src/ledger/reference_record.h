@@ -19,7 +19,8 @@ struct RecordKey {
 
 // One retained fact of the duplicate window. There are two kinds:
 //   identity record  keyed by (member, reference): the first transfer with that identity
-//   conflict record  keyed by a transfer digest: a transfer that was rejected as a duplicate (AM05)
+//   conflict record  keyed by a transfer's content: one that was rejected as a duplicate (AM05), or whose
+//                    identity record was replaced while a reset of the ledger time could still restore it
 // A newer record replaces an older one with the same key.
 struct ReferenceRecord {
   RecordKey key;
@@ -35,6 +36,9 @@ struct ReferenceRecord {
 static_assert(sizeof(ReferenceRecord) == 40);
 
 RecordKey compute_identity_key(std::string_view member, std::string_view reference);
+// In frames below version 4.
 RecordKey get_conflict_key(const Digest& transfer_digest);
+// In frames of version 4.
+RecordKey compute_conflict_key(const RecordKey& identity_key, uint64_t content_tag);
 
 }  // namespace lemark

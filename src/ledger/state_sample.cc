@@ -75,8 +75,7 @@ bool Ledger::has_committed_account(LogIndex commit_index, std::string_view name,
 std::optional<LogIndex> Ledger::find_use_in_memory(std::string_view member, std::string_view reference,
                                                    LogIndex max_index) const {
   const RecordKey key = compute_identity_key(member, reference);
-  const ReferenceRecord* record =
-      state_->references.find_record({}, state_->references.hash_key(key), key, max_index);
+  const ReferenceRecord* record = state_->find_record({}, key, max_index);
   return record != nullptr ? std::optional(record->index) : std::nullopt;
 }
 

@@ -6,8 +6,7 @@
 #include <vector>
 
 #include "common/error.h"
-#include "ledger/reference_record.h"
-#include "ledger/stored_keys.h"
+#include "ledger/transfer_keys.h"
 #include "receipt/batch.h"
 
 namespace lemark {
@@ -33,12 +32,14 @@ struct ReferenceVariant {
   auto operator<=>(const ReferenceVariant&) const = default;
 };
 
-// Every stored record that the execution of some batches can need.
+// Every stored record and key that the execution of some batches can need.
 struct BatchLookup {
   SharedStoredReferences source;
-  std::vector<RecordKey> identity_keys;    // One per transfer.
-  std::vector<ReferenceRecord> records;    // Sorted by key.
-  std::vector<ReferenceVariant> variants;  // Sorted.
+  std::vector<RecordKey> identity_keys;     // One per transfer.
+  std::vector<ReferenceRecord> records;     // Sorted by key.
+  std::vector<ReferenceVariant> variants;   // Sorted.
+  std::vector<TransferKeys> transfer_keys;  // One per transfer.
+  KeyLists stored_keys;                     // Sorted.
 
   // Returns nullptr if `source` has no such record.
   const ReferenceRecord* find_record(const RecordKey& key) const;
@@ -46,7 +47,7 @@ struct BatchLookup {
   bool follows_variant(size_t first_offset, size_t count) const;
 };
 
-// Reads the identity record of one reference, for Ledger::find_reference.
+// Reads the identity records of one reference and of its normalised spelling, for Ledger::find_reference.
 BatchLookup look_up_reference(SharedStoredReferences source, std::string_view member,
                               std::string_view reference);
 

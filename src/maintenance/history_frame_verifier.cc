@@ -61,7 +61,12 @@ bool is_possible_result(const FrameHeader& header, const SignedBatch& batch, siz
     case Disposition::in_future:
       return stated.result == ExecutionResult{} && is_in_future;
     case Disposition::check_expired:
-      return stated.result == ExecutionResult{} && !is_in_future && batch.check_time;
+      return stated.result == ExecutionResult{} && !is_in_future &&
+             (batch.check_time || batch.has_conditions);
+    case Disposition::search_required:
+      return stated.result == ExecutionResult{} && batch.items[offset].condition.identity;
+    case Disposition::out_of_order:
+      return stated.result == ExecutionResult{} && batch.stream;
     default:
       return stated.result == ExecutionResult{};
   }

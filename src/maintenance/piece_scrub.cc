@@ -22,6 +22,7 @@ void PieceScrub::handle_tick() {
   const Manifest& manifest = certified->snapshot->manifest;
   std::set<PieceId> pieces(manifest.link_pieces.begin(), manifest.link_pieces.end());
   pieces.insert(manifest.keys.pieces.begin(), manifest.keys.pieces.end());
+  for (const TablePiece& piece : manifest.table_pieces) pieces.insert(piece.id);
   for (const AccountGroupDescriptor& group : manifest.account_groups)
     pieces.insert({group.names, group.balances});
   if (pieces.empty()) return;

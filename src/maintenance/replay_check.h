@@ -36,16 +36,19 @@ class ReplayCheck : public Component {
     EntryId last_id;
     Timestamp retention_horizon = 0;
     std::vector<RecordKey> keys;  // Assumed to have no retained record among the stored references.
+    KeyLists permanent_keys;      // Assumed to be absent from them.
   };
 
   void remove_decided_frames();
-  void check_records(const std::vector<ReferenceRecord>& records);
+  void check_lookup(const BatchLookup& lookup);
 
   const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
 
-  std::vector<RecordKey> assumed_keys_;  // Of the last look_up_frame.
+  // Of the last look_up_frame.
+  std::vector<RecordKey> assumed_keys_;
+  KeyLists assumed_permanent_keys_;
   std::deque<UncheckedFrame> frames_;
   bool is_running_ = false;
 };

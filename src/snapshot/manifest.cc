@@ -20,7 +20,7 @@ void visit_later_fields(auto& manifest, const auto& visit_fields) {
   const uint8_t version = manifest.summary.manifest_version;
   if (version >= frozen_keys_manifest_version) visit_fields(manifest.summary.configuration_state.frozen_keys);
   if (version < permanent_keys_manifest_version) return;
-  visit_fields(manifest.keys);
+  visit_fields(manifest.keys, manifest.table_pieces);
   std::apply(visit_fields, LedgerSummary::tie_version_4_fields(manifest.summary));
 }
 
@@ -36,6 +36,7 @@ void Manifest::visit_pieces(const std::function<void(const PieceId&)>& visit_pie
     visit_piece(run.records);
     visit_piece(run.filter);
   }
+  for (const TablePiece& piece : table_pieces) visit_piece(piece.id);
   std::ranges::for_each(keys.pieces, visit_piece);
   for (const KeyRunDescriptor& run : *keys.runs) visit_piece(run.piece.id);
 }

@@ -21,6 +21,14 @@ struct LogSummary {
   static auto tie_fields(auto& self) { return std::tie(self.checkpoint, self.election, self.terms); }
 };
 
+// An encode_segment of the matching horizon or the streams.
+struct TablePiece {
+  PieceId id;
+  LogIndex end_index = 0;  // Identifies a sealed segment, and is otherwise 0.
+
+  static auto tie_fields(auto& self) { return std::tie(self.id, self.end_index); }
+};
+
 // The root piece of a snapshot. Its encoding starts with a version, which covers every piece's format.
 struct Manifest {
   LogSummary log;
@@ -29,7 +37,8 @@ struct Manifest {
   RunTreeDescriptor references;
   // Version 2 encodes only genesis of the configuration history. These pieces hold the links.
   std::vector<PieceId> link_pieces;
-  KeyDirectory keys;  // From version 4 on.
+  KeyDirectory keys;                     // From version 4 on.
+  std::vector<TablePiece> table_pieces;  // From version 4 on.
 
   // Both omit the manifest itself, and the runs of `keys` until those are loaded.
   void visit_pieces(const std::function<void(const PieceId&)>& visit_piece) const;

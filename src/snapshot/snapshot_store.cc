@@ -42,6 +42,24 @@ Bytes read_saved_manifest(FileSystem& file_system, const std::filesystem::path& 
   return encoded;
 }
 
+std::vector<TablePiece> write_table_pieces(const PieceStore& store, const TableSnapshot& tables,
+                                           const Snapshot* previous) {
+  const std::span<const TablePiece> previous_pieces =
+      previous != nullptr ? previous->manifest.table_pieces : std::span<const TablePiece>();
+  std::vector<TablePiece> pieces;
+  const auto write_segment = [&](const auto& segment, LogIndex end_index) {
+    const auto sealed = std::ranges::find(previous_pieces, end_index, &TablePiece::end_index);
+    if (end_index != 0 && sealed != previous_pieces.end()) return pieces.push_back(*sealed);
+    const Bytes content = encode_segment(segment);
+    const PieceId id = compute_piece_id(content);
+    if (std::ranges::count(previous_pieces, id, &TablePiece::id) == 0) store.write_piece(id, content);
+    pieces.push_back({id, end_index});
+  };
+  for (const auto& segment : tables.recent_uses) write_segment(*segment, get_segment_end_index(*segment));
+  if (tables.streams->get_records().size() > 0) write_segment(*tables.streams, 0);
+  return pieces;
+}
+
 }  // namespace
 
 SnapshotProof read_snapshot_proof(FileSystem& file_system, const std::filesystem::path& directory) {
@@ -97,9 +115,9 @@ BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& d
   delta.verify_checksums();
   const LedgerSummary& summary = delta.summary;
   RunTree runs = builder_state_.runs;
-  runs.add_table(pieces_, *delta.references, summary.time.get_final_horizon());
+  runs.add_table(pieces_, *delta.tables.references, summary.time.get_final_horizon());
   KeyLevels keys = builder_state_.keys;
-  keys.add_keys(pieces_, delta.keys);
+  keys.add_keys(pieces_, delta.tables.list_keys());
   builder_state_.runs = std::move(runs);
   builder_state_.keys = std::move(keys);
   Manifest manifest{std::move(log), summary, builder_state_.accounts.apply_delta(pieces_, delta),
@@ -109,6 +127,8 @@ BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& d
                                       previous != nullptr ? previous->manifest.keys : KeyDirectory());
   LEMARK_CHECK(manifest.keys.pieces.empty() || summary.manifest_version >= permanent_keys_manifest_version,
                "a manifest of version {} cannot hold permanent keys", summary.manifest_version);
+  if (summary.manifest_version >= permanent_keys_manifest_version)
+    manifest.table_pieces = write_table_pieces(pieces_, delta.tables, previous);
   if (summary.manifest_version > 1) {
     if (previous != nullptr) manifest.link_pieces = previous->manifest.link_pieces;
     const ConfigurationState& state = summary.configuration_state;
@@ -154,6 +174,7 @@ LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint
   KeyLevels keys(pieces_, *manifest.keys.runs, manifest.keys.cursors, builder_state_.keys.list_runs());
   Ledger ledger(manifest.summary, std::make_shared<SnapshotReferences>(snapshot, runs, keys), hash_seed);
   AccountImage accounts(pieces_, manifest.account_groups, ledger);
+  for (const TablePiece& piece : manifest.table_pieces) ledger.restore_segment(pieces_.read_piece(piece.id));
   ledger.finish_restore();
   return {std::move(ledger), {snapshot, std::move(accounts), std::move(runs), std::move(keys)}};
 }

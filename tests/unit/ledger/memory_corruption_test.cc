@@ -87,7 +87,7 @@ TEST(MemoryCorruptionTest, InputOfASnapshotIsChecked) {
   const auto expect_detection = [&] { EXPECT_THROW(delta.verify_checksums(), MemoryCorruption); };
   flip_each_bit(delta.movements.at(0).at(0), expect_detection);
   flip_each_bit(delta.opened_accounts.back(), expect_detection);
-  flip_each_bit(delta.references->get_records()[0], expect_detection);
+  flip_each_bit(delta.tables.references->get_records()[0], expect_detection);
   delta.verify_checksums();
 }
 

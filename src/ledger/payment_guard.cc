@@ -1,0 +1,125 @@
+// The keys of the matching horizon: a fingerprint's, a message key's high word, a member key's high word for
+// the member's markers, and the number of a term for its last entry.
+
+#include "ledger/payment_guard.h"
+
+#include "ledger/message_marker.h"
+
+namespace lemark {
+namespace {
+
+uint64_t get_fingerprint_key(const PermanentKey& flag_key) {
+  return flag_key.high ^ (is_weak_flag_key(flag_key) ? 1 : 0);
+}
+
+bool has_colliding_key(const TransferKeys& keys, const auto& is_present) {
+  bool is_found = false;
+  for (const PermanentKey& flag_key : keys.get_flag_keys())
+    visit_colliding_keys(flag_key, [&](const PermanentKey& key) { is_found = is_found || is_present(key); });
+  return is_found;
+}
+
+}  // namespace
+
+void PaymentGuard::prefetch_slots(const TransferKeys& keys) const {
+  const auto prefetch_use = [&uses = tables_.recent_uses](uint64_t key) {
+    uses.get_segment(0).prefetch_slot(uses.hash_key(key));
+  };
+  tables_.prefetch_key(KeySet::names, to_permanent_key(keys.reference_key));
+  for (const PermanentKey& flag_key : keys.get_flag_keys()) prefetch_use(get_fingerprint_key(flag_key));
+  if (!keys.message_key) return;
+  tables_.prefetch_key(KeySet::names, *keys.message_key);
+  prefetch_use(keys.message_key->high);
+}
+
+bool PaymentGuard::has_key(KeySet set, const PermanentKey& key) const {
+  return tables_.find_key(set, key) != nullptr || std::ranges::binary_search(stored_keys_[set], key);
+}
+
+bool PaymentGuard::is_reference_used(const TransferKeys& keys) const {
+  return has_key(keys.get_reference_set(), to_permanent_key(keys.reference_key));
+}
+
+bool PaymentGuard::is_marker_refused(const TransferKeys& keys) const {
+  return keys.is_marker && has_key(KeySet::names, keys.member_key);
+}
+
+bool PaymentGuard::is_search_required(const TransferKeys& keys, const TransferCondition& condition,
+                                      LogIndex index) const {
+  if (!keys.has_identity()) return false;
+  // The first test spares a new payment the cache miss of reading `condition`.
+  if (!keys.has_searched_id || !condition.searched_id) {
+    return keys.is_flagged || collides_with_flag_key(keys) ||
+           (keys.message_key && is_message_key_reused(*keys.message_key, keys.message_digest, index));
+  }
+  const EntryId searched_id = *condition.searched_id;
+  if (!is_known_entry(searched_id, index - 1)) return true;
+  if (condition.duplicate_of) return false;
+  return searched_id.index < horizon_.get_start_index(index - 1) ||
+         has_related_entry_after(keys, searched_id.index);
+}
+
+bool PaymentGuard::collides_with_flag_key(const TransferKeys& keys) const {
+  return has_colliding_key(keys, [&](const PermanentKey& key) { return has_key(KeySet::flags, key); });
+}
+
+bool PaymentGuard::is_message_key_reused(const PermanentKey& key, ShortDigest message_digest,
+                                         LogIndex index) const {
+  if (!has_key(KeySet::names, key)) return false;
+  const RecentUse* use = horizon_.find_last_use_after(key.high, horizon_.get_start_index(index - 1));
+  return use == nullptr || use->message_digest != message_digest || use->other_index != 0;
+}
+
+// The entries of a term are the same in every log that has them, so a shorter prefix is the only difference.
+bool PaymentGuard::is_known_entry(EntryId id, LogIndex last_index) const {
+  if (id.term == term_) return id.index <= last_index;
+  if (id.term == previous_id_.term) return id.index <= previous_id_.index;
+  // The use is that of the first entry after the term.
+  const LogIndex min_index = std::max(id.index, horizon_.get_start_index(last_index));
+  return horizon_.find_last_use_after(id.term.get_number(), min_index) != nullptr;
+}
+
+bool PaymentGuard::has_related_entry_after(const TransferKeys& keys, LogIndex searched_index) const {
+  if (horizon_.find_last_use_after(keys.member_key.high, searched_index) != nullptr) return true;
+  return has_colliding_key(keys, [&](const PermanentKey& key) {
+    return horizon_.has_other_use_after(get_fingerprint_key(key), keys.message_digest, searched_index);
+  });
+}
+
+void PaymentGuard::record_entry(const TransferKeys& keys, const BatchItem& item, LogIndex index,
+                                bool is_duplicate) {
+  if (keys.has_identity()) record_identity(keys, index, is_duplicate);
+  if (keys.is_marker && !is_duplicate) record_marker(keys, item, index);
+  tables_.store_key(KeySet::names, to_permanent_key(keys.reference_key), index);
+}
+
+void PaymentGuard::record_identity(const TransferKeys& keys, LogIndex index, bool is_duplicate) {
+  const bool is_import = is_duplicate && keys.message_digest == 0;
+  if (!is_import) tables_.store_key(KeySet::names, keys.member_key, index);
+  if (const auto& key = keys.message_key) {
+    // Without a search, is_search_required has found that the key is not reused.
+    const bool is_reused = keys.has_searched_id && is_message_key_reused(*key, keys.message_digest, index);
+    tables_.recent_uses.store_record({key->high, keys.message_digest, index, is_reused ? index : 0});
+    tables_.store_key(KeySet::names, *key, index);
+  }
+  for (const PermanentKey& flag_key : keys.get_flag_keys()) {
+    horizon_.record_use(get_fingerprint_key(flag_key), keys.message_digest, index);
+    if (keys.is_flagged && !is_duplicate) tables_.store_key(KeySet::flags, flag_key, index);
+  }
+}
+
+void PaymentGuard::record_marker(const TransferKeys& keys, const BatchItem& item, LogIndex index) {
+  horizon_.record_use(keys.member_key.high, 0, index);
+  for (const MarkerRecord& record : decode_marker_records(item.payload)) {
+    if (!record.has_flag_keys()) continue;
+    for (const Fingerprint& fingerprint : record.get_identity().fingerprints)
+      tables_.store_key(KeySet::flags, compute_flag_key(item.fields.member, fingerprint), index);
+  }
+}
+
+void PaymentGuard::record_frame() {
+  if (term_ != previous_id_.term)
+    horizon_.record_use(previous_id_.term.get_number(), 0, previous_id_.index + 1);
+}
+
+}  // namespace lemark

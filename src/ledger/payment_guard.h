@@ -1,0 +1,45 @@
+#pragma once
+
+#include "ledger/ledger_tables.h"
+#include "ledger/transfer_keys.h"
+
+namespace lemark {
+
+// Decides whether a transfer in a frame of version 4 may repeat an earlier one, by the permanent keys and the
+// matching horizon, and records each entry in them. One instance serves one frame.
+class PaymentGuard {
+ public:
+  // `stored_keys` has those of the frame's required keys that the snapshot holds, sorted. `previous_id` is
+  // the last entry before the frame, whose term is `term`.
+  PaymentGuard(LedgerTables& tables, const KeyLists& stored_keys, EntryId previous_id, Term term)
+      : tables_(tables), stored_keys_(stored_keys), previous_id_(previous_id), term_(term) {}
+
+  void prefetch_slots(const TransferKeys& keys) const;
+  bool is_reference_used(const TransferKeys& keys) const;
+  bool is_marker_refused(const TransferKeys& keys) const;
+  // `index` is the one that the transfer's entry would have.
+  bool is_search_required(const TransferKeys& keys, const TransferCondition& condition, LogIndex index) const;
+
+  void record_entry(const TransferKeys& keys, const BatchItem& item, LogIndex index, bool is_duplicate);
+  // Call it once if the frame has an entry.
+  void record_frame();
+
+ private:
+  bool has_key(KeySet set, const PermanentKey& key) const;
+  bool collides_with_flag_key(const TransferKeys& keys) const;
+  // True unless the message key is new, or only this message has used it, and last within the horizon.
+  bool is_message_key_reused(const PermanentKey& key, ShortDigest message_digest, LogIndex index) const;
+  // An entry of a term that has ended before the horizon is not known.
+  bool is_known_entry(EntryId id, LogIndex last_index) const;
+  bool has_related_entry_after(const TransferKeys& keys, LogIndex searched_index) const;
+  void record_identity(const TransferKeys& keys, LogIndex index, bool is_duplicate);
+  void record_marker(const TransferKeys& keys, const BatchItem& item, LogIndex index);
+
+  LedgerTables& tables_;
+  MatchingHorizon horizon_ = tables_.get_matching_horizon();
+  const KeyLists& stored_keys_;
+  EntryId previous_id_;
+  Term term_;
+};
+
+}  // namespace lemark

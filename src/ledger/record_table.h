@@ -1,0 +1,101 @@
+#pragma once
+
+#include <bit>
+#include <optional>
+#include <utility>
+
+#include "ledger/chunked_array.h"
+#include "ledger/hash_index.h"
+#include "ledger/reference_record.h"
+
+namespace lemark {
+
+uint64_t hash_record_key(const RecordKey& key, uint64_t seed);
+uint64_t hash_record_key(uint64_t key, uint64_t seed);
+
+// The XOR of the 16-bit words of `record`. A wider checksum would cost more in page faults than in
+// arithmetic.
+template <typename Record>
+uint16_t compute_record_checksum(const Record& record) {
+  static_assert(std::has_unique_object_representations_v<Record>);
+  uint64_t bits = 0;
+  for (const uint64_t word : std::bit_cast<std::array<uint64_t, sizeof record / sizeof bits>>(record))
+    bits ^= word;
+  return fold_word(bits);
+}
+
+// Records in memory, in insertion order and indexed by their field `key`. Const methods are thread-safe.
+// A method that meets a corrupt record throws MemoryCorruption.
+template <typename Record>
+class RecordTable {
+ public:
+  using Key = decltype(Record::key);
+
+  explicit RecordTable(uint64_t hash_seed) : hash_seed_(hash_seed) {}
+
+  uint64_t hash_key(const Key& key) const { return hash_record_key(key, hash_seed_); }
+  void prefetch_slot(uint64_t hash) const { index_.prefetch_slot(hash); }
+  // `hash` is hash_key(key). The result is null if there is no record, and valid until the next change.
+  const Record* find_record(uint64_t hash, const Key& key) const {
+    const uint32_t position = find_position(hash, key);
+    return position == HashIndex::no_position ? nullptr : &records_[position];
+  }
+
+  // Inserts `record`, or replaces the record with its key and returns that.
+  std::optional<Record> store_record(uint64_t hash, const Record& record) {
+    const uint32_t position = find_position(hash, record.key);
+    if (position != HashIndex::no_position) {
+      checksums_[position] = compute_record_checksum(record);
+      return std::exchange(records_[position], record);
+    }
+    insert_record(hash, record);
+    return std::nullopt;
+  }
+  // Requires that there is no record with its key.
+  void insert_record(uint64_t hash, const Record& record) {
+    index_.insert_position(hash, static_cast<uint32_t>(records_.size()));
+    records_.append_element(record);
+    checksums_.append_element(compute_record_checksum(record));
+  }
+  // Removes the records that were inserted last.
+  void truncate_to(size_t record_count) {
+    while (records_.size() > record_count) {
+      const auto position = static_cast<uint32_t>(records_.size() - 1);
+      verify_record(position);
+      index_.erase_position(hash_key(records_[position].key), position);
+      records_.remove_last_element();
+      checksums_.remove_last_element();
+    }
+  }
+
+  const ChunkedArray<Record>& get_records() const { return records_; }
+  void verify_records() const {
+    for (size_t position = 0; position < records_.size(); ++position) verify_record(position);
+  }
+  // Checks a bounded part of the table, and with consecutive values of `step_number` all of it.
+  void scrub_memory(uint64_t step_number) const {
+    const ScrubRange range(step_number, records_.size());
+    for (size_t position = range.begin; position < range.end; ++position) verify_record(position);
+    index_.scrub_memory(step_number);
+  }
+
+ private:
+  void verify_record(size_t position) const {
+    require_intact(
+        position < records_.size() && checksums_[position] == compute_record_checksum(records_[position]),
+        std::is_same_v<Record, ReferenceRecord> ? "a reference record" : "a record of the ledger's state");
+  }
+  uint32_t find_position(uint64_t hash, const Key& key) const {
+    return index_.find_position(hash, [&](uint32_t position) {
+      verify_record(position);
+      return records_[position].key == key;
+    });
+  }
+
+  uint64_t hash_seed_;
+  HashIndex index_;
+  ChunkedArray<Record> records_;
+  ChunkedArray<uint16_t> checksums_;
+};
+
+}  // namespace lemark

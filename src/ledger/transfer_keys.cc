@@ -1,0 +1,80 @@
+#include "ledger/transfer_keys.h"
+
+#include <xxhash.h>
+
+#include "api/reference.h"
+#include "ledger/message_marker.h"
+
+namespace lemark {
+namespace {
+
+// No reference has a control character.
+constexpr std::string_view member_key_name = "\x01member";
+
+void set_identity_keys(const BatchItem& item, const PaymentIdentity& identity, TransferKeys& keys) {
+  keys.message_digest = identity.message_digest;
+  keys.is_flagged = identity.is_flagged;
+  keys.has_searched_id = item.condition.searched_id.has_value();
+  for (const Fingerprint& fingerprint : identity.fingerprints)
+    keys.flag_keys[keys.fingerprint_count++] = compute_flag_key(item.fields.member, fingerprint);
+}
+
+}  // namespace
+
+uint64_t compute_content_tag(const BatchItem& item) {
+  uint64_t tag = get_content_tag(item.transfer_digest);
+  if (!is_normalized_reference(item.fields.reference)) {
+    const std::string reference = normalize_reference(item.fields.reference);
+    TransferFields fields = item.fields;
+    fields.reference = reference;
+    tag = get_content_tag(compute_transfer_digest(fields));
+  }
+  if (!item.condition.identity) return tag;
+  FixedBuffer<max_condition_bytes> buffer;
+  BasicByteWriter(buffer).write_fields(*item.condition.identity);
+  return XXH3_64bits_withSeed(buffer.get_view().data(), buffer.get_view().size(), tag);
+}
+
+std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> batches,
+                                                std::span<const RecordKey> identity_keys) {
+  std::vector<TransferKeys> transfers;
+  transfers.reserve(identity_keys.size());
+  for (const SharedBatch& batch : batches) {
+    const PermanentKey member_key = to_permanent_key(compute_identity_key(batch->member, member_key_name));
+    std::pair<ShortDigest, PermanentKey> last_message;
+    for (const BatchItem& item : batch->items) {
+      const RecordKey& identity_key = identity_keys[transfers.size()];
+      TransferKeys& keys =
+          transfers.emplace_back(TransferKeys{identity_key, compute_content_tag(item), member_key});
+      std::string_view reference = item.fields.reference;
+      std::string normalized;
+      if (!is_normalized_reference(reference)) {
+        reference = normalized = normalize_reference(reference);
+        keys.reference_key = compute_identity_key(batch->member, reference);
+      }
+      keys.is_marker = is_marker(item.fields.operation, reference);
+      // An imported payment stores its message key, which must not block the first marker of that message.
+      keys.is_permanent =
+          (item.condition.is_checked && (batch->has_conditions || !keys.is_marker)) || is_uuid(reference);
+      if (!item.condition.identity) continue;
+      set_identity_keys(item, *item.condition.identity, keys);
+      const ShortDigest message_key = item.condition.identity->message_key;
+      if (message_key == 0) continue;
+      if (message_key != last_message.first)
+        last_message = {message_key, compute_permanent_message_key(batch->member, message_key)};
+      keys.message_key = last_message.second;
+    }
+  }
+  return transfers;
+}
+
+void append_required_keys(const TransferKeys& keys, KeyLists& lists) {
+  lists[keys.get_reference_set()].push_back(to_permanent_key(keys.reference_key));
+  if (keys.is_marker) lists.names.push_back(keys.member_key);
+  if (keys.message_key) lists.names.push_back(*keys.message_key);
+  if (keys.is_flagged || keys.has_searched_id) return;
+  for (const PermanentKey& flag_key : keys.get_flag_keys())
+    visit_colliding_keys(flag_key, [&](const PermanentKey& key) { lists.flags.push_back(key); });
+}
+
+}  // namespace lemark
