@@ -93,6 +93,8 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [execution-speed](execution-speed.md) | The cost of executing a transfer |
 | [execution-thread](execution-thread.md) | Moving work off the replica thread |
 | [audit-speed](audit-speed.md) | The speed of auditing one directory |
+| [recovery-epochs](recovery-epochs.md) | Ordering disaster recoveries, and selecting a branch and its keys |
+| [recovery-drills](recovery-drills.md) | Drills, and recoveries that a verifier did not know |
 | [audit-age](audit-age.md) | Audits and recoveries of an old ledger, and the execution model |
 
 ## Verification
@@ -205,9 +207,9 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [archive-read-on-wrong-branch](bug-archive-read-on-wrong-branch.md) | Audit and recovery followed the wrong branch of an archive |
 | [second-recovery-revives-rotated-key](bug-second-recovery-revives-rotated-key.md) | A second recovery revived a rotated key and a removed auditor |
 | [recovery-copies-revoked-certificate](bug-recovery-copies-revoked-certificate.md) | A recovery copied a snapshot whose certificate an earlier one had revoked |
-| [outdated-history-of-recovery](bug-outdated-history-of-recovery.md) | With an outdated history, `recovery prepare` resumed on a discarded branch (partly open) |
+| [outdated-history-of-recovery](bug-outdated-history-of-recovery.md) | With an outdated history, `recovery prepare` resumed on a discarded branch |
 | [regressions-of-branch-selection](bug-regressions-of-branch-selection.md) | The fixes for repeated recoveries chose a wrong branch or key, and refused intact files |
-| [audit-of-discarded-recovery](bug-audit-of-discarded-recovery.md) | The audit fails an intact disk of a discarded recovery (open) |
+| [audit-of-discarded-recovery](bug-audit-of-discarded-recovery.md) | The audit fails an intact disk of a discarded recovery |
 | [recovery-skips-sources](bug-recovery-skips-sources.md) | Audit and recovery skipped a source below a name of 13 digits |
 | [backfill-drops-started-segments](bug-backfill-drops-started-segments.md) | A backfill never installed the segments after a lost one |
 | [recovery-ignores-newer-manifests](bug-recovery-ignores-newer-manifests.md) | A second recovery across a gap ignored every manifest |

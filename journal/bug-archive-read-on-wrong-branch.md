@@ -21,3 +21,5 @@ and a found disk with a lost change needs a readable snapshot. The audit then fa
 
 **Tests.** `test_archive_with_the_segments_of_a_discarded_recovery_serves_audit_and_recovery` and `test_audit_of_a_found_disk_with_a_lost_change_lists_its_transfers` in `tests/integration/test_discarded_branches.py`,
 and `test_archive_with_discarded_segments_serves_audit_and_recovery` in `tests/upgrade/test_recovery_by_first_release.py`.
+
+**Since 1.3.0,** [signed epochs](recovery-epochs.md) replace these rules and close the open cases.

@@ -18,3 +18,5 @@ The second expected failure in the same file forces that order of terms.
 
 The audit also fails such an archive until it has a segment of the later recovery, since no term of that one is known yet. The same test hit that once, and now waits for the segment. No test shows this case.
 An independent tester (a model) judged that wait a correction, and the test's assertions stricter, but its choice of low terms a way around the open bug above.
+
+**Since 1.3.0,** [signed epochs](recovery-epochs.md) replace these rules and close the open cases.

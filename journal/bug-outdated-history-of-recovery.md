@@ -20,3 +20,5 @@ The same tester showed each of these on real processes. No fix was attempted: te
 | With the history of a discarded recovery and one of its disks, `prepare` drops the disks of the later recovery, if those have sealed no segment | The check reads only manifests, and the selection prefers the branch of `--history` | `tests/known_issues/test_outdated_history_of_recovery.py` |
 | After a recovery has discarded several consecutive ones, their terms stay higher. A source of theirs then revives a rotated key, with a warning. 8cea56f introduced this, when it fixed the same result of an outdated history, which takes fewer recoveries | `has_later_recovery` takes higher terms for a later recovery | None |
 | In that state, `prepare` needs `--allow-damage` for intact archives, also since 8cea56f | The same assumption in `add_unknown_recovery_loss` | That of [the audit](bug-audit-of-discarded-recovery.md) has the state, but does not run `prepare` |
+
+**Since 1.3.0,** [signed epochs](recovery-epochs.md) replace these rules and close the open cases.

@@ -17,3 +17,5 @@ unless [the sources have a later recovery](bug-regressions-of-branch-selection.m
 `prepare` has the same input whether the party was removed later, or the first recovery never knew of it. Dropping every such party would undo a found disk's own additions, also of governors.
 Recording revoked keys in a recovery's link would change its format. So the party stays, and `losses` names every party whose key only the sources have.
 `tests/known_issues/test_removed_party_after_second_recovery.py` shows it.
+
+**Since 1.3.0,** [signed epochs](recovery-epochs.md) replace these rules and close the open cases.

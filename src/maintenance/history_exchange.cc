@@ -65,8 +65,8 @@ void HistoryExchange::request_frames(ReplicaId peer, LogIndex index, Duration ti
 void HistoryExchange::send_request(ReplicaId peer, HistoryRequest request, Duration timeout,
                                    Callback<HistoryReply> callback, ReplicaSet alternatives) {
   request.request_id = next_request_id_++;
-  pending_requests_[request.request_id] = {peer, runtime_.get_time(), timeout, std::move(callback),
-                                           alternatives};
+  pending_requests_[request.request_id] = {
+      peer, runtime_.get_time(), timeout, std::move(callback), alternatives, request};
   messenger_.send_message(peer, request);
 }
 
@@ -78,13 +78,15 @@ void HistoryExchange::handle_message(const Cause& cause, const HistoryRequest& r
   }
   const ReplicaId peer = cause.sender;
   const HistoryReply refusal{request.request_id};
-  if (serving_counts_[peer] >= max_serving_count_per_peer) return messenger_.send_message(peer, refusal);
-  ++serving_counts_[peer];
+  std::set<uint64_t>& served_ids = served_request_ids_[peer];
+  if (served_ids.contains(request.request_id)) return;
+  if (served_ids.size() >= max_serving_count_per_peer) return messenger_.send_message(peer, refusal);
+  served_ids.insert(request.request_id);
   history_queries_.run_query<HistoryReply>(
       "peer " + format_replica_name(peer), std::min(request.index, consensus_.get_commit_id().index),
       [request](const History& history) { return build_reply(history, request); },
       [this, peer, refusal](const Result<HistoryReply>& result) {
-        --serving_counts_[peer];
+        served_request_ids_[peer].erase(refusal.request_id);
         const auto* reply = std::get_if<HistoryReply>(&result);
         messenger_.send_message(peer, reply != nullptr ? *reply : refusal);
       });
@@ -99,11 +101,11 @@ void HistoryExchange::handle_message(const Cause& cause, const HistoryReply& rep
   pending_requests_.extract(request).mapped().callback(reply);
 }
 
-bool HistoryExchange::has_timed_out(const PendingRequest& request) const {
+Duration HistoryExchange::get_silence_duration(const PendingRequest& request) const {
   const Duration progress_time =
       std::clamp(input_monitor_.get_progress_time(request.peer, Channel::bulk), request.wait_start_time,
                  request.wait_start_time + runtime_.options.election_timeout * max_bulk_message_duration);
-  return runtime_.get_time() >= progress_time + request.timeout;
+  return runtime_.get_time() - progress_time;
 }
 
 bool HistoryExchange::poll_faster_peer(const PendingRequest& request) {
@@ -114,7 +116,13 @@ bool HistoryExchange::poll_faster_peer(const PendingRequest& request) {
 void HistoryExchange::handle_tick() {
   for (auto request = pending_requests_.begin(); request != pending_requests_.end();) {
     const auto current = request++;
-    if (!has_timed_out(current->second) && !poll_faster_peer(current->second)) continue;
+    PendingRequest& pending = current->second;
+    const Duration silence_duration = get_silence_duration(pending);
+    // A slow reply shows as input, and a slow peer ignores the repetition. So only a lost message is
+    // replaced.
+    if (pending.message && silence_duration >= pending.timeout / 4)
+      messenger_.send_message(pending.peer, *std::exchange(pending.message, std::nullopt));
+    if (silence_duration < pending.timeout && !poll_faster_peer(pending)) continue;
     pending_requests_.extract(current).mapped().callback(Error(ErrorCode::unavailable, "request timed out"));
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "api/requests.h"
 #include "consensus/consensus.h"
@@ -21,7 +22,8 @@ class HistoryExchange : public Component {
                   const InputMonitor& input_monitor, HistoryQueries& history_queries,
                   BandwidthMonitor& bandwidth_monitor);
 
-  // A request fails once `timeout` has passed without input from `peer`.
+  // A request fails once `timeout` has passed without input from `peer`. It is resent after a quarter of
+  // that.
   void request_segment_start(ReplicaId peer, IndexRange candidates, Duration timeout,
                              Callback<MerkleFrontier> callback);
   // It also fails if it takes longer than `timeout`, and one of `alternatives` sends much faster than `peer`.
@@ -39,12 +41,13 @@ class HistoryExchange : public Component {
     Duration timeout{};
     Callback<HistoryReply> callback;
     ReplicaSet alternatives = 0;
+    std::optional<HistoryRequest> message;  // Until it is resent.
   };
 
   void send_request(ReplicaId peer, HistoryRequest request, Duration timeout, Callback<HistoryReply> callback,
                     ReplicaSet alternatives = 0);
 
-  bool has_timed_out(const PendingRequest& request) const;
+  Duration get_silence_duration(const PendingRequest& request) const;
   bool poll_faster_peer(const PendingRequest& request);
 
   const Consensus& consensus_;
@@ -55,7 +58,7 @@ class HistoryExchange : public Component {
 
   uint64_t next_request_id_;
   std::map<uint64_t, PendingRequest> pending_requests_;
-  std::map<ReplicaId, size_t> serving_counts_;
+  std::map<ReplicaId, std::set<uint64_t>> served_request_ids_;  // Those without a reply yet.
 };
 
 }  // namespace lemark

@@ -1,10 +1,11 @@
 """Snapshots and disks that are on another branch than the ledger that a disaster recovery keeps."""
 
+import json
 import os
 import re
 import shutil
 
-from lemark import Transfer
+from lemark import Transfer, Verifier
 from support.audit import (
     copy_directory,
     run_audit,
@@ -13,11 +14,10 @@ from support.audit import (
     wait_until_archives_have_no_gap,
 )
 from support.deposed_leader import SLOW_ELECTIONS, depose_leader_with_tail
-from support.governance import apply_change
+from support.governance import apply_change, run_transfer
 from support.history import SMALL_HISTORY, format_directories_option, submit_history
 from support.programs import wait_until
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
-from support.recovery_terms import recover_with_low_term
 from support.stored_frames import corrupt_frame, list_log_frames
 
 NEW_NAMES = ["r3", "r4", "r5"]
@@ -95,8 +95,7 @@ def test_archive_with_the_segments_of_a_discarded_recovery_serves_audit_and_reco
             cluster.start_all()
 
     for disk, names in zip(disks, (NEW_NAMES, ["r6", "r7", "r8"])):
-        run_recovery = recover_with_low_term if names == NEW_NAMES else recover_ledger
-        run_recovery(cluster, [disk, tmp_path / f"{disk.name}-archive"], names)
+        recover_ledger(cluster, [disk, tmp_path / f"{disk.name}-archive"], names)
         history = submit_until_archived(cluster, archives, *names)
         cluster.stop_all()
 
@@ -183,7 +182,7 @@ def test_an_archived_segment_repairs_a_found_disk_with_a_lost_change(start_clust
     assert parse_resume_id(result)[1] > history[-1][1].index
 
 
-def test_recovery_stops_at_the_segments_of_a_recovery_that_its_history_lacks(
+def test_recovery_follows_the_segments_of_a_recovery_that_its_history_lacks(
     start_cluster, archives, tmp_path
 ):
     cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
@@ -194,17 +193,19 @@ def test_recovery_stops_at_the_segments_of_a_recovery_that_its_history_lacks(
     cluster.start_all()
     submit_archived_history(cluster, "second")
     cluster.stop_all()
-    recover_with_low_term(cluster, [cluster.directory / "data/r0", archives[0]], NEW_NAMES)
+    recover_ledger(cluster, [cluster.directory / "data/r0", archives[0]], NEW_NAMES)
     submit_archived_history(cluster, "discarded", *NEW_NAMES)
     cluster.stop_all()
     old_history_path = shutil.copy(cluster.directory / "history.txt", tmp_path / "old-history.txt")
     names = ["r6", "r7", "r8"]
     recover_ledger(cluster, [backup, backup_archive], names)
-    submit_until_archived(cluster, archives, *names)
+    last_id = submit_until_archived(cluster, archives, *names)[399][1].leaf.transaction_id
     cluster.stop_all()
 
     result = prepare_recovery(cluster, archives, ["r9", "r10", "r11"], "--history", old_history_path)
-    assert result.returncode != 0 and "of a recovery that --history lacks" in result.stderr
+    assert parse_resume_id(result) > (last_id.term, last_id.log_index)
+    report = run_audit(cluster, archives[0], "--history", old_history_path)
+    assert report["problems"] == [] and len(report["unknown_recoveries"]) == 1
 
 
 def test_recovery_stops_at_the_segments_of_a_first_recovery_that_its_history_lacks(
@@ -231,3 +232,77 @@ def test_recovery_stops_at_the_segments_of_a_first_recovery_that_its_history_lac
 
     result = prepare_recovery(cluster, [archive], ["r6", "r7", "r8"], "--history", old_history_path)
     assert result.returncode != 0 and "of a recovery that --history lacks" in result.stderr
+
+
+def test_audit_lists_the_transfers_of_a_discarded_recovery(start_cluster, archives, tmp_path):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    submit_archived_history(cluster, "kept")
+    cluster.stop_all()
+    backup = copy_directory(cluster.directory / "data/r0", tmp_path / "backup")
+    archive = copy_directory(archives[0], tmp_path / "archive")
+    cluster.start_all()
+    # The second recovery resumes after the end of the disk, so the order of the segments has no effect.
+    submit_history(cluster.connect_client("bank01"), "longer", batch_count=30)
+    submit_archived_history(cluster, "original")
+    cluster.stop_all()
+    original_archive = copy_directory(archives[0], tmp_path / "original-archive")
+    names = ["r3", "r4", "r5"]
+    recover_ledger(cluster, [backup, archive], names)
+    discarded = submit_archived_history(cluster, "discarded", *names)
+    submit_archived_history(cluster, "later", *names)
+    disk = cluster.directory / "data/r3"
+    last_index = discarded[-1][1].index
+    wait_until(lambda: min(int(path.stem) for path in disk.glob("log/*.log")) > last_index, "r3 has trimmed")
+    cluster.stop_all()
+    recover_ledger(cluster, [original_archive], ["r6", "r7", "r8"])
+    cluster.stop_all()
+
+    report = run_audit(cluster, disk, "--archive", archives[0])
+    lost_references = {transfer["reference"] for transfer in report["lost_transfers"]}
+    assert report["valid"] and lost_references >= {transfer.reference for transfer, _ in discarded}
+
+
+def test_epochs_whose_first_terms_are_out_of_order_lose_nothing(start_cluster, archives, tmp_path):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    submit_archived_history(cluster, "kept")
+    cluster.stop_all()
+    disk = copy_directory(cluster.directory / "data/r0", tmp_path / "backup")
+    archive = copy_directory(archives[0], tmp_path / "archive")
+    empty_history_path = tmp_path / "empty-history.txt"
+    empty_history_path.write_text("lemark/history/v1\n")
+    first_terms = []
+    for names in (NEW_NAMES, ["r6", "r7", "r8"], ["r9", "r10", "r11"]):
+        # The second epoch begins 2^20 terms above the first, and so above the clock of the third.
+        options = ("--history", empty_history_path) if "r9" in names else ()
+        recover_ledger(cluster, [disk, archive], names, *options)
+        first_terms.append(Verifier.load_files(cluster.genesis_path).list_recoveries()[-1].first_term)
+        history = submit_until_archived(cluster, archives, *names)
+        cluster.stop_all()
+    assert first_terms[0] < first_terms[2] < first_terms[1]
+    report = run_audit(cluster, archives[0])
+    assert report["problems"] == [] and "unknown_recoveries" not in report
+
+    result = prepare_recovery(cluster, archives, ["r12", "r13", "r14"])
+    assert result.returncode != 0 and f"--epoch {first_terms[2]} selects it" in result.stderr
+    result = prepare_recovery(cluster, archives, ["r15", "r16", "r17"], "--epoch", first_terms[2])
+    term, index = parse_resume_id(result)
+    assert first_terms[2] < term < first_terms[1] and index > history[399][1].index
+
+
+def test_recovery_does_not_drop_the_disks_of_a_recovery_that_its_history_lacks(cluster, tmp_path):
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", 1)
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    cluster.stop_all()
+    old_history_path = shutil.copy(cluster.directory / "history.txt", tmp_path / "old-history.txt")
+    recover_ledger(cluster, [cluster.directory / "data/r0"], ["r6", "r7", "r8"])
+    output = run_transfer(cluster, "bank01", "bank02", "--json", check=True).stdout
+    transaction_id = json.loads(output)["transaction_id"]
+    cluster.stop_all()
+
+    sources = [cluster.directory / "data" / name for name in ("r3", "r6", "r7", "r8")]
+    result = prepare_recovery(cluster, sources, ["r9", "r10", "r11"], "--history", old_history_path)
+    assert parse_resume_id(result) > tuple(map(int, transaction_id.split(".")))

@@ -1,6 +1,5 @@
 """The transaction ID of every entry that a disaster recovery has discarded is invalid."""
 
-import itertools
 import re
 
 from lemark import Status
@@ -8,7 +7,6 @@ from lemark.v1 import ledger_pb2
 from support.history import submit_history
 from support.raw_client import RawClient
 from support.recovery import back_up_replica, recover_ledger
-from support.recovery_terms import prepare_until
 from support.traces import record_read_events
 
 # pruning_period_steps of ReplicaChecker
@@ -45,16 +43,29 @@ def test_resume_ids_of_two_recoveries_are_invalid_after_the_step_checker_has_pru
         assert call.exception() is None and call.result().status == ledger_pb2.GetStatusResponse.INVALID
 
 
-def test_ids_of_a_discarded_recovery_are_invalid(cluster, tmp_path):
+def test_ids_stay_invalid_through_repeated_recoveries_from_one_backup(cluster, tmp_path):
     kept = submit_history(cluster.connect_client("bank01"), "kept", batch_count=1)
     backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept[-1][1].index)
-    cluster.stop_all()
-    prepare_until(cluster, backup, ["r3", "r4", "r5"], lambda offset: 0.5 < offset < 0.85)
-    lost = submit_history(cluster.connect_client("bank01"), "lost", batch_count=1)
-    lost_id = lost[-1][1].leaf.transaction_id
-    cluster.stop_all()
-    # Any of 12 draws that gives a lower term is the one that starts.
-    draw_numbers = itertools.count(1)
-    names = ["r6", "r7", "r8"]
-    prepare_until(cluster, backup, names, lambda offset: offset < 0.5 or next(draw_numbers) == 12)
+    lost_ids = []
+    for count in range(1, 5):
+        lost = submit_history(cluster.connect_client("bank01"), f"lost{count}", batch_count=1)
+        lost_ids.append(lost[-1][1].leaf.transaction_id)
+        cluster.stop_all()
+        recover_ledger(cluster, [backup], [f"r{3 * count + offset}" for offset in range(3)])
+        client = cluster.connect_client("bank01")
+        assert {client.get_transaction_status(lost_id).status for lost_id in lost_ids} == {Status.INVALID}
+
+
+def test_ids_of_two_discarded_recoveries_are_invalid(cluster, tmp_path):
+    def back_up_ledger(name):
+        receipt = submit_history(cluster.connect_client("bank01"), name, batch_count=1)[-1][1]
+        backup = back_up_replica(cluster, name, tmp_path / name, receipt.index)
+        cluster.stop_all()
+        return backup, receipt.leaf.transaction_id
+
+    first_backup, _ = back_up_ledger("r0")
+    recover_ledger(cluster, [first_backup], ["r3", "r4", "r5"])
+    recover_ledger(cluster, [back_up_ledger("r3")[0]], ["r6", "r7", "r8"])
+    _, lost_id = back_up_ledger("r6")
+    recover_ledger(cluster, [first_backup], ["r9", "r10", "r11"])
     assert cluster.connect_client("bank01").get_transaction_status(lost_id).status == Status.INVALID

@@ -1,6 +1,7 @@
 """The current programs open the files of every stored format version in tests/fixtures."""
 
 import json
+import re
 import shutil
 import subprocess
 import urllib.error
@@ -9,6 +10,7 @@ from contextlib import contextmanager
 import pytest
 
 from lemark import Verifier
+from support.audit import run_audit
 from support.cluster import Cluster
 from support.governance import generate_replica_key, run_transfer, sign_proposal
 from support.history import get_history_metric
@@ -184,3 +186,58 @@ def test_recovered_replica_continues_the_ledger(stored, expected):
         assert first.items() <= json.loads(retry.stdout).items()
         balance = stored.run_json("balance", "--account", "bank02", "--currency", "EUR", *timeout)
         assert balance["balance_minor"] == expected["balance_minor"] + 100
+
+
+@pytest.fixture
+def recovered(tmp_path):
+    """Release 1.0.0 skipped no terms, so both branches in its archive have the same transaction IDs."""
+    archive_path = SOURCE_DIRECTORY / "tests/fixtures/recovered-by-1.0.0.tar.xz"
+    shutil.unpack_archive(archive_path, tmp_path / "stored")
+    return Cluster(tmp_path / "stored")
+
+
+def prepare_from_archive(cluster, name):
+    directory = cluster.directory
+    public_path = directory / f"{name}.toml"
+    generate_replica_key(directory / "signers" / name, public_path, "site1", "127.0.0.1:1", "127.0.0.1:2")
+    return run_lemark(
+        *("recovery", "prepare", "--genesis", cluster.genesis_path, "--source", directory / "archive"),
+        *("--replica", public_path, "--data-directory", directory / "data" / name),
+        *("--output", directory / f"recovery-{name}.toml", "--allow-site-majority"),
+        check=False,
+    )
+
+
+@pytest.mark.parametrize("has_history", [True, False])
+def test_audit_and_recovery_follow_a_recovery_by_the_first_release(recovered, has_history):
+    directory = recovered.directory
+    last_index = json.loads((directory / "expected.json").read_text())["last_index"]
+    if not has_history:
+        (directory / "history.txt").unlink()
+    report = run_audit(recovered, directory / "archive")
+    assert report["problems"] == [] and ("unknown_recoveries" in report) != has_history
+    report = run_audit(recovered, directory / "data", "--archive", directory / "archive")
+    assert report["problems"] == []
+    assert sum(lost["reference"].startswith("discarded") for lost in report["lost_transfers"]) == 300
+    result = prepare_from_archive(recovered, "r2")
+    assert result.returncode == 0 and "Configuration 2:" in result.stdout, result.stderr
+    assert last_index - 70 < int(re.search(r"after checkpoint \d+\.(\d+)", result.stdout)[1]) < last_index + 9
+
+
+# The recovery resumed at about index 480.
+@pytest.mark.parametrize("first_index, last_index", [(800, 800), (450, 600)])
+def test_audit_and_recovery_notice_a_gap_after_such_a_recovery(recovered, first_index, last_index):
+    for path in recovered.directory.glob("archive/0*/*"):
+        object_first_index, object_last_index = map(int, path.name.split("-")[:2])
+        if object_first_index <= last_index and first_index <= object_last_index:
+            path.unlink()
+    assert not run_audit(recovered, recovered.directory / "archive")["valid"]
+    result = prepare_from_archive(recovered, "r2")
+    assert result.returncode != 0 and "--allow-damage" in result.stderr, result.stderr
+
+
+def test_replica_restores_its_snapshot_after_such_a_recovery(recovered):
+    last_index = json.loads((recovered.directory / "expected.json").read_text())["last_index"]
+    with run_replica(recovered, "r1", find_free_addresses(), "partial"):
+        wait_until(lambda: recovered.get_metric("r1", "lemark_last_index") >= last_index, "r1 has its log")
+        assert recovered.get_metric("r1", "lemark_events_total", event="snapshot_restored") == 1

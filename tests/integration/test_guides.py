@@ -23,7 +23,14 @@ EXPECTED_OUTPUT = {
         "250.00,EUR,-1093.00",
     ],
     "auditor": ["SETTLED: 980.00 EUR", "by the key of bank01", "with your checkpoint", "ABSENT"],
-    "operator": ["SETTLED: 5.00 EUR", "SETTLED: 6.00 EUR", "SETTLED: 7.00 EUR", "r7"],
+    "operator": [
+        "SETTLED: 5.00 EUR",
+        "SETTLED: 6.00 EUR",
+        "SETTLED: 7.00 EUR",
+        "r7",
+        "DRILL: SETTLED: 8.00 EUR",
+        "Production refuses it",
+    ],
 }
 
 
@@ -33,7 +40,8 @@ def extract_script(guide_name):
     script = "".join(
         code if language == "sh" else f"{sys.executable} <<'END'\n{code}END\n" for language, code in blocks
     )
-    return script.replace("8480", str(find_free_ports(1)[0]))
+    ports = find_free_ports(4)
+    return re.sub(r"\b848([0-3])\b", lambda match: str(ports[int(match[1])]), script)
 
 
 @pytest.mark.parametrize("guide_name", EXPECTED_OUTPUT)

@@ -18,7 +18,6 @@ from support.governance import (
 from support.limited_link import LimitedLink
 from support.programs import wait_until
 from support.recovery import back_up_replica, prepare_recovery, recover_ledger
-from support.recovery_terms import recover_with_low_term
 from support.repeated_changes import recover_between_repeated_changes
 from support.stored_frames import list_log_frames
 
@@ -206,7 +205,7 @@ def test_recovery_repeats_a_change_that_only_an_unreached_snapshot_shows(start_c
     assert loss in result.stdout
 
 
-def test_proposal_lists_the_changes_of_a_snapshot_on_another_branch_than_the_history(start_cluster, tmp_path):
+def test_proposal_repeats_the_changes_of_a_snapshot_and_of_another_branch(start_cluster, tmp_path):
     cluster = start_cluster(settings={"snapshot_interval_entry_count": 100})
     history_path = cluster.directory / "history.txt"
     backup = back_up_ledger(cluster, tmp_path / "backup")
@@ -219,11 +218,10 @@ def test_proposal_lists_the_changes_of_a_snapshot_on_another_branch_than_the_his
     snapshots = stop_after_new_snapshot(cluster, "r3") / "snapshots"
     options = ("--allow-damage", "--snapshot", snapshots, "--history", old_history_path)
 
-    result = prepare_recovery(cluster, [backup], ["r6", "r7", "r8"], *options)
-    assert "configuration 2; the proposal does NOT repeat them" in result.stdout, result.stderr
-    old_history_path.write_text("lemark/history/v1\n")
-    result = prepare_recovery(cluster, [backup], ["r9", "r10", "r11"], *options)
-    assert "configuration 2; the proposal repeats them" in result.stdout, result.stderr
+    result = recover_ledger(cluster, [backup], ["r6", "r7", "r8"], *options)
+    assert "configuration 2; the proposal repeats" in result.stdout
+    members = ("bank01", "bank02", "bank03")
+    assert [run_transfer(cluster, name, "bank04").returncode == 0 for name in members] == [False, False, True]
 
 
 def test_second_recovery_from_between_two_repeated_changes_keeps_the_last_key(cluster, tmp_path):
@@ -232,7 +230,9 @@ def test_second_recovery_from_between_two_repeated_changes_keeps_the_last_key(cl
     assert run_transfer(cluster, "bank01", "bank02").returncode != 0
     shutil.copy(current_key_path, cluster.directory / "keys/bank01.pem")
     run_transfer(cluster, "bank01", "bank02", check=True)
-    assert "keeps keys of auditor2 that only the sources have" in result.stdout
+    arguments = ("balance", "--account", "bank04", "--currency", "EUR", "--as", "auditor2")
+    assert cluster.run_command(*arguments, check=False).returncode != 0
+    assert "omits the keys of auditor2, bank01" in result.stdout
 
 
 def test_the_history_of_a_discarded_recovery_revives_no_rotated_key(cluster, tmp_path):
@@ -240,7 +240,7 @@ def test_the_history_of_a_discarded_recovery_revives_no_rotated_key(cluster, tmp
     backup = back_up_ledger(cluster, tmp_path / "backup")
     found_disk = back_up_ledger(cluster, tmp_path / "found")
     cluster.stop_all()
-    recover_with_low_term(cluster, [backup], ["r3", "r4", "r5"])
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
     apply_change(cluster, "--rotate-key", revoked[1])
     old_history_path = shutil.copy(cluster.directory / "history.txt", tmp_path / "old-history.txt")
     apply_change(cluster, "--rotate-key", current[1])
@@ -255,4 +255,20 @@ def test_the_history_of_a_discarded_recovery_revives_no_rotated_key(cluster, tmp
     assert run_transfer(cluster, "bank01", "bank02").returncode != 0
     shutil.copy(current[0], cluster.directory / "keys/bank01.pem")
     run_transfer(cluster, "bank01", "bank02", check=True)
-    assert "conflicting keys of bank01" in result.stdout
+    assert "omits the keys of bank01" in result.stdout
+
+
+def test_actions_of_prepare_restore_an_omitted_grant(cluster, tmp_path):
+    key_path, public_path = generate_party_key(tmp_path, "member", "bank01")
+    old_backup = back_up_ledger(cluster, tmp_path / "old")
+    apply_change(cluster, "--rotate-key", public_path)
+    found_disk = back_up_ledger(cluster, tmp_path / "found")
+    cluster.stop_all()
+    (cluster.directory / "history.txt").unlink()
+    recover_ledger(cluster, [old_backup], ["r3", "r4", "r5"])
+    cluster.stop_all()
+    actions = ("--rotate-key", public_path, "--resume-member", "bank01")
+    recover_ledger(cluster, [found_disk], ["r6", "r7", "r8"], *actions)
+    assert run_transfer(cluster, "bank01", "bank02").returncode != 0
+    shutil.copy(key_path, cluster.directory / "keys/bank01.pem")
+    run_transfer(cluster, "bank01", "bank02", check=True)

@@ -128,7 +128,7 @@ def format_receipt(leaf=None, index=5, tree_size=13, signers=MAJORITY, configura
 
 
 def sign_proposal(
-    base, signer_names, resume_checkpoint=None, certified_index=None, reset_time=None, **changes
+    base, signer_names, resume_checkpoint=None, certified_index=None, reset_time=None, epoch=b"", **changes
 ):
     proposal = base.compute_digest() + encode_configuration(replace(base, number=base.number + 1, **changes))
     if resume_checkpoint:
@@ -137,7 +137,8 @@ def sign_proposal(
         if certified_index is None:
             proposal += b"\x01" + checkpoint
         else:
-            proposal += b"\x02" + checkpoint + struct.pack("<Q", certified_index)
+            proposal += (b"\x04" if epoch else b"\x02") + checkpoint + struct.pack("<Q", certified_index)
+            proposal += epoch
     elif reset_time:
         proposal += b"\x03" + struct.pack("<Q", to_microseconds(reset_time))
     else:

@@ -51,6 +51,7 @@ TEXTS = {
     "empty_history": "lemark/history/v1\n",
     "lost_change_history": format_history(sign_proposal(GENESIS, ("governor1", "governor2"))),
     "damaged_history": RECOVERY_HISTORY + "lemark/recovery/v1\nAAAA\n",
+    "damaged_recovery": RECOVERY_HISTORY[:-40],
     "reset_history": format_reset_history(),
     "evidence": format_evidence(),
     "bidi_evidence": format_evidence(
@@ -78,9 +79,10 @@ def test_older_history_never_restores_a_revoked_receipt(page, add_files, old_his
         assert "revoked this checkpoint" in results[-1] and page.get_verdicts() == ["invalid"]
 
 
-def test_recovery_in_a_damaged_history_is_kept(page, add_files):
-    assert "damaged_history: history link" in add_files("genesis.toml", "damaged_history", "revoked.receipt")
-    assert "revoked this checkpoint" in add_files("empty_history")
+@pytest.mark.parametrize("name", ["damaged_history", "damaged_recovery"])
+def test_older_history_does_not_replace_a_damaged_one(page, add_files, name):
+    assert f"{name}: history link" in add_files("genesis.toml", name, "revoked.receipt")
+    assert f"{name}: history link" in add_files("empty_history") and page.get_verdicts() == ["invalid"]
 
 
 @pytest.mark.parametrize("is_pasted", [False, True])

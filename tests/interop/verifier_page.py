@@ -1,3 +1,4 @@
+import re
 from pathlib import Path
 
 from selenium.webdriver import ActionChains, Keys
@@ -39,7 +40,7 @@ class VerifierPage:
 
     @staticmethod
     def parse_verdict(heading):
-        return "invalid" if heading == "Not verified" else heading.partition(":")[0].lower()
+        return "invalid" if heading == "Not verified" else re.split("[:,]", heading)[0].lower()
 
     def get_verdicts(self):
         return [

@@ -13,6 +13,7 @@ from .errors import (
     RevokedCursorError,
     UnavailableError,
     UnknownConfigurationError,
+    UnknownRecoveryWarning,
     VerificationError,
 )
 from .evidence import Evidence, verify_evidence
@@ -20,6 +21,7 @@ from .feed import TransferPage
 from .keys import load_signing_key
 from .leaf import EntryKind, ExecutedTransfer, Leaf, Outcome, TransactionId
 from .payload import check_payload
+from .proof_file import apply_proved_recoveries
 from .receipt import Receipt
 from .statement import Statement, verify_statement
 from .transfer import Operation, Transfer, normalize_reference
@@ -51,8 +53,10 @@ __all__ = [
     "TransferPage",
     "UnavailableError",
     "UnknownConfigurationError",
+    "UnknownRecoveryWarning",
     "VerificationError",
     "Verifier",
+    "apply_proved_recoveries",
     "check_payload",
     "load_signing_key",
     "normalize_reference",

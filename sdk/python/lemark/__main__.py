@@ -2,13 +2,15 @@
 
 import argparse
 import sys
+import warnings
+from contextlib import suppress
 from pathlib import Path
 
 from .encoding import read_text_file
-from .errors import InvalidArgumentError, LemarkError
+from .errors import InvalidArgumentError, LemarkError, UnknownRecoveryWarning
 from .evidence import EVIDENCE_HEADERS, verify_evidence
 from .leaf import ExecutedTransfer
-from .proof_file import get_header_line
+from .proof_file import apply_proved_recoveries, describe_unknown_recovery, get_header_line
 from .receipt import Receipt
 from .statement import STATEMENT_HEADERS, Statement, verify_statement
 from .verifier import Verifier
@@ -70,11 +72,22 @@ def verify_file(verifier: Verifier, path: Path, checkpoint_path: Path | None) ->
 
 def print_verdicts(verifier: Verifier, paths: list[Path], checkpoint_path: Path | None) -> int:
     """Returns the number of files that do not verify."""
+    current = verifier
+    # A pipe can be read only once.
+    for path in filter(Path.is_file, paths if len(paths) > 1 else []):
+        with suppress(LemarkError, OSError):
+            current = apply_proved_recoveries(current, read_text_file(path))
+    notices = [describe_unknown_recovery(recovery) for recovery in current.list_unknown_recoveries(verifier)]
     failure_count = 0
     for path in paths:
         prefix = f"{path}: " if len(paths) > 1 else ""
         try:
-            print(prefix + verify_file(verifier, path, checkpoint_path), flush=True)
+            with warnings.catch_warnings(record=True) as caught:
+                warnings.simplefilter("always", UnknownRecoveryWarning)
+                verdict = verify_file(current, path, checkpoint_path)
+            verdict = f"DRILL: {verdict}" if current.is_drill else verdict
+            messages = [*notices, *(warning.message for warning in caught)]
+            print(prefix + verdict, *(f"WARNING: {message}" for message in messages), sep="\n", flush=True)
         except (LemarkError, OSError) as error:
             print(f"{prefix}NOT VERIFIED: {error}", file=sys.stderr)
             failure_count += 1

@@ -40,8 +40,10 @@ def verify_authorization(
     members = (member for configuration in configurations for member in configuration.members)
     if not any(member.name == transfer.member and member.public_key == key for member in members):
         raise VerificationError(f"the signing key is not a key of {transfer.member}")
-    if not is_signature_valid(
-        key, encode_batch_statement(configurations[0].origin, transfer.member, count, root), signature
+    # The origins differ in a drill, which keeps the earlier transfers of production.
+    if not any(
+        is_signature_valid(key, encode_batch_statement(origin, transfer.member, count, root), signature)
+        for origin in {configurations[0].origin, configurations[-1].origin}
     ):
         raise VerificationError(f"the signature of {transfer.member} does not verify")
     if compute_signature_commitment(key, count, root, signature) != transfer.signature_commitment:

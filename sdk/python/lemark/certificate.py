@@ -60,8 +60,15 @@ class Certificate:
         return self.checkpoint.format_text(self.configuration.origin) + "\n" + "".join(lines)
 
 
-def read_checkpoint(origin: str, reader: LineReader) -> Checkpoint:
-    """Reads a note up to its signature lines."""
+def require_origin(note_origin: str, configuration: Configuration) -> None:
+    if note_origin != (origin := configuration.origin):
+        raise InvalidArgumentError(
+            f"it is from another ledger: its origin is {note_origin[:200]!r}, expected {origin!r}"
+        )
+
+
+def read_checkpoint(reader: LineReader) -> tuple[str, Checkpoint]:
+    """Reads a note up to its signature lines, and returns its origin and its checkpoint."""
     note_origin = reader.read_line("origin")
     checkpoint = Checkpoint(
         tree_size=parse_decimal("tree size", reader.read_line("tree size")),
@@ -70,13 +77,9 @@ def read_checkpoint(origin: str, reader: LineReader) -> Checkpoint:
         configuration_number=parse_decimal("config", reader.read_line("config", "config ")),
     )
     reader.expect_line("separator", "")
-    if note_origin != origin:
-        raise InvalidArgumentError(
-            f"it is from another ledger: its origin is {note_origin[:200]!r}, expected {origin!r}"
-        )
     if checkpoint.tree_size == 0:
         raise InvalidArgumentError("tree size is 0")
-    return checkpoint
+    return note_origin, checkpoint
 
 
 def read_signatures(

@@ -1,6 +1,6 @@
 """The parties and rules of a ledger, and their binary encoding."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cached_property
 from hashlib import sha256
@@ -66,6 +66,8 @@ class Configuration:
     auditors: tuple[Party, ...]
     operators: tuple[Party, ...]
     validators: tuple[Party, ...]
+    # `drill = true` of a genesis file: its reader takes part in a drill. It is not encoded.
+    expects_drill: bool = field(default=False, compare=False)
 
     def get_minor_digits(self, currency_code: str) -> int:
         for currency in self.currencies:

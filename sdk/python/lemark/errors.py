@@ -46,6 +46,10 @@ class PayloadMismatchError(VerificationError):
     """The member has signed a payment message that contradicts its transfer."""
 
 
+class UnknownRecoveryWarning(UserWarning):
+    """A file proves a disaster recovery that the verifier's history lacks."""
+
+
 class PermissionDeniedError(LemarkError):
     """The key is not authorised for the operation."""
 

@@ -20,6 +20,7 @@ class Evidence:
     receipt: Receipt
     payload: bytes
     linked_checkpoint: Checkpoint | None  # Consistent with that of the receipt.
+    unknown_recoveries: tuple[int, ...] = ()  # The configuration numbers of those that only the file proves.
 
 
 def _read_proof(reader: ByteReader) -> tuple[bytes, ...]:
@@ -69,4 +70,4 @@ def verify_evidence(
         raise VerificationError("the evidence has no consistency proof to the given checkpoint")
     if not allow_mismatch:
         check_payload(receipt, payload)
-    return Evidence(receipt, payload, linked)
+    return Evidence(receipt, payload, linked, lines.report_added_recoveries())

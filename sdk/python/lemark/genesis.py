@@ -115,6 +115,7 @@ def _read_genesis(table: _TableReader) -> Configuration:
         auditors=table.take_tables("auditors", _read_party),
         operators=table.take_tables("operators", _read_party),
         validators=table.take_tables("validators", _read_party),
+        expects_drill=table.take_value("drill", bool, False),
     )
 
 

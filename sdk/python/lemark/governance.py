@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from hashlib import sha256
 
 from .certificate import Checkpoint
 from .configuration import Configuration, read_configuration
@@ -17,6 +18,13 @@ class Proposal:
     resume_checkpoint: Checkpoint | None  # Set for a disaster recovery.
     certified_index: int = 0  # Of a disaster recovery: it revokes the feed cursors above this index.
     reset_time: int | None = None  # The new ledger time, in microseconds since the Unix epoch.
+    first_term: int = 0  # Of the epoch that a disaster recovery starts. Releases before 1.3.0 signed none.
+    lost_ranges: tuple[range, ...] = ()  # The indexes of which no source of that recovery had a copy.
+    is_drill: bool = False
+
+
+def format_drill_origin(base_origin: str, first_term: int) -> str:
+    return f"drill.invalid/{sha256(base_origin.encode()).hexdigest()[:16]}/{first_term}"
 
 
 def _read_checkpoint(reader: ByteReader) -> Checkpoint:
@@ -24,17 +32,36 @@ def _read_checkpoint(reader: ByteReader) -> Checkpoint:
     return Checkpoint(index + 1, reader.read_raw(DIGEST_SIZE), term, reader.read_integer(8))
 
 
+def _read_epoch_start(reader: ByteReader, proposal: Proposal, checkpoint: Checkpoint) -> Proposal:
+    first_term, resume_index = reader.read_integer(8), checkpoint.tree_size - 1
+    lost_ranges = reader.read_list(lambda _: range(reader.read_integer(8), reader.read_integer(8) + 1))
+    if (drill_flag := reader.read_integer(1)) > 1:
+        raise InvalidArgumentError(f"the drill flag is {drill_flag}, expected 0 or 1")
+    if first_term <= checkpoint.term or proposal.certified_index >= resume_index:
+        raise InvalidArgumentError(
+            f"first_term {first_term} must be above, and certified_index {proposal.certified_index} below, "
+            f"the resume checkpoint {checkpoint.term}.{resume_index}"
+        )
+    next_index = 1
+    for indexes in lost_ranges:
+        if not next_index <= indexes.start < indexes.stop <= resume_index:
+            raise InvalidArgumentError(f"the lost {indexes} is not within {range(next_index, resume_index)}")
+        next_index = indexes.stop
+    return replace(proposal, first_term=first_term, lost_ranges=lost_ranges, is_drill=drill_flag == 1)
+
+
 def _read_proposal(reader: ByteReader) -> Proposal:
     configuration, tag = read_configuration(reader), reader.read_integer(1)
-    if tag > 3:
-        raise InvalidArgumentError(f"the recovery tag is {tag}, expected 0 to 3")
+    if tag > 4:
+        raise InvalidArgumentError(f"the recovery tag is {tag}, expected 0 to 4")
     if tag == 0:
         return Proposal(configuration, None)
     if tag == 3:
         return Proposal(configuration, None, reset_time=reader.read_integer(8))
     checkpoint = _read_checkpoint(reader)
-    certified_index = reader.read_integer(8) if tag == 2 else checkpoint.tree_size - 2
-    return Proposal(configuration, checkpoint, certified_index)
+    certified_index = checkpoint.tree_size - 2 if tag == 1 else reader.read_integer(8)
+    proposal = Proposal(configuration, checkpoint, certified_index)
+    return _read_epoch_start(reader, proposal, checkpoint) if tag == 4 else proposal
 
 
 def _is_freeze(base: Configuration, proposal: Proposal, signer_names: list[str]) -> bool:
@@ -67,7 +94,8 @@ def verify_proposal(
     reader.expect_end()
 
     configuration = proposal.configuration
-    if (configuration.origin, configuration.number) != (base.origin, base.number + 1) or (
+    origin = format_drill_origin(base.origin, proposal.first_term) if proposal.is_drill else base.origin
+    if (configuration.origin, configuration.number) != (origin, base.number + 1) or (
         base_digest != base.compute_digest() if is_base_exact else proposal.resume_checkpoint
     ):
         raise VerificationError(f"the proposal does not extend configuration {base.number} of this ledger")

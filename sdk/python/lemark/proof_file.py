@@ -1,10 +1,13 @@
 """The line format that evidence files and statements share."""
 
 import re
+import warnings
+from contextlib import suppress
 from itertools import islice
 
 from .encoding import parse_base64, strip_white_space
-from .errors import InvalidArgumentError
+from .errors import InvalidArgumentError, LemarkError, UnknownRecoveryWarning
+from .governance import Proposal
 from .shortcut import apply_shortcut
 from .verifier import RECOVERY_HEADER, Verifier
 
@@ -26,6 +29,7 @@ class ProofFileReader:
         self._lines = islice(filter(None, lines), 1, None)
         self._next_line = next(self._lines, "")
         self._verifier = verifier
+        self._initial_verifier = verifier.copy_history()
         self._link_count = 0
         self._has_discarded_links = False
 
@@ -37,6 +41,9 @@ class ProofFileReader:
         self._link_count += 1
         if self._link_count > self._verifier.configuration.number:
             self._verifier.add_link(parse_base64("link", encoded).decode(errors="replace"))
+        elif not self._verifier.find_configuration(self._link_count):
+            link = parse_base64("link", encoded).decode(errors="replace")
+            self._verifier.add_shortcut(self._link_count, link)
         elif self._verifier.is_created_by_recovery(self._link_count):
             self._has_discarded_links = not parse_base64("link", encoded).startswith(RECOVERY_HEADER.encode())
 
@@ -59,6 +66,40 @@ class ProofFileReader:
             raise InvalidArgumentError(f"expected a line named {name}, found {self._peek_line()[:80]!r}")
         return value
 
+    def skip_values(self) -> None:
+        while self._peek_line():
+            self._take_encoded_value()
+
+    def report_added_recoveries(self) -> tuple[int, ...]:
+        """Warns of each recovery that the file has added, and returns their configuration numbers."""
+        recoveries = self._verifier.list_unknown_recoveries(self._initial_verifier)
+        for recovery in recoveries:
+            warnings.warn(describe_unknown_recovery(recovery), UnknownRecoveryWarning, stacklevel=3)
+        return tuple(recovery.configuration.number for recovery in recoveries)
+
     def expect_end(self) -> None:
         if line := self._peek_line():
             raise InvalidArgumentError(f"unexpected line {line[:80]!r}")
+
+
+def describe_unknown_recovery(recovery: Proposal) -> str:
+    resumed = recovery.resume_checkpoint
+    assert resumed
+    return (
+        f"the history lacks the disaster recovery to configuration {recovery.configuration.number}, "
+        f"which resumed from {resumed.term}.{resumed.tree_size - 1}; "
+        "confirm it with the governors, and get the current history file"
+    )
+
+
+def apply_proved_recoveries(verifier: Verifier, text: str) -> Verifier:
+    """Returns the verifier of a later epoch that an evidence file or statement proves, or else `verifier`.
+
+    Verify other files with the result, since that recovery may have revoked them.
+    """
+    # `verifier` may have other configurations with the same numbers, which the recovery has discarded.
+    proved = Verifier(verifier.configurations[0])
+    for name in ("lemark/evidence", "lemark/statement"):
+        with suppress(LemarkError):
+            ProofFileReader(proved, text, (f"{name}/v1", f"{name}/v2")).skip_values()
+    return verifier.select_later_epoch(proved)

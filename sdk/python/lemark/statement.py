@@ -1,7 +1,7 @@
 """Offline verification of the files that `lemark statement export` writes."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .encoding import DIGEST_SIZE, ByteReader, LineReader
 from .errors import InvalidArgumentError, VerificationError
@@ -25,6 +25,7 @@ class Statement:
     closing: Receipt  # A recorded balance, or the last of `entries`.
     entries: list[Leaf]
     closing_balance_minor: int
+    unknown_recoveries: tuple[int, ...] = ()  # The configuration numbers of those that only the file proves.
 
 
 def _verify_balance(verifier: Verifier, receipt_bytes: bytes) -> Receipt:
@@ -136,4 +137,4 @@ def verify_statement(verifier: Verifier, text: str) -> Statement:
     entries = list(_read_entries(verifier, lines, closing.index))
     statement = Statement(account, currency, opening, closing, entries, balance_minor)
     _check_completeness(statement)
-    return statement
+    return replace(statement, unknown_recoveries=lines.report_added_recoveries())

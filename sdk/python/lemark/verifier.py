@@ -5,7 +5,7 @@ from bisect import bisect_right
 from dataclasses import replace
 from pathlib import Path
 
-from .certificate import Certificate, Checkpoint, read_checkpoint, read_signatures
+from .certificate import Certificate, Checkpoint, read_checkpoint, read_signatures, require_origin
 from .configuration import Configuration
 from .cursor import CursorCodec
 from .encoding import (
@@ -48,7 +48,18 @@ class Verifier:
             history_path = default_path
         if history_path is not None:
             verifier.add_history(read_text_file(history_path))
+        verifier._require_expected_drill()
         return verifier
+
+    @property
+    def is_drill(self) -> bool:
+        """Whether the history is that of a recovery drill, whose transfers move no real money."""
+        return self.configuration.origin != self._proposals[0].configuration.origin
+
+    def _require_expected_drill(self) -> None:
+        """Otherwise a program that is configured for a drill would reach production."""
+        if self._proposals[0].configuration.expects_drill and not self.is_drill:
+            raise InvalidArgumentError("the genesis file has drill = true, but the history has no drill")
 
     @property
     def configuration(self) -> Configuration:
@@ -77,9 +88,30 @@ class Verifier:
         verifier.cursor_codec = self.cursor_codec
         return verifier
 
+    def list_recoveries(self) -> list[Proposal]:
+        return [proposal for proposal in self._proposals if proposal.resume_checkpoint]
+
+    def list_unknown_recoveries(self, known: "Verifier") -> list[Proposal]:
+        known_recoveries = known.list_recoveries()
+        return [recovery for recovery in self.list_recoveries() if recovery not in known_recoveries]
+
+    def select_later_epoch(self, proved: "Verifier") -> "Verifier":
+        """Returns this verifier, or if `proved` has a later epoch, that with the configurations of both."""
+        own_tail, proved_tail = self.list_unknown_recoveries(proved), proved.list_unknown_recoveries(self)
+        if not proved_tail or proved.configuration.origin != self.configuration.origin:
+            return self
+        if own_tail and proved_tail[-1].first_term <= own_tail[-1].first_term:
+            return self
+        end_number = min(recovery.configuration.number for recovery in own_tail + proved_tail)
+        merged = proved.copy_history()
+        for proposal in self._proposals[: self._count_through(end_number - 1)]:
+            if not merged.find_configuration(proposal.configuration.number):
+                merged._insert_proposal(proposal)
+        return merged
+
     def has_new_recovery(self, known: "Verifier") -> bool:
         """Whether the latest disaster recovery of this history is one that `known` lacks."""
-        recoveries = [proposal for proposal in self._proposals if proposal.resume_checkpoint]
+        recoveries = self.list_recoveries()
         return bool(recoveries) and recoveries[-1] not in known._proposals
 
     def add_history(self, text: str) -> None:
@@ -91,6 +123,7 @@ class Verifier:
             )
         for link in filter(strip_white_space, _LINK_START.split(history.removeprefix(_HISTORY_HEADER))):
             self.add_link(link)
+        self._require_expected_drill()
 
     def add_link(self, link: str) -> None:
         """Verifies the link from the latest configuration to the next."""
@@ -124,6 +157,10 @@ class Verifier:
         return proposal
 
     def _insert_proposal(self, proposal: Proposal) -> None:
+        if proposal.is_drill and not self._proposals[0].configuration.expects_drill:
+            raise VerificationError(
+                "it is from a recovery DRILL, which needs that drill's genesis and history files"
+            )
         if proposal.resume_checkpoint:
             self.cursor_codec = self.cursor_codec.add_recovery(
                 proposal.configuration, proposal.certified_index
@@ -144,6 +181,8 @@ class Verifier:
             if not resumed or checkpoint == resumed:
                 continue
             if checkpoint.tree_size >= resumed.tree_size or checkpoint.term > resumed.term:
+                if proposal.is_drill:
+                    raise VerificationError("the checkpoint is not of this drill; use production's files")
                 raise VerificationError(
                     f"the recovery to configuration {proposal.configuration.number} revoked this checkpoint"
                 )
@@ -156,8 +195,12 @@ class Verifier:
 
     def read_certificate(self, reader: LineReader) -> Certificate:
         """Verifies the signed note that is the rest of `reader`."""
-        checkpoint = read_checkpoint(self.configuration.origin, reader)
+        origin, checkpoint = read_checkpoint(reader)
+        # A drill keeps the earlier checkpoints of production.
+        if origin != self._proposals[0].configuration.origin:
+            require_origin(origin, self.configuration)
         configuration = self.get_signing_configuration(checkpoint)
+        require_origin(origin, configuration)
         return Certificate(configuration, checkpoint, read_signatures(configuration, checkpoint, reader))
 
     def verify_checkpoint(self, text: str) -> Checkpoint:

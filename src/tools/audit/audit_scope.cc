@@ -19,6 +19,9 @@ auto load_option_value(std::string_view option_name, const std::filesystem::path
 }
 
 void reject_discarded_snapshot(const ConfigurationHistory& configurations, const StoredSnapshot& snapshot) {
+  const ConfigurationHistory& history = snapshot.get_configurations();
+  if (history.is_drill() && history.get_latest().origin != configurations.get_latest().origin)
+    throw_error(ErrorCode::permission_denied, "its snapshot is from a recovery DRILL");
   if (is_discarded_snapshot(configurations, snapshot)) {
     throw_error(ErrorCode::invalid_argument,
                 "a disaster recovery has discarded its snapshot at {}; use an earlier one",

@@ -57,6 +57,7 @@ struct AuditedSources {
   std::vector<AuditedLedger> archives;
   Paths supplying_directories;  // Every directory that --archive stands for.
   Paths empty_archives;
+  ConfigurationHistory current_history;  // That of --history, or of a later epoch that the sources prove.
 };
 
 AuditedSources audit_sources(WorkerPool& pool, const AuditOptions& options, const LedgerRanges& ranges,
@@ -75,8 +76,16 @@ AuditedSources audit_sources(WorkerPool& pool, const AuditOptions& options, cons
   WorkerPool derived_file_pool(task_count);
   WorkerPool range_pool(std::max(directories.size() + archives.size(), task_count));
   std::atomic<uint64_t> audited_bytes = 0;
-  const AuditContext directory_context{history.get_genesis(), suppliers, pool, audited_bytes,
-                                       list_recoveries(history)};
+  Paths surveyed_directories = suppliers;
+  std::ranges::copy(directories, std::back_inserter(surveyed_directories));
+  const auto survey = std::make_shared<SourceSurvey>(history);
+  // The links before the start are not read, so those of its snapshot come first.
+  if (ranges.start) survey->get_tree().add_history(ranges.start->get_configurations());
+  survey->add_sources(surveyed_directories, ranges.get_indexes().first_index);
+  const Epoch& current = survey->find_current_epoch();
+  sources.current_history = current.history;
+  const AuditContext directory_context{
+      history.get_genesis(), suppliers, pool, audited_bytes, {survey, current}};
   // A lagging replica can upload a segment before its predecessor, which only the disks then have.
   AuditContext archive_context = directory_context;
   std::ranges::copy(directories, std::back_inserter(archive_context.archives));
@@ -210,7 +219,9 @@ void print_report(const Json& report) {
   print_findings("warning", report["warnings"]);
   for (const Json& transfer : report["lost_transfers"]) print_lost_transfer(transfer);
   print_findings("PROBLEM", report["problems"]);
-  fmt::print("{}\n", report["valid"] ? "VALID" : "INVALID");
+  fmt::print(
+      "{}{}{}\n", report.contains("drill") ? "DRILL: " : "", report["valid"] ? "VALID" : "INVALID",
+      report["valid"] && report.contains("unknown_recoveries") ? ", but the history lacks a recovery" : "");
 }
 
 void run_audit_command(const AuditOptions& options) {
@@ -221,15 +232,18 @@ void run_audit_command(const AuditOptions& options) {
   AuditedSources sources = audit_sources(pool, options, scope.ranges, history);
   std::vector<AuditedLedger>& ledgers = sources.directories;
   Comparison comparison =
-      compare_ledgers(ledgers, options.receipt_paths, history, scope.required_checkpoints);
+      compare_ledgers(ledgers, options.receipt_paths, sources.current_history, scope.required_checkpoints);
   for (const AuditedLedger& archive : sources.archives) {
     for (const AuditedLedger& ledger : ledgers) compare_pair(ledger, archive, comparison);
   }
-  Json lost_transfers = list_lost_transfers(select_current_configurations(history, ledgers), ledgers,
-                                            sources.supplying_directories);
-  const Json report =
+  Json lost_transfers = list_lost_transfers(sources.current_history, ledgers, sources.supplying_directories);
+  const std::vector<Recovery> unknown_recoveries = list_unknown_recoveries(sources.current_history, history);
+  for (const Recovery& recovery : unknown_recoveries)
+    comparison.warnings.push_back({describe_unknown_recovery(recovery)});
+  Json report =
       build_report(scope, sources, comparison, std::move(lost_transfers),
                    std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+  add_recovery_fields(history, unknown_recoveries, report);
   if (report["valid"] && !options.scope.result_directory.empty())
     save_audited_ledger(pool, options.scope, scope, *comparison.longest_ledger);
   options.use_json ? print_json(report) : print_report(report);

@@ -71,10 +71,8 @@ void blame_votes(const Branch& signed_side, const AuditedLedger& voted_side, Fin
 // Names the transfer of a receipt that verified before one of the recoveries in `history`.
 std::optional<std::string> describe_revoked_receipt(const ConfigurationHistory& history,
                                                     std::string_view text) {
-  ConfigurationHistory earlier_history(history.get_genesis());
   for (const Recovery& recovery : list_recoveries(history)) {
-    while (earlier_history.get_latest().number + 1 < recovery.configuration_number)
-      earlier_history.append_link(history.get_link(earlier_history.get_latest().number + 1));
+    const ConfigurationHistory earlier_history = history.copy_prefix(recovery.configuration_number - 1);
     const auto result = capture_error([&] { return verify_receipt(earlier_history, text); });
     const auto* receipt = std::get_if<VerifiedReceipt>(&result);
     if (receipt == nullptr) continue;
@@ -194,20 +192,6 @@ void check_length(const AuditedLedger& ledger, const AuditedLedger& longest, Com
                   first_missing_index});
 }
 
-void report_discarded_tail(const DiscardedTail& tail, const AuditedLedger& ledger,
-                           const ConfigurationHistory& known_configurations, Comparison& comparison) {
-  if (tail.has_other_recovery &&
-      known_configurations.find_resume_checkpoint(tail.recovery.configuration_number - 1) == nullptr) {
-    comparison.problems.push_back(
-        {fmt::format(
-             "{} follows another disaster recovery than the other directories; pass the current --history",
-             ledger.directory.string()),
-         tail.first_index});
-  } else {
-    comparison.warnings.push_back({describe_discarded_tail(tail, ledger), tail.first_index});
-  }
-}
-
 }  // namespace
 
 Finding assign_blame(const AuditedLedger& first, const AuditedLedger& second, size_t fork_position) {
@@ -251,10 +235,9 @@ void compare_pair(const AuditedLedger& first, const AuditedLedger& second, Compa
 
 Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
                            const std::vector<std::filesystem::path>& receipt_paths,
-                           const ConfigurationHistory& known_configurations,
+                           const ConfigurationHistory& current_history,
                            const std::vector<RequiredCheckpoint>& required_checkpoints) {
   Comparison comparison;
-  const ConfigurationHistory& current_history = select_current_configurations(known_configurations, ledgers);
   const auto get_progress = [&](const AuditedLedger& ledger) {
     return std::pair(count_common_recoveries(current_history, *ledger.history), ledger.commit_index);
   };
@@ -282,7 +265,7 @@ Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
       compare_pair(*ledger, *other, comparison);
     check_length(*ledger, longest, comparison);
     if (const auto tail = find_discarded_tail(current_history, *ledger))
-      report_discarded_tail(*tail, *ledger, known_configurations, comparison);
+      comparison.warnings.push_back({describe_discarded_tail(*tail, *ledger), tail->first_index});
   }
   return comparison;
 }

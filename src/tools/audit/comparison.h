@@ -20,10 +20,10 @@ struct Comparison {
 // Checks that the committed ledgers, which have the same start, are prefixes of one another, that they hold
 // `required_checkpoints` and every receipt under `receipt_paths`, and that no directory has lost entries.
 // Adds the receipts' signers to the ledgers.
-// Entries that a recovery in `known_configurations` or in a ledger has discarded are a warning.
+// Entries that a recovery in `current_history` has discarded are a warning.
 Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
                            const std::vector<std::filesystem::path>& receipt_paths,
-                           const ConfigurationHistory& known_configurations,
+                           const ConfigurationHistory& current_history,
                            const std::vector<RequiredCheckpoint>& required_checkpoints = {});
 
 // Reports it if two ledgers with the same start have committed different entries, or hold conflicting

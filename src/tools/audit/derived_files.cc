@@ -119,26 +119,20 @@ void add_certificate(AuditedLedger& ledger, const Checkpoint& checkpoint, Replic
               format_transaction_id(checkpoint.id));
 }
 
-// A recovery reuses the numbers of discarded configurations, but skips their terms.
-bool is_discarded_checkpoint(const AuditedLedger& ledger, const Checkpoint& checkpoint) {
-  if (ledger.holds_checkpoint(checkpoint)) return false;
-  const auto has_skipped_term = [&](const Recovery& recovery) {
-    return is_discarded(checkpoint.id, recovery.resume_id) &&
-           checkpoint.id.term <= recovery.get_base_term() &&
-           recovery.get_base_term() < ledger.get_last_checkpoint().id.term;
-  };
-  return find_discarding_recovery(*ledger.history, checkpoint) ||
-         std::ranges::any_of(list_recoveries(*ledger.history), has_skipped_term);
-}
-
 void add_segment_certificate(AuditedLedger& ledger, const SegmentManifest& manifest,
                              const LedgerSource& source) {
   const ConfigurationHistory& history = *ledger.history;
   const Checkpoint& checkpoint = manifest.certificate.checkpoint;
-  if (is_discarded_checkpoint(ledger, checkpoint)) {
-    ledger.warnings.push_back({fmt::format("the segment certified at {} was discarded by a recovery",
-                                           format_transaction_id(checkpoint.id))});
-    return;
+  if (const Epoch* signer = source.branch.find_signing_epoch(manifest.certificate);
+      signer != nullptr && !ledger.holds_checkpoint(checkpoint)) {
+    if (!source.branch.get_epoch()->keeps_entry(*signer, checkpoint.id)) {
+      const bool is_drill = signer->history.is_drill() && !history.is_drill();
+      ledger.warnings.push_back(
+          {fmt::format("the segment certified at {} {}", format_transaction_id(checkpoint.id),
+                       is_drill ? "is from a recovery drill" : "was discarded by a recovery")});
+      return;
+    }
+    if (checkpoint.id.index > ledger.last_index && manifest.range.last_index > ledger.last_index) return;
   }
   // The certificate may be beyond the directory's frames, and so beyond its configurations.
   const bool is_verifiable = history.find_configuration(checkpoint.configuration_number) != nullptr;
@@ -205,7 +199,7 @@ void DerivedFileAudit::finish_audit(const AuditContext& context, AuditedLedger& 
       // A table of the reference tree has no certificate.
       const SegmentManifest manifest = read_segment_manifest(file.path);
       if (!manifest.chunks.empty() && manifest.range.last_index >= range_.first_index)
-        add_segment_certificate(ledger, manifest, {directory_, context.archives, context.known_recoveries});
+        add_segment_certificate(ledger, manifest, {directory_, context.archives, ledger.branch});
     });
   });
   check_segment_coverage(directory_, range_, context.archives, ledger);

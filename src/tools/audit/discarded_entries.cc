@@ -6,25 +6,7 @@
 namespace lemark {
 
 size_t count_common_recoveries(const ConfigurationHistory& first, const ConfigurationHistory& second) {
-  const std::vector<Recovery> first_recoveries = list_recoveries(first);
-  const std::vector<Recovery> second_recoveries = list_recoveries(second);
-  return std::ranges::mismatch(first_recoveries, second_recoveries, {}, &Recovery::salt, &Recovery::salt)
-             .in1 -
-         first_recoveries.begin();
-}
-
-bool has_further_recoveries(const ConfigurationHistory& history, const ConfigurationHistory& base) {
-  const size_t base_count = list_recoveries(base).size();
-  return count_common_recoveries(base, history) == base_count && list_recoveries(history).size() > base_count;
-}
-
-const ConfigurationHistory& select_current_configurations(const ConfigurationHistory& known_configurations,
-                                                          const std::vector<AuditedLedger>& ledgers) {
-  const ConfigurationHistory* current = &known_configurations;
-  for (const AuditedLedger& ledger : ledgers) {
-    if (has_further_recoveries(*ledger.history, *current)) current = &*ledger.history;
-  }
-  return *current;
+  return count_common_recoveries(list_recoveries(first), list_recoveries(second));
 }
 
 bool is_discarded_snapshot(const ConfigurationHistory& history, const StoredSnapshot& snapshot) {

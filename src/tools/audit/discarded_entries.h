@@ -17,13 +17,6 @@ struct DiscardedTail {
 // The number of leading recoveries that both histories have.
 size_t count_common_recoveries(const ConfigurationHistory& first, const ConfigurationHistory& second);
 
-// Whether `history` has every recovery of `base`, and more.
-bool has_further_recoveries(const ConfigurationHistory& history, const ConfigurationHistory& base);
-
-// Returns `known_configurations`, or the history of one of `ledgers` that has further recoveries.
-const ConfigurationHistory& select_current_configurations(const ConfigurationHistory& known_configurations,
-                                                          const std::vector<AuditedLedger>& ledgers);
-
 bool is_discarded_snapshot(const ConfigurationHistory& history, const StoredSnapshot& snapshot);
 
 std::optional<DiscardedTail> find_discarded_tail(const ConfigurationHistory& history,

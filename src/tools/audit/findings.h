@@ -5,8 +5,8 @@
 #include <map>
 #include <optional>
 
-#include "receipt/recovery.h"
 #include "tools/audit/file_backed_vector.h"
+#include "tools/audit/ledger_branch.h"
 #include "tools/audit/stored_snapshot.h"
 #include "wire/election.h"
 
@@ -36,13 +36,14 @@ struct AuditedLedger {
   std::filesystem::path directory;
   std::optional<ConfigurationHistory> history;
   std::optional<PendingChange> pending_change;  // Where the execution ended, which may be after last_index.
+  std::vector<PublicKey> frozen_keys;           // Likewise.
   FileBackedVector<AuditedCheckpoint> checkpoints;  // The first is genesis, or that of the starting snapshot.
   FileBackedVector<SnapshotId> snapshots;           // The starting one, and those that execution gives.
   FileBackedVector<LogIndex> transfer_indexes;      // Of the last transfer of each frame that has one.
   SharedStoredSnapshot attested_snapshot;           // The latest of them that a majority has signed, or null.
   TermRuns terms;
-  std::vector<LogIndex> resume_indexes;    // Of the checkpoints that `recovery prepare` appended.
-  std::vector<Recovery> known_recoveries;  // Those of the LedgerSource from which it was read.
+  std::vector<LogIndex> resume_indexes;  // Of the checkpoints that `recovery prepare` appended.
+  LedgerBranch branch;                   // That of the LedgerSource from which it was read.
   std::map<Term, ElectionCertificate> elections;
   LogIndex start_index = 0;  // Of the first checkpoint.
   LogIndex last_index = 0;

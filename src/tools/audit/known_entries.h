@@ -4,16 +4,8 @@
 
 namespace lemark {
 
-// How far the files of a directory show that a ledger extends.
-struct KnownEntries {
-  LogIndex last_index = 0;
-  // Also counts an archived segment that continues the ledger, but whose upload was interrupted.
-  LogIndex last_sealed_index = 0;
-};
-
-// Examines the log, log/damaged/ and the segments of source.directory for entries after `last_id`. Ignores
-// those that a later term has replaced, or that source.recoveries have discarded. `configuration_number`
-// is that of the last checkpoint through `last_id`, or 0 if it is unknown.
-KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id, uint64_t configuration_number);
+// Returns how far the log, log/damaged/ and the segments of source.directory show that the ledger extends
+// beyond `last_id`. Ignores entries that a later term has replaced, or that are not on source.branch.
+LogIndex find_last_known_index(const LedgerSource& source, EntryId last_id);
 
 }  // namespace lemark

@@ -29,6 +29,7 @@ void append_range(AuditedLedger range, AuditedLedger& ledger) {
   ledger.transfer_indexes.append_elements(range.transfer_indexes, 0);
   ledger.attested_snapshot = std::move(range.attested_snapshot);
   ledger.history = std::move(range.history);
+  ledger.branch = std::move(range.branch);
   ledger.terms = std::move(range.terms);
   ledger.resume_indexes = std::move(range.resume_indexes);
   ledger.elections.merge(range.elections);

@@ -13,19 +13,16 @@ namespace {
 
 class LedgerReplay {
  public:
-  LedgerReplay(const AuditContext& context, const std::filesystem::path& directory,
-               const SharedStoredSnapshot& start, const SnapshotsByIndex& ends)
+  LedgerReplay(const AuditContext& context, const LedgerSource& source, const SharedStoredSnapshot& start,
+               const SnapshotsByIndex& ends)
       : context_(context),
         ends_(ends),
         ledger_(context.genesis, std::random_device()()),
         snapshots_(ledger_, result_, start),
-        records_(
-            context,
-            {directory, context.archives, context.known_recoveries, start ? start->id.last_id : EntryId{}},
-            ledger_.get_stored_references()),
+        records_(context, source, ledger_.get_stored_references()),
         signatures_(context.pool, result_) {
-    result_.directory = directory;
-    result_.known_recoveries = context.known_recoveries;
+    result_.directory = source.directory;
+    result_.branch = source.branch;
     result_.checkpoints.push_back({start ? start->get_checkpoint() : compute_checkpoint(ledger_, {})});
     if (context.uses_execution_model) model_.emplace(context.pool, context.genesis, start);
     if (!start) return;
@@ -80,9 +77,9 @@ class LedgerReplay {
     } catch (const Error& error) {
       result_.problems.push_back({error.what()});
     }
+    const Epoch* current = context_.branch.get_epoch();
     if (expects_recovery_ && result_.problems.empty() &&
-        std::ranges::count(context_.known_recoveries, result_.get_last_checkpoint().root,
-                           &Recovery::resume_root) == 0) {
+        (current == nullptr || !current->history.is_resume_checkpoint(result_.get_last_checkpoint()))) {
       result_.warnings.push_back(
           {fmt::format("checkpoint {} is unsigned, and the history has no recovery from it",
                        format_transaction_id(result_.get_last_checkpoint().id))});
@@ -91,6 +88,7 @@ class LedgerReplay {
     result_.terms = terms_;
     result_.history = ledger_.get_configuration_state()->history;
     result_.pending_change = ledger_.get_configuration_state()->pending;
+    result_.frozen_keys = ledger_.get_configuration_state()->frozen_keys;
     std::ranges::stable_sort(result_.problems, {},
                              [](const Finding& problem) { return problem.index.value_or(UINT64_MAX); });
     // Execution may have run past a bad signature. What follows it is not evidence against anyone.
@@ -128,6 +126,17 @@ class LedgerReplay {
     return signatures_.collect_old_checks();
   }
 
+  void reject_other_drill(const Frame& frame) const {
+    const auto recovery = find_recovery_proposal(frame);
+    if (!recovery || !recovery->proposal.starts_drill()) return;
+    const Epoch* current = context_.branch.get_epoch();
+    if (current == nullptr ||
+        current->history.get_latest().origin != recovery->proposal.configuration.origin) {
+      throw_error(ErrorCode::permission_denied, "the entries from {} on are from a recovery DRILL",
+                  frame.header.first_index);
+    }
+  }
+
   void apply_frame(const SharedFrame& frame, const PreparedRecord& prepared) {
     const FrameHeader& header = frame->header;
     if (header.get_previous_id() != terms_.get_last_id()) {
@@ -136,6 +145,7 @@ class LedgerReplay {
                   "with --archive",
                   format_transaction_id(terms_.get_last_id()), header.first_index);
     }
+    reject_other_drill(*frame);
     auto election = parse_term_start(*frame, result_.get_last_checkpoint());
     snapshots_.adopt_references(prepared.references);
     SharedHashedLeaves leaves = reexecute_frame(ledger_, *frame, prepared.preparation);
@@ -212,9 +222,20 @@ class LedgerReplay {
 
 }  // namespace
 
+LedgerSource AuditContext::make_source(const std::filesystem::path& directory,
+                                       const StoredSnapshot* start) const {
+  const LedgerBranch own_branch = branch.select_for_directory(directory);
+  if (start == nullptr) return {directory, archives, own_branch};
+  // A directory that ends before `start` may be of an earlier epoch.
+  const LedgerBranch start_branch = branch.select_for_history(start->get_configurations());
+  const bool follows_start =
+      !branch.has_other_branches() || start_branch.get_epoch()->is_ancestor_of(*own_branch.get_epoch());
+  return {directory, archives, follows_start ? own_branch : start_branch, start->id.last_id};
+}
+
 AuditedLedger replay_ledger(const AuditContext& context, const std::filesystem::path& directory,
                             const SharedStoredSnapshot& start, const SnapshotsByIndex& ends) {
-  return LedgerReplay(context, directory, start, ends).run_replay();
+  return LedgerReplay(context, context.make_source(directory, start.get()), start, ends).run_replay();
 }
 
 }  // namespace lemark

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "tools/audit/findings.h"
+#include "tools/audit/record_source.h"
 #include "tools/audit/worker_pool.h"
 
 namespace lemark {
@@ -12,8 +13,11 @@ struct AuditContext {
   std::vector<std::filesystem::path> archives;
   WorkerPool& pool;
   std::atomic<uint64_t>& audited_bytes;
-  std::vector<Recovery> known_recoveries;
+  LedgerBranch branch;  // That of the current epoch.
   bool uses_execution_model = true;
+
+  // Where the ledger of `directory` continues after `start`, or after genesis if that is null.
+  LedgerSource make_source(const std::filesystem::path& directory, const StoredSnapshot* start) const;
 };
 
 using SnapshotsByIndex = std::map<LogIndex, SharedStoredSnapshot>;

@@ -18,8 +18,7 @@ void visit_transfers(const AuditedLedger& ledger, const std::vector<std::filesys
                      const std::function<void(const Leaf&)>& visit_leaf) {
   if (first_index > last_index) return;
   const size_t position = std::max<size_t>(ledger.locate_checkpoint(first_index), 1) - 1;
-  const LedgerSource source{ledger.directory, archives, ledger.known_recoveries,
-                            ledger.get_checkpoint(position).id};
+  const LedgerSource source{ledger.directory, archives, ledger.branch, ledger.get_checkpoint(position).id};
   read_ledger_frames(source, last_index, [&](const SharedFrame& frame) {
     if (frame->header.get_last_id().index < first_index) return;
     const LeafList leaves = build_frame_leaves(*frame);

@@ -49,7 +49,10 @@ PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
 
 RecordPipeline::RecordPipeline(const AuditContext& context, LedgerSource source,
                                SharedStoredReferences references)
-    : context_(context), references_(std::move(references)), thread_([this, source = std::move(source)] {
+    : context_(context),
+      epoch_(source.branch.get_epoch()),
+      references_(std::move(references)),
+      thread_([this, source = std::move(source)] {
         try {
           read_ledger_records(
               source, [this](const LogRecord& record) { return queue_record(record); }, outcome_.report);
@@ -73,10 +76,13 @@ bool RecordPipeline::queue_record(const LogRecord& record) {
   SharedStoredReferences references = references_;
   lock.unlock();
   used_records.clear();
-  PendingRecord pending = run_on_pool(
-      context_.pool, [record, &origin = context_.genesis.origin, references = std::move(references)] {
-        return prepare_record(record, origin, references);
-      });
+  const auto* frame = std::get_if<SharedFrame>(&record);
+  const std::string_view origin = epoch_ != nullptr && frame != nullptr
+                                      ? epoch_->history.get_origin((*frame)->header.first_index)
+                                      : context_.genesis.origin;
+  PendingRecord pending = run_on_pool(context_.pool, [record, origin, references = std::move(references)] {
+    return prepare_record(record, origin, references);
+  });
   lock.lock();
   queued_records_.push_back(std::move(pending));
   changed_.notify_all();

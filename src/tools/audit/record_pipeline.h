@@ -47,6 +47,7 @@ class RecordPipeline {
   bool queue_record(const LogRecord& record);
 
   const AuditContext& context_;
+  const Epoch* const epoch_;
   std::deque<PendingRecord> taken_records_;  // The first one has been returned.
 
   std::mutex mutex_;

@@ -2,22 +2,14 @@
 
 #include <algorithm>
 
-#include "common/codec.h"
 #include "snapshot/snapshot_store.h"
 #include "tools/audit/frame_copies.h"
 #include "tools/audit/known_entries.h"
 #include "tools/audit/segment_objects.h"
 #include "tools/audit/source_directories.h"
-#include "tools/audit/stored_snapshot.h"
 
 namespace lemark {
 namespace {
-
-bool is_resume_frame(const Frame& frame, const Recovery& recovery) {
-  return frame.proposal && frame.proposal->signature == Signature{} &&
-         frame.proposal->checkpoint.id == recovery.resume_id &&
-         frame.proposal->checkpoint.root == recovery.resume_root;
-}
 
 // Ends read_ledger_records early.
 struct ReadingStop : std::exception {};
@@ -41,29 +33,12 @@ LogIndex read_replay_start_index(const std::filesystem::path& directory) {
   return snapshot_index + 1;
 }
 
-// Whether the snapshot of `directory` is after the resume index of `recovery`, but has not executed it. The
-// snapshot is not verified, since it only selects the frames that the caller then verifies.
-bool has_snapshot_without_recovery(const std::filesystem::path& directory, const Recovery& recovery) {
-  bool lacks_recovery = false;
-  describe_failure([&] {
-    const SnapshotProof proof = read_snapshot_proof(get_posix_file_system(), directory / "snapshots");
-    const SnapshotId id = proof.parse_attestation().snapshot;
-    if (id.last_id.index <= recovery.resume_id.index) return;
-    const StoredSnapshot snapshot = open_snapshot(id, directory / "snapshots/pieces");
-    lacks_recovery = std::ranges::count(list_recoveries(snapshot.get_configurations()), recovery.salt,
-                                        &Recovery::salt) == 0;
-  });
-  return lacks_recovery;
-}
-
 // Merges a log with the other copies of its frames. Replicas may have cut their segments at different
 // indexes.
 class RecordMerger {
  public:
   RecordMerger(const LedgerSource& source, const RecordVisitor& visit_record, ReadReport& report)
       : source_(source),
-        recoveries_(source.recoveries),
-        followed_count_(recoveries_.size()),
         visit_record_(visit_record),
         report_(report),
         copies_(source),
@@ -108,16 +83,11 @@ class RecordMerger {
     replace_damaged_tail();
   }
 
-  // Segments may belong to another branch than the log's uncommitted tail. Where no segment continues with a
-  // recovery, the branch that it discarded is read instead.
+  // Segments may belong to another branch than the log's uncommitted tail.
   void visit_remaining_frames() {
-    const bool has_branches = log_index_ > 0 || !recoveries_.empty();
+    const bool has_branches = log_index_ > 0 || source_.branch.has_other_branches();
     fill_gap({.has_branches = has_branches});
-    if (!visit_known_frames(has_branches)) return;
-    while (followed_count_ > 0 && last_id_.index < recoveries_[followed_count_ - 1].resume_id.index) {
-      --followed_count_;
-      fill_gap({.has_branches = has_branches});
-    }
+    visit_known_frames(has_branches);
   }
 
  private:
@@ -128,6 +98,9 @@ class RecordMerger {
         UINT64_MAX;  // Only a gap with an end is filled from other directories or damaged objects.
     bool has_branches = false;
     std::optional<Term> max_term;
+    LogIndex last_shared_index = UINT64_MAX;  // The file that is being read leaves the branch after it.
+
+    Gap limit_to(LogIndex index) const { return {end_index, has_branches, max_term, index}; }
   };
 
   struct PendingDamage {
@@ -156,13 +129,13 @@ class RecordMerger {
     return last_id_.index + 1 >= gap.end_index || (damaged_tail_ && damaged_tail_->is_exhausted());
   }
 
-  // Returns false if an entry that the directory's files show has no copy. An archive grows while it is read,
+  // Reports it if an entry that the directory's files show has no copy. An archive grows while it is read,
   // so that takes a listing of the copies which is later than that of the known entries, and yields no frame.
-  bool visit_known_frames(bool has_branches) {
+  void visit_known_frames(bool has_branches) {
     while (true) {
       const EntryId initial_id = last_id_;
-      const LogIndex known_index = find_known_entries(source_, last_id_, configuration_number_).last_index;
-      if (known_index <= last_id_.index) return true;
+      const LogIndex known_index = find_last_known_index(source_, last_id_);
+      if (known_index <= last_id_.index) return;
       copies_ = FrameCopies(source_);
       last_foreign_index_ = 0;
       fill_gap({known_index + 1, has_branches});
@@ -175,18 +148,16 @@ class RecordMerger {
       }
       if (last_id_.index >= known_index) {
         fill_gap({.has_branches = has_branches});
-        return true;
+        return;
       }
       if (last_id_ == initial_id) {
         report_.unread_range = {last_id_.index + 1, known_index};
-        return false;
+        return;
       }
     }
   }
 
   void pass_record(const LogRecord& record) {
-    if (const auto* frame = std::get_if<SharedFrame>(&record); frame != nullptr && (*frame)->proposal)
-      configuration_number_ = (*frame)->proposal->checkpoint.configuration_number;
     if (!visit_record_(record)) throw ReadingStop();
   }
 
@@ -212,7 +183,7 @@ class RecordMerger {
     const size_t first_position = report_.damage.size();
     for (PendingDamage& pending : pending_damage_) report_.damage.push_back(std::move(pending.damage));
     if (!is_bounded) return;
-    if (damaged_byte_count > 0) fill_gap({damaged_file_index_, !recoveries_.empty()});
+    if (damaged_byte_count > 0) fill_gap({damaged_file_index_, source_.branch.has_other_branches()});
     damaged_tail_ = DamagedTail{damaged_byte_count};
     fill_gap({.end_index = UINT64_MAX - 1, .has_branches = true});
     const DamagedTail tail = *std::exchange(damaged_tail_, std::nullopt);
@@ -276,8 +247,7 @@ class RecordMerger {
     if (is_repeated) return check_repeated_frame(*frame, file);
     bool is_repaired = false;
     if (header.first_index > last_id_.index + 1) {
-      select_branch(*frame);
-      is_repaired = fill_gap({header.first_index, !recoveries_.empty(), header.previous_term});
+      is_repaired = fill_gap({header.first_index, source_.branch.has_other_branches(), header.previous_term});
       if (pending_damage_.empty() && last_id_.index + 1 == header.first_index) check_gap(header.first_index);
     }
     for (auto& [damage, max_frame_bytes] : std::exchange(pending_damage_, {})) {
@@ -287,41 +257,6 @@ class RecordMerger {
     last_id_ = header.get_last_id();
     has_passed_log_frame_ = true;
     pass_record(frame);
-  }
-
-  // The log of a replica that a recovery replaced needs the discarded segments.
-  void select_branch(const Frame& frame) {
-    uint64_t max_configuration_number = UINT64_MAX;
-    if (frame.proposal || frame.certificate) {
-      max_configuration_number =
-          (frame.proposal ? frame.proposal->checkpoint : frame.certificate->checkpoint).configuration_number;
-    }
-    const auto is_followed = [&](const Recovery& recovery) {
-      if (frame.header.term > recovery.get_base_term() ||
-          !is_discarded(frame.header.get_previous_id(), recovery.resume_id))
-        return true;
-      // A recovery by release 1.0.0 skipped no terms. The discarded branch may have its number too.
-      return recovery.configuration_number <= max_configuration_number &&
-             !has_snapshot_without_recovery(source_.directory, recovery);
-    };
-    const size_t count = std::ranges::find_if_not(recoveries_, is_followed) - recoveries_.begin();
-    followed_count_ = frame.proposal || frame.certificate ? count : std::min(count, followed_count_);
-  }
-
-  bool is_on_branch(const Frame& frame) const {
-    for (size_t number = 0; number < recoveries_.size(); ++number) {
-      if ((number < followed_count_ ? is_discarded_frame : is_resume_frame)(frame, recoveries_[number]))
-        return false;
-    }
-    return frame.header.get_previous_id() == last_id_ && !is_discarded_resume_frame(frame);
-  }
-
-  // The history lacks a recovery that a later one discarded, and its resume frame has the term of the kept
-  // entries.
-  bool is_discarded_resume_frame(const Frame& frame) const {
-    return frame.proposal && frame.proposal->signature == Signature{} && followed_count_ > 0 &&
-           frame.header.first_index < recoveries_[followed_count_ - 1].resume_id.index &&
-           std::ranges::none_of(recoveries_, std::bind_front(is_resume_frame, std::cref(frame)));
   }
 
   // Visits the frames of `gap`, as far as copies exist. Returns whether the directory's own segments closed
@@ -350,15 +285,16 @@ class RecordMerger {
   std::filesystem::path visit_next_copy(const Gap& gap) {
     const bool has_end = gap.end_index != UINT64_MAX;
     // A directory ends where its own files do, or an archive would hide its rollback.
-    const std::vector<SegmentFile> segments = copies_.find_segments(last_id_.index + 1, has_end);
-    for (const SegmentFile& file : segments) {
-      if (visit_segment(file, gap)) return file.path;
+    const auto segments = copies_.find_segments(last_id_.index + 1, has_end);
+    for (const auto& [file, shared_index] : segments) {
+      if (visit_segment(file, gap.limit_to(shared_index))) return file.path;
     }
-    for (const StoredLogFile& file : copies_.find_log_files(last_id_.index + 1, has_end)) {
-      if (visit_log_copy(file, gap)) return file.path;
+    for (const auto& [file, shared_index] : copies_.find_log_files(last_id_.index + 1, has_end)) {
+      if (visit_log_copy(file, gap.limit_to(shared_index))) return file.path;
     }
-    for (const SegmentFile& file : segments) {
-      if (has_end && source_.uses_damaged_objects && visit_damaged_segment(file, gap)) return file.path;
+    for (const auto& [file, shared_index] : segments) {
+      if (has_end && source_.uses_damaged_objects && visit_damaged_segment(file, gap.limit_to(shared_index)))
+        return file.path;
     }
     return {};
   }
@@ -368,7 +304,8 @@ class RecordMerger {
     const FrameHeader& header = frame->header;
     if (header.get_last_id().index <= last_id_.index) return true;
     if (is_filled(gap) || header.term > gap.max_term.value_or(header.term) ||
-        ((must_continue || gap.has_branches) && !is_on_branch(*frame)))
+        header.get_last_id().index > gap.last_shared_index || source_.branch.leaves_branch(*frame) ||
+        ((must_continue || gap.has_branches) && header.get_previous_id() != last_id_))
       return false;
     pass_record(frame);
     last_id_ = header.get_last_id();
@@ -383,12 +320,6 @@ class RecordMerger {
 
   // This and the next three return false if no frame continues the ledger.
   bool visit_frame_copies(const std::vector<SharedFrame>& frames, const Gap& gap, bool must_continue) {
-    // The checkpoints through last_id_ may precede a configuration change of the same branch.
-    const auto has_discarded_checkpoint = [&](const SharedFrame& frame) {
-      return frame->proposal && frame->header.get_last_id().index > last_id_.index &&
-             is_of_replaced_replicas(frame->proposal->checkpoint, configuration_number_, recoveries_);
-    };
-    if (std::ranges::any_of(frames, has_discarded_checkpoint)) return false;
     const EntryId initial_id = last_id_;
     for (const SharedFrame& frame : frames) {
       if (!visit_frame_copy(frame, gap, must_continue)) break;
@@ -428,13 +359,10 @@ class RecordMerger {
   }
 
   const LedgerSource& source_;
-  const std::vector<Recovery>& recoveries_;
-  size_t followed_count_;  // The ledger passes through this many of recoveries_.
   const RecordVisitor& visit_record_;
   ReadReport& report_;
   FrameCopies copies_;
   EntryId last_id_;
-  uint64_t configuration_number_ = 0;  // Of the last checkpoint that was passed.
   LogIndex log_index_ = 0;  // The highest entry that the log has shown, also before source_.start_id.
   bool has_passed_log_frame_ = false;
   std::map<LogIndex, Digest> overlap_digests_;  // Of the frames that a later log file may repeat.
@@ -448,28 +376,6 @@ class RecordMerger {
 };
 
 }  // namespace
-
-bool is_discarded_frame(const Frame& frame, const Recovery& recovery) {
-  const FrameHeader& header = frame.header;
-  if (header.first_index == recovery.resume_id.index + 1) {
-    return std::ranges::none_of(frame.control_entries, [&](const ControlEntry& entry) {
-      return entry.kind == EntryKind::governance &&
-             decode_value<SignedProposal>(entry.body).proposal.find_resume_checkpoint() != nullptr &&
-             make_recovery(decode_value<SignedProposal>(entry.body).proposal) == recovery;
-    });
-  }
-  return header.first_index <= recovery.resume_id.index &&
-         is_discarded(header.get_last_id(), recovery.resume_id) && !is_resume_frame(frame, recovery);
-}
-
-bool is_of_replaced_replicas(const Checkpoint& checkpoint, uint64_t configuration_number,
-                             const std::vector<Recovery>& recoveries) {
-  return std::ranges::any_of(recoveries, [&](const Recovery& recovery) {
-    return checkpoint.configuration_number < recovery.configuration_number &&
-           recovery.configuration_number <= configuration_number &&
-           checkpoint.id.index > recovery.resume_id.index;
-  });
-}
 
 uint64_t estimate_frame_bytes(const LedgerSource& source, LogIndex last_index) {
   uint64_t byte_count = 0;

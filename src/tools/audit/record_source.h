@@ -1,7 +1,7 @@
 #pragma once
 
 #include "history/manifest.h"
-#include "receipt/recovery.h"
+#include "tools/audit/ledger_branch.h"
 #include "tools/audit/log_scan.h"
 
 namespace lemark {
@@ -10,8 +10,7 @@ struct LedgerSource {
   std::filesystem::path directory;
   // Archives and data directories that supply what `directory` lacks.
   std::vector<std::filesystem::path> archives;
-  // An archive keeps the segments that these discarded, beside those that replaced them.
-  std::vector<Recovery> recoveries;
+  LedgerBranch branch;
   EntryId start_id;  // Reading starts after this entry, which ends a frame.
   // Whether a frames object that does not match its digest is read if no intact copy exists. The caller must
   // then verify the frames by executing them.
@@ -34,14 +33,6 @@ struct ReadReport {
   // From the first entry that cannot be read to the last one that the directory's files show.
   std::optional<IndexRange> unread_range;
 };
-
-// `frame` follows an entry that the recovered ledger has.
-bool is_discarded_frame(const Frame& frame, const Recovery& recovery);
-
-// Whether the replicas that a recovery replaced made `checkpoint` after its resume index, and a ledger with
-// `configuration_number` has passed that recovery. It needs no terms, which release 1.0.0 did not skip.
-bool is_of_replaced_replicas(const Checkpoint& checkpoint, uint64_t configuration_number,
-                             const std::vector<Recovery>& recoveries);
 
 // An upper bound, since log files are preallocated.
 uint64_t estimate_frame_bytes(const LedgerSource& source, LogIndex last_index);

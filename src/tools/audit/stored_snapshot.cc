@@ -50,7 +50,10 @@ StoredSnapshot open_snapshot(const SnapshotId& id, const std::filesystem::path& 
   for (const PieceId& piece : snapshot.manifest.keys.pieces)
     snapshot.piece_paths[piece] = piece_directory / to_hex(piece.digest);
   const PieceReader read_piece = std::bind_front(&StoredSnapshot::read_piece, &snapshot);
-  load_links(snapshot.manifest, snapshot.get_configurations(), read_piece);
+  // The encoding of genesis lacks this field. open_certified_snapshot checks that of the caller.
+  Configuration genesis = snapshot.get_configurations().get_genesis();
+  genesis.expects_drill = true;
+  load_links(snapshot.manifest, ConfigurationHistory(std::move(genesis)), read_piece);
   snapshot.manifest.keys.load_runs(read_piece);
   return snapshot;
 }
@@ -59,6 +62,8 @@ StoredSnapshot open_certified_snapshot(const Configuration& genesis, const Snaps
                                        const std::filesystem::path& piece_directory) {
   StoredSnapshot snapshot = open_snapshot(proof.parse_attestation().snapshot, piece_directory);
   const ConfigurationHistory& history = snapshot.get_configurations();
+  if (history.is_drill() && !genesis.expects_drill)
+    throw_error(ErrorCode::permission_denied, "the snapshot is from a recovery DRILL");
   verify_manifest(history.get_genesis() == genesis ? history : ConfigurationHistory(genesis), proof,
                   snapshot.read_piece(snapshot.id.manifest));
   return snapshot;

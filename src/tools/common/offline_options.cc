@@ -2,12 +2,23 @@
 
 #include "common/file.h"
 #include "receipt/line_reader.h"
+#include "receipt/proof_file.h"
 
 namespace lemark {
 namespace {
 
 std::string describe_file_failure(const std::filesystem::path& path, const Error& error) {
   return fmt::format("{} does not verify: {}", path.string(), error.what());
+}
+
+ConfigurationHistory apply_recoveries_of_files(ConfigurationHistory history,
+                                               const std::vector<std::filesystem::path>& paths) {
+  for (const std::filesystem::path& path : paths) {
+    // A pipe can be read only once.
+    if (std::error_code error; paths.size() > 1 && is_regular_file(path, error))
+      history = apply_proved_recoveries(path, history);
+  }
+  return history;
 }
 
 }  // namespace
@@ -27,20 +38,43 @@ ConfigurationHistory load_offline_configurations(const OfflineOptions& options) 
              : load_history_file(std::move(genesis), options.history_path);
 }
 
+void add_recovery_fields(const ConfigurationHistory& history, const std::vector<Recovery>& unknown_recoveries,
+                         Json& report) {
+  if (history.is_drill()) report["drill"] = true;
+  for (const Recovery& recovery : unknown_recoveries) {
+    report["unknown_recoveries"].push_back(
+        {{"configuration_number", recovery.configuration_number},
+         {"resume_checkpoint", format_transaction_id(recovery.resume_id)}});
+  }
+}
+
 void verify_files(const OfflineOptions& options, const std::vector<std::filesystem::path>& paths,
                   bool use_json, const FileVerifier& verify_file,
                   const std::function<void(const Json& report)>& print_text) {
   const bool has_one_file = paths.size() == 1;
-  std::optional<ConfigurationHistory> history;
+  std::optional<ConfigurationHistory> known;
+  ConfigurationHistory current;
   Json reports = Json::array();
   std::vector<std::string> failures;
   for (const std::filesystem::path& path : paths) {
     Json report = has_one_file ? Json::object() : Json{{"file", path.string()}};
     try {
-      if (!history) history = load_offline_configurations(options);
-      report.update(verify_file(*history, path));
+      if (!known) {
+        known = load_offline_configurations(options);
+        current = apply_recoveries_of_files(*known, paths);
+      }
+      ConfigurationHistory history = current;
+      report.update(verify_file(history, path));
+      // Comparing the last configurations spares a directory of receipts the parsing of every link.
+      const std::vector<Recovery> unknown_recoveries = &history.get_latest() == &known->get_latest()
+                                                           ? std::vector<Recovery>()
+                                                           : list_unknown_recoveries(history, *known);
+      add_recovery_fields(history, unknown_recoveries, report);
       if (!use_json && !has_one_file) fmt::print("{}: ", path.string());
+      if (!use_json && history.is_drill()) fmt::print("DRILL: ");
       if (!use_json) print_text(report);
+      for (const Recovery& recovery : unknown_recoveries)
+        fmt::print(use_json ? stderr : stdout, "WARNING: {}\n", describe_unknown_recovery(recovery));
     } catch (const Error& error) {
       report.update({{"valid", false}, {"error", error.what()}});
       failures.push_back(describe_file_failure(path, error));

@@ -38,7 +38,7 @@ CheckpointLink fetch_checkpoint_link(Client& client, const Checkpoint& receipt_c
   return {to_bytes(to_byte_view(note)), client.get_consistency_proof(query).proof};
 }
 
-Json verify_evidence_stream(ConfigurationHistory history, std::istream& input,
+Json verify_evidence_stream(ConfigurationHistory& history, std::istream& input,
                             const EvidenceOptions& options) {
   const VerifiedEvidence evidence = verify_evidence(history, input);
   const bool has_own_checkpoint = !options.checkpoint_path.empty();
@@ -101,16 +101,15 @@ void run_export(const EvidenceOptions& options) {
   const std::string text = format_evidence(*history, receipt.format_text(), payload, authorization, link);
   replace_file(options.evidence_path, text);
   std::istringstream input(text);
-  print_evidence_report(options,
-                        verify_evidence_stream(ConfigurationHistory(history->get_genesis()), input, options));
+  ConfigurationHistory proved_history(history->get_genesis());
+  print_evidence_report(options, verify_evidence_stream(proved_history, input, options));
 }
 
 void run_verify(const EvidenceOptions& options) {
   if (options.input_paths.size() > 1 && !options.payload_path.empty()) {
     throw_error(ErrorCode::invalid_argument, "--payload-output requires a single evidence file");
   }
-  const auto verify_file = [&options](const ConfigurationHistory& history,
-                                      const std::filesystem::path& path) {
+  const auto verify_file = [&options](ConfigurationHistory& history, const std::filesystem::path& path) {
     std::ifstream input = open_input_file(path);
     return verify_evidence_stream(history, input, options);
   };

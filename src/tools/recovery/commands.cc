@@ -8,10 +8,9 @@
 #include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
+#include "tools/governance/configuration_actions.h"
 #include "tools/governance/configuration_editor.h"
 #include "tools/governance/proposal_file.h"
-#include "tools/recovery/first_term.h"
-#include "tools/recovery/lost_configurations.h"
 #include "tools/recovery/salvage.h"
 
 namespace lemark {
@@ -29,7 +28,9 @@ struct RecoveryOptions {
   std::filesystem::path data_directory;
   std::filesystem::path output_path;
   SalvageOptions salvage{.report_warning = print_warning};
+  ConfigurationActions actions;
   std::string ledger_time;
+  bool is_drill = false;
   bool allow_site_majority = false;
   bool use_json = false;
 };
@@ -57,22 +58,6 @@ void print_copy_summary(const SalvagedLedger& ledger, Timestamp resume_time) {
   fmt::print("Ledger time resumes at {} or later\n", format_timestamp(resume_time));
 }
 
-// `known_configurations` may have replicas that the salvaged ledger lacks, whose receipts would verify again.
-void reject_discarded_keys(const ConfigurationHistory& known_configurations,
-                           const std::vector<ReplicaRecord>& replicas) {
-  for (const Configuration* configuration : known_configurations.list_configurations()) {
-    for (const ReplicaRecord& replica : replicas) {
-      if (std::ranges::count(configuration->replicas, replica.public_key, &ReplicaRecord::public_key) == 0)
-        continue;
-      throw_error(
-          ErrorCode::invalid_argument,
-          "new replica {} reuses a key of configuration {} of --history or of a snapshot; a key is never "
-          "reused, so run `lemark keygen replica` again",
-          format_replica_name(replica.id), configuration->number);
-    }
-  }
-}
-
 void run_prepare_command(const RecoveryOptions& options) {
   for (const std::filesystem::path& path : {options.data_directory, options.output_path}) {
     if (std::filesystem::exists(path))
@@ -90,41 +75,39 @@ void run_prepare_command(const RecoveryOptions& options) {
   const ConfigurationHistory known_configurations = load_offline_configurations(options.offline);
   const SalvagedLedger ledger = select_ledger(known_configurations, sources, options.salvage);
 
-  // The new replicas are checked before the copy, which can be long.
-  Proposal proposal =
-      repeat_lost_changes(ledger.known_configurations, ledger.history, ledger.pending_proposal);
-  for (MemberRecord& member : proposal.configuration.members) {
-    if (std::ranges::count(ledger.lost_frozen_keys, member.public_key) == 0) continue;
-    member.public_key = SigningKey::generate_key().get_public_key();
-    member.is_suspended = true;
-  }
-  proposal.configuration.replicas = replicas;
-  proposal.recovery = Checkpoint{.configuration_number = ledger.history.get_latest().number};
-  ledger.history.validate_proposal(proposal);
-  reject_discarded_keys(known_configurations, replicas);
-  reject_discarded_keys(ledger.known_configurations, replicas);
+  // The proposal is checked before the copy, which can be long.
+  Proposal proposal = propose_epoch(ledger, replicas, get_current_timestamp(),
+                                    options.is_drill || known_configurations.is_drill());
+  proposal.configuration = apply_actions(options.actions, std::move(proposal.configuration));
+  if (proposal.configuration.replicas != replicas)
+    throw_error(ErrorCode::invalid_argument, "only --replica can name the replicas of a recovery");
+  make_proposal_file(ledger.history, {proposal});
   if (!options.allow_site_majority) reject_site_majority(proposal.configuration);
 
   copy_ledger(ledger, options.data_directory, resume_time, proposal);
-  raise_first_term(ledger.known_configurations, ledger.history, proposal, options.salvage.report_warning);
   ProposalFile file = make_proposal_file(ledger.history, {proposal});
   file.losses = ledger.losses;
-  const auto names =
-      list_unconfirmed_parties(ledger.known_configurations, ledger.history, proposal.configuration);
-  if (!names.empty()) {
-    print_warning(file.losses.emplace_back(fmt::format(
-        "the proposal keeps keys of {} that only the sources have; if they were revoked before the discarded "
-        "recovery, revoke them again",
-        fmt::join(names, ", "))));
-  }
-  for (const std::string& name : list_key_conflicts(ledger.known_configurations, ledger.history)) {
-    print_warning(file.losses.emplace_back(fmt::format(
-        "the sources and --history have conflicting keys of {}; confirm the proposal's key with that member",
-        name)));
-  }
   create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
   if (!options.use_json) print_copy_summary(ledger, resume_time);
   print_proposal_file(file, options.use_json);
+}
+
+// The drill's programs need this genesis file, and production's refuse the drill's history.
+void write_drill_genesis(Configuration genesis, const std::filesystem::path& history_path) {
+  genesis.expects_drill = true;
+  const std::filesystem::path genesis_path = history_path.parent_path() / "genesis.toml";
+  if (exists(genesis_path)) {
+    if (const Configuration existing = load_genesis(genesis_path);
+        existing == genesis && existing.expects_drill)
+      return;
+  }
+  if (exists(genesis_path) || exists(history_path)) {
+    throw_error(
+        ErrorCode::invalid_argument,
+        "{} may belong to production; give --output of a drill a directory without genesis and history files",
+        (exists(genesis_path) ? genesis_path : history_path).string());
+  }
+  create_new_file(genesis_path, format_genesis(genesis), public_file_mode);
 }
 
 void run_finish_command(const RecoveryOptions& options) {
@@ -134,13 +117,22 @@ void run_finish_command(const RecoveryOptions& options) {
   if (resume == nullptr)
     throw_error(ErrorCode::invalid_argument,
                 "the proposal is not a recovery; use `lemark governance submit`");
-  file.history.append_link(format_recovery_link(file.steps.front()));
+  file.history.append_link(format_recovery_link(file.steps.front()), /*accepts_drill=*/true);
+  if (file.steps.front().proposal.starts_drill())
+    write_drill_genesis(file.history.get_genesis(), options.output_path);
   replace_file(options.output_path, format_configuration_history(file.history), public_file_mode);
   const uint64_t number = file.history.get_latest().number;
   if (options.use_json) {
     return print_json({{"configuration_number", number},
                        {"resume_checkpoint", format_transaction_id(resume->id)},
-                       {"root", to_base64(resume->root)}});
+                       {"root", to_base64(resume->root)},
+                       {"drill", file.history.is_drill()}});
+  }
+  if (file.history.is_drill()) {
+    return fmt::print(
+        "The DRILL resumes from checkpoint {}. Give {} and the genesis.toml beside it to its replicas and "
+        "clients only.\n",
+        format_transaction_id(resume->id), options.output_path.string());
   }
   fmt::print("Configuration {} resumes from checkpoint {}. Give {} to every replica, client and auditor.\n",
              number, format_transaction_id(resume->id), options.output_path.string());
@@ -177,6 +169,14 @@ void register_recovery_commands(CLI::App& app) {
       ->type_name("TIME");
   prepare.add_flag("--allow-site-majority", options->allow_site_majority,
                    "Permit one site to have a majority of the voters");
+  prepare
+      .add_option(
+          "--epoch", options->salvage.epoch_first_term,
+          "The first term of the epoch to continue, if a wrong clock has misordered earlier recoveries")
+      ->type_name("TERM");
+  prepare.add_flag("--drill", options->is_drill,
+                   "Rehearse: nothing of the new ledger is valid in production");
+  add_action_options(prepare, options->actions);
   prepare.callback([options] { run_prepare_command(*options); });
 
   CLI::App& finish = *group.add_subcommand("finish", "Write the history that ends with the signed recovery");

@@ -49,19 +49,13 @@ std::vector<FrameFragment> list_candidate_files(const std::vector<std::filesyste
 }  // namespace
 
 std::vector<FrameFragment> list_frame_fragments(const std::vector<std::filesystem::path>& directories,
-                                                const StoredSnapshot& snapshot, IndexRange range,
-                                                LogIndex first_archived_index) {
-  const std::vector<Recovery> recoveries = list_recoveries(snapshot.get_configurations());
-  const auto is_on_branch = [&](const Frame& frame) {
-    return snapshot.manifest.log.terms.holds_entry(frame.header.get_last_id()) &&
-           std::ranges::none_of(
-               recoveries, [&](const Recovery& recovery) { return is_discarded_frame(frame, recovery); });
-  };
+                                                const TermRuns& terms, const LedgerBranch& branch,
+                                                IndexRange range, LogIndex first_archived_index) {
   std::vector<FrameFragment> fragments;
   for (const FrameFragment& candidate : list_candidate_files(directories, range, first_archived_index)) {
     std::optional<LogIndex> next_index;
     visit_intact_frames(candidate, [&](const SharedFrame& frame) {
-      if (!is_on_branch(*frame)) return;
+      if (!terms.holds_entry(frame->header.get_last_id()) || branch.leaves_branch(*frame)) return;
       if (frame->header.first_index != next_index)
         fragments.push_back({{.first_index = frame->header.first_index}, candidate.file});
       fragments.back().range.last_index = frame->header.get_last_id().index;

@@ -13,11 +13,11 @@ struct FrameFragment {
   std::variant<StoredLogFile, SegmentFile> file;
 };
 
-// Returns disjoint fragments, in index order, with every intact frame of `range` on the branch of `snapshot`
+// Returns disjoint fragments, in index order, with every intact frame of `range` on `branch` and in `terms`
 // that `directories` have. It reads no archived object that ends before `first_archived_index`.
 std::vector<FrameFragment> list_frame_fragments(const std::vector<std::filesystem::path>& directories,
-                                                const StoredSnapshot& snapshot, IndexRange range,
-                                                LogIndex first_archived_index);
+                                                const TermRuns& terms, const LedgerBranch& branch,
+                                                IndexRange range, LogIndex first_archived_index);
 
 // Throws Error(corrupt_data) if fragment.file no longer has all frames of fragment.range.
 void read_fragment_frames(const FrameFragment& fragment,

@@ -11,9 +11,9 @@ struct Losses {
   LogIndex last_kept_index = 0;  // A snapshot may prove that a later term replaced the entries after it.
 };
 
-// `selected` is one of replayed.ledgers, and `history` has every known recovery.
+// Lists what the replays could not read, and what `highest_epoch` has beyond `selected`, which is one of
+// replayed.ledgers.
 Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selected,
-                   const ConfigurationHistory& history,
-                   const std::vector<std::filesystem::path>& snapshot_backups);
+                   const Epoch& highest_epoch);
 
 }  // namespace lemark

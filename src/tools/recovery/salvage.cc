@@ -10,9 +10,9 @@
 #include "receipt/merkle.h"
 #include "receipt/shortcut.h"
 #include "tools/audit/discarded_entries.h"
-#include "tools/recovery/early_forks.h"
-#include "tools/recovery/losses.h"
-#include "tools/recovery/lost_configurations.h"
+#include "tools/audit/snapshot_directory.h"
+#include "tools/recovery/certificate_check.h"
+#include "tools/recovery/recovered_configuration.h"
 
 namespace lemark {
 namespace {
@@ -35,16 +35,15 @@ void check_branch(const AuditedLedger& selected, const AuditedLedger& other,
                   const WarningHandler& report_warning) {
   if (const auto tail = find_discarded_tail(*selected.history, other))
     return report_warning(describe_discarded_tail(*tail, other));
+  // check_certificates reports a later epoch that the operator has passed over.
+  if (!list_unknown_recoveries(*other.history, *selected.history).empty()) return;
   LogIndex common_index = 0;
   for (size_t position = 0; position < other.checkpoints.size(); ++position) {
     const auto [checkpoint, signers] = other.checkpoints.get_element(position);
     if (selected.contains_checkpoint(checkpoint)) {
       common_index = checkpoint.id.index;
     } else if (signers != 0) {
-      throw_error(ErrorCode::corrupt_data,
-                  "{} lacks the certified checkpoint {} of {}; `lemark audit` explains the difference",
-                  selected.directory.string(), format_transaction_id(checkpoint.id),
-                  other.directory.string());
+      throw_fork_error(selected, checkpoint, other.directory);
     }
   }
   const bool is_prefix = selected.terms.get_entry_id(std::min(other.last_index, selected.last_index)).term ==
@@ -66,49 +65,111 @@ std::optional<SignedProposal> find_pending_proposal(const AuditedLedger& selecte
   return decode_value<SignedProposal>(std::get<ByteView>(parse_leaf(selected.pending_change->leaf).body));
 }
 
-// True if another change of the latest configuration of `salvaged` has committed, so `pending` has not.
-// A recovery proves no such thing, since it may have lost a committed change.
-bool is_change_superseded(const ConfigurationHistory& known_configurations,
-                          const ConfigurationHistory& salvaged, const Configuration& pending) {
-  const auto lost = list_lost_configurations(known_configurations, salvaged);
-  return !lost.empty() && lost.front()->number == pending.number && *lost.front() != pending &&
-         known_configurations.find_resume_checkpoint(salvaged.get_latest().number) == nullptr;
+// Returns the index from which segments are surveyed. An archive can have millions of earlier manifests.
+LogIndex find_survey_start(const std::vector<std::filesystem::path>& snapshot_directories) {
+  LogIndex index = UINT64_MAX;
+  for (const std::filesystem::path& directory : snapshot_directories) {
+    describe_failure([&] {
+      const SnapshotProof proof =
+          read_snapshot_proof(get_posix_file_system(), locate_snapshot_directory(directory));
+      index = std::min(index, proof.parse_attestation().snapshot.last_id.index);
+    });
+  }
+  if (index == UINT64_MAX) return 1;
+  for (const std::filesystem::path& directory : snapshot_directories) {
+    describe_failure([&] {
+      for (const StoredLogFile& file : list_stored_log_files(directory))
+        index = std::min(index, file.first_index);
+    });
+  }
+  return std::max(index, archive_directory_entry_count + 1) - archive_directory_entry_count;
 }
 
-// True if `history` has every configuration that `other` has and `salvaged` lacks.
-bool has_lost_configurations(const ConfigurationHistory& history, const ConfigurationHistory& other,
-                             const ConfigurationHistory& salvaged) {
-  return std::ranges::all_of(list_lost_configurations(other, salvaged), [&](const Configuration* lost) {
-    const Configuration* configuration = history.find_configuration(lost->number);
-    return configuration != nullptr && *configuration == *lost;
+const Epoch& select_target_epoch(const SourceSurvey& survey, std::optional<uint64_t> first_term) {
+  if (!first_term) return survey.find_highest_stored_epoch();
+  for (const Epoch* epoch : survey.get_tree().list_eligible_epochs()) {
+    if (!epoch->recoveries.empty() && epoch->recoveries.back().get_base_term() == Term(*first_term))
+      return *epoch;
+  }
+  throw_error(ErrorCode::invalid_argument, "no input has an epoch with the first term {}", *first_term);
+}
+
+// The order of epochs, in which the one that the operator has chosen is the highest.
+struct EpochOrder {
+  const Epoch* chosen = nullptr;
+
+  bool operator()(const Epoch* first, const Epoch* second) const {
+    return first != chosen && (second == chosen || std::is_lt(compare_epochs(*first, *second)));
+  }
+};
+
+// The one selection rule: the highest epoch, and in it the highest entry.
+const AuditedLedger& select_highest_ledger(const std::vector<AuditedLedger>& ledgers, EpochTree& tree,
+                                           EpochOrder is_earlier) {
+  return *std::ranges::max_element(ledgers, [&](const AuditedLedger& first, const AuditedLedger& second) {
+    const Epoch* first_epoch = &tree.add_history(*first.history);
+    const Epoch* second_epoch = &tree.add_history(*second.history);
+    return first_epoch == second_epoch ? get_last_id(first) < get_last_id(second)
+                                       : is_earlier(first_epoch, second_epoch);
   });
 }
 
-// Records the governance changes of `base`, a snapshot that `salvaged` does not reach.
-void add_snapshot_changes(const RecoveryBase& base, const WarningHandler& report_warning,
-                          SalvagedLedger& salvaged) {
-  const ConfigurationState& state = base.snapshot->manifest.summary.configuration_state;
-  for (const MemberRecord& member : state.configuration.members) {
-    if (!state.has_frozen_key(member.public_key) ||
-        std::ranges::count(salvaged.lost_frozen_keys, member.public_key) > 0)
-      continue;
-    report_warning(salvaged.losses.emplace_back(
-        fmt::format("the snapshot of {} shows a freeze by {}, so the proposal does not keep that key",
-                    base.directory.string(), member.name)));
+Term find_highest_term(const SourceSurvey& survey, const std::vector<AuditedLedger>& ledgers) {
+  Term term;
+  for (const AuditedLedger& ledger : ledgers) term = std::max(term, get_last_id(ledger).term);
+  for (const CertifiedTip& tip : survey.get_tips()) {
+    // In an unknown configuration, one replica's signature may be all that is verified.
+    if (tip.epoch != nullptr &&
+        tip.epoch->history.find_configuration(tip.checkpoint.configuration_number) != nullptr)
+      term = std::max(term, tip.checkpoint.id.term);
   }
-  std::ranges::copy(state.frozen_keys, std::back_inserter(salvaged.lost_frozen_keys));
-  if (has_lost_configurations(salvaged.known_configurations, state.history, salvaged.history)) return;
-  const bool is_repeated =
-      has_lost_configurations(state.history, salvaged.known_configurations, salvaged.history);
-  if (is_repeated) salvaged.known_configurations = state.history;
-  report_warning(salvaged.losses.emplace_back(fmt::format(
-      "only the snapshot of {} shows the changes through configuration {}; {}", base.directory.string(),
-      state.configuration.number,
-      is_repeated
-          ? "the proposal repeats them, except for replicas, a longer duplicate window and a reset of "
-            "ledger time"
-          : "the proposal does NOT repeat them, because --history or another snapshot is on another "
-            "branch, so repeat each freeze and revocation")));
+  for (const Epoch* epoch : survey.get_tree().list_eligible_epochs()) {
+    if (!epoch->recoveries.empty()) term = std::max(term, epoch->recoveries.back().get_base_term());
+  }
+  return term;
+}
+
+// The clock orders this epoch after those that no input shows.
+Term compute_first_term(Term highest_term, Timestamp host_time) {
+  const uint64_t milliseconds = host_time / 1000;
+  const uint64_t min_number = highest_term.get_number() + Recovery::min_skipped_term_count;
+  // Two recoveries from the same inputs must not get the same transaction IDs, even if the clock is behind.
+  return Term(milliseconds >= min_number ? milliseconds
+                                         : min_number + milliseconds % Recovery::min_skipped_term_count);
+}
+
+// Sets salvaged.proposal, except for its replicas and its recovery.
+void derive_proposal(const AuditContext& context, const ReplayedSources& replayed,
+                     const AuditedLedger& selected, GovernanceInputs inputs, SalvagedLedger& salvaged) {
+  const ConfigurationHistory& epoch_history = inputs.salvaged_epoch->history;
+  const uint64_t number = std::min(epoch_history.get_latest().number, salvaged.history.get_latest().number);
+  if (*epoch_history.find_configuration(number) != *salvaged.history.find_configuration(number)) {
+    throw_error(ErrorCode::corrupt_data, "the inputs have committed different configurations {} in one epoch",
+                number);
+  }
+  if (const auto pending = find_pending_proposal(selected, salvaged)) {
+    const Configuration* committed = epoch_history.find_configuration(pending->proposal.configuration.number);
+    if (committed == nullptr) inputs.pending_proposal = pending;
+    if (committed == nullptr || *committed == pending->proposal.configuration) {
+      salvaged.losses.push_back(fmt::format(
+          "the ledger ends during the change to configuration {}, which may have committed; the proposal "
+          "counts it, except for replicas, a longer duplicate window and a reset of ledger time",
+          pending->proposal.configuration.number));
+    }
+  }
+  // The execution of `selected` may have passed the end of the salvaged ledger.
+  if (selected.problems.empty() && salvaged.last_index == selected.last_index)
+    inputs.salvaged_frozen_keys = selected.frozen_keys;
+  for (const AuditedLedger& ledger : replayed.ledgers)
+    std::ranges::copy(ledger.frozen_keys, std::back_inserter(inputs.other_frozen_keys));
+  // A snapshot shows freezes even if no replay may start at it.
+  for (const RecoveryBase& base : replayed.snapshots.empty()
+                                      ? list_snapshots(context, context.archives, [](const std::string&) {})
+                                      : replayed.snapshots) {
+    std::ranges::copy(base.snapshot->manifest.summary.configuration_state.frozen_keys,
+                      std::back_inserter(inputs.other_frozen_keys));
+  }
+  salvaged.proposal = propose_recovered_configuration(salvaged.history, inputs, salvaged.losses);
 }
 
 // Appends frames to a new log, and tracks the root.
@@ -199,30 +260,37 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
                              const SalvageOptions& options) {
   WorkerPool pool(std::thread::hardware_concurrency());
   std::atomic<uint64_t> audited_bytes = 0;
-  // The sealed segments of every source fill the gaps of every other.
-  const AuditContext context{known_configurations.get_genesis(),    sources, pool, audited_bytes,
-                             list_recoveries(known_configurations),
-                             /*uses_execution_model=*/false};
   const WarningHandler& report_warning = options.report_warning;
   std::vector<std::filesystem::path> snapshot_directories;
   if (!options.starts_at_genesis) {
     snapshot_directories = sources;
     std::ranges::copy(options.snapshot_backups, std::back_inserter(snapshot_directories));
   }
-  const ReplayedSources replayed =
-      replay_sources(context, known_configurations, snapshot_directories, report_warning);
+  const auto survey = std::make_shared<SourceSurvey>(known_configurations);
+  survey->add_sources(sources, find_survey_start(snapshot_directories), options.snapshot_backups);
+  const Epoch& target_epoch = select_target_epoch(*survey, options.epoch_first_term);
+  // The sealed segments of every source fill the gaps of every other.
+  const AuditContext context{
+      known_configurations.get_genesis(), sources, pool, audited_bytes, {survey, target_epoch},
+      /*uses_execution_model=*/false};
+  const ReplayedSources replayed = replay_sources(context, snapshot_directories, report_warning);
   const std::vector<AuditedLedger>& ledgers = replayed.ledgers;
   for (const AuditedLedger& ledger : ledgers) {
     for (const Finding& warning : ledger.warnings)
       report_warning(fmt::format("{}: {}", ledger.directory.string(), warning.message));
     for (const Finding& damage : ledger.damage) report_warning(damage.message);
   }
-  const ConfigurationHistory& history = select_current_configurations(known_configurations, ledgers);
-  const auto get_progress = [&](const AuditedLedger& ledger) {
-    return std::pair(count_common_recoveries(history, *ledger.history), get_last_id(ledger));
-  };
-  const AuditedLedger& selected = *std::ranges::max_element(ledgers, {}, get_progress);
-  const Losses losses = list_losses(replayed, selected, history, options.snapshot_backups);
+  EpochTree& tree = survey->get_tree();
+  const EpochOrder is_earlier{options.epoch_first_term ? &target_epoch : nullptr};
+  const AuditedLedger& selected = select_highest_ledger(ledgers, tree, is_earlier);
+  GovernanceInputs governance{.salvaged_epoch = &tree.add_history(*selected.history),
+                              .epochs = tree.list_eligible_epochs()};
+  governance.highest_epoch = governance.salvaged_epoch;
+  for (const Epoch* epoch : governance.epochs)
+    governance.highest_epoch = std::max(governance.highest_epoch, epoch, is_earlier);
+  Losses losses = list_losses(replayed, selected, *governance.highest_epoch);
+  check_certificates(context, *survey, selected, *governance.salvaged_epoch,
+                     governance.salvaged_epoch == is_earlier.chosen, report_warning, losses);
   if (!options.allow_damage && !losses.by_damage.empty()) {
     throw_error(ErrorCode::corrupt_data, "{}; add the missing sources, or pass --allow-damage",
                 fmt::join(losses.by_damage, "; "));
@@ -242,14 +310,11 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
     certified_index = std::max(certified_index, find_certified_index(selected, other));
   }
   const auto base = replayed.bases.find(selected.directory);
-  if (base != replayed.bases.end())
-    reject_early_forks(context, selected, base->second.directory, report_warning);
-  SalvagedLedger salvaged{
-      base == replayed.bases.end() ? std::nullopt : std::optional(base->second),
-      {selected.directory, sources, context.known_recoveries, selected.get_checkpoint(0).id},
-      *selected.history,
-      selected.last_index,
-      certified_index};
+  SalvagedLedger salvaged{base == replayed.bases.end() ? std::nullopt : std::optional(base->second),
+                          {selected.directory, sources, selected.branch, selected.get_checkpoint(0).id},
+                          *selected.history,
+                          selected.last_index,
+                          certified_index};
   salvaged.losses = std::move(loss_descriptions);
   if (losses.last_kept_index < selected.last_index) {
     const Checkpoint last_kept = selected.get_checkpoint(selected.locate_checkpoint(losses.last_kept_index));
@@ -260,27 +325,11 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
   // The source may be the output of an earlier attempt, whose resume checkpoint is replaced.
   if (!selected.resume_indexes.empty() && selected.resume_indexes.back() == salvaged.last_index)
     --salvaged.last_index;
-  salvaged.known_configurations = known_configurations;
-  // The links of a snapshot prove its configurations, even if no replay may start at it.
-  for (const RecoveryBase& candidate : options.starts_at_genesis
-                                           ? list_snapshots(context, sources, [](const std::string&) {})
-                                           : replayed.snapshots) {
-    const StoredSnapshot& snapshot = *candidate.snapshot;
-    if (!selected.contains_checkpoint(snapshot.get_checkpoint()) &&
-        !is_discarded_snapshot(history, snapshot) &&
-        !is_discarded_snapshot(salvaged.known_configurations, snapshot))
-      add_snapshot_changes(candidate, report_warning, salvaged);
-  }
-  salvaged.pending_proposal = find_pending_proposal(selected, salvaged);
-  if (salvaged.pending_proposal && is_change_superseded(salvaged.known_configurations, salvaged.history,
-                                                        salvaged.pending_proposal->proposal.configuration))
-    salvaged.pending_proposal.reset();
-  if (salvaged.pending_proposal) {
-    report_warning(salvaged.losses.emplace_back(fmt::format(
-        "the ledger ends during the change to configuration {}, which may have committed; the proposal "
-        "repeats it, except for replicas, a longer duplicate window and a reset of ledger time",
-        salvaged.pending_proposal->proposal.configuration.number)));
-  }
+  salvaged.highest_term = find_highest_term(*survey, ledgers);
+  salvaged.used_replica_keys = tree.list_replica_keys();
+  const size_t reported_count = salvaged.losses.size();
+  derive_proposal(context, replayed, selected, std::move(governance), salvaged);
+  std::ranges::for_each(std::span(salvaged.losses).subspan(reported_count), report_warning);
   if (const LogIndex first_index = salvaged.get_first_copied_index(); first_index > 1) {
     salvaged.certified_catalog =
         select_certified_catalog(context, snapshot_directories, selected, first_index);
@@ -290,6 +339,35 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
           "read the archives");
   }
   return salvaged;
+}
+
+Proposal propose_epoch(const SalvagedLedger& ledger, const std::vector<ReplicaRecord>& replicas,
+                       Timestamp host_time, bool is_drill) {
+  for (const ReplicaRecord& replica : replicas) {
+    // The receipts of a discarded epoch would verify again.
+    if (ledger.used_replica_keys.contains(replica.public_key)) {
+      throw_error(ErrorCode::invalid_argument,
+                  "new replica {} reuses a key of --history or of a source; a key is never reused, so run "
+                  "`lemark keygen replica` again",
+                  format_replica_name(replica.id));
+    }
+  }
+  Proposal proposal = ledger.proposal;
+  proposal.configuration.replicas = replicas;
+  const Configuration& base = ledger.history.get_latest();
+  EpochStart epoch{
+      .resume_checkpoint = {.id = {0, ledger.last_index + 1}, .configuration_number = base.number},
+      .certified_index = std::min(ledger.certified_index, ledger.last_index),
+      .first_term = compute_first_term(ledger.highest_term, host_time),
+      // A recovery within a drill keeps that drill's origin.
+      .is_drill = is_drill && !ledger.history.is_drill()};
+  if (ledger.base) {
+    for (const auto [first_index, last_index] : ledger.base->unarchived_history.list_lost_ranges())
+      epoch.lost_ranges.push_back({first_index, last_index});
+  }
+  if (epoch.is_drill) proposal.configuration.origin = format_drill_origin(base.origin, epoch.first_term);
+  proposal.recovery = std::move(epoch);
+  return proposal;
 }
 
 void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
@@ -310,10 +388,8 @@ void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data
   read_ledger_frames(ledger.source, ledger.last_index, append_frame);
   if (!ledger.certified_catalog.empty())
     write_history_file(data_directory, certified_catalog_file_name, ledger.certified_catalog);
-  const Checkpoint resume = copy.close_log(ledger.history.get_latest().number, resume_time);
-  proposal.recovery = resume;
-  if (ledger.certified_index + 1 < resume.id.index)
-    proposal.recovery = UncertifiedRecovery{resume, ledger.certified_index};
+  std::get<EpochStart>(proposal.recovery).resume_checkpoint =
+      copy.close_log(ledger.history.get_latest().number, resume_time);
 }
 
 }  // namespace lemark

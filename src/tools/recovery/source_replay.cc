@@ -26,8 +26,11 @@ bool can_start_at(const AuditContext& context, const std::filesystem::path& sour
   const EntryId last_id = read_last_frame_id(list_stored_log_files(source));
   if (last_id.index <= snapshot_id.index)
     return !is_base_discarded && base.snapshot->manifest.log.terms.holds_entry(last_id);
-  // Terms never decrease along a branch, so this log is on another, such as one that a recovery discarded.
-  if (last_id.term < snapshot_id.term) return false;
+  // The log is on another branch, or a later term has replaced its tail.
+  const Epoch& epoch = *context.branch.select_for_directory(source).get_epoch();
+  if (!list_unknown_recoveries(base.snapshot->get_configurations(), epoch.history).empty() ||
+      is_discarded_snapshot(epoch.history, *base.snapshot) || last_id.term < snapshot_id.term)
+    return false;
   EntryId previous_id;
   const auto visit_record = [&](const LogRecord& record) {
     const auto* frame = std::get_if<SharedFrame>(&record);
@@ -35,8 +38,7 @@ bool can_start_at(const AuditContext& context, const std::filesystem::path& sour
     return frame == nullptr;
   };
   ReadReport report;
-  read_ledger_records({source, context.archives, context.known_recoveries, snapshot_id}, visit_record,
-                      report);
+  read_ledger_records(context.make_source(source, base.snapshot.get()), visit_record, report);
   // An earlier start would end at the same gap.
   return previous_id == snapshot_id || (previous_id.index > snapshot_id.index && !is_base_discarded);
 }
@@ -93,24 +95,20 @@ std::vector<RecoveryBase> list_snapshots(const AuditContext& context, const Path
   return bases;
 }
 
-ReplayedSources replay_sources(const AuditContext& context, const ConfigurationHistory& known_configurations,
-                               const Paths& snapshot_directories, const WarningHandler& report_warning) {
+ReplayedSources replay_sources(const AuditContext& context, const Paths& snapshot_directories,
+                               const WarningHandler& report_warning) {
   const auto bases = list_snapshots(context, snapshot_directories, report_warning);
   Paths piece_directories;
   for (const std::filesystem::path& directory : snapshot_directories)
     piece_directories.push_back(locate_snapshot_directory(directory) / "pieces");
-  const ConfigurationHistory* configurations = &known_configurations;
-  for (const RecoveryBase& base : bases) {
-    if (has_further_recoveries(base.snapshot->get_configurations(), *configurations))
-      configurations = &base.snapshot->get_configurations();
-  }
+  const ConfigurationHistory& configurations = context.branch.get_epoch()->history;
   ReplayedSources replayed;
   replayed.snapshots = bases;
   for (const RecoveryBase& base : bases) {
-    const bool is_base_discarded = is_discarded_snapshot(*configurations, *base.snapshot);
+    const bool is_base_discarded = is_discarded_snapshot(configurations, *base.snapshot);
     // A recovery resumed between the snapshot and its certificate, so the recovered branch cannot prove it.
     const bool is_certificate_revoked =
-        !is_base_discarded && find_discarding_recovery(*configurations, base.proof.certificate.checkpoint);
+        !is_base_discarded && find_discarding_recovery(configurations, base.proof.certificate.checkpoint);
     Paths sources;
     for (const std::filesystem::path& source : context.archives) {
       if (replayed.bases.contains(source)) continue;

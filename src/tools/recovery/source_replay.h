@@ -27,7 +27,7 @@ std::vector<RecoveryBase> list_snapshots(const AuditContext& context,
 
 // Replays each of context.archives from the latest usable snapshot on its branch among
 // `snapshot_directories`, or else from genesis.
-ReplayedSources replay_sources(const AuditContext& context, const ConfigurationHistory& known_configurations,
+ReplayedSources replay_sources(const AuditContext& context,
                                const std::vector<std::filesystem::path>& snapshot_directories,
                                const WarningHandler& report_warning);
 

@@ -230,11 +230,9 @@ UnarchivedHistory find_unarchived_history(const AuditContext& context, const Sto
   const TermRuns& terms = snapshot.manifest.log.terms;
   const LogIndex snapshot_index = snapshot.id.last_id.index;
   UnarchivedHistory history{{.archives = context.archives,
-                             .recoveries = list_recoveries(snapshot.get_configurations()),
+                             .branch = context.branch.select_for_history(snapshot.get_configurations()),
                              .uses_damaged_objects = false}};
   LedgerSource& source = history.source;
-  if (source.recoveries.size() < context.known_recoveries.size())
-    source.recoveries = context.known_recoveries;
   std::string first_error;
   const std::set<LogIndex> start_indexes = list_local_start_indexes(context);
   const LogIndex first_checked_index = find_first_checked_index(start_indexes, snapshot_index);
@@ -266,8 +264,8 @@ UnarchivedHistory find_unarchived_history(const AuditContext& context, const Sto
       std::partition_point(start_indexes.upper_bound(gap_index), start_indexes.upper_bound(snapshot_index),
                            [&](LogIndex index) { return !try_select_start(snapshot, index, source); });
   history.missing_ranges.push_back({gap_index, source.start_id.index});
-  history.fragments =
-      list_frame_fragments(context.archives, snapshot, history.missing_ranges.back(), first_checked_index);
+  history.fragments = list_frame_fragments(context.archives, terms, source.branch,
+                                           history.missing_ranges.back(), first_checked_index);
   // Fragments that close the gap leave no loss to consent to, so they must pass the same check as a whole
   // log.
   if (const auto lost = history.list_lost_ranges(); lost.empty() || lost.back().last_index < gap_index)

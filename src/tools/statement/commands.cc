@@ -70,7 +70,7 @@ void require_same_recoveries(ClientContext& context, const ConfigurationHistory&
 }
 
 // Verifies the statement file, and writes the requested reports. `client` is nullptr offline.
-Json verify_statement_file(ConfigurationHistory history, const std::filesystem::path& path,
+Json verify_statement_file(ConfigurationHistory& history, const std::filesystem::path& path,
                            const StatementOptions& options, ReportFiles& report_files,
                            Client* client = nullptr) {
   StatementSummary summary;
@@ -168,9 +168,9 @@ void run_export(const StatementOptions& options) {
     const auto client = connect_client(options.connection, get_account_owner(request.account));
     fetch_minor_digits(*client, request.currency);
     export_statement(*client, request, *output);
+    ConfigurationHistory history = *client->get_context().get_configurations();
     const Json report =
-        verify_statement_file(*client->get_context().get_configurations(), output->get_temporary_path(),
-                              options, *report_files, client.get());
+        verify_statement_file(history, output->get_temporary_path(), options, *report_files, client.get());
     print_statement_report(report, options);
     if (std::fflush(stdout) != 0) throw_error(ErrorCode::io_failure, "cannot write to standard output");
     // The output may replace --previous, so it is last: after any failure, a rerun covers the period again.
@@ -188,7 +188,7 @@ void run_verify(const StatementOptions& options) {
     }
     verify_files(
         options.offline, options.input_paths, options.use_json,
-        [&](const auto& history, const auto& path) {
+        [&](auto& history, const auto& path) {
           return verify_statement_file(history, path, options, *report_files);
         },
         [&](const Json& report) { print_statement_report(report, options); });

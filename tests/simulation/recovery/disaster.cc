@@ -214,12 +214,12 @@ bool Disaster::prepare_recovery(ReplicaSet survivors, bool uses_archives, size_t
   has_lost_history_ = base_ && !base_->unarchived_history.missing_ranges.empty() &&
                       has_unstored_entry(*base_->snapshot, {sources, export_archives(cluster_)});
 
-  Proposal proposal = start_proposal(ledger.history.get_latest());
-  proposal.configuration.replicas.clear();
+  std::vector<ReplicaRecord> replicas;
   const size_t first_id =
       std::bit_width(cluster_.get_configurations().get_used_replicas() | ledger.history.get_used_replicas());
   for (size_t id = first_id; id < first_id + new_replica_count; ++id)
-    proposal.configuration.replicas.push_back(make_test_replica(static_cast<ReplicaId>(id)));
+    replicas.push_back(make_test_replica(static_cast<ReplicaId>(id)));
+  Proposal proposal = propose_epoch(ledger, replicas, cluster_.get_context().get_wall_time());
   copy_ledger(ledger, directory_.get_path() / "salvaged", cluster_.get_context().get_wall_time(), proposal,
               cluster_.get_options().replica.log);
   history_ = ledger.history;
@@ -255,10 +255,14 @@ void Disaster::check_lost_entries(SimulatedCluster& recovered) const {
   const Recovery recovery = get_recovery();
   const CursorCodec old_codec(cluster_.get_configurations());
   const CursorCodec new_codec(history_);
+  const auto discarded_recoveries = list_unknown_recoveries(cluster_.get_configurations(), history_);
   for (LogIndex index = 1; index <= before.get_known_commit_index(); ++index) {
     const std::optional<Leaf> leaf = before.find_leaf(index);
     if (!leaf) continue;
     const std::string id = format_transaction_id(leaf->id);
+    // The resume checkpoint of a discarded recovery had no receipt. The entry that it displaced can commit
+    // again, which is a stated limit.
+    if (std::ranges::count(discarded_recoveries, leaf->id, &Recovery::resume_id) > 0) continue;
     // The resume checkpoint has the ID of the first entry that it displaced. Replicas report that as invalid.
     if (has_entry(after, leaf->id) && leaf->id != recovery.resume_id) {
       require_condition(encode_entry(before, index) == encode_entry(after, index), "P4: ID {} is reused", id);
@@ -333,13 +337,17 @@ void Disaster::resubmit_batches(SimulatedCluster& recovered) const {
 void Disaster::check_audit(SimulatedCluster& recovered) const {
   WorkerPool pool(2);
   std::atomic<uint64_t> audited_bytes = 0;
-  const AuditContext context{history_.get_genesis(), export_archives(recovered), pool, audited_bytes,
-                             list_recoveries(history_)};
+  const Paths archives = export_archives(recovered);
+  Paths disks = export_disks(cluster_, cluster_.get_replicas());
+  std::ranges::copy(export_disks(recovered, recovered.get_replicas()), std::back_inserter(disks));
+  Paths sources = archives;
+  std::ranges::copy(disks, std::back_inserter(sources));
+  const auto survey = std::make_shared<SourceSurvey>(history_);
+  survey->add_sources(sources);
+  const AuditContext context{
+      history_.get_genesis(), archives, pool, audited_bytes, {survey, survey->find_current_epoch()}};
   std::vector<AuditedLedger> ledgers;
-  for (SimulatedCluster* cluster : {&cluster_, &recovered}) {
-    for (const std::filesystem::path& directory : export_disks(*cluster, cluster->get_replicas()))
-      ledgers.push_back(replay_ledger(context, directory));
-  }
+  for (const std::filesystem::path& directory : disks) ledgers.push_back(replay_ledger(context, directory));
   for (const AuditedLedger& ledger : ledgers) {
     std::string text;
     for (size_t position = 0; position < ledger.checkpoints.size(); ++position) {

@@ -51,11 +51,18 @@ const recoveryVariants = [
   { resumeCheckpoint: checkpointCodec },
   { resumeCheckpoint: checkpointCodec, certifiedIndex: u64 },
   { resetTime: u64 },
+  {
+    resumeCheckpoint: checkpointCodec,
+    certifiedIndex: u64,
+    firstTerm: u64,
+    lostRanges: defineList(defineRecord({ firstIndex: u64, lastIndex: u64 })),
+    isDrill: boolean,
+  },
 ].map((fields) => defineRecord(fields));
 const recoveryCodec = {
   read(reader) {
     const tag = u8.read(reader);
-    if (tag > 3) throw new Error(`the recovery tag is ${tag}, expected 0 to 3`);
+    if (tag > 4) throw new Error(`the recovery tag is ${tag}, expected 0 to 4`);
     return { tag, ...recoveryVariants[tag].read(reader) };
   },
   encode: (value) => codec.concatenateBytes([[value.tag], recoveryVariants[value.tag].encode(value)]),
@@ -97,6 +104,29 @@ function isFreeze(base, { proposal, signatures }) {
   );
 }
 
+async function formatDrillOrigin(baseOrigin, firstTerm) {
+  const digestText = codec.toHex(await computeSha256(codec.encodeText(baseOrigin)));
+  return `drill.invalid/${digestText.slice(0, 16)}/${firstTerm}`;
+}
+
+function validateEpochStart({ resumeCheckpoint: { term, index }, certifiedIndex, firstTerm, lostRanges }) {
+  if (firstTerm <= term || certifiedIndex >= index) {
+    throw new Error(
+      `first_term ${firstTerm} must be above, and certified_index ${certifiedIndex} below, ` +
+        `the resume checkpoint ${term}.${index}`,
+    );
+  }
+  let previousIndex = 0n;
+  for (const { firstIndex, lastIndex } of lostRanges) {
+    if (firstIndex <= previousIndex || lastIndex < firstIndex || lastIndex >= index) {
+      throw new Error(
+        `the lost range ${firstIndex} to ${lastIndex} is not between indexes ${previousIndex} and ${index}`,
+      );
+    }
+    previousIndex = lastIndex;
+  }
+}
+
 // Returns the proposal in the encoded signed proposal, if it extends the last configuration of `history`.
 // Unless `isBaseExact`, that configuration has only the number and the signers of the real base.
 export async function verifyProposal(history, encoded, isBaseExact) {
@@ -104,16 +134,18 @@ export async function verifyProposal(history, encoded, isBaseExact) {
   const signedProposal = codec.decodeValue(signedProposalCodec, encoded);
   const { proposal, signatures } = signedProposal;
   const { origin, number } = proposal.configuration;
-  const { resumeCheckpoint = null } = proposal.recovery;
+  const { resumeCheckpoint = null, firstTerm, isDrill } = proposal.recovery;
+  const expectedOrigin = isDrill ? await formatDrillOrigin(base.origin, firstTerm) : base.origin;
   const matchesBase = isBaseExact
     ? areBytesEqual(proposal.baseDigest, await computeConfigurationDigest(base))
     : resumeCheckpoint === null;
-  if (!matchesBase || origin !== base.origin || number !== base.number + 1n) {
+  if (!matchesBase || origin !== expectedOrigin || number !== base.number + 1n) {
     throw new Error(`the proposal does not extend configuration ${base.number} of this ledger`);
   }
   if (resumeCheckpoint && resumeCheckpoint.configurationNumber !== base.number) {
     throw new Error(`the resume checkpoint does not name configuration ${base.number}`);
   }
+  if (firstTerm !== undefined) validateEpochStart(proposal.recovery);
   if (isBaseExact) validateTransition(history, proposal.configuration, resumeCheckpoint !== null);
   else validateConfiguration(proposal.configuration);
   const [signers, threshold] = isFreeze(base, signedProposal)

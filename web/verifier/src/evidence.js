@@ -40,11 +40,12 @@ async function verifyAuthorization(configurations, { fields, commitment }, autho
     throw new Error(`the signing key is not a key of ${member}`);
   }
   const batch = [u32.encode(transferCount), batchRoot];
-  const message = concatenateBytes([
-    ...["lemark/batch/v1", configurations[0].origin, member].map(string.encode),
-    ...batch,
-  ]);
-  if (!(await isSignatureValid(publicKey, message, signature)))
+  const isSignedFor = ({ origin }) => {
+    const message = concatenateBytes([...["lemark/batch/v1", origin, member].map(string.encode), ...batch]);
+    return isSignatureValid(publicKey, message, signature);
+  };
+  // The origins differ in a drill, which keeps the earlier transfers of production.
+  if (!(await isSignedFor(configurations.at(-1))) && !(await isSignedFor(configurations[0])))
     throw new Error(`the signature of ${member} does not verify`);
   if (
     !areBytesEqual(

@@ -84,6 +84,7 @@ function readGenesis(takeValue, takeTables) {
     auditors: takeTables("auditors", readParty),
     operators: takeTables("operators", readParty),
     validators: takeTables("validators", readParty),
+    expectsDrill: takeValue("drill", "boolean", false),
   };
 }
 

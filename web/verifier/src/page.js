@@ -15,6 +15,7 @@ const fileInput = document.getElementById("files");
 const slots = Object.fromEntries(
   ["genesis", "receipt", "history", "checkpoint"].map((id) => [id, createSlot(id)]),
 );
+const recoveryInputs = new Set();
 let pendingUpdate = Promise.resolve();
 let pendingUpdateCount = 0;
 
@@ -41,9 +42,7 @@ function storeGenesis(inputs) {
 
 // Earlier files stay, because a later one may lack their recovery links.
 function storeHistories(inputs) {
-  const earlierInputs = slots.history.inputs
-    .filter((input) => !inputs.some(({ text }) => text === input.text))
-    .map((input) => ({ ...input, isSuperseded: true }));
+  const earlierInputs = slots.history.inputs.filter((input) => !inputs.some(({ text }) => text === input.text));
   slots.history.inputs = [...earlierInputs, ...inputs];
 }
 
@@ -114,7 +113,7 @@ async function createResult() {
   }
   const { verifier, verdict } = await loadVerifier(genesis, slots.history.inputs);
   const elements = listVerdictElements(
-    verifier ? await createVerdicts(verifier, proofs, checkpoints) : [verdict],
+    verifier ? await createVerdicts(verifier, proofs, checkpoints, recoveryInputs) : [verdict],
   );
   if (verifier && proofs.length === 0)
     elements.push(createElement("p", "hint", "Now add a receipt, an evidence file or a statement."));

@@ -2,7 +2,7 @@
 
 import { decodeText, parseBase64, quoteText, stripWhiteSpace } from "./encoding.js";
 import { applyShortcut } from "./shortcut.js";
-import { recoveryHeader } from "./verifier.js";
+import { Verifier, recoveryHeader } from "./verifier.js";
 
 const linkPrefix = "link ";
 const shortcutPrefix = "shortcut ";
@@ -27,6 +27,8 @@ export class ProofFileReader {
   async #applyLink(encoded) {
     if (++this.#linkCount > this.#verifier.getLatestConfiguration().number) {
       await this.#verifier.addLink(decodeText(parseBase64("link", encoded)));
+    } else if (!this.#verifier.findConfiguration(this.#linkCount)) {
+      await this.#verifier.addShortcut(this.#linkCount, decodeText(parseBase64("link", encoded)));
     } else if (this.#verifier.isCreatedByRecovery(this.#linkCount)) {
       this.#hasDiscardedLinks = !decodeText(parseBase64("link", encoded)).startsWith(recoveryHeader);
     }
@@ -56,8 +58,21 @@ export class ProofFileReader {
     return value;
   }
 
+  async skipValues() {
+    while (await this.#peekLine()) this.#reversedLines.pop();
+  }
+
   async expectEnd() {
     const line = await this.#peekLine();
     if (line) throw new Error(`unexpected line ${quoteText(line)}`);
   }
+}
+
+// Returns the verifier of a later epoch that an evidence file or a statement proves, or else `verifier`.
+export async function applyProvedRecoveries(verifier, text) {
+  // `verifier` may have other configurations with the same numbers, which the recovery has discarded.
+  const proved = new Verifier(verifier.getConfigurations()[0]);
+  // The file's own verdict reports an invalid link. Those before it count.
+  await new ProofFileReader(proved, text).skipValues().catch(() => {});
+  return verifier.selectLaterEpoch(proved);
 }

@@ -52,6 +52,13 @@ export function createBanner(className, verdict, summary) {
   );
 }
 
+// Makes the banner of a report, which is the first of `elements`, state a condition of its verdict.
+export function addReservation([banner], title, explanation) {
+  banner.classList.replace("settled", "rejected");
+  banner.querySelector("h2").append(`, ${title}`);
+  banner.append(createElement("p", "", explanation));
+}
+
 function createTransferBanner(configuration, { fields, outcome, detail }) {
   const { debtorAccount, creditorAccount, currency } = fields;
   const operation = operationNames[fields.operation];

@@ -3,8 +3,8 @@
 import { LineReader, areBytesEqual, normalizeTextFile, quoteText } from "./encoding.js";
 import { evidenceHeaders, verifyEvidence } from "./evidence.js";
 import { parseGenesis } from "./genesis.js";
-import { getHeaderLine } from "./proof_file.js";
-import { createCheckpointReport, createErrorReport, createReceiptReport } from "./report.js";
+import { applyProvedRecoveries, getHeaderLine } from "./proof_file.js";
+import { addReservation, createCheckpointReport, createErrorReport, createReceiptReport } from "./report.js";
 import { statementHeaders, verifyStatement } from "./statement.js";
 import { createStatementReport } from "./statement_report.js";
 import { Verifier, areCheckpointsEqual, receiptHeader } from "./verifier.js";
@@ -93,7 +93,7 @@ async function verifyProof(verifier, { name, text }, ownCheckpoints) {
 }
 
 // Returns the verifier of the current one among the histories, or the verdict on a genesis or history input that
-// is not valid. Of an invalid history that a later input has superseded, the verified links still count.
+// is not valid. The damaged part of a history may be a recovery, so no other history replaces it.
 export async function loadVerifier(genesisInput, historyInputs) {
   let genesis;
   let verdict = await createVerdict(genesisInput, async ({ bytes }) => {
@@ -104,10 +104,19 @@ export async function loadVerifier(genesisInput, historyInputs) {
   for (const input of historyInputs) {
     const candidate = new Verifier(genesis);
     candidates.push(candidate);
-    verdict = await createVerdict(input, ({ text }) => candidate.addHistory(text));
-    if (!verdict.isValid && !input.isSuperseded) return { verdict };
+    verdict = await createVerdict(input, ({ text }) =>
+      candidate.addHistory(text).catch((error) => {
+        error.message += "; remove this history, and add the current one";
+        throw error;
+      }),
+    );
+    if (!verdict.isValid) return { verdict };
   }
   const verifier = candidates.find((candidate) => candidates.every((other) => candidate.supersedes(other)));
+  if (verifier && genesis.expectsDrill && !verifier.isDrill()) {
+    const elements = createErrorReport(genesisInput.name, "it has drill = true, so add the history of that drill");
+    return { verdict: { isValid: false, elements } };
+  }
   if (verifier) return { verifier };
   const names = historyInputs.map(({ name }) => name).join(", ");
   const cause =
@@ -117,15 +126,36 @@ export async function loadVerifier(genesisInput, historyInputs) {
 
 export const listUnusableInputVerdicts = (inputs) => Promise.all(inputs.map((input) => createVerdict(input)));
 
-export async function createVerdicts(verifier, proofInputs, checkpointInputs) {
+function addRecoveryReservations(elements, verifier, known) {
+  if (verifier.isDrill()) addReservation(elements, "in a DRILL", "A recovery drill moves no real money.");
+  const numbers = verifier.listUnknownRecoveries(known).map(({ configuration }) => configuration.number);
+  if (numbers.length === 0) return;
+  addReservation(
+    elements,
+    "but your history lacks a recovery",
+    `An input proves a disaster recovery to configuration ${numbers.join(" and ")}. ` +
+      "Confirm it with the governors, and add the current history file.",
+  );
+}
+
+// A recovery that an input proves applies to all. Adds such an input to the set `recoveryInputs`, whose
+// recoveries stay in force when other inputs replace it.
+export async function createVerdicts(known, proofInputs, checkpointInputs, recoveryInputs) {
+  let verifier = known;
+  for (const input of new Set([...recoveryInputs, ...proofInputs])) {
+    const later = await applyProvedRecoveries(verifier, input.text ?? "");
+    if (later !== verifier) recoveryInputs.add(input);
+    verifier = later;
+  }
   const ownCheckpoints = new OwnCheckpoints(checkpointInputs);
   await ownCheckpoints.verifyAll(verifier);
   const verdicts = [];
   for (const input of proofInputs) {
-    // With a copy, the links of one file cannot change the verdict on another.
-    verdicts.push(
-      await createVerdict(input, () => verifyProof(verifier.copyHistory(), input, ownCheckpoints)),
-    );
+    // With a copy, the other links of one file cannot change the verdict on another.
+    const copy = verifier.copyHistory();
+    const verdict = await createVerdict(input, () => verifyProof(copy, input, ownCheckpoints));
+    if (verdict.isValid) addRecoveryReservations(verdict.elements, copy, known);
+    verdicts.push(verdict);
   }
   return [...verdicts, ...ownCheckpoints.verdicts];
 }

@@ -26,21 +26,28 @@ const maxSignatureLineCount = 100;
 export const areCheckpointsEqual = (left, right) =>
   areBytesEqual(checkpointCodec.encode(left), checkpointCodec.encode(right));
 
-// Reads a note up to its signature lines. Returns the checkpoint and the signed text.
-function readCheckpoint(origin, reader) {
-  const noteOrigin = reader.readLine("origin");
-  const treeSize = parseDecimal("tree size", reader.readLine("tree size"));
-  const rootText = reader.readLine("root");
-  const term = parseDecimal("term", reader.readLine("term", "term "));
-  const configurationNumber = parseDecimal("config", reader.readLine("config", "config "));
-  reader.expectLine("separator", "");
+function requireOrigin(noteOrigin, { origin }) {
   if (noteOrigin !== origin) {
     throw new Error(
       `it is from another ledger: its origin is ${quoteText(noteOrigin)}, expected ${quoteText(origin)}`,
     );
   }
+}
+
+const areProposalsEqual = (left, right) =>
+  areBytesEqual(proposalCodec.encode(left), proposalCodec.encode(right));
+
+// Reads a note up to its signature lines. Returns the origin, the checkpoint and the signed text.
+function readCheckpoint(reader) {
+  const origin = reader.readLine("origin");
+  const treeSize = parseDecimal("tree size", reader.readLine("tree size"));
+  const rootText = reader.readLine("root");
+  const term = parseDecimal("term", reader.readLine("term", "term "));
+  const configurationNumber = parseDecimal("config", reader.readLine("config", "config "));
+  reader.expectLine("separator", "");
   if (treeSize === 0n) throw new Error("tree size is 0");
   return {
+    origin,
     checkpoint: { term, index: treeSize - 1n, root: parseBase64("root", rootText, 32), configurationNumber },
     signedText: `${origin}\n${treeSize}\n${rootText}\nterm ${term}\nconfig ${configurationNumber}\n`,
   };
@@ -112,15 +119,44 @@ export class Verifier {
   supersedes(other) {
     const number = other.#proposals.findIndex(
       (proposal, index) =>
-        index > 0 &&
-        (index >= this.#proposals.length ||
-          !areBytesEqual(proposalCodec.encode(proposal), proposalCodec.encode(this.#proposals[index]))),
+        index > 0 && (index >= this.#proposals.length || !areProposalsEqual(proposal, this.#proposals[index])),
     );
     return (
       number < 0 ||
       (this.isCreatedByRecovery(BigInt(number)) &&
         other.#proposals.slice(number).every(({ resumeCheckpoint }) => resumeCheckpoint === null))
     );
+  }
+
+  isDrill() {
+    return this.getLatestConfiguration().origin !== this.#proposals[0].configuration.origin;
+  }
+
+  // Returns the proposals of the recoveries that `known` lacks.
+  listUnknownRecoveries(known) {
+    const [recoveries, knownRecoveries] = [this, known].map((verifier) =>
+      verifier.#proposals.filter(({ resumeCheckpoint }) => resumeCheckpoint !== null),
+    );
+    return recoveries.filter((recovery) => !knownRecoveries.some((other) => areProposalsEqual(recovery, other)));
+  }
+
+  // Returns this verifier, or if `proved` has a later epoch, that with the configurations of both.
+  selectLaterEpoch(proved) {
+    const [ownTail, provedTail] = [this.listUnknownRecoveries(proved), proved.listUnknownRecoveries(this)];
+    const getFirstTerm = (tail) => tail.at(-1).recovery.firstTerm ?? 0n;
+    if (
+      provedTail.length === 0 ||
+      proved.getLatestConfiguration().origin !== this.getLatestConfiguration().origin ||
+      (ownTail.length > 0 && getFirstTerm(provedTail) <= getFirstTerm(ownTail))
+    )
+      return this;
+    const merged = proved.copyHistory();
+    for (const proposal of this.#proposals) {
+      const { number } = proposal.configuration;
+      if (proposal === ownTail[0] || number >= provedTail[0].configuration.number) break;
+      if (!merged.findConfiguration(number)) merged.#proposals.splice(merged.#countThrough(number), 0, proposal);
+    }
+    return merged;
   }
 
   // Returns the ledger time of `leaf`, or the lowest time to which a later entry has reset ledger time.
@@ -147,17 +183,22 @@ export class Verifier {
   }
 
   async addLink(text) {
-    this.#proposals.push(await this.#verifyLink(text, true));
+    this.#insertProposal(await this.#verifyLink(text, true));
+  }
+
+  #insertProposal(proposal) {
+    if (proposal.recovery.isDrill && !this.#proposals[0].configuration.expectsDrill)
+      throw new Error("it is from a recovery DRILL, which needs that drill's genesis and history files");
+    this.#proposals.splice(this.#countThrough(proposal.configuration.number), 0, proposal);
   }
 
   // Verifies the link to the unknown configuration `number` with the nearest earlier one's signers.
   async addShortcut(number, link) {
-    const position = this.#countThrough(number);
-    const base = this.#proposals[position - 1].configuration;
+    const base = this.#proposals[this.#countThrough(number) - 1].configuration;
     const isBaseExact = base.number + 1n === number;
     // Without members, no freeze verifies.
     const verifier = new Verifier(isBaseExact ? base : { ...base, number: number - 1n, members: [] });
-    this.#proposals.splice(position, 0, await verifier.#verifyLink(link, isBaseExact));
+    this.#insertProposal(await verifier.#verifyLink(link, isBaseExact));
   }
 
   async #verifyLink(text, isBaseExact) {
@@ -197,6 +238,8 @@ export class Verifier {
       if (resumeCheckpoint === null) continue;
       if (checkpoint.index < resumeCheckpoint.index && checkpoint.term <= resumeCheckpoint.term) continue;
       if (!areCheckpointsEqual(checkpoint, resumeCheckpoint)) {
+        if (configuration.origin !== signingConfiguration.origin)
+          throw new Error("the checkpoint is not part of this drill; use production's files");
         throw new Error(`the recovery to configuration ${configuration.number} revoked this checkpoint`);
       }
     }
@@ -205,8 +248,11 @@ export class Verifier {
 
   // Verifies the signed note that is the rest of `reader`.
   async readCertificate(reader) {
-    const { checkpoint, signedText } = readCheckpoint(this.getLatestConfiguration().origin, reader);
+    const { origin, checkpoint, signedText } = readCheckpoint(reader);
+    // A drill keeps the earlier checkpoints of production.
+    if (origin !== this.#proposals[0].configuration.origin) requireOrigin(origin, this.getLatestConfiguration());
     const configuration = this.#getSigningConfiguration(checkpoint);
+    requireOrigin(origin, configuration);
     const signers = await verifySignatureLines(configuration, signedText, reader);
     const voters = configuration.replicas.filter((replica) => replica.isVoter);
     const signerCount = voters.filter((replica) => signers.has(replica)).length;
