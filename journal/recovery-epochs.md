@@ -15,7 +15,7 @@
 | Grants come from the last configuration of the highest epoch, and restrictions from every branch | `propose_recovered_configuration` |
 
 Deleted: the search for a record order with a high digest, the merge of two histories, the checks per kind of file, and the reader's guesses from terms, configuration numbers and the disk's snapshot.
-The design expected 350 fewer lines. The tools have about 700 more instead, because finding the epochs before the replay is new work.
+The design expected 350 fewer lines. The tools have about 600 more instead, because finding the epochs before the replay is new work.
 
 ## Options
 

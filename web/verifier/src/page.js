@@ -42,7 +42,9 @@ function storeGenesis(inputs) {
 
 // Earlier files stay, because a later one may lack their recovery links.
 function storeHistories(inputs) {
-  const earlierInputs = slots.history.inputs.filter((input) => !inputs.some(({ text }) => text === input.text));
+  const earlierInputs = slots.history.inputs.filter(
+    (input) => !inputs.some(({ text }) => text === input.text),
+  );
   slots.history.inputs = [...earlierInputs, ...inputs];
 }
 

@@ -114,7 +114,10 @@ export async function loadVerifier(genesisInput, historyInputs) {
   }
   const verifier = candidates.find((candidate) => candidates.every((other) => candidate.supersedes(other)));
   if (verifier && genesis.expectsDrill && !verifier.isDrill()) {
-    const elements = createErrorReport(genesisInput.name, "it has drill = true, so add the history of that drill");
+    const elements = createErrorReport(
+      genesisInput.name,
+      "it has drill = true, so add the history of that drill",
+    );
     return { verdict: { isValid: false, elements } };
   }
   if (verifier) return { verifier };

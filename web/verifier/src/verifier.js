@@ -119,7 +119,8 @@ export class Verifier {
   supersedes(other) {
     const number = other.#proposals.findIndex(
       (proposal, index) =>
-        index > 0 && (index >= this.#proposals.length || !areProposalsEqual(proposal, this.#proposals[index])),
+        index > 0 &&
+        (index >= this.#proposals.length || !areProposalsEqual(proposal, this.#proposals[index])),
     );
     return (
       number < 0 ||
@@ -137,7 +138,9 @@ export class Verifier {
     const [recoveries, knownRecoveries] = [this, known].map((verifier) =>
       verifier.#proposals.filter(({ resumeCheckpoint }) => resumeCheckpoint !== null),
     );
-    return recoveries.filter((recovery) => !knownRecoveries.some((other) => areProposalsEqual(recovery, other)));
+    return recoveries.filter(
+      (recovery) => !knownRecoveries.some((other) => areProposalsEqual(recovery, other)),
+    );
   }
 
   // Returns this verifier, or if `proved` has a later epoch, that with the configurations of both.
@@ -154,7 +157,8 @@ export class Verifier {
     for (const proposal of this.#proposals) {
       const { number } = proposal.configuration;
       if (proposal === ownTail[0] || number >= provedTail[0].configuration.number) break;
-      if (!merged.findConfiguration(number)) merged.#proposals.splice(merged.#countThrough(number), 0, proposal);
+      if (!merged.findConfiguration(number))
+        merged.#proposals.splice(merged.#countThrough(number), 0, proposal);
     }
     return merged;
   }
@@ -250,7 +254,8 @@ export class Verifier {
   async readCertificate(reader) {
     const { origin, checkpoint, signedText } = readCheckpoint(reader);
     // A drill keeps the earlier checkpoints of production.
-    if (origin !== this.#proposals[0].configuration.origin) requireOrigin(origin, this.getLatestConfiguration());
+    if (origin !== this.#proposals[0].configuration.origin)
+      requireOrigin(origin, this.getLatestConfiguration());
     const configuration = this.#getSigningConfiguration(checkpoint);
     requireOrigin(origin, configuration);
     const signers = await verifySignatureLines(configuration, signedText, reader);
