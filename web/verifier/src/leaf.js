@@ -13,6 +13,7 @@ const kindNames = [
   "snapshot",
   "governance",
   "configuration",
+  "key import",
 ];
 export const operationNames = [undefined, "transfer", "open account", "close statement"];
 // Indexed by the outcome. Outcome 0 is "settled".
