@@ -3,6 +3,7 @@
 #include "common/codec.h"
 #include "common/sort_unique.h"
 #include "io/checksum.h"
+#include "ledger/key_import.h"
 
 namespace lemark {
 namespace {
@@ -31,7 +32,10 @@ SearchKey PaymentKeys::compute_message_key(ShortDigest message_key) const {
 
 SearchKey PaymentKeys::compute_import_key() const { return compute_key('I', 0); }
 
-std::vector<EntryPayment> list_imported_payments(const ControlEntry& /*entry*/) { return {}; }
+std::vector<EntryPayment> list_imported_payments(const ControlEntry& entry) {
+  std::optional<KeyImport> key_import = parse_key_import(entry);
+  return key_import ? std::move(key_import->content.payments) : std::vector<EntryPayment>();
+}
 
 std::vector<SearchKey> list_import_keys(const ControlEntry& entry) {
   std::vector<SearchKey> keys;

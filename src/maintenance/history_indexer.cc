@@ -43,6 +43,10 @@ HistoryIndexer::HistoryIndexer(Runtime& runtime, const Ledger& ledger, const Con
 void HistoryIndexer::handle_commit(LogIndex first_index) {
   const SharedCertificate& certificate = log_.get_certificate();
   const LogIndex commit_index = certificate->checkpoint.id.index;
+  // The entries of version 4 need no scan, even if this replica lacks them.
+  if (const LogIndex old_index = ledger_.get_key_import().target_index;
+      frame_log_.get_log_format_version() >= format_version_4 && old_index < commit_index)
+    history_.get_spellings().add_scanned_range({old_index + 1, commit_index});
   // After a restart, the sealed segments can be ahead of the commit index.
   first_index = std::max(first_index, indexed_index_ + 1);
   if (first_index > commit_index + 1 || queued_bytes_ > max_queued_bytes) return;

@@ -114,6 +114,7 @@ void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
 }
 
 void Replica::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  query.any_spelling |= get_format_version() >= format_version_4;
   components_->status_reads.read_status(std::move(query), std::move(callback));
   components_->runtime.make_progress();
 }
