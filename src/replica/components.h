@@ -190,7 +190,7 @@ struct ReplicaComponents final : LocalConditions {
                        replay_check, snapshotter, snapshot_fetcher};
 
   AnswerGate answer_gate{runtime, ledger, consensus, configurations, answer_steps, log, frame_log};
-  ReceiptLookup receipt_lookup{runtime, ledger,       consensus, answer_steps,
+  ReceiptLookup receipt_lookup{runtime, *this,        ledger,    consensus,      answer_steps,
                                log,     read_barrier, frame_log, history_queries};
   ExpiryGuard expiry_guard{runtime, *this, ledger, ledger_clock, consensus, leader_monitor, link_monitor};
   Queries queries{*this,        ledger,    expiry_guard,    consensus,

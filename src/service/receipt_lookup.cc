@@ -1,5 +1,6 @@
 #include "service/receipt_lookup.h"
 
+#include "ledger/permanent_keys.h"
 #include "service/answer_inspector.h"
 
 namespace lemark {
@@ -69,11 +70,20 @@ void ReceiptLookup::find_reference(std::string_view party, ReferenceSearch searc
                                    std::shared_ptr<std::atomic<Absence>> absence) {
   using Receipt = std::optional<ReceiptRange>;
   const LogIndex commit_index = consensus_.get_commit_id().index;
+  const PermanentKey key = compute_permanent_reference_key(search.member, search.reference);
+  const auto is_unused = [key, stored = ledger_.get_stored_references(),
+                          may_be_unused = conditions_.get_format_version() >= format_version_4 &&
+                                          !ledger_.find_key_in_memory(KeySet::names, key)] {
+    if (!may_be_unused || stored == nullptr) return may_be_unused;
+    const auto found_keys = try_lookup([&] { return stored->find_keys(KeySet::names, {&key, 1}); });
+    return found_keys && found_keys->empty();
+  };
   history_queries_.run_query<Receipt>(
       party, commit_index,
-      [search = std::move(search), absence = std::move(absence), commit_index](const History& history) {
-        LogIndex covered_index = 0;
-        Receipt receipt = history.find_reference(search, &covered_index);
+      [search = std::move(search), absence = std::move(absence), commit_index,
+       is_unused](const History& history) {
+        LogIndex covered_index = commit_index;
+        Receipt receipt = is_unused() ? std::nullopt : history.find_reference(search, &covered_index);
         if (receipt) return receipt;
         if (absence) {
           *absence = covered_index < commit_index ? Absence::incomplete : Absence::complete;

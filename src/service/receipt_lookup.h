@@ -9,6 +9,7 @@
 #include "maintenance/history_queries.h"
 #include "pipeline/frame_log.h"
 #include "protocol/answer_steps.h"
+#include "protocol/local_conditions.h"
 #include "protocol/protocol_log.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
@@ -29,10 +30,11 @@ enum class Absence : uint8_t { none, incomplete, complete };
 // `party` selects the queue in HistoryQueries.
 class ReceiptLookup {
  public:
-  ReceiptLookup(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, AnswerSteps& answer_steps,
-                ProtocolLog& log, ReadBarrier& read_barrier, FrameLog& frame_log,
-                HistoryQueries& history_queries)
+  ReceiptLookup(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+                const Consensus& consensus, AnswerSteps& answer_steps, ProtocolLog& log,
+                ReadBarrier& read_barrier, FrameLog& frame_log, HistoryQueries& history_queries)
       : runtime_(runtime),
+        conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         answer_steps_(answer_steps),
@@ -47,8 +49,8 @@ class ReceiptLookup {
                      Callback<ReceiptRange> callback);
   // Returns nothing if the frames of `range` are not in memory, or the replica may not issue its receipts.
   std::optional<RecentReceipts> open_recent_receipts(IndexRange range);
-  // Searches every committed entry, as History::find_reference does. Its job sets `absence` if it finishes
-  // without a match.
+  // Searches every committed entry, as History::find_reference does, unless the permanent keys exclude the
+  // reference. Its job sets `absence` if it finishes without a match.
   void find_reference(std::string_view party, ReferenceSearch search,
                       Callback<std::optional<ReceiptRange>> callback,
                       std::shared_ptr<std::atomic<Absence>> absence = nullptr);
@@ -66,6 +68,7 @@ class ReceiptLookup {
   void answer_consistency(const ConsistencyQuery& query, const Callback<ConsistencyAnswer>& callback);
 
   Runtime& runtime_;
+  const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   AnswerSteps& answer_steps_;

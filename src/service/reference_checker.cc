@@ -4,6 +4,7 @@
 
 #include "api/reference.h"
 #include "history/key_search.h"
+#include "ledger/permanent_keys.h"
 #include "protocol/backlog_monitor.h"
 
 namespace lemark {
@@ -21,6 +22,8 @@ constexpr Duration barrier_renewal_interval = max_barrier_age / 4;
 constexpr size_t max_held_reference_count = 65'536;
 // Per member, about 70 MiB. Further checks that would wait for a barrier are refused.
 constexpr size_t max_waiting_reference_count = 4 * max_held_reference_count;
+// The known_index from format version 4 on, where execution itself compares spellings.
+constexpr LogIndex all_spellings_known = variants_only_flag - 1;
 
 // One spelling of the reference of the transfer at `offset`.
 struct Probe {
@@ -94,6 +97,7 @@ struct ReferenceChecker::CheckJob {
   Timestamp horizon = 0;
   std::vector<SharedCheck> checks;
   std::deque<Probe> probes;
+  std::vector<PermanentKey> permanent_keys;  // One per probe, after look_up_keys.
   bool is_lookup_complete = true;
   LogIndex last_old_index = 0;  // No later entry through stored_index has a created_at before `horizon`.
 
@@ -108,7 +112,40 @@ struct ReferenceChecker::CheckJob {
     return spellings;
   }
 
-  void run_lookups(const History& history) {
+  // From format version 4 on, the permanent keys cover every spelling at any age.
+  void look_up_keys() {
+    for (const SharedCheck& check : checks) {
+      const SignedBatch& batch = *check->submission.batch;
+      check->known_index = all_spellings_known;
+      check->first_probe = probes.size();
+      for (uint32_t offset = 0; offset < batch.items.size(); ++offset) {
+        if (check->submission.reference_checks[offset] != ReferenceCheck::any_age) continue;
+        probes.push_back({offset});
+        lookup.identity_keys.push_back(
+            compute_identity_key(batch.member, normalize_reference(batch.items[offset].fields.reference)));
+        permanent_keys.push_back(to_permanent_key(lookup.identity_keys.back()));
+      }
+      check->end_probe = probes.size();
+    }
+    if (lookup.source == nullptr) return;
+    set_records(try_lookup([&] {
+      const std::vector<PermanentKey> found_keys = lookup.source->find_keys(KeySet::names, permanent_keys);
+      std::vector<RecordKey> used_keys;
+      for (size_t index = 0; index < probes.size(); ++index) {
+        probes[index].may_be_in_history = std::ranges::binary_search(found_keys, permanent_keys[index]);
+        if (probes[index].may_be_in_history) used_keys.push_back(lookup.identity_keys[index]);
+      }
+      return lookup.source->find_records(used_keys);
+    }));
+  }
+
+  void set_records(std::optional<std::vector<ReferenceRecord>> records) {
+    is_lookup_complete = is_lookup_complete && records.has_value();
+    if (records) lookup.records = std::move(*records);
+    std::ranges::sort(lookup.records, {}, &ReferenceRecord::key);
+  }
+
+  void look_up_spellings(const History& history) {
     last_old_index = history.estimate_last_index_created_by(horizon, stored_index);
     for (const SharedCheck& check : checks) {
       const SignedBatch& batch = *check->submission.batch;
@@ -137,12 +174,8 @@ struct ReferenceChecker::CheckJob {
       }
       check->end_probe = probes.size();
     }
-    if (lookup.source != nullptr) {
-      auto records = try_lookup([&] { return lookup.source->find_records(lookup.identity_keys); });
-      is_lookup_complete = is_lookup_complete && records.has_value();
-      if (records) lookup.records = std::move(*records);
-      std::ranges::sort(lookup.records, {}, &ReferenceRecord::key);
-    }
+    if (lookup.source != nullptr)
+      set_records(try_lookup([&] { return lookup.source->find_records(lookup.identity_keys); }));
   }
 };
 
@@ -153,7 +186,7 @@ std::optional<Error> ReferenceChecker::find_input_error(const Submission& submis
                  fmt::format("reference_checks has {} elements for {} transfers", count, batch.items.size()));
   }
   const SpellingIndex& spellings = history_.get_spellings();
-  if (!spellings.has_max_exceptions(batch.member)) return std::nullopt;
+  if (has_permanent_keys() || !spellings.has_max_exceptions(batch.member)) return std::nullopt;
   for (const BatchItem& item : batch.items) {
     if (!spellings.is_new_exception(batch.member, item.fields.reference)) continue;
     return Error(ErrorCode::invalid_argument,
@@ -164,10 +197,14 @@ std::optional<Error> ReferenceChecker::find_input_error(const Submission& submis
   return std::nullopt;
 }
 
+LogIndex ReferenceChecker::get_known_index(std::string_view member) const {
+  return has_permanent_keys() ? all_spellings_known : history_.get_spellings().get_known_index(member);
+}
+
 bool ReferenceChecker::needs_check(const Submission& submission, LogIndex known_index) const {
   const ReferenceCheck check = get_strictest_check(submission);
   return check == ReferenceCheck::any_age ||
-         (check == ReferenceCheck::spellings &&
+         (check == ReferenceCheck::spellings && !has_permanent_keys() &&
           (known_index < ledger_.get_variant_base_index() ||
            history_.get_spellings().has_patterns(submission.batch->member)));
 }
@@ -175,7 +212,9 @@ bool ReferenceChecker::needs_check(const Submission& submission, LogIndex known_
 std::optional<SubmitUpdate> ReferenceChecker::check_recent_variants(Submission& submission,
                                                                     LogIndex known_index) const {
   const ReferenceCheck check = get_strictest_check(submission);
-  if (check == ReferenceCheck::none) return std::nullopt;
+  if (check == ReferenceCheck::none ||
+      (check == ReferenceCheck::spellings && known_index == all_spellings_known))
+    return std::nullopt;
   // should_redirect and find_used_references deal with the variants before the base index.
   const LogIndex checked_index = std::max(known_index, ledger_.get_variant_base_index());
   if (ledger_.is_lookup_stale(*submission.batch, checked_index | variants_only_flag)) {
@@ -185,18 +224,13 @@ std::optional<SubmitUpdate> ReferenceChecker::check_recent_variants(Submission& 
         .is_lookup_stale = true};
   }
   LogIndex index = consensus_.get_commit_id().index;
-  if (check == ReferenceCheck::spellings) {
-    // A leader of the initial format version may not know a batch with a lookup_index.
-    if (conditions_.get_format_version() == initial_format_version) return std::nullopt;
-    index |= variants_only_flag;
-  }
+  if (check == ReferenceCheck::spellings) index |= variants_only_flag;
   submission.lookup_index = std::min(submission.lookup_index.value_or(index), index);
   return std::nullopt;
 }
 
 bool ReferenceChecker::lacks_spellings(LogIndex known_index) const {
-  return known_index < ledger_.get_variant_base_index() &&
-         conditions_.get_format_version() != initial_format_version;
+  return known_index < ledger_.get_variant_base_index();
 }
 
 // The ledger must take writes without history that every voter has lost. A new leader has yet to hear from
@@ -220,7 +254,7 @@ void ReferenceChecker::submit_batch(Submission submission) {
   const SignedBatch& batch = *submission.batch;
   if (auto error = find_input_error(submission))
     return submission.callback({.error = std::move(error), .is_final = true});
-  const LogIndex known_index = history_.get_spellings().get_known_index(batch.member);
+  const LogIndex known_index = get_known_index(batch.member);
   const bool has_check = needs_check(submission, known_index);
   if (!has_check) {
     if (auto refusal = check_recent_variants(submission, known_index))
@@ -246,8 +280,6 @@ void ReferenceChecker::check_references(std::string member, ReferenceQuery query
                                         Callback<ReferenceAnswer> callback) {
   if (!intake_.accepts_submissions(/*may_forward=*/true))
     return callback(Error(ErrorCode::unavailable, "this replica lags, recovers or knows no leader"));
-  if (const FormatVersion version = conditions_.get_format_version(); version < guarded_format_version)
-    return callback(ReferenceAnswer{version});
   const auto owner = std::make_shared<UnsignedBatch>(UnsignedBatch{std::move(member), std::move(query)});
   owner->batch.member = owner->member;
   for (const ReferenceQuery::Item& item : owner->query.items)
@@ -299,7 +331,8 @@ void ReferenceChecker::start_barrier(const SharedCheck& check) {
 }
 
 void ReferenceChecker::make_progress() {
-  while (!unstarted_checks_.empty() && !history_indexer_.is_awaiting_index(ledger_.get_stored_index()))
+  while (!unstarted_checks_.empty() &&
+         (has_permanent_keys() || !history_indexer_.is_awaiting_index(ledger_.get_stored_index())))
     start_job();
   while (!unstarted_retries_.empty()) start_retry_job();
 }
@@ -342,13 +375,14 @@ void ReferenceChecker::start_job() {
                std::max(ledger_.get_retention_horizon(), ledger_.get_committed_retention_horizon())});
   job->checks = take_job_checks(unstarted_checks_);
   for (const SharedCheck& check : job->checks) {
-    const LogIndex known_index = history_.get_spellings().get_known_index(check->submission.batch->member);
+    const LogIndex known_index = get_known_index(check->submission.batch->member);
     check->probes_all_paddings = lacks_spellings(known_index) && !should_redirect(known_index);
   }
-  runtime_.submit_job(JobQueue::pool, [this, &history = history_, job]() -> Completion {
-    job->run_lookups(history);
-    return [this, job] { search_history(job); };
-  });
+  runtime_.submit_job(JobQueue::pool,
+                      [this, &history = history_, job, uses_keys = has_permanent_keys()]() -> Completion {
+                        uses_keys ? job->look_up_keys() : job->look_up_spellings(history);
+                        return [this, job] { search_history(job); };
+                      });
 }
 
 // After an error, the clients look the references up.
@@ -432,6 +466,8 @@ std::vector<UsedReference> ReferenceChecker::find_used_references(const CheckJob
     const bool has_use = record != nullptr &&
                          (is_any_age || record->created_at >= std::min(job.horizon, item.fields.created_at));
     const bool may_have_use = may_be_in_history || !job.is_lookup_complete ||
+                              (!job.permanent_keys.empty() &&
+                               ledger_.find_key_in_memory(KeySet::names, job.permanent_keys[index])) ||
                               (is_any_age && check.known_index < ledger_.get_variant_base_index());
     if (!has_use && (!may_have_use || check.has_lookup_through(offset, job.stored_index))) continue;
     if (has_use) decided_offset = offset;

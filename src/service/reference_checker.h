@@ -19,9 +19,10 @@ namespace lemark {
 // stay in order. It also finds the stored originals of an old retry, which Intake then answers without
 // ordering it.
 //
-// A check reads only this replica's memory and disk. If those cannot exclude an earlier use, the client looks
-// the reference up, so no batch ever waits here for an archive. The leader's check of lookup_index covers the
-// entries that this replica lacks, and the spellings that it has not indexed yet.
+// From format version 4 on, only the programs of release 1.2.0 request checks, and the permanent keys answer
+// them. Until an upgraded ledger has imported its keys, a check probes each spelling in the duplicate window
+// and the history. If it cannot exclude an earlier use, the client looks the reference up. The leader's check
+// of lookup_index covers the entries that this replica lacks, and the spellings that it has not indexed yet.
 class ReferenceChecker : public Component {
  public:
   ReferenceChecker(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
@@ -52,7 +53,10 @@ class ReferenceChecker : public Component {
 
   static std::vector<SharedCheck> take_job_checks(std::deque<SharedCheck>& unstarted);
   std::optional<Error> find_input_error(const Submission& submission) const;
-  // `known_index` is a SpellingIndex::get_known_index from before this call.
+  bool has_permanent_keys() const { return conditions_.get_format_version() >= format_version_4; }
+  // A check covers every spelling of `member` through this index.
+  LogIndex get_known_index(std::string_view member) const;
+  // `known_index` is a get_known_index from before this call.
   bool needs_check(const Submission& submission, LogIndex known_index) const;
   // Completes a check that has covered the spellings through `known_index`, and lets the leader check the
   // entries that this replica lacks. Returns the refusal, if there is one.
