@@ -66,6 +66,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [python-client](python-client.md) | The Python client and the browser verifier |
 | [reference-identity](reference-identity.md) | Retries, reuse and the status of a reference |
 | [reference-check](reference-check.md) | Paying once at any age, without a lookup or an archive |
+| [payment-search](payment-search.md) | Indexing payment identities in history, and what stays of the checks of release 1.2.0 |
 | [payment-file-reading](payment-file-reading.md) | Reading large payment files in bounded memory |
 | [leads-on-payments](leads-on-payments.md) | The outcome of each suspicion about payment files, resends and statements |
 | [payment-fields-and-resends](payment-fields-and-resends.md) | Which ISO 20022 fields are honoured, and what counts as a resend |
