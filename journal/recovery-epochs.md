@@ -31,6 +31,7 @@ The design expected 350 fewer lines. The tools have about 600 more instead, beca
 - **Equal first terms.** The formula `max(clock, highest term + 2^20)` gave two recoveries from the same inputs the same first term, whenever those inputs were less than 17 minutes old. The first run of the generated sequences showed it.
   Both epochs then had the same transaction IDs. Where the clock is too low, its remainder modulo 2^20 is now added.
 - **`--epoch`.** If first terms and ledger times disagree, the check stops. With both branches in one archive, the operator could then only have discarded the later one.
+- **Ancestors are compared by ledger time too.** The first version skipped them, since governors had knowingly discarded their tails. But after a rehearsal under 1.2.0, production is such an ancestor, and would have been dropped with only a warning.
 - **An epoch counts once a log has its recovery entry,** and not only with a certificate: the lost replicas may have certified that entry.
 - **The audit replays one branch of an archive.** The others are checked against their digests and certificates, and are not executed. A discarded disk is executed along its own branch.
 - **The survey starts 10 million entries before the oldest log or snapshot,** like the check of archived objects, so that `prepare` does not grow with the ledger's age. It would miss an epoch that ended before that and left no disk, snapshot or history.

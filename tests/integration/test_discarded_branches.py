@@ -306,3 +306,24 @@ def test_recovery_does_not_drop_the_disks_of_a_recovery_that_its_history_lacks(c
     sources = [cluster.directory / "data" / name for name in ("r3", "r6", "r7", "r8")]
     result = prepare_recovery(cluster, sources, ["r9", "r10", "r11"], "--history", old_history_path)
     assert parse_resume_id(result) > tuple(map(int, transaction_id.split(".")))
+
+
+def test_recovery_stops_if_the_replaced_replicas_have_committed_after_the_new_ones(cluster, tmp_path):
+    """Governors have rehearsed a recovery without --drill, and production has continued."""
+    first = submit_history(cluster.connect_client("bank01"), "first", batch_count=1)
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", first[-1][1].index)
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], NEW_NAMES)
+    cluster.stop_all()
+    (cluster.directory / "history.txt").unlink()
+    shutil.rmtree(cluster.directory / "traces")
+    (cluster.directory / "traces-before-r3").rename(cluster.directory / "traces")
+    cluster.start_all()
+    last_id = submit_history(cluster.connect_client("bank01"), "real", 1)[-1][1].leaf.transaction_id
+    cluster.stop_all()
+
+    sources = [cluster.directory / "data" / name for name in ("r0", "r1", "r2", "r3")]
+    result = prepare_recovery(cluster, sources, ["r6", "r7", "r8"])
+    assert result.returncode != 0 and "--epoch 0 selects it" in result.stderr
+    term, index = parse_resume_id(prepare_recovery(cluster, sources, ["r9", "r10", "r11"], "--epoch", 0))
+    assert last_id.term <= term < last_id.term + 100 and index > last_id.log_index

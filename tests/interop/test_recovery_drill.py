@@ -13,7 +13,7 @@ from support.cluster import Cluster
 from support.governance import apply_change, propose_change, run_transfer, sign_proposal
 from support.history import SMALL_HISTORY, format_directories_option
 from support.programs import BIN_DIRECTORY, run_lemark, wait_until
-from support.recovery import create_replica, prepare_recovery
+from support.recovery import back_up_replica, create_replica, prepare_recovery
 
 DRILL_NAMES = ("r3", "r4", "r5")
 
@@ -130,6 +130,7 @@ def test_files_of_a_drill_enter_no_audit_or_recovery_of_production(start_cluster
             submit_archived_history(drill, prefix, *DRILL_NAMES)
             assert drill.connect_client("bank01").get_status("real-0-0").receipt.is_settled
     drill.tear_down()
+    assert drill.validate_traces()["valid"]
     drill_disk = drill.directory / "data/r4"
 
     report = run_audit(drill, drill_disk, "--archive", archives[0])
@@ -142,3 +143,24 @@ def test_files_of_a_drill_enter_no_audit_or_recovery_of_production(start_cluster
     last_term = payments[-1][1].leaf.transaction_id.term
     assert last_term <= int(re.search(r"after checkpoint (\d+)", result.stdout)[1]) < last_term + 100
     assert "DRILL" in prepare_recovery(cluster, [drill_disk, archives[0]], ["r9", "r10", "r11"]).stderr
+
+
+def test_drill_changes_no_receipt_or_state_of_a_payment_file_of_production(cluster, tmp_path):
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", 1)
+    drill = prepare_drill(cluster, tmp_path / "drill", [backup])
+    bank_directory = tmp_path / "bank"
+    bank_directory.mkdir()
+    (path := bank_directory / "payments.csv").write_text(
+        "reference,debtor_account,creditor_account,amount,currency\nINV-1,bank01,bank03,5.00,EUR\n"
+    )
+    options = ("--receipts", bank_directory / "receipts", "--state-directory", bank_directory / "state")
+    arguments = ("submit", path, "--as", "bank01", *options)
+    cluster.run_command(*arguments)
+    contents = {file: file.read_bytes() for file in bank_directory.rglob("*") if file.is_file()}
+    with run_drill(drill):
+        assert "revoked" not in drill.run_command(*arguments).stderr
+        assert drill.run_json("balance", "--account", "bank03", "--currency", "EUR")["balance_minor"] == 500
+    assert [file for file, content in contents.items() if file.read_bytes() != content] == []
+    assert "revoked" not in cluster.run_command(*arguments).stderr
+    assert cluster.run_json("balance", "--account", "bank03", "--currency", "EUR")["balance_minor"] == 500

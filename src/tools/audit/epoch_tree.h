@@ -14,6 +14,7 @@ struct Epoch {
   ConfigurationHistory history;               // The longest known one with exactly these recoveries.
   std::optional<Timestamp> last_ledger_time;  // Of the entries that the sources hold.
 
+  Term get_first_term() const { return recoveries.empty() ? Term() : recoveries.back().get_base_term(); }
   // Whether `epoch` is this one, or follows from it by further recoveries.
   bool is_ancestor_of(const Epoch& epoch) const {
     return count_common_recoveries(recoveries, epoch.recoveries) == recoveries.size();

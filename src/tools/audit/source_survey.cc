@@ -66,8 +66,7 @@ void SourceSurvey::add_sources(const std::vector<std::filesystem::path>& directo
     add_segment(segment, tree_.find_signing_epoch(segment.certificate));
   for (const auto* paths : {&directories, &backups})
     survey_each(*paths, [&](const auto& directory) { survey_catalog(directory); });
-  // Ancestry orders two epochs.
-  if (tree_.get_epoch_count() <= 2) return;
+  if (tree_.get_epoch_count() == 1) return;
   for (const auto& [epoch, file] : last_segments_) {
     if (const FramesObject object = read_frames_object(file); object.error.empty() && !object.frames.empty())
       add_ledger_time(*epoch, object.frames.back()->header.ledger_time);

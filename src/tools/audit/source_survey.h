@@ -23,6 +23,11 @@ struct CertifiedTip {
   const Epoch* epoch = nullptr;  // Null if no known replica has signed it.
   Checkpoint checkpoint;
   LogIndex last_index = 0;  // Of the entries that the file describes. A certificate can follow them.
+
+  // In an unknown configuration, only one replica's signature may have been verified.
+  bool is_verified() const {
+    return epoch != nullptr && epoch->history.find_configuration(checkpoint.configuration_number) != nullptr;
+  }
 };
 
 // Finds the epochs in data directories and archives without executing anything, so that a replay knows its

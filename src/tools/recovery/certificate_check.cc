@@ -62,12 +62,6 @@ std::string describe_file(const CertifiedTip& tip) {
   return fmt::format("{} of {}", names.at(static_cast<size_t>(tip.kind)), tip.directory.string());
 }
 
-bool is_highest_of_epoch(const SourceSurvey& survey, const CertifiedTip& tip) {
-  return std::ranges::none_of(survey.get_tips(), [&](const CertifiedTip& other) {
-    return other.epoch == tip.epoch && other.checkpoint.id > tip.checkpoint.id;
-  });
-}
-
 // `tip` is on the branch of `selected`, so that should have it.
 void check_own_tip(const AuditContext& context, const AuditedLedger& selected, const CertifiedTip& tip,
                    const WarningHandler& report_warning, Losses& losses) {
@@ -80,7 +74,8 @@ void check_own_tip(const AuditContext& context, const AuditedLedger& selected, c
   }
   // A later term can have replaced the uncommitted tail. Any other difference is a fork.
   const Term last_term = selected.get_last_checkpoint().id.term;
-  if (id.index <= selected.commit_index || id < EntryId{last_term, selected.last_index})
+  if (tip.is_verified() &&
+      (id.index <= selected.commit_index || id < EntryId{last_term, selected.last_index}))
     throw_fork_error(selected, tip.checkpoint, tip.directory);
   const bool is_tail_replaced = id.index <= selected.last_index;
   if (tip.last_index <= selected.last_index && !is_tail_replaced) return;
@@ -97,6 +92,27 @@ void check_own_tip(const AuditContext& context, const AuditedLedger& selected, c
                                          describe_file(tip), first_index, last_index));
 }
 
+// `tip` is the highest of an epoch, and is not on the branch of `selected_epoch`.
+void check_other_epoch(const CertifiedTip& tip, const Epoch& selected_epoch, const Epoch& target_epoch,
+                       bool is_epoch_chosen, Losses& losses) {
+  const Epoch& epoch = *tip.epoch;
+  const std::string subject = fmt::format("{} shows entries through {}", describe_file(tip),
+                                          format_transaction_id(tip.checkpoint.id));
+  // Even the replicas that a recovery replaced can have committed after its own, as if that was a rehearsal.
+  const bool is_later = std::is_gt(compare_ledger_times(epoch, selected_epoch)) ||
+                        (!is_epoch_chosen && !std::is_lt(compare_epochs(epoch, selected_epoch)));
+  if (&epoch == &target_epoch) {
+    losses.by_damage.push_back(subject + " of a later epoch, but no source holds them");
+  } else if (is_later) {
+    losses.by_damage.push_back(
+        fmt::format("{} of an epoch that may be later than the salvaged one; --epoch {} selects it", subject,
+                    epoch.get_first_term()));
+  } else if (!epoch.is_ancestor_of(selected_epoch)) {
+    losses.by_disaster.push_back(
+        fmt::format("{} of the epoch {}, which are discarded", subject, epoch.get_first_term()));
+  }
+}
+
 }  // namespace
 
 void throw_fork_error(const AuditedLedger& selected, const Checkpoint& checkpoint,
@@ -109,43 +125,32 @@ void throw_fork_error(const AuditedLedger& selected, const Checkpoint& checkpoin
 void check_certificates(const AuditContext& context, const SourceSurvey& survey,
                         const AuditedLedger& selected, const Epoch& selected_epoch, bool is_epoch_chosen,
                         const WarningHandler& report_warning, Losses& losses) {
-  std::set<const Epoch*> reported_epochs;
-  for (const CertifiedTip& tip : survey.get_tips()) {
-    const std::string id = format_transaction_id(tip.checkpoint.id);
+  // The replay can end at the resume checkpoint of a later epoch. If that has run, it has discarded the rest.
+  const Epoch& target_epoch = *context.branch.get_epoch();
+  const bool has_target_run = std::ranges::count(survey.get_tips(), &target_epoch, &CertifiedTip::epoch) > 0;
+  const Epoch& last_epoch =
+      has_target_run && selected_epoch.is_ancestor_of(target_epoch) ? target_epoch : selected_epoch;
+  std::vector<CertifiedTip> tips = survey.get_tips();
+  std::ranges::stable_sort(tips, std::greater(), [](const CertifiedTip& tip) { return tip.checkpoint.id; });
+  std::set<const Epoch*> checked_epochs;
+  for (const CertifiedTip& tip : tips) {
+    const EntryId id = tip.checkpoint.id;
     if (tip.epoch == nullptr) {
       if (selected.contains_checkpoint(tip.checkpoint)) continue;
       losses.by_damage.push_back(fmt::format(
           "{} shows entries through {} of a configuration or of a recovery that --history lacks; if "
           "they are the later ones, they are lost",
-          describe_file(tip), id));
-    } else if (selected_epoch.keeps_entry(*tip.epoch, tip.checkpoint.id)) {
-      // The replay can end at the resume checkpoint of a later epoch, which has discarded what follows.
-      const Epoch& target = *context.branch.get_epoch();
-      if (!selected_epoch.is_ancestor_of(target) || target.keeps_entry(*tip.epoch, tip.checkpoint.id))
+          describe_file(tip), format_transaction_id(id)));
+    } else if (selected_epoch.keeps_entry(*tip.epoch, id)) {
+      if (last_epoch.keeps_entry(*tip.epoch, id))
         check_own_tip(context, selected, tip, report_warning, losses);
-    } else if (!survey.get_tree().is_eligible(*tip.epoch)) {
+    } else if (!checked_epochs.insert(tip.epoch).second) {
+      continue;
+    } else if (survey.get_tree().is_eligible(*tip.epoch)) {
+      check_other_epoch(tip, selected_epoch, target_epoch, is_epoch_chosen, losses);
+    } else {
       report_warning(fmt::format("{} is left out at {}, since a drill and production share no later entry",
-                                 describe_file(tip), id));
-    } else if (!tip.epoch->is_ancestor_of(selected_epoch) && is_highest_of_epoch(survey, tip) &&
-               reported_epochs.insert(tip.epoch).second) {
-      const bool is_later = (!is_epoch_chosen && !std::is_lt(compare_epochs(*tip.epoch, selected_epoch))) ||
-                            selected_epoch.is_ancestor_of(*tip.epoch) ||
-                            std::is_gt(compare_ledger_times(*tip.epoch, selected_epoch));
-      const Term first_term = tip.epoch->recoveries.back().get_base_term();
-      if (tip.epoch == context.branch.get_epoch()) {
-        losses.by_damage.push_back(
-            fmt::format("{} shows entries through {} of a later epoch, but no source holds them",
-                        describe_file(tip), id));
-      } else if (is_later) {
-        losses.by_damage.push_back(
-            fmt::format("{} shows entries through {} of an epoch that may be later than the salvaged one; "
-                        "--epoch {} selects it",
-                        describe_file(tip), id, first_term));
-      } else {
-        losses.by_disaster.push_back(
-            fmt::format("{} shows entries through {} of the earlier epoch {}, which stay discarded",
-                        describe_file(tip), id, first_term));
-      }
+                                 describe_file(tip), format_transaction_id(id)));
     }
   }
 }

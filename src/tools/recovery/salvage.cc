@@ -88,8 +88,7 @@ LogIndex find_survey_start(const std::vector<std::filesystem::path>& snapshot_di
 const Epoch& select_target_epoch(const SourceSurvey& survey, std::optional<uint64_t> first_term) {
   if (!first_term) return survey.find_highest_stored_epoch();
   for (const Epoch* epoch : survey.get_tree().list_eligible_epochs()) {
-    if (!epoch->recoveries.empty() && epoch->recoveries.back().get_base_term() == Term(*first_term))
-      return *epoch;
+    if (epoch->get_first_term() == Term(*first_term)) return *epoch;
   }
   throw_error(ErrorCode::invalid_argument, "no input has an epoch with the first term {}", *first_term);
 }
@@ -118,13 +117,10 @@ Term find_highest_term(const SourceSurvey& survey, const std::vector<AuditedLedg
   Term term;
   for (const AuditedLedger& ledger : ledgers) term = std::max(term, get_last_id(ledger).term);
   for (const CertifiedTip& tip : survey.get_tips()) {
-    // In an unknown configuration, one replica's signature may be all that is verified.
-    if (tip.epoch != nullptr &&
-        tip.epoch->history.find_configuration(tip.checkpoint.configuration_number) != nullptr)
-      term = std::max(term, tip.checkpoint.id.term);
+    if (tip.is_verified()) term = std::max(term, tip.checkpoint.id.term);
   }
   for (const Epoch* epoch : survey.get_tree().list_eligible_epochs()) {
-    if (!epoch->recoveries.empty()) term = std::max(term, epoch->recoveries.back().get_base_term());
+    term = std::max(term, epoch->get_first_term());
   }
   return term;
 }
