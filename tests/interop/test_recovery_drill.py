@@ -154,13 +154,20 @@ def test_drill_changes_no_receipt_or_state_of_a_payment_file_of_production(clust
     (path := bank_directory / "payments.csv").write_text(
         "reference,debtor_account,creditor_account,amount,currency\nINV-1,bank01,bank03,5.00,EUR\n"
     )
-    options = ("--receipts", bank_directory / "receipts", "--state-directory", bank_directory / "state")
-    arguments = ("submit", path, "--as", "bank01", *options)
-    cluster.run_command(*arguments)
+
+    def submit_file(ledger):
+        """Both ledgers get the same state directory and output directory."""
+        (config_path := tmp_path / "bank01.toml").write_text(
+            f'genesis = "{ledger.genesis_path}"\nname = "bank01"\n'
+            f'key = "{ledger.directory}/keys/bank01.pem"\nstate_directory = "{bank_directory}/state"\n'
+        )
+        assert "revoked" not in run_lemark("submit", path, "--config", config_path).stderr
+
+    submit_file(cluster)
     contents = {file: file.read_bytes() for file in bank_directory.rglob("*") if file.is_file()}
     with run_drill(drill):
-        assert "revoked" not in drill.run_command(*arguments).stderr
+        submit_file(drill)
         assert drill.run_json("balance", "--account", "bank03", "--currency", "EUR")["balance_minor"] == 500
     assert [file for file, content in contents.items() if file.read_bytes() != content] == []
-    assert "revoked" not in cluster.run_command(*arguments).stderr
+    submit_file(cluster)
     assert cluster.run_json("balance", "--account", "bank03", "--currency", "EUR")["balance_minor"] == 500
