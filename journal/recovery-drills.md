@@ -15,9 +15,10 @@ Replicas and the audit choose the origin by an entry's index, because a drill ke
 | The origin | Production's with a suffix. Or a digest of it | The digest, since an origin's length is limited. It also keeps a parser that compares prefixes from accepting it |
 
 Governors sign a drill while production runs, so a bad leader could append that link to production's log. Execution cannot refuse it, since a restored snapshot does not have the genesis file's flag. Followers therefore refuse the frame unless
-their own history resumes there. No test covers that refusal yet.
+their own history resumes there.
 
 The first `recovery finish` could have replaced production's `history.txt`, which every production program would then have refused. It now writes only into a directory without another genesis or history file.
+Likewise, `lemark submit` would have replaced the report and receipts that production had written for the same file, so a drill has its own output directory.
 
 ## Recoveries that the history lacks
 

@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 from contextlib import ExitStack, contextmanager
+from datetime import datetime, timezone
 
 import pytest
 
@@ -152,7 +153,8 @@ def test_drill_changes_no_receipt_or_state_of_a_payment_file_of_production(clust
     bank_directory = tmp_path / "bank"
     bank_directory.mkdir()
     (path := bank_directory / "payments.csv").write_text(
-        "reference,debtor_account,creditor_account,amount,currency\nINV-1,bank01,bank03,5.00,EUR\n"
+        "reference,debtor_account,creditor_account,amount,currency,created_at\n"
+        f"INV-1,bank01,bank03,5.00,EUR,{datetime.now(timezone.utc).isoformat()}\n"
     )
 
     def submit_file(ledger):

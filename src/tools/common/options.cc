@@ -86,11 +86,13 @@ std::filesystem::path get_state_directory(const ConnectionOptions& options) {
               options.config_path.string());
 }
 
+Configuration load_client_genesis(const ConnectionOptions& options) {
+  return load_genesis(options.config_path.empty() ? options.directory / "genesis.toml"
+                                                  : load_client_config(options.config_path).genesis_path);
+}
+
 ConfigurationHistory load_configurations(const ConnectionOptions& options) {
-  return load_optional_history(
-      load_genesis(options.config_path.empty() ? options.directory / "genesis.toml"
-                                               : load_client_config(options.config_path).genesis_path),
-      get_history_path(options));
+  return load_optional_history(load_client_genesis(options), get_history_path(options));
 }
 
 bool has_identity(const ConnectionOptions& options, std::string_view party) {

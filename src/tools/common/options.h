@@ -58,6 +58,7 @@ std::filesystem::path get_history_path(const ConnectionOptions& options);
 // D/client-state, the config file's `state_directory`, or else the user's XDG state directory.
 std::filesystem::path get_state_directory(const ConnectionOptions& options);
 ConfigurationHistory load_configurations(const ConnectionOptions& options);
+Configuration load_client_genesis(const ConnectionOptions& options);
 // Whether the directory of --directory holds the key of `party`.
 bool has_identity(const ConnectionOptions& options, std::string_view party);
 // With --directory, loads the key of `default_party`. With --config, loads the identity that it names.

@@ -171,6 +171,13 @@ void run_submit(SubmitCommandOptions& options) {
   SubmissionOptions& submission = options.submission;
   if (submission.output_directory.empty())
     submission.output_directory = submission.input_path.string() + ".results";
+  // A drill must not replace production's report and receipts. The connection reports an invalid genesis
+  // file.
+  describe_failure([&] {
+    if (load_client_genesis(options.connection).expects_drill)
+      submission.output_directory =
+          (absolute(submission.output_directory) / "").lexically_normal().parent_path() += ".drill";
+  });
   // A mistyped FILE must not create a directory.
   if (!std::filesystem::exists(submission.output_directory)) open_input_file(submission.input_path);
   ResultDirectory directory(submission.output_directory, submission.input_path);
