@@ -14,6 +14,7 @@ function(lemark_exclude_from_unity_build)
   endforeach()
 endfunction()
 
+add_compile_options(-Wno-subobject-linkage)
 set(CMAKE_UNITY_BUILD ON)
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 12)
 cmake_language(DEFER CALL lemark_exclude_from_unity_build)

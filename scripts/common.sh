@@ -21,11 +21,11 @@ install_packages() {
     apt-get install -y -qq --no-install-recommends "${missing_packages[@]}"
 }
 
-# Prints $LEMARK_JOB_COUNT, or else one job per core and per 1.5 GiB of available memory.
+# Prints $LEMARK_JOB_COUNT, or else one job per core and per 2 GiB of available memory.
 get_job_count() {
   local core_count memory_job_count
   core_count=$(nproc)
-  memory_job_count=$(awk '/^MemAvailable:/ { print int($2 / 1572864) + 1 }' /proc/meminfo)
+  memory_job_count=$(awk '/^MemAvailable:/ { print int($2 / 2097152) + 1 }' /proc/meminfo)
   echo "${LEMARK_JOB_COUNT:-$((core_count < memory_job_count ? core_count : memory_job_count))}"
 }
 
@@ -36,6 +36,5 @@ run_ninja() {
 
 # Usage: build_preset PRESET [TARGET...]
 build_preset() {
-  cmake --preset "$1" --log-level=WARNING >/dev/null
-  run_ninja "build/$1" "${@:2}"
+  cmake --preset "$1" --log-level=WARNING >/dev/null && run_ninja "build/$1" "${@:2}"
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs clang-format, clang-tidy, flake8, mypy and gofmt. clang-tidy needs the generated headers of a
-# release build. Paths are relative to the repository root; the default is every file.
+# Runs clang-format, clang-tidy, flake8, mypy and gofmt. clang-tidy also shows that each source compiles
+# without a unity build. Paths are relative to the repository root; the default is every file.
 # Usage: scripts/lint.sh [FILE_OR_DIRECTORY...]
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
@@ -18,6 +18,7 @@ check_files '\.(cc|h)$' clang-format --dry-run --Werror
 check_files '\.py$' flake8
 check_files '^(?!(.*/)?tests/).*(?<!_pb2)\.py$' mypy
 check_files '\.go$' sh -c '! gofmt -d "$@" | grep .' gofmt
-check_files '\.cc$' -n 1 -P "$(get_job_count)" clang-tidy -p build/release --quiet \
+build_preset lint generated_headers
+check_files '\.cc$' -n 1 -P "$(get_job_count)" clang-tidy -p build/lint --quiet \
   --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics
 exit "$exit_status"

@@ -2,12 +2,15 @@
 # Installs missing packages, builds, and runs the given stages. The default, `release`, runs every test.
 # `all` adds the linters, the fuzzers and the sanitizer builds, which take several times as long.
 # Tests that read public data skip unless LEMARK_TEST_DATA names its directory.
+# Each step writes its output, with the duration of each test, to build/logs.
 # Usage: scripts/test.sh [all | {release|lint|fuzz|asan|tsan}...]
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
 all_stages=(release lint fuzz asan tsan)
-summary_lines=()
+declare -A disk_gib_by_stage=([release]=6 [lint]=1 [fuzz]=1 [asan]=3 [tsan]=2)
+log_directory=build/logs
+core_count=$(nproc)
 
 exit_with_error() {
   echo "$1" >&2
@@ -22,21 +25,62 @@ unpack_promtool() {
   (cd build/prometheus && apt-get download -qq prometheus && dpkg-deb --extract ./*.deb . && rm ./*.deb)
 }
 
-# Runs COMMAND, and keeps the lines of its output that match PATTERN for the summary.
-# Usage: run_tests LOG_PATH PATTERN COMMAND...
-run_tests() {
-  "${@:3}" | tee "$1"
-  mapfile -t -O "${#summary_lines[@]}" summary_lines < <(grep -E "$2" "$1")
+# Usage: require_disk_space GIB DIRECTORY
+require_disk_space() {
+  local available_gib=$(($(df --output=avail -k "$2" | tail -n 1) >> 20))
+  ((available_gib >= $1)) || exit_with_error "$2 has $available_gib GiB of free space, but these stages need $1"
 }
 
-# Usage: test_preset PRESET [PYTEST_ARGUMENT...]
-test_preset() {
-  build_preset "$1"
-  run_tests "build/$1/ctest.log" '^[0-9]+% tests passed' ctest --preset "$1" -j "$(get_job_count)"
-  # A test runs up to eight server processes, so each worker gets four cores.
-  LEMARK_BIN_DIRECTORY="$PWD/build/$1/bin" run_tests "build/$1/pytest.log" '^=+ [0-9]+ passed' \
-    /usr/bin/python3 -m pytest -n "$((($(nproc) + 3) / 4))" "${@:2}"
+# Prints the output of COMMAND only if it fails.
+# Usage: run_step NAME COMMAND...
+run_step() {
+  local start_seconds=$SECONDS log_path=$log_directory/$1.log
+  echo "[$SECONDS s] $1 started"
+  if ! "${@:2}" >"$log_path" 2>&1; then
+    grep -avE '^\[[0-9]+/[0-9]+\] ' "$log_path"
+    echo "[$SECONDS s] $1 FAILED" | tee -a "$log_directory/failures"
+    return 1
+  fi
+  echo "[$SECONDS s] $1 passed in $((SECONDS - start_seconds)) s" \
+    "$(grep -aE '^[0-9]+% tests passed|^=+ [0-9]+ passed' "$log_path")"
 }
+
+# Runs COMMAND beside the later steps if the host has enough cores. run_step records a failure.
+start_steps() {
+  "$@" &
+  ((core_count >= 16)) || wait
+}
+
+has_stage() { [[ " ${stages[*]} " == *" $1 "* ]]; }
+
+# Usage: run_ctest PRESET [CTEST_ARGUMENT...]
+run_ctest() { ctest --preset "$1" -j "$(get_job_count)" "${@:2}"; }
+
+# Usage: run_pytest PRESET WORKER_COUNT [PYTEST_ARGUMENT...]
+run_pytest() {
+  LEMARK_BIN_DIRECTORY="$PWD/build/$1/bin" /usr/bin/python3 -m pytest -n "$2" --junitxml "$log_directory/$1.xml" "${@:3}"
+}
+
+# The tests of real processes mostly wait, so these steps get the processor time that they leave.
+run_idle_steps() {
+  chrt --idle --pid 0 "$BASHPID"
+  ! has_stage asan || run_step asan-build build_preset asan
+  ! has_stage tsan || run_step tsan-build build_preset tsan
+  ! has_stage fuzz || run_step fuzz-build build_preset fuzz lemark-fuzz lemark-fuzz-signature
+}
+
+run_linters() {
+  run_step lint chrt --idle 0 scripts/lint.sh
+}
+
+# A test runs up to eight instrumented server processes, so each worker gets several cores.
+test_sanitizer() {
+  run_step "$1-ctest" run_ctest "$1"
+  run_step "$1-pytest" run_pytest "$1" $(((core_count + 5) / 6)) -m sanitizer
+}
+
+# Without the release in the git history, its tests skip.
+build_previous_release() { scripts/build_previous_release.sh || (($? == 3)); }
 
 export TSAN_OPTIONS="suppressions=$PWD/tests/support/thread_sanitizer_suppressions.txt"
 
@@ -52,19 +96,35 @@ if [[ ${CI:-} == true ]]; then
   done
 fi
 
+required_gib=0
+for stage in "${stages[@]}"; do ((required_gib += disk_gib_by_stage[$stage])); done
+require_disk_space "$required_gib" "$PWD"
+require_disk_space $((2 + core_count / 4)) "${TMPDIR:-/tmp}"
+
 install_packages scripts/test_packages.txt
 unpack_promtool
-for stage in "${stages[@]}"; do
-  start_seconds=$SECONDS
-  case "$stage" in
-    release) test_preset release ;;
-    lint)
-      build_preset release
-      scripts/lint.sh
-      ;;
-    asan | tsan) test_preset "$stage" -m sanitizer ;;
-    fuzz) scripts/fuzz.sh ;;
-  esac
-  summary_lines+=("Stage $stage passed in $((SECONDS - start_seconds)) s")
-done
-printf '%s\n' "" "${summary_lines[@]}"
+rm -rf "$log_directory"
+mkdir -p "$log_directory"
+
+if has_stage release; then
+  run_step release-build build_preset release
+  start_steps run_step previous-release-build build_previous_release
+fi
+start_steps run_idle_steps
+if has_stage release; then
+  run_step release-ctest run_ctest release || true
+  run_step release-pytest run_pytest release $(((3 * core_count + 1) / 4)) || true
+fi
+wait
+if [[ ! -e $log_directory/failures ]]; then
+  ! has_stage lint || start_steps run_linters
+  ! has_stage fuzz || start_steps run_step fuzz scripts/fuzz.sh
+  ! has_stage asan || start_steps test_sanitizer asan
+  ! has_stage tsan || start_steps test_sanitizer tsan
+  wait
+fi
+if [[ -e $log_directory/failures ]]; then
+  cat "$log_directory/failures"
+  exit 1
+fi
+echo "Stages ${stages[*]} passed in $SECONDS s"

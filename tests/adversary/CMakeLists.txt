@@ -9,12 +9,13 @@ endif()
 
 lemark_add_mutants(lemark_check_mutants "attacks.toml;bad_replica/hooks.toml" lemark_bad_replica)
 target_compile_options(lemark_check_mutants PRIVATE $<TARGET_PROPERTY:lemark_adversary_hooks,COMPILE_OPTIONS>)
-lemark_add_test(adversary lemark_check_mutants lemark_simulation tomlplusplus::tomlplusplus)
-target_compile_definitions(adversary_test PRIVATE LEMARK_ATTACK_TABLE="${CMAKE_CURRENT_SOURCE_DIR}/attacks.toml")
 if(LEMARK_SANITIZERS)
   # The whole program takes minutes under a sanitizer, so this runs the attacks with the most varied input.
-  set_tests_properties(adversary PROPERTIES ENVIRONMENT "GTEST_FILTER=*RandomRole*;LEMARK_SEED_COUNT=2")
+  set(environment GTEST_FILTER=*RandomRole* LEMARK_SEED_COUNT=2)
 endif()
+lemark_add_test(adversary lemark_check_mutants lemark_simulation tomlplusplus::tomlplusplus SHARD_COUNT 4
+                ENVIRONMENT ${environment})
+target_compile_definitions(adversary_test PRIVATE LEMARK_ATTACK_TABLE="${CMAKE_CURRENT_SOURCE_DIR}/attacks.toml")
 
 # lemark and lemarkd with the mutants of process_checks.toml, for scripts/test_removed_checks.py.
 get_target_property(program_libraries lemark LINK_LIBRARIES)
