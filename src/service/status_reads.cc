@@ -14,8 +14,8 @@ bool has_status(const Result<StatusAnswer>& result, TransferStatus status) {
   return answer != nullptr && answer->status == status;
 }
 
-// Returns the index of `selected` if it is pending, or else that of a pending reuse in another spelling, or
-// 0.
+// Returns the index of `selected` if it is pending, or else that of a pending reuse, or 0. The read of one
+// spelling can find an entry in another, so even a reuse beside `selected` may have another spelling.
 LogIndex find_pending_index(const Result<StatusAnswer>& selected,
                             std::span<const Result<StatusAnswer>> results) {
   const auto* answer = std::get_if<StatusAnswer>(&selected);
@@ -24,7 +24,7 @@ LogIndex find_pending_index(const Result<StatusAnswer>& selected,
   LogIndex index = 0;
   for (const Result<StatusAnswer>& result : results) {
     const auto* other = std::get_if<StatusAnswer>(&result);
-    if (other != nullptr && other->id != answer->id) index = std::max(index, other->pending_reuse_index);
+    if (other != nullptr) index = std::max(index, other->pending_reuse_index);
   }
   return index;
 }
