@@ -94,16 +94,20 @@ class KeyBenchmark {
     if (!are_present)
       std::ranges::generate(keys, [&] { return PermanentKey{random_(), static_cast<uint32_t>(random_())}; });
     Usage usage;
+    Usage cached_usage;
     for (size_t offset = 0; offset < keys.size(); offset += lookup_batch_size) {
       if (offset % eviction_interval_key_count == 0) evict_pieces();
       const auto batch = std::span(keys).subspan(offset, std::min(lookup_batch_size, keys.size() - offset));
-      usage.measure_operation([&] {
+      const auto look_up_batch = [&] {
         const size_t found_count = tree_.find_keys(KeySet::names, batch).size();
         LEMARK_CHECK(found_count == (are_present ? batch.size() : 0), "found {} of {} keys", found_count,
                      batch.size());
-      });
+      };
+      usage.measure_operation(look_up_batch);
+      cached_usage.measure_operation(look_up_batch);
     }
-    return describe_usage(usage, keys.size());
+    return {{"uncached", describe_usage(usage, keys.size())},
+            {"cached", describe_usage(cached_usage, keys.size())}};
   }
 
  private:

@@ -43,13 +43,15 @@ void visit_page_keys(ByteView page, const auto& visit_number) {
 }  // namespace
 
 size_t append_key_page(std::span<const PermanentKey> keys, Bytes& output) {
-  const auto get_delta = [&](size_t index) {
+  const auto get_delta = [keys](size_t index) {
     return to_key_number(keys[index + 1]) - to_key_number(keys[index]);
   };
   size_t delta_count = 0;
   size_t delta_bits = 0;
-  for (; delta_count + 1 < keys.size(); ++delta_count) {
-    const size_t required_bits = std::max(delta_bits, count_significant_bits(get_delta(delta_count)));
+  // The width of the union changes rarely, unlike that of each delta, so its branches are predictable.
+  for (KeyNumber delta_union = 0; delta_count + 1 < keys.size(); ++delta_count) {
+    delta_union |= get_delta(delta_count);
+    const size_t required_bits = count_significant_bits(delta_union);
     if ((delta_count + 1) * required_bits > key_page_capacity_bits) break;
     delta_bits = required_bits;
   }
