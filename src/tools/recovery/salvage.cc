@@ -192,7 +192,9 @@ class LogCopy {
     FrameContent content{
         .header = {last.term, last.term, tree_.get_size(), 1, std::max(last.ledger_time + 1, resume_time)},
         .proposal = CheckpointProposal{},
-        .results = SharedBytes(encode_results({}))};
+        .results = SharedBytes(encode_results({})),
+        .salt_key = last_frame_->salt_key,
+        .version = last_frame_->version};
     content.proposal->checkpoint.id = content.header.get_last_id();
     hash_frame(*encode_frame(content));
     content.proposal->checkpoint.root = compute_root(tree_.get_node_reader(), tree_.get_size());
