@@ -31,6 +31,13 @@ struct AuditedCheckpoint {
   ReplicaSet signers = 0;  // Of its certificates, or 0 if none is stored.
 };
 
+struct AuditedKeyImport {
+  LogIndex entry_index = 0;
+  LogIndex first_index = 0;
+  LogIndex last_index = 0;
+  Digest content_digest{};
+};
+
 // What the audit of one directory has verified. It ends before the first bad entry.
 struct AuditedLedger {
   std::filesystem::path directory;
@@ -40,7 +47,8 @@ struct AuditedLedger {
   FileBackedVector<AuditedCheckpoint> checkpoints;  // The first is genesis, or that of the starting snapshot.
   FileBackedVector<SnapshotId> snapshots;           // The starting one, and those that execution gives.
   FileBackedVector<LogIndex> transfer_indexes;      // Of the last transfer of each frame that has one.
-  SharedStoredSnapshot attested_snapshot;           // The latest of them that a majority has signed, or null.
+  FileBackedVector<AuditedKeyImport> key_imports;
+  SharedStoredSnapshot attested_snapshot;  // The latest of them that a majority has signed, or null.
   TermRuns terms;
   std::vector<LogIndex> resume_indexes;  // Of the checkpoints that `recovery prepare` appended.
   LedgerBranch branch;                   // That of the LedgerSource from which it was read.

@@ -1,5 +1,6 @@
 #include "tools/audit/ledger_ranges.h"
 
+#include "tools/audit/key_import_check.h"
 #include "tools/audit/snapshot_recomputation.h"
 
 namespace lemark {
@@ -27,6 +28,7 @@ void append_range(AuditedLedger range, AuditedLedger& ledger) {
   ledger.checkpoints.append_elements(range.checkpoints, 1);
   ledger.snapshots.append_elements(range.snapshots, 1);
   ledger.transfer_indexes.append_elements(range.transfer_indexes, 0);
+  ledger.key_imports.append_elements(range.key_imports, 0);
   ledger.attested_snapshot = std::move(range.attested_snapshot);
   ledger.history = std::move(range.history);
   ledger.branch = std::move(range.branch);
@@ -61,6 +63,7 @@ AuditedLedger replay_ranges(const AuditContext& context, WorkerPool& range_pool,
     if (ledger.problems.empty() && ledger.get_last_checkpoint() == ranges.splits.at(index)->get_checkpoint())
       append_range(replay.get(), ledger);
   }
+  if (ledger.problems.empty()) check_key_imports(context, ledger);
   return ledger;
 }
 

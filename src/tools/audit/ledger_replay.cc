@@ -171,6 +171,11 @@ class LedgerReplay {
       signatures_.check_embedded_certificate(ledger_.get_configuration_state(), *frame->certificate);
     if (frame->proposal) apply_checkpoint(*frame->proposal, header.entry_count);
     for (const ControlEntry& entry : frame->control_entries) {
+      if (const auto key_import = parse_key_import(entry)) {
+        const KeyImportContent& content = key_import->content;
+        result_.key_imports.push_back(
+            {header.first_index, content.first_index, content.last_index, content.compute_digest()});
+      }
       if (entry.kind != EntryKind::snapshot) continue;
       if (const auto attestation = parse_snapshot_entry(entry.body)) {
         snapshots_.check_attestation(attestation->snapshot);
