@@ -20,6 +20,11 @@ std::vector<PermanentKey> sort_distinct_keys(const std::vector<PermanentKey>& ke
   return sorted;
 }
 
+void visit_probe_groups(auto elements, const auto& visit_group) {
+  for (size_t offset = 0; offset < elements.size(); offset += max_concurrent_key_count)
+    visit_group(elements.subspan(offset, std::min(max_concurrent_key_count, elements.size() - offset)));
+}
+
 }  // namespace
 
 // Changes the levels of one set.
@@ -175,32 +180,39 @@ const SortedKeyRun* KeyLevels::locate_run(const Level& level, const PermanentKey
   return entry->first_key <= key ? entry->run.get() : nullptr;
 }
 
-std::vector<PermanentKey> KeyLevels::find_keys(KeySet set, std::span<const PermanentKey> keys) const {
-  std::vector<PermanentKey> found_keys;
-  std::vector<SortedKeyRun::Probe> filter_probes;
-  std::vector<SortedKeyRun::Probe> disk_probes;
-  const auto finish_disk_probes = [&] {
-    SortedKeyRun::find_keys(disk_probes, found_keys);
-    disk_probes.clear();
-  };
+std::vector<SortedKeyRun::Probe> KeyLevels::probe_filters(KeySet set,
+                                                          std::span<const PermanentKey> keys) const {
+  std::vector<SortedKeyRun::Probe> matches;
+  std::vector<SortedKeyRun::Probe> probes;
   for (const Level& level : levels_[set]) {
-    for (size_t offset = 0; offset < keys.size() && !level.empty(); offset += max_concurrent_key_count) {
-      filter_probes.clear();
-      for (const PermanentKey& key :
-           keys.subspan(offset, std::min(max_concurrent_key_count, keys.size() - offset))) {
+    if (level.empty()) continue;
+    visit_probe_groups(keys, [&](std::span<const PermanentKey> group) {
+      probes.clear();
+      for (const PermanentKey& key : group) {
         const SortedKeyRun* run = locate_run(level, key);
         if (run == nullptr) continue;
         run->load_filter().prefetch_block(key);
-        filter_probes.push_back({run, key});
+        probes.push_back({run, key});
       }
-      for (const SortedKeyRun::Probe& probe : filter_probes) {
-        if (probe.run->load_filter().matches_key(probe.key)) disk_probes.push_back(probe);
-        if (disk_probes.size() == max_concurrent_key_count) finish_disk_probes();
-      }
-    }
+      std::ranges::copy_if(probes, std::back_inserter(matches), [](const SortedKeyRun::Probe& probe) {
+        return probe.run->load_filter().matches_key(probe.key);
+      });
+    });
   }
-  finish_disk_probes();
-  return found_keys.empty() ? found_keys : sort_distinct_keys(found_keys);
+  return matches;
+}
+
+std::vector<PermanentKey> KeyLevels::find_keys(KeySet set, std::span<const PermanentKey> keys) const {
+  std::vector<SortedKeyRun::Probe> probes = probe_filters(set, keys);
+  // All payments of a message look up its key. The stable sort makes their probes of one run adjacent.
+  std::ranges::stable_sort(probes, {}, &SortedKeyRun::Probe::key);
+  probes.erase(std::unique(probes.begin(), probes.end()), probes.end());
+  std::vector<PermanentKey> found_keys;
+  visit_probe_groups(std::span(probes), [&](std::span<const SortedKeyRun::Probe> group) {
+    SortedKeyRun::find_keys(group, found_keys);
+  });
+  found_keys.erase(std::unique(found_keys.begin(), found_keys.end()), found_keys.end());
+  return found_keys;
 }
 
 }  // namespace lemark

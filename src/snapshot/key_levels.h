@@ -20,11 +20,11 @@ constexpr size_t key_level_count = 8;
 using KeyTreeLimits = std::array<KeyLevelLimits, key_level_count>;
 
 // Part of manifest version 4. journal/permanent-key-store.md derives the values.
-constexpr KeyTreeLimits version_4_key_limits = {{{uint64_t{1} << 20, 1U << 20, 16},
-                                                 {uint64_t{1} << 23, 1U << 20, 16},
-                                                 {uint64_t{1} << 26, 1U << 20, 24},
-                                                 {uint64_t{1} << 29, 1U << 20, 32},
-                                                 {uint64_t{1} << 32, 1U << 20, 44},
+constexpr KeyTreeLimits version_4_key_limits = {{{uint64_t{1} << 20, 1U << 18, 16},
+                                                 {uint64_t{1} << 23, 1U << 18, 16},
+                                                 {uint64_t{1} << 26, 1U << 18, 24},
+                                                 {uint64_t{1} << 29, 1U << 18, 32},
+                                                 {uint64_t{1} << 32, 1U << 18, 44},
                                                  {uint64_t{1} << 37, 1U << 22, 0},
                                                  {uint64_t{1} << 42, 1U << 22, 0},
                                                  {UINT64_MAX, 1U << 22, 0}}};
@@ -85,6 +85,8 @@ class KeyLevels final : public StoredKeys {
 
   // Returns the run whose range has `key`, or nullptr.
   static const SortedKeyRun* locate_run(const Level& level, const PermanentKey& key);
+  // Returns a probe for each run whose filter matches one of `keys`, level by level.
+  std::vector<SortedKeyRun::Probe> probe_filters(KeySet set, std::span<const PermanentKey> keys) const;
   void visit_runs(const auto& visit_run) const;
 
   PerKeySet<std::array<Level, key_level_count>> levels_;

@@ -29,6 +29,8 @@ class SortedKeyRun {
   struct Probe {
     const SortedKeyRun* run;
     PermanentKey key;  // At least the first key of `run`.
+
+    bool operator==(const Probe&) const = default;
   };
 
   // Reads nothing.
@@ -46,7 +48,7 @@ class SortedKeyRun {
   }
   // Returns the keys from `first_key` on, through the first that is at least `limit`.
   std::vector<PermanentKey> read_keys(const PermanentKey& first_key, const PermanentKey& limit) const;
-  // Appends the key of each probe whose run has it. The disk reads of all `probes` overlap.
+  // Appends the key of each probe whose run has it, in order. The disk reads of all `probes` overlap.
   static void find_keys(std::span<const Probe> probes, std::vector<PermanentKey>& output);
 
  private:
