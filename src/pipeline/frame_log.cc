@@ -50,7 +50,7 @@ uint64_t FrameLog::count_bytes_after(LogIndex index) const {
 }
 
 FormatVersion FrameLog::get_log_format_version() const {
-  return frames_.empty() ? snapshot_version_ : frames_.back().frame->get_version();
+  return frames_.empty() ? base_version_ : frames_.back().frame->get_version();
 }
 
 FormatVersion FrameLog::get_format_version() const {
@@ -234,6 +234,7 @@ void FrameLog::evict_frames() {
   while (frame_bytes_ > runtime_.options.frame_cache_bytes &&
          frames_.front().frame->header.get_last_id().index <= evictable_index) {
     frame_bytes_ -= estimate_memory_bytes(frames_.front());
+    base_version_ = frames_.front().frame->get_version();
     // No pool job starts during a replay.
     if (!is_replaying_) {
       runtime_.defer_release(std::move(frames_.front().frame));
@@ -256,7 +257,7 @@ void FrameLog::handle_truncation(LogIndex last_index) {
 }
 
 void FrameLog::forget_frames(FormatVersion snapshot_version) {
-  snapshot_version_ = snapshot_version;
+  base_version_ = snapshot_version;
   executed_frames_.clear();
   frames_.clear();
   frame_bytes_ = 0;

@@ -142,7 +142,7 @@ class FrameLog : public LogObserver {
   uint64_t appended_bytes_ = 0;
   std::vector<FrameObserver*> observers_;
   LogIndex embedded_certificate_index_ = 0;
-  FormatVersion snapshot_version_ = initial_format_version;  // Of the entries before frames_.
+  FormatVersion base_version_ = initial_format_version;  // Of the snapshot or evicted frame before frames_.
   Sampler signature_sampler_{/*burst_count=*/4};
   size_t rechecked_signature_count_ = 0;
   bool is_replaying_ = false;
