@@ -9,10 +9,8 @@ using namespace std::chrono_literals;
 constexpr Duration max_check_gap = 50ms;
 constexpr Duration poll_delay = 1s;
 constexpr Duration origin_stall_timeout = 1s;
-constexpr Duration leader_stall_timeout = 3s;
 // A replica keeps a batch until it commits, and needs this long to depose a leader that ignores it.
 constexpr Duration repeated_stall_timeout = 6s;
-constexpr Duration follower_retry_delay = 250ms;
 // The cause may have been a short overload. So the client returns, and the duration doubles while the stalls
 // recur.
 constexpr Duration min_bypass_duration = 4s;
@@ -34,29 +32,27 @@ bool BypassPolicy::check_progress(ReplicaId origin, TimePoint now) {
   const Duration elapsed_time = std::min(
       std::chrono::duration_cast<Duration>(now - std::exchange(last_check_time_, now)), max_check_gap);
   wait_time_ += elapsed_time;
-  const bool needs_leader = origin == no_replica;
   if (wait_time_ < poll_delay) {
     if (!is_bypassing() || now < bypass_deadline_) return false;
     bypassed_replicas_ = 0;
     bypass_duration_ = std::min(2 * bypass_duration_, max_bypass_duration);
-    return needs_leader;
+    return false;
   }
 
   tracker_.request_polls(now);
   const ReplicaId leader = tracker_.get_confirmed_leader(now);
-  if (leader == no_replica) return false;
+  if (leader == no_replica || origin == no_replica) return false;
   if (std::exchange(stalled_leader_, leader) != leader) {
     stall_time_ = {};
     bypass_duration_ = min_bypass_duration;
-    return needs_leader && std::exchange(bypassed_replicas_, 0) != 0;
+    return false;
   }
   stall_time_ += elapsed_time;
   // An origin that answers the context's other clients probably has a backlog.
-  const bool is_busy = !needs_leader && now - tracker_.get_receipt_time(origin) < poll_delay;
-  const Duration first_timeout = needs_leader ? leader_stall_timeout : origin_stall_timeout;
-  const Duration timeout = is_bypassing() || is_busy ? repeated_stall_timeout : first_timeout;
+  const bool is_busy = now - tracker_.get_receipt_time(origin) < poll_delay;
+  const Duration timeout = is_bypassing() || is_busy ? repeated_stall_timeout : origin_stall_timeout;
   if (stall_time_ < timeout + tracker_.get_answer_timeout(now)) return false;
-  bypass_replica(needs_leader ? leader : origin, now);
+  bypass_replica(origin, now);
   return true;
 }
 
@@ -64,10 +60,6 @@ void BypassPolicy::record_receipt() {
   wait_time_ = stall_time_ = {};
   has_retried_refusal_ = false;
   if (!is_bypassing()) bypass_duration_ = min_bypass_duration;
-}
-
-void BypassPolicy::interrupt_bypass() {
-  if (std::exchange(bypassed_replicas_, 0) != 0) stall_time_ = leader_stall_timeout - follower_retry_delay;
 }
 
 bool BypassPolicy::retry_refusal(ReplicaId replica) {

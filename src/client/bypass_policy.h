@@ -13,16 +13,14 @@ class BypassPolicy {
   ReplicaSet get_bypassed_replicas() const { return bypassed_replicas_; }
   bool is_bypassing() const { return bypassed_replicas_ != 0; }
 
-  // Call it every few milliseconds while transfers wait. `origin` is no_replica if the client has none, or if
-  // only the leader takes writes at full speed. Returns true if the stream must be replaced.
+  // Call it every few milliseconds while transfers wait. `origin` is no_replica if the client has none.
+  // Returns true if the stream must be replaced.
   bool check_progress(ReplicaId origin, TimePoint now);
   void record_receipt();
   // `replica` has refused a request with a permanent error. Returns true if another replica is to be asked
   // first.
   bool retry_refusal(ReplicaId replica);
   void bypass_replica(ReplicaId replica, TimePoint now);
-  // The stream to a follower has failed. The leader is tried, and soon another follower.
-  void interrupt_bypass();
 
  private:
   ReplicaTracker& tracker_;

@@ -119,20 +119,11 @@ TransferAnswer Client::submit_by_reference(TransferRequest transfer) {
       [&](auto callback) { submit_by_reference_async(std::move(transfer), std::move(callback)); });
 }
 
-void Client::submit_unused_reference_async(const TransferRequest& transfer,
-                                           std::optional<LogIndex> lookup_index,
-                                           Callback<TransferAnswer> callback,
-                                           std::optional<uint64_t> recovery_salt) {
-  if (!admit_request(callback)) return;
-  SendCondition condition = SendCondition::require_unused_reference(lookup_index);
-  condition.recovery_salt = recovery_salt;
-  submitter_->submit_transfer(transfer, std::move(callback), condition);
-}
-
 void Client::submit_duplicate_async(TransferRequest transfer, const Receipt& original,
                                     Callback<TransferAnswer> callback) {
   if (!admit_request(callback)) return;
-  resolver_->submit_duplicate(std::move(transfer), original, std::move(callback));
+  resolver_->submit_duplicate(std::move(transfer), original, std::move(callback),
+                              connections_->compute_deadline());
 }
 
 std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<TransferRequest>& transfers) {
@@ -184,7 +175,7 @@ ConsistencyAnswer Client::get_consistency_proof(const ConsistencyQuery& query, R
 
 void Client::get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica) {
   if (!admit_request(callback)) return;
-  resolver_->read_status(std::move(query), {.replica = replica}, std::move(callback));
+  reader_->read_status(std::move(query), {.replica = replica}, std::move(callback));
 }
 
 TransferAnswer Client::get_status(StatusQuery query, ReplicaId replica) {
@@ -224,6 +215,12 @@ PaymentAnswer Client::find_payments(PaymentQuery query) {
       [&](auto callback) { find_payments_async(std::move(query), std::move(callback)); });
 }
 
+void Client::find_original_async(std::string reference, Callback<TransferAnswer> callback) {
+  if (!admit_request(callback)) return;
+  reader_->read_status({.key = ReferenceKey{get_name(), std::move(reference)}, .include_receipt = true},
+                       {.wait_while_pending = true}, std::move(callback));
+}
+
 void Client::find_first_use_async(std::string reference, Callback<TransferAnswer> callback) {
   if (!admit_request(callback)) return;
   reader_->read_status(
@@ -231,14 +228,8 @@ void Client::find_first_use_async(std::string reference, Callback<TransferAnswer
       std::move(callback));
 }
 
-void Client::find_original_async(std::string reference, Callback<TransferAnswer> callback) {
-  if (!admit_request(callback)) return;
-  resolver_->find_original(std::move(reference), std::move(callback));
-}
-
 void Client::resolve_created_at_async(std::string reference, Callback<Timestamp> callback) {
-  if (!admit_request(callback)) return;
-  resolver_->find_original(
+  find_original_async(
       std::move(reference), [callback = std::move(callback)](const Result<TransferAnswer>& result) {
         if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
         const auto& receipt = std::get<TransferAnswer>(result).receipt;
@@ -264,6 +255,11 @@ void Client::refresh_configuration_async(Callback<std::shared_ptr<const Configur
 std::shared_ptr<const Configuration> Client::refresh_configuration() {
   return wait_for_result<std::shared_ptr<const Configuration>>(
       [&](auto callback) { refresh_configuration_async(std::move(callback)); });
+}
+
+FormatStatus Client::get_format_status() {
+  return wait_for_result<FormatStatus>(
+      [&](auto callback) { reader_->read_format_status(std::move(callback)); });
 }
 
 ReplicaStatus Client::get_replica_status(ReplicaId replica, Duration timeout) {

@@ -37,11 +37,10 @@ class Client {
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
 
-  // Transfers are sent in the order of the calls, but a retry can reorder them. Fails at once with
-  // `invalid_argument`, or with `overloaded` above max_queue_bytes. After a timeout (`unavailable`)
+  // Transfers execute in the order of the calls, except one that is postdated or has failed. Fails at once
+  // with `invalid_argument`, or with `overloaded` above max_queue_bytes. After a timeout (`unavailable`)
   // the outcome is unknown: submit the same transfer again, or query its reference.
-  // A UUID executes once at any age, whatever its created_at. A reference that normalize_reference changes is
-  // looked up first.
+  // A UUID executes once at any age, whatever its created_at.
   void submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback);
   TransferAnswer submit_transfer(const TransferRequest& transfer);
   // The same for a caller that has no created_at: `transfer` gets that of its reference's first use, or the
@@ -49,13 +48,6 @@ class Client {
   // If that use precedes the duplicate window, the call fails with `invalid_argument`, and names it.
   void submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback);
   TransferAnswer submit_by_reference(TransferRequest transfer);
-  // Submits `transfer` as it is, unless its reference may have been used: at any age or, if a status query
-  // has found it unused, after that answer's commit_index `lookup_index`. The answer is then `unknown`.
-  // So it is if `recovery_salt` is set, and the client adopts another disaster recovery before it has an
-  // answer.
-  void submit_unused_reference_async(const TransferRequest& transfer, std::optional<LogIndex> lookup_index,
-                                     Callback<TransferAnswer> callback,
-                                     std::optional<uint64_t> recovery_salt = std::nullopt);
   // Asks the ledger to reject `transfer`, whose reference `original` has used with other content. It is sent
   // in the original's spelling and with no later created_at, so it cannot settle. The answer has the AM05
   // receipt, or that of an identical entry. Fails with `invalid_argument` if that time has expired.
@@ -102,6 +94,8 @@ class Client {
   void refresh_configuration_async(Callback<std::shared_ptr<const Configuration>> callback);
   std::shared_ptr<const Configuration> refresh_configuration();
 
+  // Asks two replicas. The result has the later version, and is_upgraded if either reports it.
+  FormatStatus get_format_status();
   // The local view of one replica, without retries.
   ReplicaStatus get_replica_status(ReplicaId replica, Duration timeout = std::chrono::seconds(1));
   // Makes a unary call that this class does not wrap, without retries, and returns the encoded response.

@@ -100,20 +100,17 @@ http2::CallHeaders Connections::create_headers(std::string_view method,
 }
 
 void Connections::start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
-                                     TimePoint deadline, Callback<ByteView> callback, bool is_method_optional,
+                                     TimePoint deadline, Callback<ByteView> callback,
                                      TimePoint idle_deadline) {
   if (is_closed_) return callback(create_closed_error());
   const auto connection = capture_error([&] { return get_connection(replica); });
   if (const auto* error = std::get_if<Error>(&connection)) return callback(*error);
   executor_.add_work_count(1);
-  const auto stream = std::make_shared<http2::UnaryStream>(
-      [this, replica, is_method_optional, callback = std::move(callback)](const http2::Status& status,
-                                                                          ByteView response) mutable {
-        const bool is_absent = is_method_optional && status.code == http2::StatusCode::unimplemented;
-        if (is_absent) response = {};
-        std::exchange(callback, nullptr)(status.is_ok() || is_absent
-                                             ? Result<ByteView>(response)
-                                             : attribute_error(replica, http2::to_error(status)));
+  const auto stream =
+      std::make_shared<http2::UnaryStream>([this, replica, callback = std::move(callback)](
+                                               const http2::Status& status, ByteView response) mutable {
+        std::exchange(callback, nullptr)(status.is_ok() ? Result<ByteView>(response)
+                                                        : attribute_error(replica, http2::to_error(status)));
         executor_.add_work_count(-1);
       });
   std::get<0>(connection)->start_call(create_headers(method, deadline), stream);

@@ -35,6 +35,11 @@ class Connections {
     return std::min<Duration>(std::chrono::milliseconds(byte_count / min_link_bytes_per_millisecond),
                               options_.timeout / 2);
   }
+  // The deadline of a call that starts now. All of its stages share it.
+  TimePoint compute_deadline() const { return Clock::now() + options_.timeout; }
+  Duration get_duplicate_window() const {
+    return std::chrono::seconds(context_.get_configuration()->duplicate_window_seconds);
+  }
   // Selects among the nearest replicas.
   uint64_t get_spread_index() const { return spread_index_; }
 
@@ -49,11 +54,10 @@ class Connections {
   std::shared_ptr<http2::ClientConnection> find_shared_connection(ReplicaId replica) const;
   // `method` is such as "Ledger/Submit".
   http2::CallHeaders create_headers(std::string_view method, std::optional<TimePoint> deadline = {}) const;
-  // Makes one call, and passes its encoded response or its error to `callback`. With `is_method_optional`, a
-  // replica of a release that lacks the method gives an empty response. From `idle_deadline` until
+  // Makes one call, and passes its encoded response or its error to `callback`. From `idle_deadline` until
   // `deadline`, the call continues only while should_await_download holds.
   void start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
-                          TimePoint deadline, Callback<ByteView> callback, bool is_method_optional = false,
+                          TimePoint deadline, Callback<ByteView> callback,
                           TimePoint idle_deadline = TimePoint::max());
   // The same with a converted response.
   template <typename Answer, typename Response>
@@ -121,7 +125,7 @@ void Connections::start_call(ReplicaId replica, std::string_view method,
     callback(std::move(answer));
   };
   start_encoded_call(replica, method, request.SerializeAsString(), deadline, std::move(convert_response),
-                     /*is_method_optional=*/false, idle_deadline);
+                     idle_deadline);
 }
 
 }  // namespace lemark

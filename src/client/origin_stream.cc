@@ -23,19 +23,17 @@ OriginStream::OriginStream(Connections& connections, Handlers handlers)
       tracker_(connections.get_context().get_tracker()),
       handlers_(std::move(handlers)),
       bypass_(tracker_),
-      format_version_(max_format_version),
       reconnect_backoff_(4ms, 250ms) {}
 
 void OriginStream::maintain_stream(TimePoint now) {
   if (stream_ && !is_draining_ && now < next_check_time_) return;
   next_check_time_ = now + min_check_interval;
   connections_.track_replicas(now);
-  if (last_replica_ == no_replica) format_version_ = tracker_.get_format_version();
   if (is_uploading(now) || is_downloading(now)) {
     silence_start_time_ = now;
     return close_candidate();
   }
-  if (bypass_.check_progress(has_origins() ? last_replica_ : no_replica, now)) close_stream();
+  if (bypass_.check_progress(last_replica_, now)) close_stream();
   if (stream_) check_stream(now);
   if (is_searching_) tracker_.request_polls(now);
   if (!stream_) open_stream(now);
@@ -58,16 +56,11 @@ void OriginStream::open_stream(TimePoint now) {
     failed_replicas_ = 0;
   }
   const ReplicaSet bypassed_replicas = bypass_.get_bypassed_replicas();
-  ReplicaId replica = no_replica;
-  if (has_origins()) {
-    replica = tracker_.find_nearest_replica(connections_.get_spread_index(), bypassed_replicas, now);
-  } else {
-    replica =
-        bypassed_replicas != 0 ? tracker_.select_replica(bypassed_replicas, now) : tracker_.get_leader();
-  }
+  const ReplicaId replica =
+      tracker_.find_nearest_replica(connections_.get_spread_index(), bypassed_replicas, now);
   if (now < reconnect_time_ && (replica == no_replica || contains_replica(failed_replicas_, replica))) return;
   last_replica_ = replica != no_replica ? replica : tracker_.select_replica(bypassed_replicas, now);
-  stream_ = start_stream(last_replica_, has_origins() && has_had_answer_);
+  stream_ = start_stream(last_replica_, has_had_answer_);
   unanswered_count_ = 1;
   silence_start_time_ = now;
 }
@@ -79,7 +72,7 @@ std::shared_ptr<SubmitStream> OriginStream::start_stream(ReplicaId replica, bool
   };
   const auto on_response = [this, is_candidate](const v1::SubmitResponse& response) {
     if (!is_candidate()) return handle_response(response);
-    handle_candidate_result(!response.has_error() && response.format_version() > initial_format_version);
+    handle_candidate_result(!response.has_error());
   };
   const auto on_failure = [this, is_candidate](const Error& error) {
     is_candidate() ? handle_candidate_result(false) : handle_stream_end(error);
@@ -87,7 +80,7 @@ std::shared_ptr<SubmitStream> OriginStream::start_stream(ReplicaId replica, bool
   auto stream =
       std::make_shared<SubmitStream>(connections_, replica, SubmitStream::Handlers{on_response, on_failure});
   stream->start_stream(is_failover);
-  stream->send_request({.id = probe_request_id, .may_forward = has_origins() || bypass_.is_bypassing()});
+  stream->send_request({.id = probe_request_id});
   return stream;
 }
 
@@ -98,7 +91,7 @@ bool OriginStream::is_responsive(TimePoint time) const {
 bool OriginStream::is_suspect(TimePoint time) const {
   if (unanswered_count_ == 0) return false;
   const auto silence = time - silence_start_time_;
-  return (has_origins() && silence >= answer_timeout_ / 2) ||
+  return silence >= answer_timeout_ / 2 ||
          (silence >= suspicion_timeout &&
           time - tracker_.get_receipt_time(last_replica_) >= suspicion_timeout);
 }
@@ -106,17 +99,12 @@ bool OriginStream::is_suspect(TimePoint time) const {
 void OriginStream::check_stream(TimePoint now) {
   answer_timeout_ =
       tracker_.get_answer_timeout(now) + Duration(max_unanswered_batch_bytes_ / bytes_per_microsecond);
-  const bool is_silent = is_suspect(now);
-  if (is_silent) tracker_.request_polls(now);
-  if (!has_origins() && !bypass_.is_bypassing()) {
-    // A silent leader is left only for another one, so that overload causes no retry storm.
-    const ReplicaId leader = is_silent || !is_ready_ ? tracker_.get_leader() : no_replica;
-    if (leader != no_replica && leader != last_replica_) close_stream();
-  } else if (!is_ready_ && stream_->has_started() &&
-             now - silence_start_time_ >=
-                 probe_timeout * (1 + 2 * std::popcount(failed_replicas_)) + answer_timeout_) {
+  if (is_suspect(now)) tracker_.request_polls(now);
+  if (!is_ready_ && stream_->has_started() &&
+      now - silence_start_time_ >=
+          probe_timeout * (1 + 2 * std::popcount(failed_replicas_)) + answer_timeout_) {
     handle_failure(attribute_error(last_replica_, Error(ErrorCode::unavailable, "no response")));
-  } else if (has_origins()) {
+  } else {
     check_origin(now);
   }
 }
@@ -168,8 +156,14 @@ void OriginStream::send_batch(SubmitStream::Request request) {
   sent_bytes_ += request.batch->encoded.size();
   expected_response_bytes_ += max_expected_receipt_bytes + request.batch->items.size() * expected_leaf_bytes;
   max_unanswered_batch_bytes_ = std::max(max_unanswered_batch_bytes_, request.batch->encoded.size());
-  request.may_forward = has_origins() || bypass_.is_bypassing();
   stream_->send_request(std::move(request));
+}
+
+std::optional<FormatVersion> OriginStream::find_format_version() {
+  if (format_version_ >= format_version_4) return format_version_4;
+  const std::optional<FormatVersion> version = tracker_.confirm_format_version(last_replica_);
+  if (!version) tracker_.request_polls(Clock::now());
+  return version;
 }
 
 void OriginStream::record_latency(Duration latency) {
@@ -195,9 +189,8 @@ void OriginStream::close_stream() {
 
 void OriginStream::handle_response(const v1::SubmitResponse& response) {
   const ReplicaId replica = last_replica_;
-  const bool had_origins = has_origins();
   format_version_ = std::max(response.format_version(), initial_format_version);
-  if (!has_origins()) close_candidate();
+  if (format_version_ < format_version_4) tracker_.record_format_version(replica, format_version_);
   if (response.is_final()) {
     silence_start_time_ = Clock::now();
     if (!response.has_error()) wait_start_time_ = silence_start_time_;
@@ -207,10 +200,9 @@ void OriginStream::handle_response(const v1::SubmitResponse& response) {
     SubmitUpdate update = from_proto(response);
     if (update.error) update.error = attribute_error(replica, *update.error);
     if (update.error && retry_refusal(*update.error)) return;
-    if (response.request_id() == probe_request_id) return handle_probe_update(update, had_origins);
+    if (response.request_id() == probe_request_id) return handle_probe_update(update);
     if (!is_ready_) throw_error(ErrorCode::invalid_argument, "response to a request that was not sent");
     const std::optional<Error> error = update.error;
-    const ReplicaId leader_hint = update.leader_hint;
     handlers_.on_update(response.request_id(), std::move(update),
                         std::chrono::milliseconds(response.error().retry_delay_ms()));
     if (!error && response.is_final()) {
@@ -220,31 +212,18 @@ void OriginStream::handle_response(const v1::SubmitResponse& response) {
       failed_replicas_ = 0;
       failure_message_.clear();
     } else if (error && error->get_code() == ErrorCode::not_leader) {
-      tracker_.record_redirect(replica, leader_hint);
       handle_failure(*error);
     }
   } catch (const Error& error) {
     connections_.refresh_configurations(replica);  // The certificate may name a new configuration.
-    tracker_.record_redirect(replica, no_replica);
-    if (has_origins()) bypass_.bypass_replica(replica, Clock::now());
+    bypass_.bypass_replica(replica, Clock::now());
     handle_failure(create_bad_answer_error(replica, error));
   }
 }
 
-void OriginStream::handle_probe_update(const SubmitUpdate& update, bool had_origins) {
+void OriginStream::handle_probe_update(const SubmitUpdate& update) {
   if (is_ready_) throw_error(ErrorCode::invalid_argument, "second response to a probe");
-  if (update.error) {
-    tracker_.record_redirect(last_replica_, update.leader_hint);
-    return handle_failure(*update.error);
-  }
-  tracker_.set_format_version(format_version_);
-  if (!has_origins() && !bypass_.is_bypassing()) {
-    if (had_origins) {  // Any follower accepts a probe with `forward`.
-      ++unanswered_count_;
-      return stream_->send_request({probe_request_id});
-    }
-    tracker_.record_leader(last_replica_);
-  }
+  if (update.error) return handle_failure(*update.error);
   is_ready_ = true;
   is_searching_ = false;
   handlers_.on_ready();
@@ -261,7 +240,7 @@ bool OriginStream::retry_refusal(const Error& error) {
 void OriginStream::handle_stream_end(const Error& error) {
   if (retry_refusal(error)) return;
   tracker_.postpone_moves(Clock::now());
-  if (!has_origins() || std::exchange(has_reconnected_, true)) return handle_failure(error);
+  if (std::exchange(has_reconnected_, true)) return handle_failure(error);
   failure_message_ = error.what();
   close_stream();
   handlers_.on_failure(error);
@@ -269,8 +248,8 @@ void OriginStream::handle_stream_end(const Error& error) {
 
 void OriginStream::handle_failure(const Error& error) {
   const TimePoint now = Clock::now();
-  has_origins() ? tracker_.record_refusal(last_replica_, now) : bypass_.interrupt_bypass();
-  // The first redirect of a search usually names the leader.
+  tracker_.record_refusal(last_replica_, now);
+  // After a single not_leader, the next replica usually accepts.
   is_searching_ = failed_replicas_ != 0 || error.get_code() != ErrorCode::not_leader;
   failed_replicas_ |= to_replica_set(last_replica_);
   failure_message_ = error.what();

@@ -5,8 +5,8 @@
 
 namespace lemark {
 
-// Keeps a Submit stream open to the client's origin: the nearest healthy replica or, in a ledger of the
-// initial format version, the leader. Every method runs on the executor's thread.
+// Keeps a Submit stream open to the client's origin: the nearest healthy replica.
+// Every method runs on the executor's thread.
 //
 // A new stream carries only a probe until its replica accepts it, so that a search does not resend batches.
 // A failing origin is left at once. One that is only farther first answers its batches, which keeps their
@@ -35,10 +35,8 @@ class OriginStream {
   void send_batch(SubmitStream::Request request);
   ReplicaId get_replica() const { return stream_->get_replica(); }
   void record_latency(Duration latency);
-  // From the latest response.
-  FormatVersion get_format_version() const { return format_version_; }
-  // Whether every replica takes writes at full speed.
-  bool has_origins() const { return format_version_ > initial_format_version; }
+  // The version to sign batches in, or nothing while no second replica has confirmed an old one.
+  std::optional<FormatVersion> find_format_version();
   void record_receipt() { bypass_.record_receipt(); }
   // The latest one that the client knew when it last opened a stream.
   uint64_t get_configuration_number() const { return configuration_number_; }
@@ -50,7 +48,7 @@ class OriginStream {
   std::shared_ptr<SubmitStream> start_stream(ReplicaId replica, bool is_failover);
   void open_stream(TimePoint now);
   void handle_response(const v1::SubmitResponse& response);
-  void handle_probe_update(const SubmitUpdate& update, bool had_origins);
+  void handle_probe_update(const SubmitUpdate& update);
   void handle_stream_end(const Error& error);
   void handle_failure(const Error& error);
   // Closes the stream and returns true if `error` is permanent, and no second replica has been asked yet.
@@ -77,8 +75,8 @@ class OriginStream {
   bool has_had_answer_ = false;
   bool is_ready_ = false;
   bool is_candidate_ready_ = false;
-  bool is_draining_ = false;  // New batches wait for the candidate.
-  FormatVersion format_version_;
+  bool is_draining_ = false;          // New batches wait for the candidate.
+  FormatVersion format_version_ = 0;  // From the latest response.
   size_t unanswered_count_ = 0;
   size_t max_unanswered_batch_bytes_ = 0;
   size_t sent_bytes_ = 0;               // Since unanswered_count_ was 0.

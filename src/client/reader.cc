@@ -47,6 +47,14 @@ struct ReadCall<ConsistencyQuery> {
   using Response = v1::GetConsistencyProofResponse;
   static constexpr std::string_view method = "Ledger/GetConsistencyProof";
 };
+template <>
+struct ReadCall<FormatQuery> {
+  using Answer = ReplicaStatus;
+  using Response = v1::GetReplicaStatusResponse;
+  static constexpr std::string_view method = "Ledger/GetReplicaStatus";
+};
+
+v1::GetReplicaStatusRequest to_proto(const FormatQuery& /*query*/) { return {}; }
 
 // What a read keeps of the answers that await confirmation.
 template <typename Query>
@@ -57,6 +65,11 @@ template <>
 struct UnconfirmedAnswers<StatusQuery> : StatusConfirmation {};
 template <>
 struct UnconfirmedAnswers<WatchQuery> : PageConfirmation {};
+template <>
+struct UnconfirmedAnswers<FormatQuery> {
+  FormatStatus status;
+  ReplicaSet replicas = 0;
+};
 template <>
 struct UnconfirmedAnswers<PaymentQuery> {
   SearchConfirmation confirmation;
@@ -459,6 +472,16 @@ void Reader::accept_answer(const std::shared_ptr<PaymentRead>& read, ReplicaId r
   read->confirmation_count = 0;
   read->backoff.reset_delay();
   retry_read(read, Error(ErrorCode::unavailable, "the search has further pages"));
+}
+
+void Reader::accept_answer(const std::shared_ptr<FormatRead>& read, ReplicaId replica,
+                           const ReplicaStatus& answer) {
+  auto& [status, replicas] = read->answers;
+  status.format_version = std::max(status.format_version, answer.format_version);
+  status.is_upgraded |= answer.is_upgraded;
+  if (!needs_confirmation(*read) || std::popcount(replicas |= to_replica_set(replica)) > 1)
+    return finish_read(*read, status);
+  request_confirmation(read, replica, create_unconfirmed_error(replica, "format version"));
 }
 
 }  // namespace lemark

@@ -8,6 +8,10 @@ namespace lemark {
 constexpr size_t max_read_count = 100'000;
 constexpr Duration max_read_backoff = std::chrono::milliseconds(100);
 
+struct FormatQuery {
+  LogIndex min_commit_index = 0;
+};
+
 // Runs one client's reads, with retries on other replicas. Public methods are thread-safe.
 //
 // Whatever no receipt proves, a refusal too, must come from two replicas.
@@ -32,6 +36,7 @@ class Reader {
   void read_signed_transfer(LogIndex index, bool confirms_condition, Callback<SignedTransfer> callback);
   void read_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
   void read_consistency(ConsistencyQuery query, ReplicaId replica, Callback<ConsistencyAnswer> callback);
+  void read_format_status(Callback<FormatStatus> callback);
   // Only on the executor's thread, after the connections are closed.
   void close_streams() { batcher_.close_streams(); }
 
@@ -42,6 +47,7 @@ class Reader {
   using ConsistencyRead = Read<ConsistencyQuery, ConsistencyAnswer>;
   using StatusRead = Read<StatusQuery, TransferAnswer>;
   using FeedRead = Read<WatchQuery, TransferPage>;
+  using FormatRead = Read<FormatQuery, FormatStatus>;
   using PaymentRead = Read<PaymentQuery, PaymentAnswer>;
   using SignedTransferRead = Read<SignedTransferQuery, SignedTransfer>;
 
@@ -82,6 +88,7 @@ class Reader {
   void accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId replica,
                      SignedTransferAnswer answer);
   void accept_answer(const std::shared_ptr<PaymentRead>& read, ReplicaId replica, PaymentAnswer answer);
+  void accept_answer(const std::shared_ptr<FormatRead>& read, ReplicaId replica, const ReplicaStatus& answer);
 
   Connections& connections_;
   ReadBatcher batcher_;

@@ -51,6 +51,7 @@ void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, 
                                 TimePoint now) {
   ReplicaState& state = replicas_[replica];
   const TimePoint poll_time = std::exchange(state.poll_time, std::nullopt).value_or(now);
+  state.is_reported_healthy = status != nullptr ? std::optional(status->is_healthy) : std::nullopt;
   if (status == nullptr) {
     state.is_unhealthy = true;
     return;
@@ -130,12 +131,17 @@ bool ReplicaHealth::suspend_replica(ReplicaId replica, TimePoint now) {
 
 ReplicaSet ReplicaHealth::get_failing_voters(TimePoint now) const {
   ReplicaSet failing_voters = 0;
+  ReplicaSet healthy_voters = 0;
+  ReplicaSet degraded_voters = 0;  // They answer, but may be slow, as during a backfill.
   visit_replicas(voters_, [&](ReplicaId replica) {
     const ReplicaState& state = replicas_[replica];
-    if (state.is_unhealthy || now < std::max(state.refusal_expiry_time, state.suspension_expiry_time))
+    if (state.is_unhealthy || now < std::max(state.refusal_expiry_time, state.suspension_expiry_time)) {
       failing_voters |= to_replica_set(replica);
+    } else if (state.is_reported_healthy) {
+      (*state.is_reported_healthy ? healthy_voters : degraded_voters) |= to_replica_set(replica);
+    }
   });
-  return failing_voters;
+  return failing_voters | (contains_majority(healthy_voters, voters_) ? degraded_voters : 0);
 }
 
 Duration ReplicaHealth::get_round_trip(ReplicaSet replicas) const {

@@ -22,7 +22,7 @@ constexpr Duration latency_lifetime = 2s;
 // A site is near if its round trip is within a quarter and this much of the least. It stays so within twice
 // as much.
 constexpr Duration round_trip_margin = 750us;
-// How long a status report counts, and how long a search waits for a majority of reports.
+// How long a status report counts.
 constexpr Duration report_lifetime = 250ms;
 // A failed replica gets one read per interval until it answers again.
 constexpr Duration trial_interval = 500ms;
@@ -48,17 +48,11 @@ void ReplicaTracker::set_sites(std::vector<ReplicaSet> sites) {
   for (const ReplicaSet site : sites_) voters_ |= site;
   health_.set_voters(voters_);
   poll_round_count_ = 0;
-  if (!contains_replica(voters_, leader_)) leader_ = no_replica;
 }
 
 ReplicaSet ReplicaTracker::get_voters() const {
   const std::lock_guard lock(mutex_);
   return voters_;
-}
-
-ReplicaId ReplicaTracker::get_leader() const {
-  const std::lock_guard lock(mutex_);
-  return leader_;
 }
 
 ReplicaId ReplicaTracker::get_confirmed_leader(TimePoint now) const {
@@ -71,18 +65,22 @@ Term ReplicaTracker::get_majority_term() const {
   return majority_term_;
 }
 
-void ReplicaTracker::record_leader(ReplicaId replica) {
+void ReplicaTracker::record_format_version(ReplicaId replica, FormatVersion version) {
   const std::lock_guard lock(mutex_);
-  if (leader_ == no_replica) leader_ = replica;
+  replicas_[replica].format_version = version;
 }
 
-void ReplicaTracker::record_redirect(ReplicaId replica, ReplicaId leader_hint) {
+std::optional<FormatVersion> ReplicaTracker::confirm_format_version(ReplicaId origin) const {
   const std::lock_guard lock(mutex_);
-  if (leader_ != replica && leader_ != no_replica) return;
-  leader_ = contains_replica(voters_, leader_hint) ? leader_hint : no_replica;
-  for (ReplicaState& state : replicas_) {
-    if (state.reported_leader == replica) state.reported_leader = no_replica;
-  }
+  int current_count = 0;
+  int old_count = 0;
+  visit_replicas(voters_, [&](ReplicaId replica) {
+    const FormatVersion version = replicas_[replica].format_version;
+    if (version != 0) ++(version >= format_version_4 ? current_count : old_count);
+  });
+  if (replicas_[origin].format_version >= format_version_4 || current_count >= 2) return format_version_4;
+  if (old_count >= std::min(2, std::popcount(voters_))) return salted_format_version;
+  return std::nullopt;
 }
 
 bool ReplicaTracker::record_activity(TimePoint now) {
@@ -109,6 +107,7 @@ std::vector<ReplicaId> ReplicaTracker::start_polls(TimePoint now) {
 
 void ReplicaTracker::finish_poll(ReplicaId replica, const ReplicaStatus* status, TimePoint now) {
   const std::lock_guard lock(mutex_);
+  replicas_[replica].format_version = status != nullptr ? status->format_version : 0;
   if (status != nullptr) {
     ReplicaState& state = replicas_[replica];
     state.report_expiry_time = now + report_lifetime;
@@ -142,15 +141,10 @@ void ReplicaTracker::update_leader(TimePoint now) {
   }
   const auto* best = std::ranges::max_element(
       supports, {}, [](const Support& support) { return std::popcount(support.reporters); });
-  if (contains_majority(best->reporters, voters_)) {
-    majority_term_ = best->min_term;
-    confirmed_leader_ = static_cast<ReplicaId>(best - supports.begin());
-    confirmation_expiry_time_ = now + report_lifetime;
-  } else if (best->reporters == 0 || best->min_term < majority_term_ ||
-             now - search_start_time_ < report_lifetime) {
-    return;
-  }
-  leader_ = static_cast<ReplicaId>(best - supports.begin());
+  if (!contains_majority(best->reporters, voters_)) return;
+  majority_term_ = best->min_term;
+  confirmed_leader_ = static_cast<ReplicaId>(best - supports.begin());
+  confirmation_expiry_time_ = now + report_lifetime;
 }
 
 void ReplicaTracker::record_receipt(ReplicaId replica, Duration latency, TimePoint now) {

@@ -23,9 +23,10 @@ class ReplicaTracker {
   ReplicaSet get_voters() const;
   // Consecutive values spread clients evenly over the nearest replicas.
   uint64_t take_spread_index() { return next_spread_index_++; }
-  // From the latest answer to a probe.
-  FormatVersion get_format_version() const { return format_version_; }
-  void set_format_version(FormatVersion version) { format_version_ = version; }
+  void record_format_version(ReplicaId replica, FormatVersion version);
+  // The version to sign batches for `origin` in. One before version 4 has no signed order, so it needs the
+  // report of a second voter.
+  std::optional<FormatVersion> confirm_format_version(ReplicaId origin) const;
 
   // A request is waiting. Returns true if the caller has become the one client that polls for the context.
   bool record_activity(TimePoint now);
@@ -35,22 +36,14 @@ class ReplicaTracker {
   void request_polls(TimePoint now) { poll_request_time_.store(now, std::memory_order_relaxed); }
   // Returns the replicas whose status the caller must request now, and report to finish_poll.
   std::vector<ReplicaId> start_polls(TimePoint now);
-  // Adopts the leader that a majority names or, if no majority answers for some time, that most name.
-  // One replica's claim therefore cannot divert clients from a working leader. `status` is null if the
-  // request failed.
+  // `status` is null if the request failed.
   void finish_poll(ReplicaId replica, const ReplicaStatus* status, TimePoint now);
   void cancel_poll(ReplicaId replica);
 
-  // The presumed leader, or no_replica.
-  ReplicaId get_leader() const;
   // The leader that a majority of recent status reports names, or no_replica.
   ReplicaId get_confirmed_leader(TimePoint now) const;
   // The term of the last leader that a majority named.
   Term get_majority_term() const;
-  // `replica` answered a probe as the leader.
-  void record_leader(ReplicaId replica);
-  // `replica` refused a write, and named `leader_hint`, which may be no_replica.
-  void record_redirect(ReplicaId replica, ReplicaId leader_hint);
 
   // Some client got the receipts of a batch from `replica`, `latency` after sending it.
   void record_receipt(ReplicaId replica, Duration latency, TimePoint now);
@@ -88,6 +81,7 @@ class ReplicaTracker {
     Term reported_term = 0;
     ReplicaId reported_leader = no_replica;
     std::optional<TimePoint> next_trial_time;  // Set from a failed read until a successful one.
+    FormatVersion format_version = 0;          // 0 without a report, and after a failed poll.
     TimePoint receipt_time;
     Duration smoothed_latency{};
   };
@@ -98,7 +92,6 @@ class ReplicaTracker {
   ReplicaId select_next_replica(ReplicaSet excluded_replicas, TimePoint now);
 
   std::atomic<uint64_t> next_spread_index_;
-  std::atomic<FormatVersion> format_version_ = max_format_version;
   std::atomic<bool> has_poller_ = false;
   std::atomic<TimePoint> overload_time_{};
   std::atomic<TimePoint> activity_time_;
@@ -109,7 +102,6 @@ class ReplicaTracker {
   ReplicaSet near_voters_ = 0;
   ReplicaHealth health_;
   std::array<ReplicaState, max_replica_count> replicas_;
-  ReplicaId leader_ = no_replica;
   Term majority_term_ = 0;
   ReplicaId confirmed_leader_ = no_replica;
   TimePoint confirmation_expiry_time_;

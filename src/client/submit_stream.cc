@@ -28,6 +28,25 @@ void set_batch(v1::SubmitRequest& request, ByteView batch, bool may_compress) {
 SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, Handlers handlers)
     : StreamCall(connections, replica), handlers_(std::move(handlers)) {}
 
+void SubmitStream::encode_request(const Request& request, const ClientOptions& options,
+                                  v1::SubmitRequest& message) {
+  const auto& [request_id, batch, deadline] = request;
+  message.set_request_id(request_id);
+  message.set_compact_receipts(true);
+  message.set_forward(true);
+  message.set_omit_pending(!options.on_pending);
+  if (deadline) {
+    message.set_timeout_ms(
+        std::clamp<int64_t>((*deadline - Clock::now()) / std::chrono::milliseconds(1) + 1, 1, UINT32_MAX));
+  }
+  if (!batch) return;
+  set_batch(message, batch->encoded.get_view(), options.compress_batches);
+  // Before format version 4, execution takes another spelling for another reference.
+  if (batch->get_version() < format_version_4)
+    message.mutable_reference_checks()->Resize(static_cast<int>(batch->items.size()),
+                                               v1::SubmitRequest::SPELLINGS);
+}
+
 // Another thread can adopt a configuration without the replica, just after its selection.
 void SubmitStream::start_stream(bool may_share_connection) {
   const std::string failure = describe_failure([&] { start_call("Ledger/Submit", may_share_connection); });
@@ -69,26 +88,12 @@ void SubmitStream::write_message() {
   thread_local v1::SubmitRequest message;  // Reuses its allocations.
   message.Clear();
   message.set_group_responses(true);
-  const TimePoint now = Clock::now();
   size_t byte_count = 0;
   for (int count = 0;
        count < max_submit_group_count && byte_count < submit_group_bytes && !write_queue_.empty();
        ++count, write_queue_.pop_front()) {
-    const auto& [request_id, batch, lookup_index, deadline, may_forward, reference_checks] =
-        write_queue_.front();
     v1::SubmitRequest& request = count == 0 ? message : *message.add_further_requests();
-    request.set_request_id(request_id);
-    if (lookup_index) request.set_lookup_index(*lookup_index);
-    for (const ReferenceCheck check : reference_checks)
-      request.add_reference_checks(static_cast<v1::SubmitRequest::ReferenceCheck>(check));
-    request.set_compact_receipts(true);
-    request.set_forward(may_forward);
-    if (deadline)
-      request.set_timeout_ms(
-          std::clamp<int64_t>((*deadline - now) / std::chrono::milliseconds(1) + 1, 1, UINT32_MAX));
-    request.set_omit_pending(!connections_.get_options().on_pending);
-    set_batch(request, batch ? batch->encoded.get_view() : ByteView(),
-              connections_.get_options().compress_batches);
+    encode_request(write_queue_.front(), connections_.get_options(), request);
     byte_count += std::max<size_t>(request.batch().size(), request.uncompressed_size());
   }
   send_proto(message);

@@ -12,10 +12,7 @@ class SubmitStream final : public StreamCall<v1::SubmitResponse> {
   struct Request {
     uint64_t id = 0;
     SharedBatch batch;
-    std::optional<LogIndex> lookup_index;
     std::optional<TimePoint> deadline;
-    bool may_forward = false;
-    std::vector<ReferenceCheck> reference_checks;
   };
   struct Handlers {
     std::function<void(const v1::SubmitResponse&)> on_response;
@@ -23,6 +20,9 @@ class SubmitStream final : public StreamCall<v1::SubmitResponse> {
   };
 
   SubmitStream(Connections& connections, ReplicaId replica, Handlers handlers);
+
+  static void encode_request(const Request& request, const ClientOptions& options,
+                             v1::SubmitRequest& message);
 
   void start_stream(bool may_share_connection);
   // A null `batch` is a probe.

@@ -2,7 +2,6 @@
 
 #include "api/reference.h"
 #include "client/original_transfer.h"
-#include "receipt/recovery.h"
 #include "rpc/compact_receipts.h"
 
 namespace lemark {
@@ -20,8 +19,8 @@ constexpr Duration max_retry_delay = 1s;
 // of this host's clock than the first value is sent again only at this interval.
 constexpr Duration min_postdating = 5s;
 constexpr Duration postdated_retry_interval = 2s;
-// Replicas of the initial format version spend about this many times as long on a batch.
-constexpr int initial_format_pacing_factor = 5;
+// It doubles with each replica that fails to answer.
+constexpr Duration min_confirmation_timeout = 300ms;
 
 Transfer to_transfer(const BatchItem& item) {
   const TransferFields& fields = item.fields;
@@ -29,13 +28,24 @@ Transfer to_transfer(const BatchItem& item) {
           fields.creditor_account, fields.amount_minor, fields.currency,   item.payload};
 }
 
-// Ignores a `spelling` that is not one of the transfer's reference.
-TransferAnswer create_unsent_answer(const BatchItem& item, std::shared_ptr<BatchAttempts> attempts,
-                                    std::string_view spelling = {}) {
-  TransferRequest transfer = TransferRequest::from_view(to_transfer(item));
-  if (normalize_reference(spelling) == transfer.reference) transfer.reference = spelling;
-  return {.unsent_transfer = std::make_shared<TransferRequest>(std::move(transfer)),
-          .attempts = std::move(attempts)};
+TransferAnswer create_skipped_answer(SkipReason reason, const BatchItem& item,
+                                     std::shared_ptr<BatchAttempts> attempts) {
+  return {
+      .skip_reason = reason,
+      .skipped_transfer = std::make_shared<TransferRequest>(TransferRequest::from_view(to_transfer(item))),
+      .attempts = std::move(attempts)};
+}
+
+uint64_t generate_stream_id() {
+  std::array<uint8_t, sizeof(uint64_t)> bytes{};
+  fill_random_bytes(bytes);
+  return std::bit_cast<uint64_t>(bytes);
+}
+
+// Ignores the spelling of the references, which the caller has compared.
+bool has_same_fields(const TransferFields& stored, TransferFields sent) {
+  sent.reference = stored.reference;
+  return stored == sent;
 }
 
 void check_offsets(uint64_t first_offset, uint64_t count, size_t batch_size) {
@@ -48,42 +58,33 @@ void check_offsets(uint64_t first_offset, uint64_t count, size_t batch_size) {
 // Returns whether `leaf` has the content of `fields`. Throws unless it has their member, reference and time.
 bool check_leaf_fields(const Leaf& leaf, const TransferFields& fields) {
   const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+  if (transfer != nullptr && transfer->fields == fields) return true;
   if (transfer == nullptr || transfer->fields.member != fields.member ||
-      transfer->fields.reference != fields.reference || transfer->fields.created_at != fields.created_at) {
+      normalize_reference(transfer->fields.reference) != normalize_reference(fields.reference) ||
+      transfer->fields.created_at != fields.created_at) {
     throw_error(ErrorCode::bad_signature, "transaction {} is not the submitted transfer '{}'",
                 format_transaction_id(leaf.id), fields.reference);
   }
-  return transfer->fields == fields;
+  return has_same_fields(transfer->fields, fields);
 }
 
 // Interprets a second replica's answer about a transfer that the origin reported as too old to execute.
-TransferAnswer check_expiry_answer(Result<TransferAnswer> result, TransferFields fields,
+TransferAnswer check_expiry_answer(Result<TransferAnswer> result, const TransferFields& fields,
                                    BatchAttempts& attempts) {
   if (const auto* error = std::get_if<Error>(&result)) throw *error;
   auto& answer = std::get<TransferAnswer>(result);
-  if (answer.receipt) fields.reference = answer.receipt->get_transfer().fields.reference;  // Any spelling.
-  if (answer.receipt && answer.receipt->get_transfer().fields != fields)
+  if (answer.receipt && !has_same_fields(answer.receipt->get_transfer().fields, fields))
     throw create_other_content_error(*answer.receipt);
   if (!answer.receipt && answer.status != TransferStatus::expired) {
     throw_error(ErrorCode::unavailable, "a second replica did not confirm that transfer '{}' expired",
                 fields.reference);
   }
-  answer.is_replay = answer.receipt && attempts.resolve_replay(answer.receipt->get_leaf(), true);
+  answer.is_replay = answer.receipt && attempts.resolve_replay(answer.receipt->get_leaf());
   return std::move(answer);
 }
 
-bool has_unanswered_transfer(const std::vector<Callback<TransferAnswer>>& callbacks) {
-  return !std::ranges::all_of(callbacks, std::logical_not{});
-}
-
-bool requires_check(const std::vector<SendCondition>& conditions) {
-  return std::ranges::any_of(conditions, &SendCondition::requires_unused_reference);
-}
-
-bool is_postdated(const SignedBatch& batch) {
-  const Timestamp min_time = get_current_timestamp() + min_postdating.count();
-  return std::ranges::all_of(batch.items,
-                             [&](const BatchItem& item) { return item.fields.created_at > min_time; });
+size_t count_unanswered_transfers(const std::vector<Callback<TransferAnswer>>& callbacks) {
+  return callbacks.size() - std::ranges::count_if(callbacks, std::logical_not{});
 }
 
 // An exception of the callback must not pass for an error in the replica's response.
@@ -98,35 +99,20 @@ Submitter::Submitter(Connections& connections, Reader& reader)
       options_(connections.get_options()),
       reader_(reader),
       queue_(connections.get_name(), options_),
-      merger_(options_.max_queue_bytes,
-              [this](const TransferRequest& request, Callback<TransferAnswer> callback, TimePoint deadline) {
-                enqueue_transfer(
-                    request, std::move(callback), deadline,
-                    {is_uuid(request.reference) ? ReferenceCheck::any_age : ReferenceCheck::spellings});
-              }),
+      order_(generate_stream_id()),
       stream_(connections, {.on_ready = [this] { resend_batches(); },
                             .on_update = std::bind_front(&Submitter::handle_update, this),
                             .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
 
-void Submitter::submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback) {
-  merger_.submit_transfer(request, std::move(callback), Clock::now() + options_.timeout);
-}
-
-void Submitter::submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
-                                SendCondition condition) {
-  enqueue_transfer(request, std::move(callback), Clock::now() + options_.timeout, condition);
-}
-
-void Submitter::enqueue_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
-                                 TimePoint deadline, SendCondition condition) {
+void Submitter::submit_transfer(const Transfer& transfer, const TransferCondition& condition,
+                                Callback<TransferAnswer> callback, TimePoint deadline) {
   try {
-    validate_transfer(request.get_view());
-    if (request.condition != TransferCondition())
-      throw_error(ErrorCode::invalid_argument, "a transfer with a condition requires format version 4");
+    validate_transfer(transfer);
+    validate_transfer_condition(condition);
   } catch (const Error& error) {
     return callback(error);
   }
-  const Result<bool> needs_wakeup = queue_.push_transfer(request.get_view(), callback, deadline, condition);
+  const Result<bool> needs_wakeup = queue_.push_transfer(transfer, condition, callback, deadline);
   if (const auto* error = std::get_if<Error>(&needs_wakeup)) return callback(*error);
   if (std::get<bool>(needs_wakeup)) connections_.get_executor().post_task([this] { advance_state(); });
 }
@@ -146,10 +132,10 @@ void Submitter::advance_state() {
     check_deadlines(now);
     const bool is_relaxed =
         stream_.is_responsive(now + relaxed_check_interval) && now >= resume_time_ &&
-        std::ranges::none_of(batches_, [](const auto& entry) { return entry.second.retry_time.has_value(); });
+        std::ranges::none_of(batches_, [](const auto& entry) { return entry.second.builder.has_value(); });
     next_check_time_ = now + (is_relaxed ? relaxed_check_interval : check_interval);
   }
-  release_held_batches();
+  send_ordered_batches(now);
   if (stream_.accepts_batches() && now >= resume_time_) send_waiting_transfers(now);
   const TimePoint partial_time = get_next_partial_time();
   schedule_wakeup(partial_time > now && !queue_.is_empty() ? std::min(partial_time, next_check_time_)
@@ -171,18 +157,19 @@ void Submitter::cancel_wakeup() {
     connections_.get_executor().cancel_task(wakeup_timer_);
 }
 
+// A batch without a failure of its own has waited for the oldest one, or for the origin.
 void Submitter::fail_overdue_batches(TimePoint now) {
+  const std::string oldest_message = batches_.empty() ? "" : batches_.begin()->second.failure_message;
+  const auto create_error = [&](const std::string& message) {
+    const std::string& cause = message.empty() ? oldest_message : message;
+    return create_timeout_error(options_.timeout, cause.empty() ? stream_.describe_failure() : cause);
+  };
   for (auto next = batches_.begin(); next != batches_.end();) {
     const auto position = next++;
-    if (now < position->second.deadline) continue;
-    const Batch& batch = position->second;
-    const std::string message = batch.quorum ? batch.quorum->describe_failure() : batch.failure_message;
-    fail_batch(position, create_timeout_error(options_.timeout,
-                                              message.empty() ? stream_.describe_failure() : message));
+    if (now >= position->second.deadline)
+      fail_batch(position, create_error(position->second.failure_message));
   }
-  while (auto batch = queue_.take_overdue_batch(now)) {
-    fail_queued_batch(*batch, create_timeout_error(options_.timeout, stream_.describe_failure()));
-  }
+  while (auto batch = queue_.take_overdue_batch(now)) fail_queued_batch(*batch, create_error({}));
 }
 
 void Submitter::drop_late_batches(TimePoint now) {
@@ -200,145 +187,95 @@ void Submitter::drop_late_batches(TimePoint now) {
 
 void Submitter::check_deadlines(TimePoint now) {
   fail_overdue_batches(now);
-  for (auto next = batches_.begin(); next != batches_.end() && stream_.accepts_batches();) {
-    const auto position = next++;
-    if (now >= position->second.retry_time.value_or(TimePoint::max()) && window_.has_capacity(0))
-      send_batch(position);
+  for (auto position = batches_.begin(); position != batches_.end(); ++position) {
+    if (position->second.builder && !order_.contains_batch(position->first)) try_start_attempt(position, now);
   }
 }
 
 TimePoint Submitter::get_next_partial_time() const {
   if (batches_.empty()) return {};
-  const Duration interval = pacer_.get_interval(options_);
-  return last_batch_time_ + interval * (stream_.has_origins() ? 1 : initial_format_pacing_factor);
+  return last_batch_time_ + pacer_.get_interval(options_);
 }
 
 void Submitter::send_waiting_transfers(TimePoint now) {
   drop_late_batches(now);
-  while (in_flight_bytes_ - postdated_bytes_ < options_.max_in_flight_bytes &&
+  while (order_.accepts_new_batch() && in_flight_bytes_ - postdated_bytes_ < options_.max_in_flight_bytes &&
          window_.has_capacity(batches_.size() - postdated_batch_count_)) {
     std::optional<TransferBatch> queued = queue_.take_batch(now >= get_next_partial_time());
     if (!queued) return;
-    const auto position = batches_.try_emplace(batches_.end(), ++last_request_id_);
-    sign_queued_batch(position->second, std::move(*queued));
+    const auto position = batches_.emplace_hint(batches_.end(), ++last_request_id_,
+                                                Batch{.builder = std::move(queued->builder),
+                                                      .has_checked_transfer = queued->has_checked_transfer,
+                                                      .callbacks = std::move(queued->callbacks),
+                                                      .byte_count = queued->byte_count,
+                                                      .deadline = queued->deadline});
+    in_flight_bytes_ += queued->byte_count;
     last_batch_time_ = now;
-    send_batch(position);
+    // Any other batch creates no entry now, and its answer can wait for its created_at or for an archive.
+    const Timestamp time = get_current_timestamp();
+    if (queued->min_created_at <= time + min_postdating.count() &&
+        queued->max_created_at + connections_.get_duplicate_window().count() + min_postdating.count() >= time)
+      order_.add_waiting_batch(position->first);
+    if (!try_start_attempt(position, now)) return;
   }
 }
 
-void Submitter::sign_queued_batch(Batch& batch, TransferBatch queued) {
-  batch.format_version = stream_.get_format_version();
+void Submitter::send_ordered_batches(TimePoint now) {
+  while (const auto batch_id = order_.find_next_batch()) {
+    if (!try_start_attempt(batches_.find(*batch_id), now)) return;
+  }
+}
+
+bool Submitter::try_start_attempt(BatchMap::iterator position, TimePoint now) {
+  auto& [batch_id, batch] = *position;
+  if (!batch.builder || now < batch.retry_time || !stream_.accepts_batches() || !window_.has_capacity(0))
+    return false;
+  const std::optional<FormatVersion> version = stream_.find_format_version();
+  if (!version) {
+    batch.failure_message = "no second replica has confirmed the format version";
+    return false;
+  }
+  if (*version < format_version_4 && batch.has_checked_transfer) {
+    batch.failure_message =
+        "the ledger has not activated format version 4, which a transfer with a UUID, with an identity or "
+        "without created_at requires; finish the upgrade of all replicas";
+    return false;
+  }
+  std::optional<StreamPosition> stream_position;
+  if (order_.contains_batch(batch_id)) stream_position = order_.assign_position(batch_id);
   const auto configuration = connections_.get_context().get_configuration();
-  const SigningKey& key = connections_.get_key();
-  if (batch.check_time && requires_check(queued.conditions)) {
-    BatchCondition condition{*batch.check_time};
-    for (const SendCondition& entry : queued.conditions)
-      condition.is_checked.push_back(entry.requires_unused_reference());
-    batch.signed_batch = std::move(queued.builder).sign_batch(configuration->origin, key, condition);
-  } else {
-    batch.signed_batch =
-        std::move(queued.builder).sign_batch(configuration->origin, key, batch.format_version);
-  }
-  batch.quorum = nullptr;
-  batch.callbacks = std::move(queued.callbacks);
-  batch.conditions = std::move(queued.conditions);
-  batch.deadline = queued.deadline;
-  batch.byte_count = queued.byte_count;
-  in_flight_bytes_ += batch.byte_count;
-}
-
-void Submitter::send_batch(BatchMap::iterator position) {
-  Batch& batch = position->second;
-  set_postdated(batch, false);
-  batch.attempts->mark_unanswered();
-  bool has_changed = batch.format_version != stream_.get_format_version();
-  if (has_changed) batch.is_checked = false;
-  // A replica of the initial format version ignores the checks.
-  for (size_t offset = 0; !stream_.has_origins() && offset < batch.conditions.size(); ++offset) {
-    if (batch.conditions[offset].check != ReferenceCheck::any_age) continue;
-    return_transfer(batch, offset);
-    has_changed = true;
-  }
-  has_changed |= return_transfers_of_other_recovery(batch);
-  if (has_changed && !has_unanswered_transfer(batch.callbacks)) return erase_batch(position);
-  if (has_changed) sign_unanswered_transfers(batch);
-  batch.retry_time.reset();
-  if (!batch.is_checked && !batch.quorum && requires_check(batch.conditions)) start_quorum(position);
-  batch.is_held = batch.quorum || (!blocking_ids_.empty() && *blocking_ids_.begin() < position->first);
-  if (batch.is_held || has_old_check(batch)) {
-    blocking_ids_.insert(position->first);
-  } else {
-    blocking_ids_.erase(position->first);
-  }
-  if (batch.is_held) return;
+  batch.signed_batch =
+      std::move(*batch.builder)
+          .sign_batch(configuration->origin, connections_.get_key(), *version, stream_position);
+  batch.builder.reset();
   batch.attempts->add_attempt(batch.signed_batch->signature_commitment);
+  if (batch.send_time == TimePoint()) batch.failure_message.clear();
+  set_postdated(batch, false);
+  send_attempt(position);
+  return true;
+}
+
+void Submitter::send_attempt(BatchMap::iterator position) {
+  auto& [batch_id, batch] = *position;
   batch.send_time = Clock::now();
-  window_.record_request(position->first, batch.send_time);
-  SubmitStream::Request request{position->first, batch.signed_batch, std::nullopt, batch.deadline};
-  request.reference_checks.reserve(batch.conditions.size());
-  for (const auto& [check, lookup_index, recovery_salt] : batch.conditions) {
-    request.reference_checks.push_back(check);
-    if (lookup_index)
-      request.lookup_index = std::min(request.lookup_index.value_or(*lookup_index), *lookup_index);
-  }
-  stream_.send_batch(std::move(request));
+  window_.record_request(batch_id, batch.send_time);
+  stream_.send_batch({batch_id, batch.signed_batch, batch.deadline});
 }
 
-void Submitter::start_quorum(BatchMap::iterator position) {
-  Batch& batch = position->second;
-  ReferenceQuery query;
-  std::vector<uint32_t> offsets;
-  for (uint32_t offset = 0; offset < batch.conditions.size(); ++offset) {
-    if (!batch.conditions[offset].requires_unused_reference()) continue;
-    const BatchItem& item = batch.signed_batch->items[offset];
-    query.items.push_back({std::string(item.fields.reference), get_content_tag(item.transfer_digest),
-                           batch.conditions[offset].lookup_index});
-    offsets.push_back(offset);
-  }
-  // The batch owns the quorum, so `position` is valid in the callback.
-  batch.quorum = std::make_shared<ReferenceQuorum>(
-      connections_, query, batch.deadline,
-      [this, position, offsets = std::move(offsets)](const Result<ReferenceAnswer>& result) {
-        finish_quorum(position, offsets, result);
-        release_held_batches();
-      });
-  batch.quorum->start_calls(stream_.get_replica());
-}
-
-void Submitter::finish_quorum(BatchMap::iterator position, std::span<const uint32_t> offsets,
-                              const Result<ReferenceAnswer>& result) {
-  if (const auto* error = std::get_if<Error>(&result)) return fail_batch(position, *error);
-  Batch& batch = position->second;
-  const auto& answer = std::get<ReferenceAnswer>(result);
-  for (const auto& [offset, spelling] : answer.used_references)
-    return_transfer(batch, offsets[offset], spelling);
-  if (!has_unanswered_transfer(batch.callbacks)) return erase_batch(position);
-  batch.is_checked = true;
-  batch.check_time =
-      answer.format_version >= guarded_format_version ? std::optional(answer.check_time) : std::nullopt;
-  sign_unanswered_transfers(batch);
-}
-
-bool Submitter::has_old_check(const Batch& batch) const {
-  if (!batch.signed_batch->check_time) return false;
-  const Duration window =
-      std::chrono::seconds(connections_.get_context().get_configuration()->duplicate_window_seconds);
-  return *batch.signed_batch->check_time + window.count() / 2 < get_current_timestamp() &&
-         !is_postdated(*batch.signed_batch);
-}
-
-void Submitter::release_held_batches() {
-  while (!blocking_ids_.empty() && stream_.accepts_batches()) {
-    const auto position = batches_.find(*blocking_ids_.begin());
-    if (!position->second.is_held || position->second.quorum) return;
-    send_batch(position);
-  }
-}
-
+// An attempt stays unchanged if it can, so that the leader recognises a copy that it has already ordered.
 void Submitter::resend_batches() {
   window_.clear_requests();
   fail_overdue_batches(Clock::now());
-  for (auto next = batches_.begin(); next != batches_.end();) send_batch(next++);
+  for (auto next = batches_.begin(); next != batches_.end();) {
+    const auto position = next++;
+    auto& [batch_id, batch] = *position;
+    batch.retry_time = {};
+    if (!batch.signed_batch || batch.is_confirming) continue;
+    const bool is_outdated = order_.follows_waiting_batch(batch_id) ||
+                             batch.signed_batch->get_version() != stream_.find_format_version();
+    is_outdated ? prepare_attempt(position, {}) : send_attempt(position);
+  }
+  next_check_time_ = {};
   schedule_wakeup({});
 }
 
@@ -366,70 +303,38 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
   const auto position = batches_.find(request_id);
   if (position == batches_.end()) return;  // It has timed out.
   Batch& batch = position->second;
+  if (!batch.signed_batch || batch.is_confirming)
+    throw_error(ErrorCode::invalid_argument, "request {} already has a final response", request_id);
   if (options_.on_pending) report_pending_runs(batch, update.pending);
-  for (ReceiptRun& run : update.receipts) deliver_receipts(batch, std::move(run));
-  for (const uint32_t offset : update.expired_offsets) confirm_expiry(batch, offset);
   if (!update.is_final) return;
-  // The origin also refuses a batch that it has sent, and that the leader can have ordered.
-  if (update.is_lookup_stale) batch.attempts->mark_unanswered();
-  const bool has_returned_transfer = return_refused_transfers(batch, update);
-  if (update.is_lookup_stale) {
-    batch.is_checked = false;
-    for (const uint64_t id : blocking_ids_) batches_.at(id).is_checked = false;
-  }
+  const size_t unanswered_count = count_unanswered_transfers(batch.callbacks);
+  const Skips skips = deliver_update(position, stream_.get_replica(), update);
+  if (count_unanswered_transfers(batch.callbacks) < unanswered_count) stream_.record_receipt();
+  const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - batch.send_time);
+  if (needs_confirmation(position, skips))
+    return start_confirmation(position, skips, min_confirmation_timeout + 2 * latency);
+  deliver_skips(batch, skips);
 
-  if (!has_unanswered_transfer(batch.callbacks)) {
-    const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - batch.send_time);
+  if (count_unanswered_transfers(batch.callbacks) == 0) {
     pacer_.record_latency(latency);
     stream_.record_latency(latency);
     erase_batch(position);
-  } else if (!update.error) {
-    throw_error(ErrorCode::invalid_argument, "final response has an unanswered transfer and no error");
-  } else if (has_returned_transfer) {
-    sign_unanswered_transfers(batch);
-    send_batch(position);
-  } else if (is_retryable(*update.error)) {
-    prepare_retry(batch, *update.error, retry_delay);
-  } else {
+  } else if (update.error && !is_retryable(*update.error)) {
     fail_batch(position, *update.error);
+  } else if (update.error) {
+    // After not_leader, the next origin gets the same attempt.
+    if (update.error->get_code() != ErrorCode::not_leader)
+      prepare_retry(position, *update.error, retry_delay);
+  } else if (std::ranges::count(update.skipped_transfers, SkipReason::out_of_order,
+                                &SkippedTransfer::reason) == 0) {
+    throw_error(ErrorCode::invalid_argument, "final response has an unanswered transfer and no error");
+  } else if (batch.signed_batch->stream.value_or(StreamPosition()).follows_previous) {
+    prepare_attempt(position, {});
+  } else {
+    prepare_retry(position, {ErrorCode::unavailable, "the first batch of the stream is out of order"});
   }
-  if (!queue_.is_empty()) return schedule_wakeup({});
+  if (!queue_.is_empty() || order_.find_next_batch()) return schedule_wakeup({});
   if (batches_.empty()) cancel_wakeup();
-}
-
-void Submitter::return_transfer(Batch& batch, size_t offset, std::string_view spelling) {
-  run_callback(batch.callbacks[offset],
-               create_unsent_answer(batch.signed_batch->items[offset], batch.attempts, spelling));
-}
-
-bool Submitter::return_transfers_of_other_recovery(Batch& batch) const {
-  std::optional<uint64_t> current_salt;
-  bool has_returned = false;
-  for (size_t offset = 0; offset < batch.conditions.size(); ++offset) {
-    const std::optional<uint64_t>& salt = batch.conditions[offset].recovery_salt;
-    if (salt && !current_salt)
-      current_salt = get_last_recovery_salt(*connections_.get_context().get_configurations());
-    if (!salt || salt == current_salt) continue;
-    return_transfer(batch, offset);
-    has_returned = true;
-  }
-  return has_returned;
-}
-
-bool Submitter::return_refused_transfers(Batch& batch, const SubmitUpdate& update) {
-  bool has_returned = false;
-  for (const auto& [offset, spelling] : update.used_references) {
-    check_offsets(offset, 1, batch.callbacks.size());
-    if (batch.conditions[offset].check == ReferenceCheck::none) continue;
-    return_transfer(batch, offset, spelling);
-    has_returned = true;
-  }
-  for (size_t offset = 0; update.is_lookup_stale && offset < batch.conditions.size(); ++offset) {
-    if (!batch.conditions[offset].lookup_index) continue;
-    return_transfer(batch, offset);
-    has_returned = true;
-  }
-  return has_returned;
 }
 
 void Submitter::report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const {
@@ -442,83 +347,168 @@ void Submitter::report_pending_runs(const Batch& batch, const std::vector<Pendin
   }
 }
 
-void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
+Submitter::Skips Submitter::deliver_update(BatchMap::iterator position, ReplicaId replica,
+                                           SubmitUpdate& update) {
+  Skips skips{replica};
+  for (const uint32_t offset : update.expired_offsets) skips.reasons[offset] = std::nullopt;
+  for (const auto& [offset, reason] : update.skipped_transfers) {
+    if (reason != SkipReason::out_of_order) skips.reasons[offset] = reason;
+  }
+  if (!skips.reasons.empty())
+    check_offsets(skips.reasons.rbegin()->first, 1, position->second.callbacks.size());
+  for (ReceiptRun& run : update.receipts) deliver_receipts(position, std::move(run), skips);
+  return skips;
+}
+
+void Submitter::deliver_receipts(BatchMap::iterator position, ReceiptRun run, Skips& skips) {
+  auto& [batch_id, batch] = *position;
   restore_leaves(*batch.signed_batch, run);
   const size_t count = run.receipts.leaves.size();
   check_offsets(run.first_offset, count, batch.callbacks.size());
   const auto range = connections_.get_context().verify_receipts(std::move(run.receipts));
   if (!run.is_replay) pacer_.record_commit_index(Receipt(range, 0).get_index(), Clock::now());
-  for (size_t offset = 0; offset < count; ++offset) {
+  for (uint32_t offset = 0; offset < count; ++offset) {
     Receipt receipt(range, offset);
-    const size_t batch_offset = run.first_offset + offset;
+    const uint32_t batch_offset = run.first_offset + offset;
     const Leaf leaf = receipt.get_leaf();
-    if (check_leaf_fields(leaf, batch.signed_batch->items[batch_offset].fields)) {
-      if (batch.callbacks[batch_offset]) stream_.record_receipt();
-      if (std::get<TransferBody>(leaf.body).result.outcome == Outcome::duplicate &&
-          batch.conditions[batch_offset].requires_unused_reference()) {
-        if (!run.is_replay) batch.attempts->add_executed_entry(leaf.id.index);
-        return_transfer(batch, batch_offset);
-        continue;
-      }
-      const bool is_replay = batch.attempts->resolve_replay(leaf, run.is_replay);
+    if (!check_leaf_fields(leaf, batch.signed_batch->items[batch_offset].fields)) {
+      // A transfer from before the duplicate window gets no AM05 entry, only the original's receipt. That
+      // receipt does not prove that this transfer never executed.
+      skips.reasons[batch_offset] = std::nullopt;
+    } else if (batch.callbacks[batch_offset]) {
+      const bool is_replay = batch.attempts->resolve_replay(leaf);
+      if (!is_replay) order_.remove_executed_batches(batch_id);
       run_callback(batch.callbacks[batch_offset],
                    TransferAnswer{TransferStatus::committed, leaf.id, std::move(receipt), is_replay});
-    } else {
-      // A transfer from before the duplicate window gets no AM05 entry, only the original's receipt. That
-      // receipt does not prove that this transfer never executed, so a second replica is asked.
-      confirm_expiry(batch, static_cast<uint32_t>(batch_offset));
     }
   }
 }
 
-void Submitter::confirm_expiry(Batch& batch, uint32_t offset) {
-  check_offsets(offset, 1, batch.callbacks.size());
-  if (!batch.callbacks[offset]) return;
+bool Submitter::needs_confirmation(BatchMap::iterator position, const Skips& skips) const {
+  // A flagged transfer never creates an entry before its search.
+  const auto is_certain = [&](const auto& entry) {
+    const TransferCondition& condition = position->second.signed_batch->items[entry.first].condition;
+    return condition.identity && condition.identity->is_flagged && !condition.searched_id;
+  };
+  return !std::ranges::all_of(skips.reasons, is_certain) && order_.contains_batch(position->first) &&
+         std::popcount(connections_.get_context().get_tracker().get_voters()) > 1;
+}
+
+void Submitter::start_confirmation(BatchMap::iterator position, const Skips& skips, Duration timeout) {
+  Batch& batch = position->second;
+  ReplicaTracker& tracker = connections_.get_context().get_tracker();
+  const TimePoint now = Clock::now();
+  const ReplicaSet excluded_replicas = batch.confirming_replicas | to_replica_set(skips.replica);
+  const ReplicaId replica =
+      tracker.select_read_replica(connections_.get_spread_index(), excluded_replicas, now);
+  const bool is_last = (tracker.get_healthy_voters(now) & ~excluded_replicas & ~to_replica_set(replica)) == 0;
+  batch.confirming_replicas = is_last ? 0 : batch.confirming_replicas | to_replica_set(replica);
+  batch.is_confirming = true;
+  auto handle_result = [=, this, batch_id = position->first](Result<SubmitUpdate> result) {
+    const auto current = batches_.find(batch_id);
+    if (current == batches_.end() || connections_.is_closed()) return;
+    current->second.is_confirming = false;
+    schedule_wakeup({});
+    const Result<Skips> other_skips = capture_error([&] {
+      if (const auto* error = std::get_if<Error>(&result)) throw *error;
+      auto& update = std::get<SubmitUpdate>(result);
+      Skips reported = deliver_update(current, replica, update);
+      if (update.error && reported.reasons.empty()) throw attribute_error(replica, *update.error);
+      return reported;
+    });
+    const auto* error = std::get_if<Error>(&other_skips);
+    if (error == nullptr) return finish_confirmation(current, skips, std::get<Skips>(other_skips));
+    connections_.get_context().get_tracker().record_failure(replica, Clock::now());
+    is_last ? prepare_retry(current, *error)
+            : start_confirmation(current, skips, std::min(2 * timeout, options_.timeout));
+  };
+  v1::SubmitRequest request;
+  SubmitStream::encode_request({position->first, batch.signed_batch, batch.deadline}, options_, request);
+  request.set_omit_pending(true);
+  connections_.start_call<SubmitUpdate, v1::SubmitResponse>(replica, "Ledger/Submit", request, now + timeout,
+                                                            std::move(handle_result));
+}
+
+// The reasons may differ, since the ledger changes between the two executions.
+void Submitter::finish_confirmation(BatchMap::iterator position, Skips skips, const Skips& other_skips) {
+  std::erase_if(skips.reasons, [&](const auto& entry) { return !other_skips.reasons.contains(entry.first); });
+  if (!skips.reasons.empty()) stream_.record_receipt();
+  deliver_skips(position->second, skips);
+  if (!skips.reasons.empty()) return prepare_attempt(position, {});
+  prepare_retry(position,
+                attribute_error(skips.replica, {ErrorCode::unavailable,
+                                                "no other replica has confirmed a skipped transfer"}));
+}
+
+void Submitter::deliver_skips(Batch& batch, const Skips& skips) {
+  for (const auto& [offset, reason] : skips.reasons) {
+    if (!batch.callbacks[offset]) continue;
+    const BatchItem& item = batch.signed_batch->items[offset];
+    if (reason) {
+      run_callback(batch.callbacks[offset], create_skipped_answer(*reason, item, batch.attempts));
+    } else {
+      confirm_expiry(batch, offset, skips.replica);
+    }
+  }
+}
+
+void Submitter::confirm_expiry(Batch& batch, uint32_t offset, ReplicaId unconfirmed_replica) {
   const TransferFields& fields = batch.signed_batch->items[offset].fields;
   const ReferenceKey key{std::string(fields.member), std::string(fields.reference), fields.created_at};
   reader_.read_status(
-      {.key = key, .include_receipt = true, .any_spelling = true},
-      {.unconfirmed_replica = stream_.get_replica()},
-      [signed_batch = batch.signed_batch, offset, condition = batch.conditions[offset],
-       attempts = batch.attempts,
+      {.key = key, .include_receipt = true},
+      {.unconfirmed_replica = unconfirmed_replica, .deadline = batch.deadline},
+      [signed_batch = batch.signed_batch, offset, attempts = batch.attempts,
        callback = std::exchange(batch.callbacks[offset], nullptr)](Result<TransferAnswer> result) {
+        const BatchItem& item = signed_batch->items[offset];
         const auto* answer = std::get_if<TransferAnswer>(&result);
-        if (condition.requires_unused_reference() && answer != nullptr && answer->receipt)
-          return callback(create_unsent_answer(signed_batch->items[offset], attempts));
-        callback(capture_error([&] {
-          return check_expiry_answer(std::move(result), signed_batch->items[offset].fields, *attempts);
-        }));
+        if (item.condition.is_checked && answer != nullptr && answer->receipt)
+          return callback(create_skipped_answer(SkipReason::reference_used, item, attempts));
+        callback(
+            capture_error([&] { return check_expiry_answer(std::move(result), item.fields, *attempts); }));
       });
 }
 
-void Submitter::sign_unanswered_transfers(Batch& batch) {
-  set_postdated(batch, false);
-  TransferBatch remainder{.builder = {connections_.get_name(), batch.byte_count}, .deadline = batch.deadline};
+void Submitter::prepare_attempt(BatchMap::iterator position, TimePoint retry_time) {
+  auto& [batch_id, batch] = *position;
+  if (count_unanswered_transfers(batch.callbacks) == 0) return erase_batch(position);
+  const SharedBatch attempt = std::exchange(batch.signed_batch, nullptr);
+  BatchBuilder& builder = batch.builder.emplace(connections_.get_name(), batch.byte_count);
+  size_t answered_bytes = 0;
   for (size_t offset = 0; offset < batch.callbacks.size(); ++offset) {
-    if (!batch.callbacks[offset]) continue;
-    const Transfer transfer = to_transfer(batch.signed_batch->items[offset]);
-    remainder.builder.add_transfer(transfer);
-    remainder.conditions.push_back(batch.conditions[offset]);
-    remainder.callbacks.push_back(std::move(batch.callbacks[offset]));
-    remainder.byte_count += estimate_transfer_bytes(transfer);
+    const BatchItem& item = attempt->items[offset];
+    if (batch.callbacks[offset]) {
+      builder.add_transfer(to_transfer(item), item.condition);
+    } else {
+      answered_bytes += estimate_transfer_bytes(to_transfer(item));
+    }
   }
-  in_flight_bytes_ -= batch.byte_count;
-  queue_.release_bytes(batch.byte_count - remainder.byte_count);
-  sign_queued_batch(batch, std::move(remainder));
+  std::erase_if(batch.callbacks, std::logical_not{});
+  batch.byte_count -= answered_bytes;
+  in_flight_bytes_ -= answered_bytes;
+  queue_.release_bytes(answered_bytes);
+  if (order_.contains_batch(batch_id)) order_.add_waiting_batch(batch_id);
+  batch.retry_time = retry_time;
+  next_check_time_ = std::min(next_check_time_, retry_time);
+  schedule_wakeup(next_check_time_);
 }
 
-void Submitter::prepare_retry(Batch& batch, const Error& error, Duration retry_delay) {
-  if (std::ranges::any_of(batch.callbacks, std::logical_not{})) sign_unanswered_transfers(batch);
-  batch.retry_time = Clock::now() + std::min(retry_delay, max_retry_delay) + batch.backoff.take_delay();
-  if (error.get_code() == ErrorCode::unavailable && is_postdated(*batch.signed_batch)) {
-    set_postdated(batch, true);
-    batch.retry_time = Clock::now() + postdated_retry_interval;
-  }
-  next_check_time_ = std::min(next_check_time_, *batch.retry_time);
-  schedule_wakeup(next_check_time_);
-  if (error.get_code() != ErrorCode::not_leader) batch.failure_message = error.what();
+void Submitter::prepare_retry(BatchMap::iterator position, const Error& error, Duration retry_delay) {
+  auto& [batch_id, batch] = *position;
+  if (count_unanswered_transfers(batch.callbacks) == 0) return erase_batch(position);
+  const Timestamp max_current_time = get_current_timestamp() + min_postdating.count();
+  bool is_postdated = error.get_code() == ErrorCode::unavailable;
+  for (size_t offset = 0; offset < batch.callbacks.size(); ++offset)
+    is_postdated &=
+        !batch.callbacks[offset] || batch.signed_batch->items[offset].fields.created_at > max_current_time;
+  if (is_postdated) order_.remove_batch(batch_id);
+  const Duration delay = is_postdated ? postdated_retry_interval
+                                      : std::min(retry_delay, max_retry_delay) + batch.backoff.take_delay();
+  prepare_attempt(position, Clock::now() + delay);
+  set_postdated(batch, is_postdated);
+  batch.failure_message = error.what();
   if (error.get_code() == ErrorCode::overloaded && options_.uses_congestion_control)
-    resume_time_ = std::max(resume_time_, *batch.retry_time);
+    resume_time_ = std::max(resume_time_, batch.retry_time);
 }
 
 void Submitter::set_postdated(Batch& batch, bool is_postdated) {
@@ -537,7 +527,7 @@ void Submitter::erase_batch(BatchMap::iterator position) {
   set_postdated(position->second, false);
   in_flight_bytes_ -= position->second.byte_count;
   queue_.release_bytes(position->second.byte_count);
-  if (blocking_ids_.erase(position->first) > 0 && !connections_.is_closed()) schedule_wakeup({});
+  order_.remove_batch(position->first);
   batches_.erase(position);
 }
 

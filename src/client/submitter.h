@@ -1,15 +1,13 @@
 #pragma once
 
 #include <map>
-#include <set>
 
-#include "client/batch_attempts.h"
 #include "client/batch_pacer.h"
 #include "client/origin_stream.h"
 #include "client/reader.h"
-#include "client/reference_quorum.h"
 #include "client/send_window.h"
-#include "client/transfer_merger.h"
+#include "client/stream_order.h"
+#include "client/transfer_queue.h"
 #include "common/clock.h"
 
 namespace lemark {
@@ -20,44 +18,44 @@ namespace lemark {
 // A transfer leaves at once if no batch is in flight or its batch is large. Otherwise batches are paced, and
 // each takes whatever is waiting: batches grow with the load.
 //
-// Any replica can execute a batch that it has seen. So one that requires unused references leaves only after
-// a ReferenceQuorum, and with a signed BatchCondition. Later batches wait behind it.
+// A batch stays in the StreamOrder until a receipt proves that it has executed, or it has failed, or two
+// replicas report that execution has skipped it. So no single replica can make a later batch pass it.
 class Submitter {
  public:
   Submitter(Connections& connections, Reader& reader);
 
-  // Both are thread-safe. If the condition may not hold, the answer is `unknown`, with an unsent_transfer.
-  // The first checks a UUID at any age, and the spellings of any other reference.
-  void submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback);
-  void submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
-                       SendCondition condition);
+  // Thread-safe. The answer can have a skip_reason other than out_of_order.
+  void submit_transfer(const Transfer& transfer, const TransferCondition& condition,
+                       Callback<TransferAnswer> callback, TimePoint deadline);
   // Fails every unanswered transfer.
   void fail_transfers(const Error& error);
   void close_stream() { stream_.close_stream(); }
 
  private:
   struct Batch {
+    // Exactly one of these two is set: the next attempt, or the one in flight.
+    std::optional<BatchBuilder> builder;
     SharedBatch signed_batch;
-    FormatVersion format_version = 0;                 // The ledger's, when the batch was signed.
+    bool has_checked_transfer = false;
     std::vector<Callback<TransferAnswer>> callbacks;  // One per transfer; null once it is answered.
     size_t byte_count = 0;
     TimePoint deadline;
     TimePoint send_time;
-    std::optional<TimePoint> retry_time;  // Set while the batch waits to be sent again.
+    TimePoint retry_time;  // `builder` is not sent before it.
     Backoff backoff{std::chrono::milliseconds(20), std::chrono::milliseconds(500)};
     bool is_postdated = false;  // It waits for its created_at, outside the limits on batches in flight.
     std::string failure_message;
-    std::vector<SendCondition> conditions;  // One per transfer.
     std::shared_ptr<BatchAttempts> attempts = std::make_shared<BatchAttempts>();
-    std::shared_ptr<ReferenceQuorum> quorum;  // While it runs, for the transfers of signed_batch.
-    bool is_checked = false;
-    std::optional<Timestamp> check_time;  // From the quorum, unless the ledger has an earlier format version.
-    bool is_held = false;  // It waits for its quorum, or for an earlier batch in blocking_ids_.
+    bool is_confirming = false;          // The origin has answered, and a second replica has the attempt.
+    ReplicaSet confirming_replicas = 0;  // Each voter is asked once before any is asked again.
   };
   using BatchMap = std::map<uint64_t, Batch>;
+  // What one replica reports, without proof, about the transfers that have no entry.
+  struct Skips {
+    ReplicaId replica = no_replica;
+    std::map<uint32_t, std::optional<SkipReason>> reasons;  // By offset. Nothing stands for `expired`.
+  };
 
-  void enqueue_transfer(const TransferRequest& request, Callback<TransferAnswer> callback, TimePoint deadline,
-                        SendCondition condition);
   void advance_state();
   void schedule_wakeup(TimePoint time);
   void cancel_wakeup();
@@ -66,28 +64,27 @@ class Submitter {
   void check_deadlines(TimePoint now);
   void send_waiting_transfers(TimePoint now);
   TimePoint get_next_partial_time() const;
-  void sign_queued_batch(Batch& batch, TransferBatch queued);
-  void sign_unanswered_transfers(Batch& batch);
-  void send_batch(BatchMap::iterator position);
-  void start_quorum(BatchMap::iterator position);
-  void finish_quorum(BatchMap::iterator position, std::span<const uint32_t> offsets,
-                     const Result<ReferenceAnswer>& result);
-  // True if the ledger was idle for so long that the batch's check may have expired.
-  bool has_old_check(const Batch& batch) const;
-  void release_held_batches();
+  void send_ordered_batches(TimePoint now);
+  // Signs and sends `builder`. Returns false if it must wait for its retry_time, or for a format version.
+  bool try_start_attempt(BatchMap::iterator position, TimePoint now);
+  void send_attempt(BatchMap::iterator position);
 
   void resend_batches();
   void handle_stream_failure(const Error& error);
   void handle_update(uint64_t request_id, SubmitUpdate update, Duration retry_delay);
   void report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const;
-  void deliver_receipts(Batch& batch, ReceiptRun run);
-  static void return_transfer(Batch& batch, size_t offset, std::string_view spelling = {});
-  // These two return true if they have answered a transfer.
-  bool return_transfers_of_other_recovery(Batch& batch) const;
-  static bool return_refused_transfers(Batch& batch, const SubmitUpdate& update);
-  void confirm_expiry(Batch& batch, uint32_t offset);
-  // Drops the answered transfers of `batch`, and sets the time to send the others again.
-  void prepare_retry(Batch& batch, const Error& error, Duration retry_delay);
+  // Answers the transfers that have a receipt in `update`. Throws an Error if `update` is wrong.
+  Skips deliver_update(BatchMap::iterator position, ReplicaId replica, SubmitUpdate& update);
+  void deliver_receipts(BatchMap::iterator position, ReceiptRun run, Skips& skips);
+  bool needs_confirmation(BatchMap::iterator position, const Skips& skips) const;
+  // Sends the attempt to another replica, which executes it if the origin has only claimed `skips`.
+  void start_confirmation(BatchMap::iterator position, const Skips& skips, Duration timeout);
+  void finish_confirmation(BatchMap::iterator position, Skips skips, const Skips& other_skips);
+  void deliver_skips(Batch& batch, const Skips& skips);
+  void confirm_expiry(Batch& batch, uint32_t offset, ReplicaId unconfirmed_replica);
+  // Ends the attempt in flight. The unanswered transfers are signed again, at `retry_time` or later.
+  void prepare_attempt(BatchMap::iterator position, TimePoint retry_time);
+  void prepare_retry(BatchMap::iterator position, const Error& error, Duration retry_delay = {});
   void set_postdated(Batch& batch, bool is_postdated);
   void fail_batch(BatchMap::iterator position, const Error& error);
   void fail_queued_batch(TransferBatch& batch, const Error& error);
@@ -97,11 +94,10 @@ class Submitter {
   const ClientOptions& options_;
   Reader& reader_;
   TransferQueue queue_;
-  TransferMerger merger_;
+  StreamOrder order_;
   OriginStream stream_;
   SendWindow window_{options_.uses_congestion_control};
-  BatchMap batches_;                 // By request ID.
-  std::set<uint64_t> blocking_ids_;  // The batches that are held, or sent with has_old_check.
+  BatchMap batches_;  // By request ID.
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;
   size_t postdated_batch_count_ = 0;

@@ -3,7 +3,7 @@
 namespace lemark {
 namespace {
 
-// Covers the fixed-width fields and the length prefixes of a transfer, and its bookkeeping in the client.
+// Covers the fixed-width fields, the length prefixes and the condition of a transfer.
 constexpr size_t transfer_overhead_bytes = 128;
 // At this size a signature is a small part of the cost, and a larger batch would take longer at each stage.
 constexpr size_t full_batch_bytes = size_t{256} << 10;
@@ -17,8 +17,8 @@ size_t estimate_transfer_bytes(const Transfer& transfer) {
          transfer.creditor_account.size() + transfer.payload.size();
 }
 
-Result<bool> TransferQueue::push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback,
-                                          TimePoint deadline, SendCondition condition) {
+Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const TransferCondition& condition,
+                                          Callback<TransferAnswer>& callback, TimePoint deadline) {
   const size_t byte_count = estimate_transfer_bytes(transfer);
   std::unique_lock lock(mutex_);
   if (unanswered_bytes_ > 0 && unanswered_bytes_ + byte_count > options_.max_queue_bytes) {
@@ -31,15 +31,17 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, Callback<Tra
   const bool was_ready = !was_empty && is_first_batch_ready();
   if (was_empty || batches_.back().callbacks.size() == options_.max_batch_size ||
       batches_.back().byte_count >= full_batch_bytes ||
-      deadline > batches_.back().first_deadline + max_deadline_extension) {
+      std::chrono::abs(deadline - batches_.back().first_deadline) > max_deadline_extension) {
     const size_t expected_bytes = was_empty ? last_batch_bytes_ * 3 / 2 : batches_.back().byte_count;
     batches_.push_back({.builder = {member_, expected_bytes}, .first_deadline = deadline});
   }
   TransferBatch& batch = batches_.back();
-  batch.builder.add_transfer(transfer);
-  batch.conditions.push_back(condition);
+  batch.builder.add_transfer(transfer, condition);
   batch.callbacks.push_back(std::move(callback));
   batch.byte_count += byte_count;
+  batch.has_checked_transfer |= condition.is_checked;
+  batch.min_created_at = std::min(batch.min_created_at, transfer.created_at);
+  batch.max_created_at = std::max(batch.max_created_at, transfer.created_at);
   batch.deadline = std::max(batch.deadline, deadline);
   unanswered_bytes_ += byte_count;
   return was_empty || (!was_ready && is_first_batch_ready());

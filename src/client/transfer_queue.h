@@ -12,27 +12,17 @@ namespace lemark {
 // The size that a transfer counts for in a batch and in the client's limits. At least its encoded size.
 size_t estimate_transfer_bytes(const Transfer& transfer);
 
-// What must hold of a transfer's reference for the ledger to order it.
-struct SendCondition {
-  ReferenceCheck check = ReferenceCheck::none;
-  std::optional<LogIndex> lookup_index;  // The commit index at which a lookup found it unused.
-  // If set, the transfer is sent only while this is the get_last_recovery_salt of the client's history.
-  std::optional<uint64_t> recovery_salt;
-
-  static SendCondition require_unused_reference(std::optional<LogIndex> lookup_index) {
-    return {lookup_index ? ReferenceCheck::none : ReferenceCheck::any_age, lookup_index};
-  }
-  bool requires_unused_reference() const { return lookup_index || check == ReferenceCheck::any_age; }
-};
-
 // A batch that is not signed yet.
 struct TransferBatch {
   BatchBuilder builder;
   std::vector<Callback<TransferAnswer>> callbacks;  // One per transfer.
   size_t byte_count = 0;                            // The sum of estimate_transfer_bytes.
   TimePoint first_deadline;
-  TimePoint deadline;                     // That of the last transfer.
-  std::vector<SendCondition> conditions;  // One per transfer.
+  TimePoint deadline;  // That of the last transfer.
+  bool has_checked_transfer = false;
+  // The range of created_at.
+  Timestamp min_created_at = UINT64_MAX;
+  Timestamp max_created_at = 0;
 };
 
 // The transfers of one client that are not sent yet. A transfer is encoded into its batch on the submitting
@@ -45,8 +35,8 @@ class TransferQueue {
   // Moves from `callback`. Returns true if the consumer must be woken: the queue was empty, or its first
   // batch has become ready. At max_queue_bytes it changes nothing and returns Error(overloaded), which is
   // much quicker than throwing it.
-  Result<bool> push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback, TimePoint deadline,
-                             SendCondition condition = {});
+  Result<bool> push_transfer(const Transfer& transfer, const TransferCondition& condition,
+                             Callback<TransferAnswer>& callback, TimePoint deadline);
   // Removes the first batch, if it is large enough to be sent without pacing, or if `accept_partial`.
   std::optional<TransferBatch> take_batch(bool accept_partial);
   // Removes the first batch, if its deadline is at or before `time`.

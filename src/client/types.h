@@ -48,15 +48,15 @@ struct TransferAnswer {
   // Of a submission: an earlier call has executed the transfer, and this one has moved no money.
   bool is_replay = false;
   LogIndex commit_index = 0;  // Of a status query: the state that it has read.
-  // Of submit_unused_reference_async, with `unknown`: the transfer, with the spelling to look up.
-  std::shared_ptr<const TransferRequest> unsent_transfer;
-  std::shared_ptr<BatchAttempts> attempts;  // With unsent_transfer. One of them may still execute it.
   // Only for a request with a condition: reference_used or search_required. The status is then `unknown`.
   // It is no proof, so if the lookup or the search finds nothing, submit the transfer again.
   std::optional<SkipReason> skip_reason;
+  // These two accompany skip_reason.
+  std::shared_ptr<const TransferRequest> skipped_transfer;
+  std::shared_ptr<BatchAttempts> attempts;
 
   // Requires skip_reason. False, at most once per entry, if an attempt of this call has created `entry`.
-  bool is_replay_of(const Receipt& entry) const { return attempts->resolve_replay(entry.get_leaf(), true); }
+  bool is_replay_of(const Receipt& entry) const { return attempts->resolve_replay(entry.get_leaf()); }
 };
 
 inline bool is_rejected_as_duplicate(const Result<TransferAnswer>& result) {
@@ -64,6 +64,11 @@ inline bool is_rejected_as_duplicate(const Result<TransferAnswer>& result) {
   return answer != nullptr && answer->receipt &&
          answer->receipt->get_transfer().result.outcome == Outcome::duplicate;
 }
+
+struct FormatStatus {
+  FormatVersion format_version = initial_format_version;
+  bool is_upgraded = false;  // The ledger began before format version 4.
+};
 
 struct ClientOptions {
   // How long a submission or a read is retried. A submission that times out may still commit.

@@ -1,6 +1,6 @@
 """Client and offline receipt verifier for the Lemark settlement ledger."""
 
-from .answers import Answer, Balance, Status
+from .answers import Answer, Balance, SkipReason, Status
 from .client import Client
 from .configuration import Configuration
 from .errors import (
@@ -18,10 +18,12 @@ from .errors import (
 )
 from .evidence import Evidence, verify_evidence
 from .feed import TransferPage
+from .identity import Fingerprint, FingerprintKind, PaymentIdentity, TransferCondition
 from .keys import load_signing_key
 from .leaf import EntryKind, ExecutedTransfer, Leaf, Outcome, TransactionId
 from .payload import check_payload
 from .proof_file import apply_proved_recoveries
+from .payment_search import PaymentCandidate, PaymentSearch
 from .receipt import Receipt
 from .statement import Statement, verify_statement
 from .transfer import Operation, Transfer, normalize_reference
@@ -35,6 +37,8 @@ __all__ = [
     "EntryKind",
     "Evidence",
     "ExecutedTransfer",
+    "Fingerprint",
+    "FingerprintKind",
     "InvalidArgumentError",
     "Leaf",
     "LemarkError",
@@ -42,14 +46,19 @@ __all__ = [
     "Operation",
     "Outcome",
     "PayloadMismatchError",
+    "PaymentCandidate",
+    "PaymentIdentity",
+    "PaymentSearch",
     "PermissionDeniedError",
     "Receipt",
     "ReusedReferenceError",
     "RevokedCursorError",
+    "SkipReason",
     "Statement",
     "Status",
     "TransactionId",
     "Transfer",
+    "TransferCondition",
     "TransferPage",
     "UnavailableError",
     "UnknownConfigurationError",

@@ -3,10 +3,8 @@
 from dataclasses import dataclass, field
 from enum import IntEnum
 
-from .batch_attempts import BatchAttempts
 from .leaf import TransactionId
 from .receipt import Receipt
-from .transfer import Transfer
 
 
 class Status(IntEnum):
@@ -17,6 +15,11 @@ class Status(IntEnum):
     EXPIRED = 4  # Only by reference. The transfer is too old, and will never execute.
 
 
+class SkipReason(IntEnum):
+    REFERENCE_USED = 1
+    SEARCH_REQUIRED = 2
+
+
 @dataclass(slots=True)
 class Answer:
     status: Status
@@ -25,25 +28,11 @@ class Answer:
     # Of a submission: an earlier call has executed the transfer, and this one has moved no money.
     is_replay: bool = False
     commit_index: int = field(default=0, compare=False)  # Of a status query: the state that it has read.
+    skip_reason: SkipReason | None = None  # Of a transfer with a condition, with the status UNKNOWN.
 
     @property
     def is_settled(self) -> bool:
         return self.receipt is not None and self.receipt.is_settled
-
-
-@dataclass(slots=True, kw_only=True)
-class UnsentTransfer(Answer):
-    """Internal: the reference may have been used. `transfer` has the spelling to look up."""
-
-    transfer: Transfer
-    attempts: BatchAttempts  # One of them may still execute it.
-
-
-def resolve_own_replay(result: Answer | Exception, unsent_transfers: list[UnsentTransfer]) -> None:
-    """Clears is_replay if an attempt of the same call, which then came back unsent, executed the transfer."""
-    if isinstance(result, Answer) and result.receipt and result.is_replay:
-        receipt = result.receipt
-        result.is_replay = all(item.attempts.resolve_replay(receipt, True) for item in unsent_transfers)
 
 
 @dataclass(frozen=True)

@@ -4,34 +4,34 @@ import os
 import threading
 import time
 import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from dataclasses import replace
 from datetime import datetime, timedelta, timezone
 from functools import partial
-from itertools import groupby
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .answer_future import AnswerFuture
-from .answers import Answer, Balance, Status, UnsentTransfer, resolve_own_replay
+from .answers import Answer, Balance
 from .balance import BalanceReader
 from .configuration import Configuration
 from .connections import Connections
-from .encoding import parse_decimal, to_microseconds
-from .errors import InvalidArgumentError, LemarkError, PermissionDeniedError, UnavailableError
+from .encoding import parse_decimal
+from .errors import InvalidArgumentError
 from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
+from .identity import CHECKED_CONDITION, UNCHECKED_CONDITION, PaymentIdentity, encode_condition
 from .keys import load_signing_key
 from .leaf import TransactionId
-from .lookup_queue import AsyncCall, LookupQueue
 from .payload import check_payload
-from .reader import read_status
+from .payment_search import PaymentSearch, find_payments
+from .reader import read_reference, read_status
 from .receipt import Receipt
-from .references import list_spellings, resolve_transfers, select_answer, select_check
-from .submitter import ResultCallback, Submission, Submitter
-from .transfer import Transfer, encode_transfer, validate_transfer
-from .transfer_list import StartFunction, check_deadline, submit_list
+from .submission import ResultCallback, Submission
+from .submitter import Submitter
+from .transfer import Transfer, encode_transfer, is_uuid, validate_transfer
+from .transfer_list import submit_list
 from .v1 import ledger_pb2
 from .verifier import Verifier
 
@@ -41,6 +41,12 @@ _WATCH_WAIT_MS = 1000
 _MAX_CLOCK_SKEW = timedelta(seconds=5)
 # Keeps the sum of the current time and any `timeout`, such as math.inf, within the range of datetime.
 _MAX_POSTDATED_SECONDS = 1e9
+
+
+def _normalize_transfer(transfer: Transfer) -> Transfer:
+    """Also validates it."""
+    reference = validate_transfer(transfer)
+    return transfer if reference == transfer.reference else replace(transfer, reference=reference)
 
 
 class Client:
@@ -70,10 +76,6 @@ class Client:
         self._has_sent_funding = False  # A transfer that opens or credits an account of this member.
         self._postdated_lock = threading.Lock()
         self._postdated_interval = timedelta(seconds=min(_MAX_POSTDATED_SECONDS, timeout)) + _MAX_CLOCK_SKEW
-        self._lookup_queue = LookupQueue(partial(self._send_async_calls, is_first_attempt=True))
-        self._deliver_first_result = self._finish_first_attempt  # Binding a method allocates.
-        # These lookups can wait for an archive, so no new transfer waits for them.
-        self._retry_queue = LookupQueue(partial(self._send_async_calls, is_first_attempt=False))
 
     @classmethod
     def from_directory(
@@ -117,8 +119,6 @@ class Client:
             postdated_submitters = list(self._postdated_submitters.values())
         for postdated_submitter in postdated_submitters:
             postdated_submitter.join_workers()
-        self._lookup_queue.join_worker()
-        self._retry_queue.join_worker()
 
     @property
     def configuration(self) -> Configuration:
@@ -148,16 +148,10 @@ class Client:
         if transfer.created_at is None:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
         self._check_process()
-        reference = validate_transfer(transfer)
-        future = AnswerFuture()
-        if self._lookup_queue.unsent_count or reference != transfer.reference:
-            call = AsyncCall(replace(transfer), future, self._get_deadline())
-            self._lookup_queue.add_call(call, may_block=True)
-        else:
-            submission = self._create_submission(
-                self._deliver_first_result, future, transfer, transfer.created_at, select_check(transfer)
-            )
-            self._select_submitter([transfer]).add_submissions([submission])
+        transfers, future = [_normalize_transfer(transfer)], AnswerFuture()
+        self._start_transfers(
+            self._select_submitter(transfers), transfers, AnswerFuture.set_outcome, [future]
+        )
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
@@ -167,14 +161,9 @@ class Client:
         After UnavailableError, call it again with the same transfers: none is paid twice.
         """
         self._check_process()
-        transfers = list(transfers)
-        is_normalized = list(map(validate_transfer, transfers)) == [item.reference for item in transfers]
-        submitter = self._select_submitter(transfers)
-        start_lookups = partial(self._start_with_lookups, submitter, call_time=datetime.now(timezone.utc))
-        start_list: StartFunction = partial(self._start_directly, submitter)
-        if not is_normalized:
-            start_list = partial(start_lookups, is_first_attempt=True)
-        return submit_list(self._connections, transfers, start_list, start_lookups, self._timeout)
+        transfers = list(map(_normalize_transfer, transfers))
+        start_transfers = partial(self._start_transfers, self._select_submitter(transfers))
+        return submit_list(self._connections, transfers, start_transfers)
 
     def get_balance(self, account: str, currency: str) -> Balance:
         return self._balance_reader.read_balance(account, currency, self._get_deadline())
@@ -183,28 +172,9 @@ class Client:
         self, reference: str, created_at: datetime | None = None, member: str | None = None
     ) -> Answer:
         """`member` defaults to this client. `created_at` narrows the search and permits EXPIRED."""
-        window = timedelta(seconds=self._connections.verifier.configuration.duplicate_window_seconds)
-        answers = self._read_spellings(reference, created_at, member)
-        return select_answer(answers, created_at, datetime.now(timezone.utc) - window)
-
-    def _read_spellings(
-        self, reference: str, created_at: datetime | None, member: str | None
-    ) -> Iterator[Answer]:
-        answer = Answer(Status.UNKNOWN)
-        for spelling in list_spellings(reference):
-            key = ledger_pb2.GetStatusRequest.Reference(
-                member=member or self.name,
-                reference=spelling,
-                created_at=to_microseconds(created_at) if created_at else None,
-            )
-            request = ledger_pb2.GetStatusRequest(reference=key)
-            try:
-                answer = read_status(self._connections, request, self._get_deadline())
-            except PermissionDeniedError:  # Also the answer for another member's unused reference.
-                if spelling == list_spellings(reference)[-1] and not answer.receipt:
-                    raise
-            else:
-                yield answer
+        return read_reference(
+            self._connections, member or self.name, reference, created_at, self._get_deadline()
+        )
 
     def get_transaction_status(self, transaction_id: TransactionId | str) -> Answer:
         term, _, index = str(transaction_id).partition(".")
@@ -222,6 +192,13 @@ class Client:
         if not allow_mismatch:
             check_payload(receipt, payload)
         return payload
+    def find_payments(
+        self, identities: Sequence[PaymentIdentity], first_index: int = 0, member: str | None = None
+    ) -> PaymentSearch:
+        """Lists the committed entries that a payment with one of up to 4,096 `identities` may repeat."""
+        return find_payments(
+            self._connections, member or self.name, identities, first_index, self._get_deadline()
+        )
 
     def read_transfers(
         self, cursor: int | None = 0, member: str | None = None, wait: bool = False
@@ -293,7 +270,7 @@ class Client:
                 self._postdated_submitters[becomes_valid] = self._create_submitter()
             return self._postdated_submitters[becomes_valid]
 
-    def _start_directly(
+    def _start_transfers(
         self,
         submitter: Submitter,
         transfers: list[Transfer],
@@ -301,83 +278,22 @@ class Client:
         keys: Iterable[object],
     ) -> None:
         now, create_submission = datetime.now(timezone.utc), self._create_submission
-        submissions = [
-            create_submission(deliver_result, key, item, item.created_at or now, select_check(item))
-            for item, key in zip(transfers, keys)
-        ]
-        submitter.add_submissions(submissions)
-
-    def _start_with_lookups(
-        self,
-        submitter: Submitter,
-        transfers: list[Transfer],
-        deliver_result: ResultCallback,
-        keys: Iterable[object],
-        call_time: datetime,
-        is_first_attempt: bool = False,
-    ) -> None:
-        resolutions = resolve_transfers(
-            self._connections, self.name, transfers, self._timeout, call_time, is_first_attempt
+        submitter.add_submissions(
+            [create_submission(deliver_result, key, item, now) for item, key in zip(transfers, keys)]
         )
-        submissions, results = [], []
-        for key, resolution in zip(keys, resolutions):
-            if isinstance(resolution, tuple):
-                submissions.append(self._create_submission(deliver_result, key, *resolution))
-            else:
-                results.append((key, resolution))
-        submitter.add_submissions(submissions)
-        for key, result in results:
-            deliver_result(key, result)
-
-    def _send_async_calls(self, calls: list[AsyncCall], is_first_attempt: bool) -> None:
-        now = datetime.now(timezone.utc)
-        for submitter, adjacent_calls in groupby(calls, lambda call: self._select_submitter([call.transfer])):
-            group = list(adjacent_calls)
-            transfers = [call.transfer for call in group]
-            try:
-                self._start_with_lookups(
-                    submitter, transfers, self._finish_async_call, group, now, is_first_attempt
-                )
-            except LemarkError as error:  # It must not reach the futures of a group that was sent.
-                for call in group:
-                    call.future.set_exception(error)
-
-    def _finish_first_attempt(self, future: AnswerFuture, result: Answer | Exception) -> None:
-        if not isinstance(result, UnsentTransfer):
-            return future.set_outcome(result)
-        self._finish_async_call(AsyncCall(result.transfer, future, self._get_deadline()), result)
-
-    def _finish_async_call(self, call: AsyncCall, result: Answer | Exception) -> None:
-        if not isinstance(result, UnsentTransfer):
-            resolve_own_replay(result, call.unsent_transfers)
-            return call.future.set_outcome(result)
-        try:
-            check_deadline(call.deadline)
-            call.unsent_transfers.append(result)
-            call.transfer = result.transfer
-            self._retry_queue.add_call(call, may_block=False)
-        except UnavailableError as error:
-            call.future.set_exception(error)
 
     def _create_submission(
-        self,
-        deliver_result: ResultCallback,
-        key: object,
-        transfer: Transfer,
-        created_at: datetime,
-        reference_check: int,
-        lookup_index: int | None = None,
-        expiry_error: LemarkError | None = None,
+        self, deliver_result: ResultCallback, key: object, transfer: Transfer, now: datetime
     ) -> Submission:
+        created_at = transfer.created_at or now
         record, fields = encode_transfer(self.name, transfer, created_at)
-        return Submission(
-            transfer.reference,
-            created_at,
-            record,
-            fields,
-            deliver_result,
-            key,
-            reference_check,
-            lookup_index,
-            expiry_error,
+        submission = Submission(
+            transfer.reference, created_at, record, fields, UNCHECKED_CONDITION, deliver_result, key
         )
+        if transfer.condition:
+            submission.condition = encode_condition(transfer.condition)
+            submission.is_resolved_by_caller = True
+        elif transfer.created_at is None or is_uuid(transfer.reference):
+            submission.condition = CHECKED_CONDITION
+            submission.has_created_at = transfer.created_at is not None
+        return submission

@@ -29,6 +29,7 @@ from .keys import create_party_certificate, create_trust_anchor, format_signing_
 from .merkle import RangeTree, hash_leaves
 from .receipt import Receipt
 from .replica_tracker import PollResult, ReplicaTracker
+from .transfer import FORMAT_VERSION_4, SALTED_FORMAT_VERSION
 from .v1 import ledger_pb2
 from .verifier import Verifier
 
@@ -115,7 +116,7 @@ class Connections:
 
     def __init__(self, verifier: Verifier, key: Ed25519PrivateKey, history_path: Path | None = None) -> None:
         self.verifier = verifier
-        self.format_version = 1  # The latest that the ledger accepts, as a replica last reported it.
+        self.format_versions: dict[Replica, int] = {}  # As each last reported it. 0 after a failed poll.
         self.is_closed = threading.Event()
         # The highest index that a verified certificate covers. Every read is at least this fresh.
         self.commit_index = 0
@@ -297,12 +298,14 @@ class Connections:
             start_call(replica)
         for _ in replicas:
             replica, call, seconds = finished_calls.get()
-            if call.code() == grpc.StatusCode.OK:
-                self._update_history(replica, call.result().configuration_number)
+            status = call.result() if call.code() == grpc.StatusCode.OK else None
+            self.format_versions[replica] = max(status.format_version, 1) if status else 0
+            if status:
+                self._update_history(replica, status.configuration_number)
             yield replica, call, seconds
 
     def find_writable_replica(self, deadline: float) -> Replica | None:
-        """Returns the first healthy replica to answer. At format version 1 it must claim to lead."""
+        """Returns the first replica to answer that is healthy or leads."""
         configuration = self.verifier.configuration
         denials = []
         timeout, answer_count = self._status_timeout, 0
@@ -312,8 +315,7 @@ class Connections:
                 answer_count += 1
                 if answer_count == len(configuration.replicas) // 2 + 1:
                     self._status_timeout = max(_MIN_STATUS_TIMEOUT_SECONDS, 2 * seconds)
-            if status and (status.role == "leader" or (status.format_version > 1 and status.is_healthy)):
-                self.format_version = status.format_version
+            if status and (status.role == "leader" or status.is_healthy):
                 return replica
             if _is_denial(call):
                 denials.append(call.details())
@@ -322,6 +324,26 @@ class Connections:
         if 2 * len(denials) > len(configuration.replicas) and configuration is self.verifier.configuration:
             raise PermissionDeniedError(denials[0])
         return None
+
+    def confirm_format_version(self, origin: Replica, min_version: int, timeout: float) -> int:
+        """The version to sign batches for `origin` in, or 0. Polls while that is below `min_version`."""
+        version = self._combine_format_versions(origin)
+        if version < min_version:
+            for _ in self._poll_replicas(timeout):
+                if (version := self._combine_format_versions(origin)) >= min_version:
+                    break
+        return version
+
+    def _combine_format_versions(self, origin: Replica) -> int:
+        """A batch before version 4 has no signed order, so it needs the report of a second voter."""
+        if self.format_versions.get(origin, 0) >= FORMAT_VERSION_4:
+            return FORMAT_VERSION_4
+        voters = [replica for replica in self.verifier.configuration.replicas if replica.is_voter]
+        versions = [self.format_versions.get(voter, 0) for voter in voters]
+        if sum(version >= FORMAT_VERSION_4 for version in versions) >= 2:
+            return FORMAT_VERSION_4
+        old_count = sum(0 < version < FORMAT_VERSION_4 for version in versions)
+        return SALTED_FORMAT_VERSION if old_count >= min(2, len(voters)) else 0
 
     def review_error(self, error: Any, configuration_number: int) -> Any:
         """Returns `error`, or a retryable one instead of a denial that may be a lagging replica's."""

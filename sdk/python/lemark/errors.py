@@ -1,17 +1,14 @@
 """One exception type per caller reaction."""
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
-
-if TYPE_CHECKING:
-    from .answers import Answer
+from typing import Any
 
 
 class LemarkError(Exception):
     """The base of all errors of this package."""
 
-    # Of submit_transfers: each transfer's own answer or error. Empty if the call has sent nothing.
-    results: "Sequence[Answer | Exception]" = ()
+    # Of submit_transfers: each transfer's own Answer or Exception. Empty if the call has sent nothing.
+    results: Sequence[Any] = ()
 
 
 class InvalidArgumentError(LemarkError, ValueError):

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Sequence
 from contextvars import copy_context
 from dataclasses import replace
+from datetime import datetime
 from typing import TypeVar
 
 import grpc
@@ -21,7 +22,7 @@ from .errors import LemarkError, UnavailableError, VerificationError
 from .leaf import ExecutedTransfer, Outcome, TransactionId
 from .receipt import Receipt
 from .replica_tracker import exclude_alternative
-from .transfer import is_uuid, normalize_reference
+from .transfer import is_uuid, is_valid_name, normalize_reference
 from .v1 import ledger_pb2
 
 Value = TypeVar("Value")
@@ -63,7 +64,7 @@ def read_with_retries(
         try:
             schedule.record_failure(replica, failure)
         except LemarkError as refusal:
-            if refusing_replicas.setdefault(type(refusal), replica) != replica or _has_one_voter(connections):
+            if refusing_replicas.setdefault(type(refusal), replica) != replica or has_one_voter(connections):
                 raise
             schedule.last_failure = f"{replica.name}: {refusal}"
             excluded = replica
@@ -74,7 +75,7 @@ def read_with_retries(
     raise AssertionError("RetrySchedule ends only by raising")
 
 
-def _has_one_voter(connections: Connections) -> bool:
+def has_one_voter(connections: Connections) -> bool:
     return sum(replica.is_voter for replica in connections.verifier.configuration.replicas) == 1
 
 
@@ -93,7 +94,7 @@ def read_with_confirmation(
     sources = [first_source] if first_source else []
     while True:
         source, answer = read_with_retries(connections, deadline, read_with_source, sources)
-        confirmed = answer if _has_one_voter(connections) else confirm_answer(source, answer)
+        confirmed = answer if has_one_voter(connections) else confirm_answer(source, answer)
         if confirmed is not None:
             return confirmed
         if source in sources:  # A new round begins.
@@ -303,3 +304,20 @@ def read_status(
         return _confirm_status(answers, request, replica, answer)
 
     return read_with_confirmation(connections, deadline, read_replica, confirm_answer, first_source)
+
+
+def read_reference(
+    connections: Connections,
+    member: str,
+    reference: str,
+    created_at: datetime | None,
+    deadline: float,
+    first_source: Replica | None = None,
+) -> Answer:
+    key = ledger_pb2.GetStatusRequest.Reference(
+        member=member,
+        # Replicas prefer the caller's own spelling, but refuse one that they cannot have stored.
+        reference=reference if is_valid_name(reference) else normalize_reference(reference),
+        created_at=to_microseconds(created_at) if created_at else None,
+    )
+    return read_status(connections, ledger_pb2.GetStatusRequest(reference=key), deadline, first_source)

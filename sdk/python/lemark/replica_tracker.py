@@ -90,8 +90,6 @@ class ReplicaTracker:
         # They have missed the latest poll. Set only while no majority answers, so that the above is stale.
         self._unreachable_replicas: set[Replica] = set()
         self._failure_deadlines: dict[Replica, float] = {}
-        self._check_failure_deadlines: dict[Replica, float] = {}
-        self._order_seed = random.getrandbits(32)
         self._suspension_deadline = 0.0
         self._origin: Replica | None = None
 
@@ -112,23 +110,6 @@ class ReplicaTracker:
             if self._origin is None or self._origin not in excluded:
                 self._origin = nearest
             return nearest
-
-    def sort_by_distance(self, replicas: Collection[Replica]) -> list[Replica]:
-        """For reference checks. The order of equal replicas is fixed, so that their channels stay in use."""
-        now = time.monotonic()
-        with self._lock:
-            return sorted(
-                replicas,
-                key=lambda replica: (
-                    now < self._check_failure_deadlines.get(replica, 0),
-                    replica not in self._healthy_replicas,
-                    self._round_trips.get(replica.site, math.inf),
-                    hash((self._order_seed, replica.id)),
-                ),
-            )
-
-    def record_check_failure(self, replica: Replica) -> None:
-        self._check_failure_deadlines[replica] = time.monotonic() + _SUSPENSION_SECONDS
 
     def record_failure(self, replica: Replica, seconds: float = _FAILURE_SECONDS) -> None:
         with self._lock:

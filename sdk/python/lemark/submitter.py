@@ -1,22 +1,23 @@
-"""Batches transfers, sends them to a nearby replica, and retries until each has a verified answer."""
+"""Batches transfers, sends them to a nearby replica, and retries until each has a verified answer.
+
+A batch stays in the StreamOrder until a receipt proves that it has executed, or it has failed, or two
+replicas report that execution has skipped it. So no single replica can make a later batch pass it.
+"""
 
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
-from contextlib import nullcontext
-from dataclasses import dataclass
-from datetime import datetime
-from typing import Any
+from copy import deepcopy
+from dataclasses import dataclass, field, replace
 
 import grpc
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .answers import Answer, Status, UnsentTransfer
+from .answers import Answer, SkipReason, Status
 from .batch_attempts import BatchAttempts
 from .configuration import Replica
 from .connections import Connections, RetrySchedule
-from .encoding import DIGEST_SIZE, to_microseconds
+from .encoding import DIGEST_SIZE
 from .errors import (
     InvalidArgumentError,
     LemarkError,
@@ -24,30 +25,30 @@ from .errors import (
     UnavailableError,
     VerificationError,
 )
-from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind, Outcome
-from .reader import read_status
+from .identity import UNCHECKED_CONDITION
+from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind
+from .originals import OriginalResolver, create_other_content_error, has_same_content
+from .reader import has_one_voter, read_reference, read_with_retries
 from .receipt import Receipt
-from .reference_quorum import ReferenceQuorum
-from .references import create_other_content_error, has_same_content
-from .resend_order import OpenBatch, ResendOrder
-from .submit_stream import SubmitStream
+from .stream_order import OpenBatch, Stage, StreamOrder
+from .submission import Submission
+from .submit_stream import Exchange, SubmitStream
 from .transfer import (
+    FORMAT_VERSION_4,
     MAX_BATCH_BYTES,
     MAX_BATCH_TRANSFER_COUNT,
-    BatchCondition,
+    SALTED_FORMAT_VERSION,
+    StreamCondition,
     decode_transfer,
     normalize_reference,
     sign_batch,
 )
 from .v1 import ledger_pb2
 
-# Called once per submission, with its `key`, on a thread of the submitter. One callback serves many
-# submissions, because a closure for each would add to the garbage collector's work.
-ResultCallback = Callable[[Any, Answer | Exception], object]
-
 _MAX_IN_FLIGHT_BATCH_COUNT = 4
 _MAX_QUEUE_BYTES = 16 << 20
-_BATCH_OVERHEAD_BYTES = 256 + MAX_BATCH_TRANSFER_COUNT
+_BATCH_OVERHEAD_BYTES = 256
+_MAX_CLOCK_SKEW_SECONDS = 5
 # After this long without an answer, batches avoid the replica, and for that long.
 _STALL_SECONDS = 3.0
 _BYPASS_SECONDS = 10.0
@@ -56,86 +57,32 @@ _PREFIX_END = len(_TRANSFER_LEAF_PREFIX)
 _FIELDS_END = OUTCOME_OFFSET - DIGEST_SIZE
 # Reading a member of an enumeration is slow.
 _COMMITTED = Status.COMMITTED
-_DUPLICATE_OUTCOME = Outcome.DUPLICATE.value
+_SKIP_REASONS = frozenset(SkipReason)
 _PERMANENT_ERRORS: dict[int, type[LemarkError]] = {
     ledger_pb2.SubmitError.INVALID_ARGUMENT: InvalidArgumentError,
     ledger_pb2.SubmitError.BAD_SIGNATURE: PermissionDeniedError,
     ledger_pb2.SubmitError.PERMISSION_DENIED: PermissionDeniedError,
 }
+_INACTIVE_VERSION_MESSAGE = (
+    "the ledger has not activated format version 4, which a transfer with a UUID, with an identity or "
+    "without created_at requires; finish the upgrade of all replicas"
+)
+
+# What one replica reports, without proof, about the transfers that have no entry. None stands for EXPIRED.
+_Skips = dict[int, SkipReason | None]
 
 
-@dataclass(slots=True)
-class Submission:
-    reference: str
-    created_at: datetime
-    record: bytes
-    fields: bytes
-    deliver_result: ResultCallback
-    key: object
-    # If either of these two finds a possible use of the reference, the result is an UnsentTransfer.
-    reference_check: int
-    lookup_index: int | None  # The commit index at which the reference was unused.
-    expiry_error: LemarkError | None = None  # Replaces the result EXPIRED.
-    deadline: float = 0.0
-    is_answered: bool = False
-
-    def set_result(self, result: Answer | Exception) -> None:
-        if not self.is_answered:
-            self.is_answered = True
-            self.deliver_result(self.key, result)
-
-    def return_transfer(self, attempts: BatchAttempts, spelling: str = "") -> None:
-        transfer = decode_transfer(self.record)
-        if normalize_reference(spelling) == transfer.reference:
-            transfer.reference = spelling
-        self.set_result(UnsentTransfer(Status.UNKNOWN, transfer=transfer, attempts=attempts))
-
-    def requires_unused_reference(self) -> bool:
-        return self.lookup_index is not None or self.reference_check == ledger_pb2.SubmitRequest.ANY_AGE
-
-    def matches_receipt(self, receipt: Receipt) -> bool:
-        leaf = receipt.leaf_bytes
-        return leaf[BODY_OFFSET:_FIELDS_END] == self.fields and leaf[:_PREFIX_END] == _TRANSFER_LEAF_PREFIX
-
-    def matches_in_any_spelling(self, receipt: Receipt) -> bool:
-        transfer = decode_transfer(self.record)
-        return receipt.transfer.created_at == self.created_at and has_same_content(transfer, receipt)
+@dataclass
+class _Batch:
+    submissions: list[Submission]  # Those of the latest attempt.
+    deadline: float
+    open_batch: OpenBatch
+    attempts: BatchAttempts = field(default_factory=BatchAttempts)
 
 
-def _refuse_unchecked_submissions(batch: list[Submission], attempts: BatchAttempts) -> list[Submission]:
-    """For format version 1, whose replicas may ignore reference_checks. Returns the other submissions."""
-    for submission in batch:
-        if submission.reference_check == ledger_pb2.SubmitRequest.ANY_AGE:
-            submission.return_transfer(attempts)
-    return [submission for submission in batch if not submission.is_answered]
-
-
-def _report_used_references(
-    batch: list[Submission], response: ledger_pb2.SubmitResponse, attempts: BatchAttempts
-) -> None:
-    for used in response.used_references:
-        if used.offset < len(batch):
-            batch[used.offset].return_transfer(attempts, used.spelling)
-    if response.is_lookup_stale:
-        for submission in batch:
-            if submission.lookup_index is not None:
-                submission.return_transfer(attempts)
-
-
-class _SendTurn:
-    """Keeps batches in order: each waits until the previous one is ordered, or has joined a stream."""
-
-    def __init__(self, previous_end: threading.Event, open_batch: OpenBatch) -> None:
-        self.previous_end = previous_end
-        self.open_batch = open_batch
-        self.end = threading.Event()
-
-    def wait_for_turn(self) -> None:
-        self.previous_end.wait()
-
-    def end_turn(self) -> None:
-        self.wait_for_turn()
-        self.end.set()
+def _matches_in_any_spelling(submission: Submission, receipt: Receipt) -> bool:
+    transfer = decode_transfer(submission.record)
+    return receipt.transfer.created_at == submission.created_at and has_same_content(transfer, receipt)
 
 
 class Submitter:
@@ -149,15 +96,16 @@ class Submitter:
         self._writable_replica: Replica | None = None
         self._bypassed_replica: Replica | None = None
         self._bypass_deadline = 0.0
+        self._progress_time = 0.0  # Of the latest batch that was answered in full.
         self._stream: SubmitStream | None = None
         self._queue: deque[Submission] = deque()
         self._queue_bytes = 0
         self._queue_lock = threading.Lock()
         self._queue_changed = threading.Condition(self._queue_lock)
         self._send_lock = threading.Lock()
-        self._resend_order = ResendOrder()
-        self._last_turn_end = threading.Event()
-        self._last_turn_end.set()
+        self._order = StreamOrder()
+        self._last_failure = ""  # A batch that times out unsent reports that of the batch before it.
+        self._resolver = OriginalResolver(connections, member, self.add_submissions)
         self._workers = [
             threading.Thread(target=self._run_worker, name="lemark-submitter", daemon=True)
             for _ in range(_MAX_IN_FLIGHT_BATCH_COUNT)
@@ -176,7 +124,7 @@ class Submitter:
                 self._queue_changed.notify_all()
             deadline = time.monotonic() + self._timeout
             for submission in submissions:
-                submission.deadline = deadline
+                submission.deadline = submission.deadline or deadline
                 self._queue.append(submission)
                 self._queue_bytes += len(submission.record)
 
@@ -186,15 +134,18 @@ class Submitter:
             self._queue_changed.notify_all()
         for worker in self._workers:
             worker.join()
+        self._resolver.join_worker()
 
     def _take_batch(self) -> list[Submission]:
         """The batch is empty once the client is closed."""
         batch: list[Submission] = []
-        record_bytes = 0
+        record_bytes = condition_bytes = 0
         with self._queue_lock:
             self._queue_changed.wait_for(lambda: self._queue or self._connections.is_closed.is_set())
             for _ in range(min(len(self._queue), MAX_BATCH_TRANSFER_COUNT)):
-                if record_bytes + len(self._queue[0].record) > MAX_BATCH_BYTES - _BATCH_OVERHEAD_BYTES:
+                condition_bytes += len(self._queue[0].condition)
+                batch_bytes = record_bytes + len(self._queue[0].record) + condition_bytes
+                if batch_bytes > MAX_BATCH_BYTES - _BATCH_OVERHEAD_BYTES:
                     break
                 record_bytes += len(self._queue[0].record)
                 batch.append(self._queue.popleft())
@@ -205,91 +156,53 @@ class Submitter:
     def _run_worker(self) -> None:
         while True:
             with self._send_lock:
-                turn = _SendTurn(self._last_turn_end, self._resend_order.add_batch())
-                self._last_turn_end = turn.end
                 # A full batch is signed while the previous one is in flight. A smaller one can still grow.
                 if len(self._queue) < MAX_BATCH_TRANSFER_COUNT:
-                    turn.wait_for_turn()
-                batch = self._take_batch()
-            try:
-                if not batch:
+                    self._order.wait_until_sent()
+                if not (submissions := self._take_batch()):
                     return
-                self._submit_batch(batch, batch[-1].deadline, turn)
+                batch = _Batch(
+                    submissions, max(item.deadline for item in submissions), self._order.add_batch()
+                )
+            try:
+                self._submit_batch(batch)
             except Exception as error:  # A caller waits for each result, so no error may end the thread.
-                for submission in batch:
+                for submission in submissions:
                     submission.set_result(error)
             finally:
-                self._resend_order.remove_batch(turn.open_batch)
-                turn.end_turn()
+                self._order.remove_batch(batch.open_batch)
 
-    def _select_origin(self, excluded: Replica | None, deadline: float) -> tuple[Replica | None, bool]:
-        """Also returns whether to set `forward`. At format version 1, only the leader is fast."""
+    def _select_origin(self, excluded: Replica | None, deadline: float) -> Replica | None:
         connections = self._connections
         if excluded is None and time.monotonic() < self._bypass_deadline:
             excluded = self._bypassed_replica
-        origin = connections.tracker.find_nearest_replica() if connections.format_version > 1 else None
+        origin = connections.tracker.find_nearest_replica()
         if origin not in connections.verifier.configuration.replicas:
             origin = self._writable_replica or connections.find_writable_replica(deadline)
             self._writable_replica = origin
         if origin is not None and origin == excluded:
-            return connections.select_replica((), excluded), True
-        return origin, connections.format_version > 1
+            return connections.select_replica((), excluded)
+        return origin
 
-    def _submit_batch(self, batch: list[Submission], deadline: float, turn: _SendTurn) -> None:
-        schedule = RetrySchedule(deadline, self._connections.is_closed)
-        attempts = BatchAttempts()
-        commitments: list[bytes] = []  # The signature commitment of each encoding.
-        first_version = self._connections.format_version
-        check_time: int | None = None
-        checked_version: int | None = None  # The origin's format version at the latest check.
-        first_encoding = b""
-        # Before the first response, the format version is not known.
-        if self._stream and first_version > 1:
-            batch, check_time = self._check_references(batch, deadline, attempts)
-            if not batch:
-                return
-            checked_version = first_version
-            first_encoding = self._sign_batch(batch, first_version, commitments, check_time)
-        transfer_count = len(batch)
-        turn.wait_for_turn()
+    def _submit_batch(self, batch: _Batch) -> None:
+        schedule = RetrySchedule(batch.deadline, self._connections.is_closed)
+        schedule.last_failure = self._last_failure or schedule.last_failure
+        window_seconds = self._connections.verifier.configuration.duplicate_window_seconds
+        min_time = time.time() - window_seconds - _MAX_CLOCK_SKEW_SECONDS
+        if all(item.created_at.timestamp() < min_time for item in batch.submissions):
+            self._order.remove_batch(batch.open_batch)  # It creates no entry, and can wait for an archive.
         start_time = time.monotonic()
         refusing_replica = None
         for timeout in schedule:
-            attempts.mark_unanswered()
             self._connections.reload_history_file()
-            target, should_forward = self._select_origin(refusing_replica, deadline)
+            target = self._select_origin(refusing_replica, batch.deadline)
             if target is None:
                 schedule.last_failure = "no reachable replica is the leader, or follows one"
                 start_time = time.monotonic()
                 continue
             configuration_number = self._connections.verifier.configuration.number
-            version = self._connections.format_version
-            if version <= 1 and not (batch := _refuse_unchecked_submissions(batch, attempts)):
-                return
-            if checked_version != version:
-                batch, check_time = self._check_references(batch, deadline, attempts)
-                if not batch:
-                    return
-                checked_version, first_encoding = version, b""
-            is_unchanged = first_encoding and len(batch) == transfer_count
-            encoded = (
-                first_encoding if is_unchanged else self._sign_batch(batch, version, commitments, check_time)
-            )
-            attempts.add_attempt(commitments[0 if is_unchanged else -1])
-            timeout += self._connections.tracker.estimate_transfer_seconds(len(encoded))
-            timeout = min(timeout, max(deadline - time.monotonic(), 0))
             try:
-                # A later batch must not pass one whose check has expired.
-                is_old_check = self._is_old_check(check_time)
-                send_turn = _SendTurn(turn.previous_end, turn.open_batch) if is_old_check else turn
-                response = self._send_batch(
-                    target, batch, encoded, timeout, deadline, send_turn, should_forward
-                )
-                if response.is_lookup_stale:
-                    # The origin also refuses a batch that it has sent, and that the leader can have ordered.
-                    attempts.mark_unanswered()
-                    checked_version = None
-                self._deliver_answers(target, batch, response, deadline, attempts)
+                refusal = self._run_attempt(target, batch, timeout)
             except (grpc.RpcError, LemarkError) as error:
                 self._record_failure(target)
                 failure = self._connections.review_error(error, configuration_number)
@@ -300,159 +213,200 @@ class Submitter:
                         raise
                     refusing_replica = target
             else:
-                if error_type := _PERMANENT_ERRORS.get(response.error.code):
+                if error_type := _PERMANENT_ERRORS.get(refusal.code):
                     # One replica's word does not end a submission.
                     if refusing_replica is not None:
-                        is_denial = response.error.code == ledger_pb2.SubmitError.PERMISSION_DENIED
+                        is_denial = refusal.code == ledger_pb2.SubmitError.PERMISSION_DENIED
                         if not is_denial or self._connections.confirm_denial(configuration_number):
-                            raise error_type(response.error.message)
+                            raise error_type(refusal.message)
                         self._record_failure(target)
                     refusing_replica = target
-                if response.error.code == ledger_pb2.SubmitError.NOT_LEADER:
+                if refusal.code == ledger_pb2.SubmitError.NOT_LEADER:
                     self._record_failure(target)
-                schedule.last_failure = f"{target.name}: {response.error.message}"
-                self._connections.is_closed.wait(min(response.error.retry_delay_ms / 1000, timeout))
-            if not (batch := [submission for submission in batch if not submission.is_answered]):
+                if refusal.message:
+                    schedule.last_failure = f"{target.name}: {refusal.message}"
+                self._connections.is_closed.wait(min(refusal.retry_delay_ms / 1000, timeout))
+            batch.submissions = [item for item in batch.submissions if not item.is_answered]
+            self._last_failure = schedule.last_failure if batch.submissions else ""
+            if not batch.submissions:
                 return
-            if time.monotonic() >= start_time + _STALL_SECONDS:
+            if time.monotonic() >= max(start_time, self._progress_time) + _STALL_SECONDS:
                 start_time = time.monotonic()
-                self._bypass_deadline = start_time + _BYPASS_SECONDS
-                if self._connections.format_version > 1 or not should_forward:
-                    self._bypassed_replica = target
+                self._bypassed_replica, self._bypass_deadline = target, start_time + _BYPASS_SECONDS
 
     def _record_failure(self, replica: Replica) -> None:
         self._writable_replica = None
-        if self._connections.format_version > 1:
-            self._connections.tracker.record_failure(replica)
+        self._connections.tracker.record_failure(replica)
 
-    def _check_references(
-        self, batch: list[Submission], deadline: float, attempts: BatchAttempts
-    ) -> tuple[list[Submission], int | None]:
-        """Returns the submissions that may be signed, and the check_time of their condition.
-
-        Any replica can execute a batch that it has seen, so this precedes the first attempt.
-        """
-        checked = [item for item in batch if item.requires_unused_reference()]
-        if not checked:
-            return batch, None
-        items = [(item.reference, item.fields, item.lookup_index) for item in checked]
-        answer = ReferenceQuorum(self._connections, items, deadline).check_references()
-        for offset, spelling in sorted(answer.used_spellings.items()):
-            checked[offset].return_transfer(attempts, spelling)
-        return [item for item in batch if not item.is_answered], answer.check_time
-
-    def _is_old_check(self, check_time: int | None) -> bool:
-        """True if the ledger was idle for so long that the check may have expired."""
-        window_seconds = self._connections.verifier.configuration.duplicate_window_seconds
-        return check_time is not None and check_time / 1e6 + window_seconds / 2 < time.time()
-
-    def _sign_batch(
-        self, batch: list[Submission], format_version: int, commitments: list[bytes], check_time: int | None
-    ) -> bytes:
-        origin = self._connections.verifier.configuration.origin
-        transfers = [(item.record, item.fields) for item in batch]
-        condition = None
-        if check_time is not None and any(flags := [item.requires_unused_reference() for item in batch]):
-            condition = BatchCondition(check_time, flags)
-        return sign_batch(origin, self._member, self._key, transfers, format_version, commitments, condition)
+    def _run_attempt(self, origin: Replica, batch: _Batch, timeout: float) -> ledger_pb2.SubmitError:
+        """Returns why transfers are unanswered. That is empty if they only need another position."""
+        conditions = [item.condition for item in batch.submissions]
+        is_checked = conditions.count(UNCHECKED_CONDITION) < len(conditions)
+        min_version = FORMAT_VERSION_4 if is_checked else SALTED_FORMAT_VERSION
+        version = self._connections.confirm_format_version(origin, min_version, timeout)
+        if version == 0:
+            raise UnavailableError("no second replica has confirmed the format version")
+        if version < min_version:
+            return ledger_pb2.SubmitError(message=_INACTIVE_VERSION_MESSAGE)
+        position = self._order.assign_position(batch.open_batch)
+        try:
+            request = ledger_pb2.SubmitRequest(forward=True)
+            request.batch = sign_batch(
+                self._connections.verifier.configuration.origin,
+                self._member,
+                self._key,
+                [(item.record, item.fields) for item in batch.submissions],
+                commitments=batch.attempts.commitments,
+                condition=StreamCondition(conditions, position) if version >= FORMAT_VERSION_4 else None,
+            )
+            if version < FORMAT_VERSION_4:  # Execution takes another spelling for another reference.
+                request.reference_checks.extend([request.SPELLINGS] * len(conditions))
+            if (response := self._send_batch(origin, batch, request, timeout)) is None:
+                return ledger_pb2.SubmitError()
+            skips = self._deliver_receipts(origin, batch, response)
+            if skips and self._needs_confirmation(batch):
+                other_skips = self._confirm_skips(origin, batch, request)
+                skips = {offset: reason for offset, reason in skips.items() if offset in other_skips}
+            self._deliver_skips(origin, batch, skips)
+            return response.error
+        finally:
+            if all(item.is_answered for item in batch.submissions):
+                self._progress_time = time.monotonic()
+                self._order.remove_batch(batch.open_batch)
+            self._order.set_stage(batch.open_batch, Stage.WAITING)
 
     def _send_batch(
-        self,
-        replica: Replica,
-        batch: list[Submission],
-        encoded: bytes,
-        timeout: float,
-        deadline: float,
-        turn: _SendTurn,
-        should_forward: bool,
-    ) -> ledger_pb2.SubmitResponse:
-        """Returns the final response. `timeout` does not run while the link carries the batch."""
-        tracker = self._connections.tracker
-        request = ledger_pb2.SubmitRequest(
-            forward=should_forward,
-            timeout_ms=int(1000 * timeout) + 1,
-            lookup_index=min(
-                (item.lookup_index for item in batch if item.lookup_index is not None), default=None
-            ),
-            reference_checks=[item.reference_check for item in batch],  # type: ignore[misc]
-            batch=encoded,
-        )
-        stream, order = self._stream, self._resend_order
-        can_join = stream and should_forward and order.can_join_stream(turn.open_batch, stream)
-        if stream and can_join and (exchange := stream.try_send(replica, request)):
-            order.record_attempt(turn.open_batch, stream)
-            turn.end_turn()
-        else:
-            order.wait_for_predecessors(turn.open_batch)
+        self, replica: Replica, batch: _Batch, request: ledger_pb2.SubmitRequest, timeout: float
+    ) -> ledger_pb2.SubmitResponse | None:
+        """Returns the final response, or None without sending if the previous batch's attempt has failed."""
+        order, open_batch = self._order, batch.open_batch
+        if not order.wait_for_predecessor(open_batch, Stage.JOINED):
+            return None
+        timeout = self._set_timeout(request, timeout, batch.deadline)
+        if self._stream and (exchange := self._stream.try_send(replica, request)):
+            order.set_stage(open_batch, Stage.JOINED)
+        elif order.wait_for_predecessor(open_batch, Stage.ORDERED):
             stream = self._stream = SubmitStream(self._connections, replica, request, timeout)
-            order.record_attempt(turn.open_batch, stream)
             exchange = stream.first_exchange
-        start_time = time.monotonic()
+        else:
+            return None
+        return self._read_responses(replica, batch, exchange, len(request.batch), timeout)
+
+    def _set_timeout(self, request: ledger_pb2.SubmitRequest, timeout: float, deadline: float) -> float:
+        """Returns `timeout` with an allowance for the upload."""
+        timeout += self._connections.tracker.estimate_transfer_seconds(len(request.batch))
+        timeout = min(timeout, max(deadline - time.monotonic(), 0))
+        request.timeout_ms = int(1000 * timeout) + 1
+        return timeout
+
+    def _read_responses(
+        self, replica: Replica, batch: _Batch, exchange: Exchange, byte_count: int, timeout: float
+    ) -> ledger_pb2.SubmitResponse:
+        """Returns the final one. `timeout` does not run while the link carries the batch."""
+        tracker, start_time = self._connections.tracker, time.monotonic()
 
         def get_attempt_deadline() -> float:
-            return min(max(start_time, tracker.get_link_activity_time(replica)) + timeout, deadline)
+            return min(max(start_time, tracker.get_link_activity_time(replica)) + timeout, batch.deadline)
 
-        # Without `forward`, no other replica would take the batch.
-        tracking = tracker.track_call(replica, exchange, 0, len(encoded), is_upload=True)
-        with tracking if should_forward else nullcontext():
+        with tracker.track_call(replica, exchange, 0, byte_count, is_upload=True):
             for response in exchange.read_responses(get_attempt_deadline):
-                self._connections.format_version = response.format_version
-                if response.error.code != ledger_pb2.SubmitError.NOT_LEADER:
-                    order.record_response(turn.open_batch, is_refusal=response.HasField("error"))
+                self._connections.format_versions[replica] = max(response.format_version, 1)
                 if not response.HasField("error"):
-                    turn.end_turn()
+                    self._order.set_stage(batch.open_batch, Stage.ORDERED)
         return response
 
-    def _deliver_answers(
-        self,
-        source: Replica,
-        batch: list[Submission],
-        response: ledger_pb2.SubmitResponse,
-        deadline: float,
-        attempts: BatchAttempts,
-    ) -> None:
-        for run in response.receipts:
-            for submission, receipt in zip(
-                batch[run.first_offset :], self._connections.verify_range(source, run.receipts)
-            ):
-                is_duplicate = receipt.leaf_bytes[OUTCOME_OFFSET] == _DUPLICATE_OUTCOME
-                if is_duplicate and submission.requires_unused_reference():
-                    if not run.is_replay:
-                        attempts.add_executed_entry(receipt.index)
-                    submission.return_transfer(attempts)
-                elif submission.matches_receipt(receipt):
-                    is_replay = attempts.resolve_replay(receipt, run.is_replay)
-                    submission.set_result(Answer(_COMMITTED, receipt, None, is_replay))
-                elif receipt.transfer.reference == submission.reference:
-                    # A transfer from before the duplicate window gets the original's receipt, not AM05.
-                    self._confirm_expiry(source, submission, deadline, attempts)
-                else:
-                    raise VerificationError(
-                        f"the receipt for {submission.reference!r} is that of another transfer"
-                    )
-        for offset in response.expired_offsets:
-            if offset < len(batch):
-                self._confirm_expiry(source, batch[offset], deadline, attempts)
-        _report_used_references(batch, response, attempts)
+    def _needs_confirmation(self, batch: _Batch) -> bool:
+        return self._order.contains_batch(batch.open_batch) and not has_one_voter(self._connections)
 
-    def _confirm_expiry(
-        self, source: Replica, submission: Submission, deadline: float, attempts: BatchAttempts
-    ) -> None:
-        request = ledger_pb2.GetStatusRequest(
-            reference=ledger_pb2.GetStatusRequest.Reference(
-                member=self._member,
-                reference=submission.reference,
-                created_at=to_microseconds(submission.created_at),
-            )
+    def _confirm_skips(self, origin: Replica, batch: _Batch, request: ledger_pb2.SubmitRequest) -> _Skips:
+        """Sends the attempt to another replica, which executes it if `origin` has only claimed a skip."""
+
+        def send_copy(replica: Replica, timeout: float) -> _Skips:
+            copy = deepcopy(request)
+            timeout = self._set_timeout(copy, timeout, batch.deadline)
+            exchange = SubmitStream(self._connections, replica, copy, timeout).first_exchange
+            response = self._read_responses(replica, batch, exchange, len(copy.batch), timeout)
+            skips = self._deliver_receipts(replica, batch, response)
+            if not skips and response.HasField("error"):
+                raise UnavailableError(response.error.message)
+            return skips
+
+        return read_with_retries(self._connections, batch.deadline, send_copy, [origin])
+
+    def _deliver_receipts(
+        self, source: Replica, batch: _Batch, response: ledger_pb2.SubmitResponse
+    ) -> _Skips:
+        skips: _Skips = dict.fromkeys(response.expired_offsets)
+        for skipped in response.skipped_transfers:
+            if skipped.reason in _SKIP_REASONS:
+                skips[skipped.offset] = SkipReason(skipped.reason)
+        for run in response.receipts:
+            receipts = self._connections.verify_range(source, run.receipts)
+            pairs = zip(batch.submissions[run.first_offset :], receipts)
+            for offset, (submission, receipt) in enumerate(pairs, run.first_offset):
+                leaf = receipt.leaf_bytes
+                is_equal = (
+                    leaf[BODY_OFFSET:_FIELDS_END] == submission.fields
+                    and leaf[:_PREFIX_END] == _TRANSFER_LEAF_PREFIX
+                )
+                if not is_equal and not self._check_unequal_receipt(submission, receipt):
+                    # A transfer from before the duplicate window gets the original's receipt, not AM05.
+                    skips[offset] = None
+                elif not submission.is_answered:
+                    submission.set_result(
+                        Answer(_COMMITTED, receipt, None, batch.attempts.resolve_replay(receipt))
+                    )
+        if batch.attempts.claimed_indexes:
+            self._order.remove_batch(batch.open_batch, has_entry=True)
+        return {offset: reason for offset, reason in skips.items() if offset < len(batch.submissions)}
+
+    def _check_unequal_receipt(self, submission: Submission, receipt: Receipt) -> bool:
+        """Returns whether only the spelling of the reference differs. Raises for another reference."""
+        fields = receipt.transfer
+        if fields.member != self._member or normalize_reference(fields.reference) != submission.reference:
+            raise VerificationError(f"the receipt for {submission.reference!r} is that of another transfer")
+        return _matches_in_any_spelling(submission, receipt)
+
+    def _deliver_skips(self, source: Replica, batch: _Batch, skips: _Skips) -> None:
+        used_submissions, old_submissions = [], []
+        for offset, reason in sorted(skips.items()):
+            if (submission := batch.submissions[offset]).is_answered:
+                continue
+            if reason is None:
+                old_submissions.append(submission)
+            elif submission.expiry_error:
+                submission.set_result(submission.expiry_error)
+            elif submission.is_resolved_by_caller:
+                submission.set_result(Answer(Status.UNKNOWN, skip_reason=reason))
+            else:
+                used_submissions.append(submission)
+        self._resolve_originals(batch, used_submissions)
+        for submission in old_submissions:
+            self._confirm_expiry(source, batch, submission)
+
+    def _resolve_originals(self, batch: _Batch, submissions: list[Submission]) -> None:
+        """The resolver gets copies, so that `batch` counts these as answered."""
+        copies = [
+            replace(item, skipped_attempts=(*item.skipped_attempts, batch.attempts)) for item in submissions
+        ]
+        for submission in submissions:
+            submission.is_answered = True
+        self._resolver.add_submissions(copies)
+
+    def _confirm_expiry(self, source: Replica, batch: _Batch, submission: Submission) -> None:
+        reference, created_at = submission.reference, submission.created_at
+        answer = read_reference(
+            self._connections, self._member, reference, created_at, batch.deadline, source
         )
-        answer = read_status(self._connections, request, deadline, source)
         if answer.receipt is None:
             if answer.status == Status.EXPIRED:
                 submission.set_result(submission.expiry_error or answer)
-        elif submission.requires_unused_reference():
-            submission.return_transfer(attempts)
-        elif submission.matches_in_any_spelling(answer.receipt):
-            answer.is_replay = attempts.resolve_replay(answer.receipt, True)
+        elif submission.is_resolved_by_caller:
+            submission.set_result(Answer(Status.UNKNOWN, skip_reason=SkipReason.REFERENCE_USED))
+        elif submission.condition != UNCHECKED_CONDITION:
+            self._resolve_originals(batch, [submission])
+        elif _matches_in_any_spelling(submission, answer.receipt):
+            answer.is_replay = batch.attempts.resolve_replay(answer.receipt)
             submission.set_result(answer)
         else:
             submission.set_result(create_other_content_error(answer.receipt))

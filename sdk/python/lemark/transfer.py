@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .encoding import ByteReader, encode_integer, encode_string, to_microseconds, validate_time
 from .errors import InvalidArgumentError
+from .identity import StreamPosition, TransferCondition, encode_condition, encode_position
 from .keys import get_public_key
 from .merkle import compute_root, hash_leaf
 
@@ -23,10 +24,12 @@ MAX_PAYLOAD_BYTES = 60 * 1024
 MAX_AMOUNT_MINOR = 10**18 - 1
 SALTED_FORMAT_VERSION = 2
 CONDITIONAL_FORMAT_VERSION = 3
+FORMAT_VERSION_4 = 4
 
 _SALT_SEED_BYTES = 16
 _SALT_TAG = encode_string("lemark/salt/v1")
 _CONDITIONAL_SALT_TAG = encode_string("lemark/salt/v2")
+_CONDITION_PROOF_TAG = encode_string("lemark/salt/v3")
 _TRANSFER_TAG = encode_string("lemark/transfer/v1")
 _match_currency = re.compile("[A-Z]{3}").fullmatch
 _match_uuid = re.compile("[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}").fullmatch
@@ -59,6 +62,8 @@ class Transfer:
     created_at: datetime | None = None
     payload: bytes = b""
     operation: Operation = Operation.TRANSFER
+    # If set, the answer can have a skip_reason, which the caller resolves.
+    condition: TransferCondition | None = None
 
 
 # A transfer as a batch holds it, and its fields as the signature covers them and the leaf repeats them.
@@ -72,6 +77,14 @@ class BatchCondition:
 
     check_time: int  # In microseconds.
     is_checked: list[bool]  # One per transfer.
+
+
+@dataclass(slots=True)
+class StreamCondition:
+    """What a batch of version 4 adds."""
+
+    conditions: list[bytes]  # One encoded condition per transfer.
+    position: StreamPosition | None = None
 
 
 @lru_cache(maxsize=4096)
@@ -128,6 +141,8 @@ def validate_transfer(transfer: Transfer) -> str:
         raise InvalidArgumentError(
             f"payload has {len(transfer.payload)} bytes, the limit is {MAX_PAYLOAD_BYTES}"
         )
+    if transfer.condition:
+        encode_condition(transfer.condition)
     return reference
 
 
@@ -177,6 +192,27 @@ def compute_signature_commitment(public_key: bytes, tree_size: int, root: bytes,
     return sha256(tag + public_key + encode_integer(tree_size, 4) + root + signature).digest()
 
 
+def _derive_salts(
+    seed: bytes, count: int, condition: BatchCondition | StreamCondition | None
+) -> tuple[int, bytes, list[bytes]]:
+    """Returns the version of the batch, the bytes that follow its transfers, and the salts."""
+    if isinstance(condition, BatchCondition):
+        check_time, flags = _pack_u64(condition.check_time), bytes(condition.is_checked)
+        suffixes = [_pack_u32(offset) + check_time + flags[offset : offset + 1] for offset in range(count)]
+        salts = [sha256(_CONDITIONAL_SALT_TAG + seed + suffix).digest() for suffix in suffixes]
+        return CONDITIONAL_FORMAT_VERSION, seed + check_time + flags, salts
+    prefix = _SALT_TAG + seed
+    salts = [sha256(prefix + _pack_u32(offset)).digest() for offset in range(count)]
+    if condition is None:
+        return SALTED_FORMAT_VERSION, seed, salts
+    position = encode_position(condition.position)
+    salts = [
+        sha256(_CONDITION_PROOF_TAG + salt[:_SALT_SEED_BYTES] + position + encoded).digest()
+        for salt, encoded in zip(salts, condition.conditions)
+    ]
+    return FORMAT_VERSION_4, b"".join([seed, position, *condition.conditions]), salts
+
+
 def sign_batch(
     origin: str,
     member: str,
@@ -184,28 +220,18 @@ def sign_batch(
     transfers: Sequence[EncodedTransfer],
     format_version: int = SALTED_FORMAT_VERSION,
     commitments: list[bytes] | None = None,
-    condition: BatchCondition | None = None,
+    condition: BatchCondition | StreamCondition | None = None,
 ) -> bytes:
     """`format_version` is the latest that the ledger accepts. `commitments` gets the signature commitment."""
-    # The seed also distinguishes two callers' batches of the same transfer, so only one is the original.
-    is_salted = format_version >= SALTED_FORMAT_VERSION or condition is not None
-    salt_seed = secrets.token_bytes(_SALT_SEED_BYTES) if is_salted else b""
     # These inline compute_transfer_digest and the tree's first level, where each transfer meets its salt.
-    digest_prefix, salt_prefix = b"\x00" + _TRANSFER_TAG, _SALT_TAG + salt_seed
-    version, trailer = SALTED_FORMAT_VERSION if is_salted else 1, salt_seed
-    salt_suffixes = [b""] * len(transfers)
-    if condition is not None:
-        check_time = _pack_u64(condition.check_time)
-        version, trailer = CONDITIONAL_FORMAT_VERSION, salt_seed + check_time + bytes(condition.is_checked)
-        salt_prefix = _CONDITIONAL_SALT_TAG + salt_seed
-        salt_suffixes = [check_time + (b"\1" if is_checked else b"\0") for is_checked in condition.is_checked]
+    digest_prefix = b"\x00" + _TRANSFER_TAG
     nodes = [sha256(digest_prefix + fields).digest() for _, fields in transfers]
-    if is_salted:
-        nodes = [
-            sha256(b"\x01" + digest + sha256(salt_prefix + _pack_u32(offset) + suffix).digest()).digest()
-            for offset, (digest, suffix) in enumerate(zip(nodes, salt_suffixes))
-        ]
-    tree_size = len(transfers) * (2 if is_salted else 1)
+    version, trailer, tree_size = 1, b"", len(nodes)
+    if format_version >= SALTED_FORMAT_VERSION or condition is not None:
+        # The seed also distinguishes two callers' batches of the same transfer, so only one is the original.
+        version, trailer, salts = _derive_salts(secrets.token_bytes(_SALT_SEED_BYTES), len(nodes), condition)
+        nodes = [sha256(b"\x01" + digest + salt).digest() for digest, salt in zip(nodes, salts)]
+        tree_size *= 2
     root, public_key = compute_root(nodes), get_public_key(key)
     signature = key.sign(encode_batch_statement(origin, member, tree_size, root))
     if commitments is not None:

@@ -1,24 +1,17 @@
 """Submits a list of transfers, and keeps the result of each if another one fails."""
 
-import time
 from collections.abc import Callable
-from dataclasses import replace
 from queue import SimpleQueue
 
-from .answers import Answer, Status, UnsentTransfer, resolve_own_replay
+from .answers import Answer, Status
 from .connections import Connections
 from .errors import InvalidArgumentError, LemarkError, UnavailableError, VerificationError
-from .submitter import ResultCallback
+from .submission import ResultCallback
 from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer
 from .verifier import Verifier
 
 # Either raises an error, or delivers one result per index.
 StartFunction = Callable[[list[Transfer], ResultCallback, range], None]
-
-
-def check_deadline(deadline: float) -> None:
-    if time.monotonic() >= deadline:
-        raise UnavailableError("the request timed out; it reached the leader too late to execute")
 
 
 def _send_transfers(transfers: list[Transfer], start_transfers: StartFunction) -> list[Answer | Exception]:
@@ -77,43 +70,19 @@ def _replace_revoked_receipts(verifier: Verifier, results: list[Answer | Excepti
 
 
 def submit_list(
-    connections: Connections,
-    transfers: list[Transfer],
-    start_first_attempts: StartFunction,
-    start_lookups: StartFunction,
-    timeout: float,
+    connections: Connections, transfers: list[Transfer], start_transfers: StartFunction
 ) -> list[Answer]:
     first_verifier = connections.verifier
-    results = _send_transfers(transfers, start_first_attempts)
-    deadline = time.monotonic() + timeout
-    # The reference may have been used, or the time that this call chose has expired.
-    unsent_transfers: dict[int, list[UnsentTransfer]] = {
-        index: []
-        for index, result in enumerate(results)
-        if isinstance(result, Answer)
-        and result.receipt is None
-        and (transfers[index].created_at is None or isinstance(result, UnsentTransfer))
-    }
-
-    def start_retries(group: list[Transfer], deliver_result: ResultCallback, keys: range) -> None:
-        # Each group has its own timeout. The deadline ends only a series of rounds without progress.
-        if keys.start == 0:
-            check_deadline(deadline)
-        start_lookups(group, deliver_result, keys)
-
-    indexes = list(unsent_transfers)
-    while indexes:
-        for index in indexes:
-            if isinstance(unsent := results[index], UnsentTransfer):
-                unsent_transfers[index].append(unsent)
-                transfers[index] = replace(transfers[index], reference=unsent.transfer.reference)
-        retry_results = _send_transfers([transfers[index] for index in indexes], start_retries)
-        for index, result in zip(indexes, retry_results):
-            resolve_own_replay(result, unsent_transfers[index])
-            results[index] = result
-        indexes = [index for index in indexes if isinstance(results[index], UnsentTransfer)]
-        if len(indexes) < len(retry_results):
-            deadline = time.monotonic() + timeout
+    results = _send_transfers(transfers, start_transfers)
+    # An outage can outlast a short duplicate window. If a second attempt expires too, the clock is wrong.
+    indexes = [
+        index
+        for index, (transfer, result) in enumerate(zip(transfers, results))
+        if transfer.created_at is None and isinstance(result, Answer) and result.status == Status.EXPIRED
+    ]
+    retry_results = _send_transfers([transfers[index] for index in indexes], start_transfers)
+    for index, result in zip(indexes, retry_results):
+        results[index] = result
     if connections.verifier is not first_verifier:
         _replace_revoked_receipts(connections.verifier, results)
     answers = [result for result in results if isinstance(result, Answer)]

@@ -22,12 +22,17 @@ void add_enum_option(CLI::App& command, const std::string& name, Enum& value,
 
 void add_traffic_options(CLI::App& command, BenchOptions& options) {
   add_enum_option(command, "--traffic", options.traffic, {"custom", "bank", "batched"},
-                  "Changes the defaults. batched: independent members, 1,000,000 accounts. bank: also one "
+                  "Changes the defaults. batched: independent members, 1,000,000 accounts, UUID references, "
+                  "identities, confirmed reads. bank: also one "
                   "signature per transfer, 2,000 connections, mixed payloads, bursts and resubmission");
   command.add_flag("--independent-members", options.has_independent_members,
                    "Members share no threads, verified certificates or knowledge of the leader");
   command.add_flag("--uuid-references", options.has_uuid_references,
-                   "References are UUIDs, which the origin checks against the whole history");
+                   "References are UUIDs, which execution checks against the whole history");
+  command.add_flag("--identities", options.has_identities,
+                   "Each transfer signs the identity of a pacs.008 with its own message ID");
+  command.add_flag("--confirm-reads", options.confirms_reads,
+                   "A second replica confirms each read, as in the client libraries");
   add_bounded_option(command, "--burst-factor", options.burst_factor, 1, 1000,
                      "Multiplies each member's rate in a tenth of the 100 ms slots; the mean stays --rate");
   add_bounded_option(command, "--resubmit-interval", options.resubmit_seconds, 0, 3600,
@@ -64,6 +69,9 @@ void apply_traffic_defaults(const CLI::App& command, BenchOptions& options) {
   if (options.traffic == Traffic::custom) return;
   options.has_independent_members = true;
   set_default("--accounts", options.account_count, 1'000'000);
+  set_default("--uuid-references", options.has_uuid_references, true);
+  set_default("--identities", options.has_identities, true);
+  set_default("--confirm-reads", options.confirms_reads, true);
   if (options.traffic != Traffic::bank) return;
   set_default("--transfers-per-signature", options.transfers_per_signature, 1);
   set_default("--connections", options.connection_count, 2000);

@@ -114,7 +114,8 @@ void LoadRunner::handle_transfer_result(const SentTransfer& sent, const Result<T
     store_max(measurements_.last_receipt_offset, receipt_offset);
     return handle_receipt(sent, *std::get<TransferAnswer>(result).receipt);
   }
-  measurements_.missed_transfers.add_failure(error != nullptr ? error->what() : "the transfer expired");
+  measurements_.missed_transfers.add_failure(error != nullptr ? error->what()
+                                                              : "the transfer expired or was skipped");
   // The client library reports `overloaded` only for a transfer that it never sent.
   if (error == nullptr || error->get_code() == ErrorCode::overloaded) return;
   if (sent.debtor != nullptr) sent.debtor->uncertain_debit_minor += sent.amount_minor;

@@ -112,7 +112,7 @@ void MemberPool::create_clients(const BenchOptions& options, const std::vector<I
                                  .pipeline_depth = options.pipeline_depth,
                                  .compress_batches = !options.send_uncompressed,
                                  .uses_congestion_control = options.uses_congestion_control,
-                                 .confirms_reads = false,       // A wrong answer of any replica must show.
+                                 .confirms_reads = options.confirms_reads,
                                  .max_queue_bytes = SIZE_MAX};  // LoadRunner limits the memory.
     if (recorder_) client_options.on_pending = std::bind_front(&Recorder::record_pending, &*recorder_, name);
     return std::make_unique<Client>(members_[index].context, name, key, client_options);

@@ -31,6 +31,8 @@ struct BenchOptions {
   std::vector<std::string> member_names;
   bool has_independent_members = false;
   bool has_uuid_references = false;
+  bool has_identities = false;
+  bool confirms_reads = false;  // Otherwise a wrong answer of any replica shows.
   bool is_ledger_wide = false;
   double burst_factor = 1;
   double resubmit_seconds = 0;  // 0 leaves retries to the client library.

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "api/reference.h"
 #include "common/text.h"
 
 namespace lemark {
@@ -59,7 +60,6 @@ void append_identifier(std::string& message, size_t length, RandomGenerator& gen
   message.append(text.data(), length);
 }
 
-// A version 4 UUID.
 // Formatting a time costs more than the rest of a message, so the text of the last second is kept.
 std::string_view format_creation_time(Timestamp time) {
   thread_local Timestamp cached_second = 0;
@@ -124,7 +124,11 @@ std::string PayloadGenerator::generate_payload(const TransferRequest& transfer, 
       "<CdtTrfTxInf><PmtId><EndToEndId>"});
   append_identifier(message, max_identifier_length, generator);
   message += "</EndToEndId><UETR>";
-  append_uetr(message, generator);
+  if (is_uuid(transfer.reference)) {
+ message += transfer.reference;
+} else {
+append_uetr(message, generator);
+}
   append_parts(message, {
       R"(</UETR></PmtId><IntrBkSttlmAmt Ccy=")", transfer.currency, R"(">)", amount, "</IntrBkSttlmAmt>"
       "<IntrBkSttlmDt>", creation_time.substr(0, "1970-01-01"sv.size()), "</IntrBkSttlmDt>"

@@ -56,8 +56,11 @@ size_t Resubmitter::resubmit_due_transfers(TimePoint now) {
 void Resubmitter::start_attempt(const std::shared_ptr<Submission>& submission, TimePoint now) {
   options_.submit_transfer(submission->transfer, [submission](Result<TransferAnswer> result) {
     const auto* error = std::get_if<Error>(&result);
-    const bool is_transient = error != nullptr && (error->get_code() == ErrorCode::unavailable ||
-                                                   error->get_code() == ErrorCode::overloaded);
+    // After reference_used, the next status poll gets the receipt.
+    const bool is_transient =
+        error != nullptr
+            ? error->get_code() == ErrorCode::unavailable || error->get_code() == ErrorCode::overloaded
+            : std::get<TransferAnswer>(result).skip_reason == SkipReason::reference_used;
     if (!is_transient) submission->deliver_result(std::move(result));
   });
   const std::lock_guard lock(mutex_);

@@ -45,6 +45,17 @@ std::optional<Error> find_setup_error(const TrackedAccount& account, const Resul
                            receipt ? describe_outcome(receipt->get_transfer().result.outcome) : "expired"));
 }
 
+// That of a message with one transaction, which has a TxId and an EndToEndId. Its hashes are as good as
+// random.
+PaymentIdentity generate_identity(RandomGenerator& generator) {
+  const auto generate_hash = [&] { return generator() >> 1 | 1; };
+  return {.message_key = generate_hash(),
+          .message_digest = generate_hash(),
+          .fingerprints = {{FingerprintKind::transaction_id, generate_hash()},
+                           {FingerprintKind::instruction, generate_hash(), /*is_weak=*/true},
+                           {FingerprintKind::values, generate_hash(), /*is_weak=*/true}}};
+}
+
 // Account i belongs to member i % member_count, and has rank i / member_count among its accounts.
 class SyntheticWorkload final : public Workload {
  public:
@@ -156,8 +167,9 @@ class SyntheticWorkload final : public Workload {
         if (members_.get_rank(member_index) != file_index % members_.get_population_size()) continue;
         for (size_t row_index = 0; row_index < options_.bulk_transfer_count; ++row_index) {
           ScheduledTransfer transfer = generate_transfer(
-              fmt::format("{}-{}-{}", run_id_, file_index, row_index), [&] { return member_index; },
-              generator);
+              options_.has_uuid_references ? generate_reference(0, generator)
+                                           : fmt::format("{}-{}-{}", run_id_, file_index, row_index),
+              [&] { return member_index; }, generator);
           transfer.is_bulk = true;
           runner.send_transfer(to_duration(seconds), std::move(transfer));
         }
@@ -231,6 +243,7 @@ class SyntheticWorkload final : public Workload {
                .creditor_account = transfer.creditor->name,
                .amount_minor = 1 + generator() % max_transfer_amount_minor,
                .currency = currency_.code};
+    if (options_.has_identities) request.condition.identity = generate_identity(generator);
     request.payload = payloads_.generate_payload(
         request, format_amount(static_cast<int64_t>(request.amount_minor), currency_.minor_digits),
         members_.get_member(transfer.member_index).bic,

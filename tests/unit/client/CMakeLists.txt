@@ -1,1 +1,1 @@
-lemark_add_test(client lemark_client lemark_ledger lemark_payments lemark_transport lemark_testing)
+lemark_add_test(client lemark_client lemark_ledger lemark_transport lemark_testing)

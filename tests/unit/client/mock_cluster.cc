@@ -2,10 +2,12 @@
 
 #include <thread>
 
+#include "client/replica_tracker.h"
 #include "common/compression.h"
 #include "http2/server.h"
 #include "rpc/compact_receipts.h"
 #include "rpc/conversions.h"
+#include "rpc/member_conversions.h"
 #include "testing/test_genesis.h"
 #include "transport/socket_address.h"
 
@@ -62,6 +64,7 @@ class MockCluster::Service {
 
   MockBehavior behavior;
   MockLog log;
+  Duration distance{};  // Delays the status, whatever the behavior.
 
  private:
   LogIndex get_commit_index() const { return cluster_.leaves_.size() - 1; }
@@ -85,14 +88,18 @@ class MockCluster::Service {
       response.set_commit_index(get_commit_index());
       stream.send_proto(response);
       stream.finish_output();
+    } else if (path.ends_with("/FindPayments")) {
+      stream.send_proto(
+          to_proto(behavior.find_payments(from_proto(http2::parse_proto<v1::FindPaymentsRequest>(encoded)))));
+      stream.finish_output();
     } else if (path.ends_with("/GetReplicaStatus")) {
-      const auto response =
-          to_proto(ReplicaStatus{.id = id_,
-                                 .term = mock_term,
-                                 .leader = behavior.reported_leader.value_or(cluster_.leader_),
-                                 .commit_index = get_commit_index(),
-                                 .format_version = cluster_.format_version_});
-      stream.get_loop().schedule_task(http2::Clock::now() + behavior.status_delay,
+      const auto response = to_proto(ReplicaStatus{
+          .id = id_,
+          .term = mock_term,
+          .leader = behavior.reported_leader.value_or(cluster_.leader_),
+          .commit_index = get_commit_index(),
+          .format_version = behavior.reported_format_version.value_or(cluster_.format_version_)});
+      stream.get_loop().schedule_task(http2::Clock::now() + distance + behavior.status_delay,
                                       [self = stream.shared_from_this(), response] {
                                         self->send_proto(response);
                                         self->finish_output();
@@ -135,7 +142,7 @@ class MockCluster::Service {
             ? SharedBytes(request.batch())
             : decompress_bytes(to_byte_view(request.batch()), request.uncompressed_size());
     const SharedBatch batch = encoded.empty() ? nullptr : parse_batch(encoded);
-    if (batch) log.batches.push_back(batch);
+    if (batch) log.batches.push_back(cluster_.batches_.emplace_back(batch));
     if (behavior.is_silent || (batch && behavior.ignores_batches)) return std::nullopt;
     SubmitUpdate update;
     if (cluster_.leader_ != id_ && (!request.forward() || cluster_.leader_ == no_replica)) {
@@ -150,7 +157,7 @@ class MockCluster::Service {
     update.is_final = true;
     v1::SubmitResponse response = to_proto(update);
     response.set_request_id(request.request_id());
-    response.set_format_version(cluster_.format_version_);
+    response.set_format_version(behavior.reported_format_version.value_or(cluster_.format_version_));
     if (batch && behavior.edit_submit_response) behavior.edit_submit_response(response);
     return response;
   }
@@ -198,6 +205,20 @@ std::unique_ptr<Client> MockCluster::create_client(ClientOptions options, const 
   return std::make_unique<Client>(context_, member, make_test_key(member), std::move(options));
 }
 
+// The tracker keeps the least round trip of each replica, which no real poll undercuts.
+void MockCluster::set_nearest_replica(ReplicaId replica) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& service : services_)
+    service->distance = std::chrono::milliseconds(service == services_[replica] ? 0 : 10);
+  const ReplicaStatus status{.id = replica, .format_version = format_version_};
+  context_->get_tracker().finish_poll(replica, &status, Clock::now());
+}
+
+void MockCluster::set_format_version(FormatVersion version) {
+  const std::lock_guard lock(mutex_);
+  format_version_ = version;
+}
+
 void MockCluster::set_leader(ReplicaId leader) {
   const std::lock_guard lock(mutex_);
   leader_ = leader;
@@ -215,6 +236,11 @@ MockLog MockCluster::get_log(ReplicaId replica) {
   return services_[replica]->log;
 }
 
+std::vector<SharedBatch> MockCluster::list_batches() {
+  const std::lock_guard lock(mutex_);
+  return batches_;
+}
+
 void MockCluster::wait_for_batches(ReplicaId replica, size_t batch_count) {
   while (get_log(replica).batches.size() < batch_count) std::this_thread::sleep_for(poll_interval);
 }
@@ -225,7 +251,9 @@ SubmitUpdate MockCluster::execute_batch(const SharedBatch& batch) {
       ledger_->execute_frame({.term = mock_term,
                               .ledger_time = std::max(get_current_timestamp(), ledger_->get_time()),
                               .batches = {&batch, 1},
-                              .ends_with_checkpoint = true});
+                              .ends_with_checkpoint = true,
+                              .salt_key = SaltKey{},
+                              .version = format_version_});
   for (size_t offset = 0; offset < output.leaves.size(); ++offset)
     leaves_.push_back(to_bytes(output.leaves.get_leaf(offset)));
   const Checkpoint checkpoint{{mock_term, leaves_.size() - 1},
@@ -245,6 +273,12 @@ SubmitUpdate MockCluster::execute_batch(const SharedBatch& batch) {
       update.receipts.push_back({offset, build_receipt(result.detail)});
     } else if (disposition == Disposition::too_old) {
       update.expired_offsets.push_back(offset);
+    } else if (disposition == Disposition::reference_used) {
+      update.skipped_transfers.push_back({offset, SkipReason::reference_used});
+    } else if (disposition == Disposition::search_required) {
+      update.skipped_transfers.push_back({offset, SkipReason::search_required});
+    } else if (disposition == Disposition::out_of_order) {
+      update.skipped_transfers.push_back({offset, SkipReason::out_of_order});
     } else {
       update.error = Error(ErrorCode::unavailable, "created_at is in the future");
     }

@@ -40,7 +40,7 @@ class OriginTest : public testing::Test {
     return count;
   }
 
-  MockCluster cluster_{3, max_format_version};
+  MockCluster cluster_;
   std::unique_ptr<Client> client_ = cluster_.create_client({.max_batch_size = 1});
   size_t transfer_count_ = 0;
 };

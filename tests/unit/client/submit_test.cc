@@ -1,4 +1,5 @@
 #include <future>
+#include <thread>
 
 #include "testing/error_matchers.h"
 #include "unit/client/mock_cluster.h"
@@ -23,6 +24,8 @@ std::vector<TransferRequest> make_transfers(size_t count, size_t payload_bytes) 
 
 class SubmitTest : public testing::Test {
  protected:
+  SubmitTest() { cluster_.set_nearest_replica(0); }
+
   int64_t get_debtor_balance() { return client_->get_balance({"bank01", "EUR"}).balance_minor; }
 
   MockCluster cluster_;
@@ -36,8 +39,7 @@ TEST_F(SubmitTest, ReceiptExpandsToAFileThatVerifiesOffline) {
       verify_receipt(ConfigurationHistory(cluster_.get_genesis()), answer.receipt.value().format_text());
   EXPECT_EQ(parse_leaf(receipt.leaf).id, answer.id);
   EXPECT_EQ(get_outcome(answer), Outcome::settled);
-  EXPECT_THAT(cluster_.get_log(0).batches, testing::IsEmpty());
-  EXPECT_THAT(cluster_.get_log(1).batches, testing::IsEmpty());
+  EXPECT_EQ(cluster_.list_batches().size(), 1);
 }
 
 TEST_F(SubmitTest, CompactReceiptEqualsTheFullReceiptOfARetry) {
@@ -72,10 +74,10 @@ TEST_F(SubmitTest, TransfersThatWaitShareOneSignature) {
     futures.push_back(start_transfer(*client_, transfer));
   cluster_.set_leader(1);
   for (auto& future : futures) EXPECT_EQ(get_outcome(future.get()), Outcome::settled);
-  EXPECT_EQ(cluster_.get_log(1).batches.front()->items.size(), 100);
+  EXPECT_EQ(cluster_.list_batches().front()->items.size(), 100);
 }
 
-TEST_F(SubmitTest, SilentLeaderIsReplacedAndGetsNoRetries) {
+TEST_F(SubmitTest, SilentOriginIsReplacedAndGetsNoRetries) {
   client_->submit_transfer(make_transfer("a"));
   const size_t batch_count = cluster_.get_log(0).batches.size();
   cluster_.set_behavior(0, {.is_silent = true});
@@ -84,7 +86,7 @@ TEST_F(SubmitTest, SilentLeaderIsReplacedAndGetsNoRetries) {
   cluster_.set_leader(1);
   EXPECT_EQ(get_outcome(future.get()), Outcome::settled);
   ASSERT_EQ(cluster_.get_log(0).batches.size(), batch_count + 1);
-  EXPECT_EQ(cluster_.get_log(0).batches.back()->root, cluster_.get_log(1).batches.front()->root);
+  EXPECT_EQ(cluster_.get_log(0).batches.back()->root, cluster_.list_batches().back()->root);
 }
 
 TEST_F(SubmitTest, StoppedLeaderIsReplaced) {
@@ -118,15 +120,15 @@ TEST_F(SubmitTest, OverloadIsRetriedAndPermanentErrorIsNot) {
   EXPECT_EQ(cluster_.get_log(1).batches.size() + cluster_.get_log(2).batches.size(), 1);
 }
 
-// Withholds the receipts of a batch that has executed. `is_used` lists its first transfer in used_references.
+// Withholds the receipts of a batch that has executed. `is_used` lists its first transfer as reference_used.
 void refuse_executed_batch(v1::SubmitResponse& response, bool is_used) {
   response.clear_receipts();
-  response.mutable_error()->set_code(v1::SubmitError::UNAVAILABLE);
-  if (is_used) response.add_used_references();
+  if (!is_used) return response.mutable_error()->set_code(v1::SubmitError::UNAVAILABLE);
+  response.add_skipped_transfers()->set_reason(v1::SubmitResponse::SkippedTransfer::REFERENCE_USED);
 }
 
 TEST(RefusedRetryTest, OwnEarlierAttemptIsNoReplay) {
-  MockCluster cluster(1, max_format_version);
+  MockCluster cluster(1);
   cluster.set_behavior(0, {.edit_submit_response = [count = 0](v1::SubmitResponse& response) mutable {
                          if (response.receipts_size() == 0) return;
                          response.mutable_receipts(0)->set_is_replay(true);
@@ -139,7 +141,7 @@ TEST(RefusedRetryTest, OwnEarlierAttemptIsNoReplay) {
 }
 
 TEST(RefusedRetryTest, FullQueueLeavesTheOutcomeUnknown) {
-  MockCluster cluster(1, max_format_version);
+  MockCluster cluster(1);
   const auto client = cluster.create_client({.max_queue_bytes = 250});
   const auto refuse_batch = [count = 0](v1::SubmitResponse& response) mutable {
     if (response.receipts_size() > 0) refuse_executed_batch(response, ++count == 1);
@@ -216,12 +218,12 @@ TEST_F(SubmitTest, DISABLED_DestructorAnswersEveryRequestOfALongFiniteChain) {
   EXPECT_EQ(call_count, request_count) << "known issue";
 }
 
-TEST_F(SubmitTest, FalseRefusalOfTheLeaderIsBypassed) {
+TEST_F(SubmitTest, FalseRefusalOfTheOriginIsBypassed) {
   cluster_.set_behavior(0, {.refuse_batch = [] { return Error(ErrorCode::permission_denied, "suspended"); }});
   EXPECT_EQ(client_->submit_transfer(make_transfer("a")).status, TransferStatus::committed);
 }
 
-TEST_F(SubmitTest, LeaderThatAlwaysReportsOverloadIsBypassed) {
+TEST_F(SubmitTest, OriginThatAlwaysReportsOverloadIsBypassed) {
   cluster_.set_behavior(0, {.refuse_batch = [] { return Error(ErrorCode::overloaded, "busy"); }});
   EXPECT_EQ(client_->submit_transfer(make_transfer("a")).status, TransferStatus::committed);
 }
@@ -234,8 +236,8 @@ TEST_F(SubmitTest, OnlyUnresolvedTransfersAreRetried) {
   auto resolved = start_transfer(*client_, make_transfer("now"));
   cluster_.set_leader(0);
   EXPECT_EQ(get_outcome(resolved.get()), Outcome::settled);
-  cluster_.wait_for_batches(0, 2);
-  const SharedBatch retry = cluster_.get_log(0).batches[1];
+  while (cluster_.list_batches().size() < 2) std::this_thread::sleep_for(1ms);
+  const SharedBatch retry = cluster_.list_batches()[1];
   ASSERT_EQ(retry->items.size(), 1);
   EXPECT_EQ(retry->items[0].fields.created_at, future_transfer.created_at);
   client_.reset();
@@ -279,7 +281,7 @@ TEST_F(SubmitTest, FalseExpiryYieldsTheReceipt) {
   EXPECT_EQ(get_outcome(client_->submit_transfer(make_transfer("a"))), Outcome::settled);
 }
 
-// The leader falsifies its answer to the second transfer. `previous` is its answer to the first.
+// The origin falsifies its answer to the second transfer. `previous` is its answer to the first.
 struct Forgery {
   const char* name;
   void (*edit_run)(v1::SubmitResponse::ReceiptRun& run, const v1::ReceiptRange& previous);
@@ -288,7 +290,7 @@ struct Forgery {
 
 class ForgeryTest : public SubmitTest, public testing::WithParamInterface<Forgery> {};
 
-TEST_P(ForgeryTest, ClientAcceptsOnlyTheHonestLeadersReceipt) {
+TEST_P(ForgeryTest, ClientAcceptsOnlyTheReceiptOfAnotherReplica) {
   v1::ReceiptRange previous;
   cluster_.set_behavior(0, {.edit_submit_response = [&](v1::SubmitResponse& response) {
                           previous = response.receipts(0).receipts();
@@ -301,11 +303,10 @@ TEST_P(ForgeryTest, ClientAcceptsOnlyTheHonestLeadersReceipt) {
                             }});
   const size_t batch_count = cluster_.get_log(0).batches.size();
   auto future = start_transfer(*client_, make_transfer("b"));
-  cluster_.wait_for_batches(0, batch_count + 2);
-  EXPECT_EQ(future.wait_for(0s), std::future_status::timeout);
-  cluster_.set_leader(1);
+  cluster_.wait_for_batches(0, batch_count + 1);
   const Receipt receipt = std::get<TransferAnswer>(future.get()).receipt.value();
   EXPECT_EQ(receipt.get_transfer().fields.reference, "b");
+  EXPECT_GT(cluster_.list_batches().size(), cluster_.get_log(0).batches.size());
   EXPECT_NO_THROW(verify_receipt(ConfigurationHistory(cluster_.get_genesis()), receipt.format_text()));
   EXPECT_EQ(get_debtor_balance(), -200);
 }

@@ -1,0 +1,130 @@
+"""Answers a checked transfer whose reference is used: with a replay, an AM05 receipt or an error."""
+
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from datetime import timedelta
+from hashlib import sha256
+from operator import attrgetter
+from queue import SimpleQueue
+
+from .answers import Answer, Status
+from .connections import Connections, RetrySchedule
+from .errors import InvalidArgumentError, ReusedReferenceError
+from .identity import UNCHECKED_CONDITION
+from .reader import MAX_QUERY_COUNT, read_reference, read_references
+from .receipt import Receipt
+from .submission import Submission
+from .transfer import Transfer, decode_transfer, encode_transfer, is_uuid
+
+_get_money_fields = attrgetter("operation", "debtor_account", "creditor_account", "amount_minor", "currency")
+
+
+def create_other_content_error(original: Receipt) -> InvalidArgumentError:
+    return InvalidArgumentError(
+        f"reference {original.transfer.reference!r} belongs to transaction {original.leaf.transaction_id}, "
+        "with other content"
+    )
+
+
+def _create_reused_reference_error(original: Receipt, is_permanent: bool) -> ReusedReferenceError:
+    transfer = original.transfer
+    return ReusedReferenceError(
+        f"reference {transfer.reference!r} was already used before the duplicate window, by the "
+        f"{'settled' if original.is_settled else 'rejected'} transaction {original.leaf.transaction_id}, "
+        "so this transfer moved no money. To get that transfer's receipt, repeat the request with "
+        f"created_at {transfer.created_at.isoformat()}. "
+        "To make a new payment, use a new reference"
+        + ("" if is_permanent else ", or set created_at to the current time")
+    )
+
+
+def has_same_content(transfer: Transfer, original: Receipt) -> bool:
+    fields = original.transfer
+    return (
+        _get_money_fields(transfer) == _get_money_fields(fields)
+        and sha256(transfer.payload).digest() == fields.payload_digest
+    )
+
+
+class OriginalResolver:
+    """Has its own thread, so that no new transfer waits for a lookup in an archive."""
+
+    def __init__(
+        self, connections: Connections, member: str, resubmit: Callable[[list[Submission]], None]
+    ) -> None:
+        self._connections = connections
+        self._member = member
+        self._resubmit = resubmit
+        self._groups: SimpleQueue[tuple[list[Submission], float] | None] = SimpleQueue()
+        self._worker = threading.Thread(target=self._run_worker, name="lemark-lookup", daemon=True)
+        self._worker.start()
+
+    def add_submissions(self, submissions: list[Submission]) -> None:
+        for offset in range(0, len(submissions), MAX_QUERY_COUNT):
+            group = submissions[offset : offset + MAX_QUERY_COUNT]
+            self._groups.put((group, max(item.deadline for item in group) - time.monotonic()))
+
+    def join_worker(self) -> None:
+        self._groups.put(None)
+        self._worker.join()
+
+    def _run_worker(self) -> None:
+        for group, remaining_seconds in iter(self._groups.get, None):
+            try:
+                self._resolve_group(group, remaining_seconds)
+            except Exception as error:  # A caller waits for each result, so no error may end the thread.
+                for submission in group:
+                    submission.set_result(error)
+
+    def _resolve_group(self, group: list[Submission], remaining_seconds: float) -> None:
+        """The time for other transfers' lookups does not count, or a long list could never be repeated."""
+        deadline = time.monotonic() + remaining_seconds
+        answers = self._read_originals([item.reference for item in group], remaining_seconds)
+        if len(group) > 1:
+            deadline = time.monotonic() + remaining_seconds
+        for submission in group:
+            submission.deadline = deadline
+            # Without one, the skip was false, or a disaster recovery has discarded the original since.
+            if original := answers[submission.reference].receipt:
+                self._apply_original(submission, original)
+        self._resubmit([submission for submission in group if not submission.is_answered])
+
+    def _read_originals(self, references: list[str], timeout: float) -> dict[str, Answer]:
+        answers = dict(zip(references, read_references(self._connections, self._member, references, timeout)))
+        schedule = RetrySchedule(time.monotonic() + timeout, self._connections.is_closed)
+        schedule.last_failure = "an earlier transfer with the same reference is still pending"
+        attempts = iter(schedule)
+        while pending := [key for key, answer in answers.items() if answer.status == Status.PENDING]:
+            next(attempts)
+            answers.update(zip(pending, read_references(self._connections, self._member, pending, timeout)))
+        return answers
+
+    def _apply_original(self, submission: Submission, original: Receipt) -> None:
+        """Answers `submission`, or turns it into a duplicate that the ledger rejects with AM05."""
+        transfer, fields = decode_transfer(submission.record), original.transfer
+        window = timedelta(seconds=self._connections.verifier.configuration.duplicate_window_seconds)
+        # Without both, the caller may as well mean a new payment, such as the next month's rent.
+        has_uuid, has_created_at = is_uuid(submission.reference), submission.has_created_at
+        if not (has_uuid and has_created_at) and submission.created_at - fields.created_at > window:
+            return submission.set_result(_create_reused_reference_error(original, has_uuid or has_created_at))
+        created_at = submission.created_at if has_created_at else fields.created_at
+        if not has_same_content(transfer, original):
+            # The ledger retains the original for as long as a created_at up to the original's can execute. So
+            # the transfer cannot settle, whichever clock and duplicate window this client has.
+            submission.created_at = min(created_at, fields.created_at)
+            submission.record, submission.fields = encode_transfer(
+                self._member, replace(transfer, reference=fields.reference), submission.created_at
+            )
+            submission.condition = UNCHECKED_CONDITION
+            submission.expiry_error = create_other_content_error(original)
+            return
+        # Before format version 4, a UUID can have been paid several times, and each use keeps its receipt.
+        if created_at < fields.created_at:
+            use = read_reference(
+                self._connections, self._member, submission.reference, created_at, submission.deadline
+            ).receipt
+            if use and has_same_content(transfer, use):
+                original = use
+        submission.set_result(Answer(Status.COMMITTED, original, is_replay=True))

@@ -1,0 +1,36 @@
+#include "client/stream_order.h"
+
+#include "common/error.h"
+
+namespace lemark {
+
+void StreamOrder::add_waiting_batch(uint64_t batch_id) {
+  sequences_.try_emplace(batch_id);
+  waiting_ids_.insert(batch_id);
+}
+
+std::optional<uint64_t> StreamOrder::find_next_batch() const {
+  if (waiting_ids_.empty() || !can_follow_predecessor(sequences_.find(*waiting_ids_.begin())))
+    return std::nullopt;
+  return *waiting_ids_.begin();
+}
+
+StreamPosition StreamOrder::assign_position(uint64_t batch_id) {
+  LEMARK_CHECK(find_next_batch() == batch_id, "batch {} is not the next of its stream", batch_id);
+  waiting_ids_.erase(batch_id);
+  sequences_[batch_id] = ++last_sequence_;
+  return {stream_id_, last_sequence_, /*follows_previous=*/sequences_.begin()->first != batch_id};
+}
+
+void StreamOrder::remove_batch(uint64_t batch_id) {
+  sequences_.erase(batch_id);
+  waiting_ids_.erase(batch_id);
+}
+
+void StreamOrder::remove_executed_batches(uint64_t batch_id) {
+  if (!contains_batch(batch_id)) return;
+  sequences_.erase(sequences_.begin(), sequences_.upper_bound(batch_id));
+  waiting_ids_.erase(waiting_ids_.begin(), waiting_ids_.upper_bound(batch_id));
+}
+
+}  // namespace lemark
