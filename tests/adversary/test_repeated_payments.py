@@ -1,4 +1,4 @@
-"""One of three replicas is `lemark-adversary`, and tries to pay UUIDs twice through every client."""
+"""One of three replicas is `lemark-adversary`, and tries to pay UUIDs twice, or out of order."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,12 +11,12 @@ import pytest
 from attack_support import count_events, get_status, run_audit, start_adversary, transfer_leadership
 
 from lemark import Transfer, UnavailableError
-from lemark.transfer import encode_transfer, sign_batch
+from lemark.transfer import MAX_BATCH_TRANSFER_COUNT, encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import SubmitRequest
 from support.gateway import Gateway
 from support.governance import run_transfer
 from support.limited_link import LimitedLink
-from support.payments import CSV_HEADER, get_current_time, wait_for_window_to_pass
+from support.payments import CSV_HEADER, get_current_time, prefer_replica, wait_for_window_to_pass
 from support.programs import wait_until
 from support.raw_client import RawClient
 
@@ -48,6 +48,12 @@ def create_transfer(reference):
 def get_paid_amount(cluster):
     arguments = ("balance", "--account", "bank01", "--currency", "EUR", "--replica", "r0")
     return cluster.run_json(*arguments)["balance"]
+
+
+def connect_to_adversary(cluster):
+    client = cluster.connect_client("bank01")
+    prefer_replica(client, "r1")
+    return client
 
 
 def pay_through_every_client(cluster, directory, references):
@@ -95,7 +101,7 @@ def pay_without_normalizing(cluster, references):
         ("ignore_reference_checks", "r0"),
         ("deny_used_references", "r0"),
         ("deny_used_references", "r1"),
-        ("report_earlier_format", "r0"),
+        ("report_false_skips", "r0"),
     ],
 )
 def test_retry_after_the_window_is_a_replay(start_cluster, tmp_path, attack, leader):
@@ -107,18 +113,32 @@ def test_retry_after_the_window_is_a_replay(start_cluster, tmp_path, attack, lea
         pay_without_normalizing(cluster, [*references[:half_count], *map(str.upper, references[half_count:])])
         wait_for_window_to_pass(cluster)
         pay_through_every_client(cluster, tmp_path, references)
-        assert attack == "ignore_reference_checks" or count_events(cluster, ["r1"], "false_check_answered")
+        assert connect_to_adversary(cluster).submit_transfer(create_transfer(references[0])).is_replay
+        assert count_events(cluster, ["r1"], f"attempted_{attack}") > 0
         assert get_paid_amount(cluster) == f"-{PAYMENT_COUNT}.00"
 
 
-@pytest.mark.parametrize(
-    "attack", ["report_early_check_time", "report_used_references", "report_earlier_format"]
-)
-def test_false_checks_do_not_stop_new_payments(cluster, tmp_path, attack):
-    with replace_by_adversary(cluster, attack):
+def test_false_skips_neither_stop_nor_reorder_new_payments(cluster, tmp_path):
+    with replace_by_adversary(cluster, "report_false_skips"):
         pay_through_every_client(cluster, tmp_path, [str(uuid4()) for _ in range(PAYMENT_COUNT)])
-        assert count_events(cluster, ["r1"], "false_check_answered") > 0
-        assert get_paid_amount(cluster) == f"-{PAYMENT_COUNT}.00"
+        transfers = [create_transfer(str(uuid4())) for _ in range(3000)]
+        answers = connect_to_adversary(cluster).submit_transfers(transfers)
+        indexes = [answer.receipt.index for answer in answers]
+        assert indexes == sorted(indexes) and not any(answer.is_replay for answer in answers)
+        assert count_events(cluster, ["r1"], "false_skip_reported") > 0
+        assert get_paid_amount(cluster) == f"-{PAYMENT_COUNT + len(transfers)}.00"
+
+
+def test_leader_cannot_reorder_a_stream(start_cluster):
+    """It delays the first batch, which starts with a UUID, and orders the second at once."""
+    cluster = start_cluster("--duplicate-window", 10, settings={"election_timeout_ms": 2000})
+    with replace_by_adversary(cluster, "delay_checked_batches"):
+        make_leader(cluster, "r1")
+        references = [str(uuid4()), *(f"later {index}" for index in range(MAX_BATCH_TRANSFER_COUNT))]
+        transfers = [Transfer(reference, "bank01", "bank02", 1, "EUR") for reference in references]
+        answers = connect_to_adversary(cluster).submit_transfers(transfers)
+        assert count_events(cluster, ["r1"], "checked_batch_delayed") > 0
+        assert answers[0].receipt.index < answers[-1].receipt.index
 
 
 def test_leader_that_delays_two_attempts_pays_once(start_cluster):
@@ -162,8 +182,8 @@ def withhold_batches(patch, batches):
     patch.setattr("lemark.submitter.SubmitStream", withhold_batch)
 
 
-def test_lagging_replica_confirms_no_uuid_that_has_committed(start_cluster, monkeypatch):
-    """The original is unchecked and backdated, so it leaves the window before the retry's check_time does."""
+def test_lagging_replica_cannot_repeat_a_uuid_that_has_committed(start_cluster, monkeypatch):
+    """The original is unchecked and backdated, so it leaves the window before the retry executes."""
     window = timedelta(seconds=60)
     cluster = start_cluster("--duplicate-window", window.seconds, settings={"election_timeout_ms": 4000})
     batches = []
@@ -184,12 +204,7 @@ def test_lagging_replica_confirms_no_uuid_that_has_committed(start_cluster, monk
             time.sleep(1)  # The age of a barrier that a check may use.
             with monkeypatch.context() as patch, suppress(InterruptedError):
                 withhold_batches(patch, batches)
-                # The client is nearest to r2, and then to r1.
-                patch.setattr(
-                    client._connections.tracker,
-                    "sort_by_distance",
-                    lambda replicas: sorted(replicas, key=lambda replica: -replica.id),
-                )
+                prefer_replica(client, "r2")
                 client.submit_transfer(replace(original, created_at=get_current_time()))
             link.delay_seconds = 0
             time.sleep(max(0, (created_at + window - get_current_time()).total_seconds() + 1))

@@ -1,4 +1,4 @@
-"""Two replicas confirm a unique reference before it is signed, and execution enforces the condition."""
+"""Execution decides whether the reference of a checked transfer is new."""
 
 import time
 from dataclasses import replace
@@ -67,7 +67,6 @@ def test_attempts_that_an_origin_has_withheld_pay_once(start_cluster, monkeypatc
 
 
 def test_payments_keep_their_order_after_the_ledger_was_idle_for_a_window(start_cluster, tmp_path):
-    """The first check has expired, because its time is that of the last commit."""
     cluster = start_cluster("--duplicate-window", 5)
     client, gateway = cluster.connect_client("bank01"), Gateway(cluster, "bank01", tmp_path / "token")
     assert client.submit_transfer(create_payment()).is_settled

@@ -50,6 +50,13 @@ def test_command_directories_have_no_cycle():
     TopologicalSorter(dependencies).prepare()
 
 
+def test_python_modules_have_no_cycle():
+    paths = (SOURCE_DIRECTORY / "sdk/python/lemark").glob("*.py")
+    dependencies = {path.stem: re.findall(r"from \.(\w+)", path.read_text()) for path in paths}
+    assert "submitter" in dependencies["client"]
+    TopologicalSorter(dependencies).prepare()
+
+
 def list_component_files():
     paths = (path for module in COMPONENT_MODULES for path in (SOURCE_ROOT / module).iterdir())
     return [path for path in paths if path.suffix in (".h", ".cc")]

@@ -4,6 +4,7 @@ import math
 import os
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import timedelta
@@ -12,7 +13,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from lemark import InvalidArgumentError, Transfer, UnavailableError
+from lemark import InvalidArgumentError, Transfer, UnavailableError, originals
 from support.client_proxy import start_client_proxies
 from support.payments import create_transfers, get_current_time
 from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS
@@ -136,7 +137,31 @@ def test_repeated_list_is_answered_although_its_lookups_outlast_the_timeout(shar
     client = shared_cluster.connect_client("bank01")
     transfers = [Transfer(f"repeated {index}", "bank01", "bank02", 1, "EUR") for index in range(3000)]
     client.submit_transfers(transfers)
-    # By the list's clock, each group of lookups takes most of the timeout.
-    clock = Mock(monotonic=Mock(side_effect=count(step=0.6 * TIMEOUT_SECONDS)))
-    monkeypatch.setattr("lemark.transfer_list.time", clock)
-    assert all(answer.is_replay for answer in client.submit_transfers(transfers))
+    read_references = originals.read_references
+
+    def read_slowly(*arguments):
+        time.sleep(0.6)  # For each of 12 groups.
+        return read_references(*arguments)
+
+    monkeypatch.setattr(originals, "read_references", read_slowly)
+    answers = shared_cluster.connect_client("bank01", timeout=5).submit_transfers(transfers)
+    assert all(answer.is_replay for answer in answers)
+
+
+def test_submission_and_lookup_share_one_timeout(shared_cluster, monkeypatch):
+    """The submission takes 3 s, and no lookup gets an answer."""
+    client = shared_cluster.connect_client("bank01", timeout=6)
+    transfer = Transfer("one timeout", "bank01", "bank02", 1, "EUR")
+    client.submit_transfer(transfer)
+    send_batch = client._submitter._send_batch
+
+    def send_slowly(*arguments):
+        time.sleep(3)
+        return send_batch(*arguments)
+
+    monkeypatch.setattr(client._submitter, "_send_batch", send_slowly)
+    monkeypatch.setattr("lemark.reader._query_replica", Mock(side_effect=UnavailableError("no answer")))
+    start_time = time.monotonic()
+    with pytest.raises(UnavailableError, match="no answer"):
+        client.submit_transfer(transfer)
+    assert time.monotonic() - start_time < 8

@@ -39,7 +39,7 @@ def test_batch_does_not_pass_an_earlier_one_whose_resend_is_slow(shared_cluster,
         return streams[-1]
 
     def delay_second_batch(self, replica, batch, *arguments):
-        reference = batch[0].reference
+        reference = batch.submissions[0].reference
         send_counts[reference] += 1
         if reference == transfers[1].reference and send_counts[reference] == 2:
             time.sleep(0.5)

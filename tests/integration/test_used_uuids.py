@@ -6,7 +6,7 @@ from datetime import datetime, timedelta, timezone
 
 import pytest
 
-from lemark import InvalidArgumentError, Status, Transfer, references
+from lemark import InvalidArgumentError, Status, Transfer
 from lemark.transfer import encode_transfer, sign_batch
 from support.governance import apply_change, run_transfer
 from support.payments import wait_for_window_to_pass
@@ -64,7 +64,7 @@ def test_other_content_is_refused_if_the_client_has_a_slow_clock(start_cluster, 
 
     cluster = start_cluster("--duplicate-window", WINDOW_SECONDS)
     reference = pay_and_expire_uuid(cluster)
-    monkeypatch.setattr(references, "datetime", SlowDatetime)
+    monkeypatch.setattr("lemark.client.datetime", SlowDatetime)
     with pytest.raises(InvalidArgumentError, match="with other content"):
         cluster.connect_client("bank01").submit_transfer(create_transfer(reference, 200))
 

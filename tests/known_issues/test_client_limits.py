@@ -1,13 +1,7 @@
 """Delays and failures of clients that give no wrong answer."""
 
-import time
-from concurrent.futures import ThreadPoolExecutor
-from datetime import timedelta
-
 import pytest
 
-from lemark import Transfer, UnavailableError
-from support.payments import get_current_time
 from support.programs import TIMEOUT_SECONDS, run_program
 
 pytestmark = pytest.mark.own_assertion
@@ -21,33 +15,9 @@ def run_unit_test(name):
     return is_passed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the C++ client ignores is_healthy")
-def test_client_avoids_an_origin_that_reports_itself_unhealthy():
-    assert run_unit_test("ReplicaThatReportsItselfUnhealthyIsNoOrigin")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="~Client limits each chain to 100 requests")
 def test_destructor_runs_every_callback_of_a_long_finite_chain():
     assert run_unit_test("DestructorAnswersEveryRequestOfALongFiniteChain")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the submission gets a new timeout")
-def test_lookup_and_submission_share_one_timeout(cluster):
-    """An outage delays the lookup of the spelling by 3 s, and the postdated transfer never executes."""
-    client = cluster.connect_client("bank01", timeout=16)
-    created_at = get_current_time() + timedelta(hours=1)
-    transfer = Transfer(" rent", "bank01", "bank02", 100, "EUR", created_at=created_at)
-    for name in cluster.get_replica_names():
-        cluster.pause_replica(name)
-    with ThreadPoolExecutor() as pool:
-        start_time = time.monotonic()
-        future = pool.submit(client.submit_transfer, transfer)
-        time.sleep(3)
-        for name in cluster.get_replica_names():
-            cluster.resume_replica(name)
-        with pytest.raises(UnavailableError):
-            future.result()
-    assert time.monotonic() - start_time < 17
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="commands save no later configuration")

@@ -1,7 +1,6 @@
 """What one replica can do with its key, or its host with the trace. `lemark-adversary` is that replica."""
 
 from contextlib import contextmanager
-from uuid import uuid4
 
 import pytest
 
@@ -111,22 +110,3 @@ def test_majority_resumes_after_a_split_while_another_replica_is_down(start_clus
 
         wait_until(has_split, "r3 has sent several logs")
     assert run_transfer(cluster, "bank01", "bank02", "--timeout=15").returncode == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no signature covers the order of a stream")
-def test_leader_cannot_reorder_a_stream(start_cluster):
-    cluster = start_cluster("--duplicate-window", 10, settings={"election_timeout_ms": 2000})
-
-    def is_leader():
-        transfer_leadership(cluster, "r1")
-        return get_status(cluster, "r1").role == "leader"
-
-    with replace_by_adversary(cluster, "r1", "delay_checked_batches"):
-        wait_until(is_leader, "the adversary leads")
-        sender, reader = RawClient(cluster, "r1", "bank01"), cluster.connect_client("bank01")
-        references = [str(uuid4()), "second"]
-        responses = sender.open_stream([sender.sign_transfer(reference) for reference in references])
-        second = wait_until(lambda: reader.get_status(references[1]).receipt, "the second batch commits")
-        first = wait_until(lambda: reader.get_status(references[0]).receipt, "the first batch commits")
-        responses.cancel()
-        assert first.index < second.index

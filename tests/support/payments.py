@@ -65,3 +65,13 @@ def format_pacs008(debtor_bic, creditor_bic, amounts_by_reference):
         "<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\n"
         f"{transactions}</FIToFICstmrCdtTrf></Document>\n"
     )
+
+
+def prefer_replica(client, name):
+    """Makes the replica `name` the nearest one of a Python client, whatever its health."""
+    tracker = client._connections.tracker
+    preferred = next(replica for replica in client.configuration.replicas if replica.name == name)
+    find_nearest = tracker.find_nearest_replica
+    tracker.find_nearest_replica = lambda excluded=(): (
+        find_nearest(excluded) if preferred in excluded else preferred
+    )

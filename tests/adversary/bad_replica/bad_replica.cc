@@ -212,14 +212,4 @@ bool BadReplica::intercept_submission(ReplicaComponents& components, Submission&
   });
 }
 
-bool BadReplica::intercept_check(ReplicaComponents& components, const ReferenceQuery& query,
-                                 const Callback<ReferenceAnswer>& callback) {
-  const auto attack =
-      std::ranges::find_if(attacks_, [](const Attack& entry) { return entry.answer_check != nullptr; });
-  if (attack == attacks_.end()) return false;
-  components.runtime.environment.increment_counter("false_check_answered");
-  callback(attack->answer_check(components, query));
-  return true;
-}
-
 }  // namespace lemark::adversary

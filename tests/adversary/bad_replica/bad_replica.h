@@ -85,8 +85,6 @@ struct Attack {
   std::optional<Result<std::string>> proposal_answer;
   // If set, it may change each submission. If it returns true, the replica does not handle that.
   std::function<bool(ReplicaComponents&, Submission&)> intercept_submission;
-  // If set, it answers each CheckReferences instead of the replica.
-  std::function<ReferenceAnswer(const ReplicaComponents&, const ReferenceQuery&)> answer_check;
 };
 
 std::vector<Attack> list_equivocation_attacks();
@@ -134,9 +132,6 @@ class BadReplica {
   bool intercept_proposal(ReplicaComponents& components, const Callback<std::string>& callback);
   void forge_answer(ReplicaComponents& components, ReadResult result);
   bool intercept_submission(ReplicaComponents& components, Submission& submission);
-  // Returns true if it has answered.
-  bool intercept_check(ReplicaComponents& components, const ReferenceQuery& query,
-                       const Callback<ReferenceAnswer>& callback);
 
  private:
   ReplicaId id_;

@@ -64,11 +64,4 @@ bool intercept_submission(const ReplicaComponents& components, Submission& submi
          installation.bad_replica->intercept_submission(*installation.components, submission);
 }
 
-bool intercept_check(const ReplicaComponents& components, const ReferenceQuery& query,
-                     const Callback<ReferenceAnswer>& callback) {
-  const Installation& installation = get_installation();
-  return installation.components == &components &&
-         installation.bad_replica->intercept_check(*installation.components, query, callback);
-}
-
 }  // namespace lemark::adversary

@@ -21,8 +21,6 @@ bool intercept_message(const Messenger& messenger, ReplicaId peer, bool is_outgo
 bool intercept_batch(const ReplicaComponents& components, const SubmitCallback& callback);
 bool intercept_proposal(const ReplicaComponents& components, const Callback<std::string>& callback);
 bool intercept_submission(const ReplicaComponents& components, Submission& submission);
-bool intercept_check(const ReplicaComponents& components, const ReferenceQuery& query,
-                     const Callback<ReferenceAnswer>& callback);
 
 using ReadResult = std::variant<Result<BalanceAnswer>*, Result<StatusAnswer>*, Result<WatchAnswer>*>;
 void forge_answer(const ReplicaComponents& components, ReadResult result);

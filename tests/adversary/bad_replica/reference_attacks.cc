@@ -18,23 +18,16 @@ bool remove_checks(ReplicaComponents& /*components*/, Submission& submission) {
   return false;
 }
 
-ReferenceAnswer confirm_references(const ReplicaComponents& /*components*/, const ReferenceQuery& /*query*/) {
-  return {max_format_version, max_timestamp};
-}
-
-ReferenceAnswer report_earlier_format(const ReplicaComponents& /*components*/,
-                                      const ReferenceQuery& /*query*/) {
-  return {salted_format_version};
-}
-
-ReferenceAnswer report_early_time(const ReplicaComponents& /*components*/, const ReferenceQuery& /*query*/) {
-  return {max_format_version, 0};
-}
-
-ReferenceAnswer report_used_references(const ReplicaComponents& components, const ReferenceQuery& query) {
-  ReferenceAnswer answer{max_format_version, components.ledger.get_committed_time()};
-  for (uint32_t offset = 0; offset < query.items.size(); ++offset) answer.used_references.push_back({offset});
-  return answer;
+// Claims that the references of every second batch of a stream are used, so that the next batch passes it.
+bool report_false_skips(ReplicaComponents& components, Submission& submission) {
+  const SignedBatch& batch = *submission.batch;
+  if (!batch.stream || batch.stream->sequence % 2 == 0) return false;
+  components.runtime.environment.increment_counter("false_skip_reported");
+  SubmitUpdate update{.is_final = true};
+  for (uint32_t offset = 0; offset < batch.items.size(); ++offset)
+    update.skipped_transfers.push_back({offset, SkipReason::reference_used});
+  submission.callback(std::move(update));
+  return true;
 }
 
 bool deny_uuid(ReadResult result) {
@@ -82,24 +75,22 @@ bool delay_forwarded_batch(Interception& interception) {
   return interception.is_withheld;
 }
 
-Attack make_false_check_attack(std::string_view name, decltype(Attack::answer_check) answer_check) {
+Attack make_origin_attack(std::string_view name,
+                          decltype(Attack::intercept_submission) intercept_submission) {
   return {.name = name,
           .role = AttackRole::follower,
           .intercept_message = ignore_messages,
-          .intercept_submission = remove_checks,
-          .answer_check = std::move(answer_check)};
+          .intercept_submission = std::move(intercept_submission)};
 }
 
 }  // namespace
 
 std::vector<Attack> list_reference_attacks() {
-  Attack deny_uses = make_false_check_attack("deny_used_references", confirm_references);
+  Attack deny_uses = make_origin_attack("deny_used_references", remove_checks);
   deny_uses.forge_answer = deny_uuid;
-  return {make_false_check_attack("ignore_reference_checks", nullptr),
+  return {make_origin_attack("ignore_reference_checks", remove_checks),
           std::move(deny_uses),
-          make_false_check_attack("report_earlier_format", report_earlier_format),
-          make_false_check_attack("report_early_check_time", report_early_time),
-          make_false_check_attack("report_used_references", report_used_references),
+          make_origin_attack("report_false_skips", report_false_skips),
           {.name = "delay_checked_batches",
            .role = AttackRole::leader,
            .intercept_message = delay_forwarded_batch,

@@ -1,17 +1,13 @@
-"""Two replicas must check a UUID, and each needs a read barrier of its own for that."""
+"""A new payment with a UUID needs no read barrier."""
 
 import time
 from uuid import uuid4
-
-import pytest
 
 from support.governance import run_transfer
 from support.payments import get_current_time
 from support.programs import find_free_ports, wait_until
 
 
-@pytest.mark.own_assertion
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the leader reaches a majority")
 def test_uuid_settles_at_a_bare_majority_without_a_link_between_followers(start_cluster):
     cluster = start_cluster(replicas=5)
 
@@ -30,7 +26,6 @@ def test_uuid_settles_at_a_bare_majority_without_a_link_between_followers(start_
     wait_until(is_leader, "r0 leads")
     cluster.stop_replica("r3")
     cluster.stop_replica("r4")
-    # A barrier serves the checks of one second.
-    time.sleep(2)
+    time.sleep(2)  # No earlier barrier is recent any more.
     wait_until(lambda: is_paid(f"plain-{uuid4().hex[:10]}"), "another reference settles")
     assert is_paid(str(uuid4()))

@@ -1,9 +1,7 @@
-"""The checks that only the origin applies. The tests remove them after the client has signed, as it can."""
+"""No payment depends on reference_checks, which the origin can remove after the client has signed."""
 
 import time
 from uuid import uuid4
-
-import pytest
 
 from lemark import Transfer
 from lemark.submit_stream import SubmitStream
@@ -11,8 +9,6 @@ from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import SubmitRequest
 from support.payments import get_current_time
 from support.raw_client import RawClient
-
-pytestmark = pytest.mark.own_assertion
 
 
 def submit_without_checks(cluster, transfer):
@@ -23,7 +19,6 @@ def submit_without_checks(cluster, transfer):
     list(client.send_requests([SubmitRequest(batch=batch, forward=True)]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a batch of version 2 has no signed condition")
 def test_origin_cannot_repeat_the_uuid_of_an_earlier_release(start_cluster):
     cluster = start_cluster("--duplicate-window", 5)
     transfer = Transfer(str(uuid4()), "bank01", "bank02", 1, "EUR")
@@ -33,7 +28,6 @@ def test_origin_cannot_repeat_the_uuid_of_an_earlier_release(start_cluster):
     assert cluster.connect_client("bank01").get_balance("bank01", "EUR").balance_minor == -1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the origin applies the check SPELLINGS")
 def test_origin_cannot_repeat_a_reference_that_was_stored_with_spaces(cluster, monkeypatch):
     created_at = get_current_time()
     submit_without_checks(cluster, Transfer("invoice ", "bank01", "bank02", 1, "EUR", created_at))
