@@ -62,6 +62,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 |---|---|
 | [payload-check](payload-check.md) | The reader compares a payload with its transfer |
 | [client-origins](client-origins.md) | How a client selects a replica |
+| [client-streams](client-streams.md) | How the libraries send checked transfers, and keep their signed order |
 | [client-batching](client-batching.md) | When the client library sends a batch |
 | [python-client](python-client.md) | The Python client and the browser verifier |
 | [reference-identity](reference-identity.md) | Retries, reuse and the status of a reference |

@@ -19,4 +19,4 @@
 | The leader relays the other followers' replies | They would need signatures, which changes the protocol |
 | The follower requests a nonce entry, and waits for its commit | Checks would append to the ledger, by a step that exists for a replica's recovery |
 
-**Tests.** `test_uuid_settles_although_barriers_exceed_the_read_timeout` in `tests/integration/test_slow_links.py`. The open case is `tests/known_issues/test_uuid_without_barriers.py`.
+**Tests.** `test_uuid_settles_although_barriers_exceed_the_read_timeout` in `tests/integration/test_slow_links.py`. The other case, which [format version 4](client-streams.md) fixed, is `tests/integration/test_uuid_without_barriers.py`.

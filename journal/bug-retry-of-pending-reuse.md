@@ -40,4 +40,4 @@ A developer (a model) tried two changes in the Python library. Each passed the t
 Or the client could first send the stored spelling with a `created_at` that cannot settle, and repeat the checked first attempt once that has expired.
 That adds a submission to both libraries, and no time was left to review it.
 
-**Test.** `tests/known_issues/test_concurrent_reuse_of_spelling.py` forces the order of the two calls, and is expected to fail.
+**Test.** `tests/integration/test_concurrent_reuse_of_spelling.py`. [Format version 4](client-streams.md) removed the lookup, and with it this case.
