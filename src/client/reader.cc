@@ -199,6 +199,10 @@ void Reader::read_payments(PaymentQuery query, Callback<PaymentAnswer> callback)
                                                        .attempt_timeout = initial_search_timeout}));
 }
 
+void Reader::read_format_status(Callback<FormatStatus> callback) {
+  admit_read(std::make_shared<FormatRead>(FormatRead{.callback = std::move(callback)}));
+}
+
 void Reader::read_consistency(ConsistencyQuery query, ReplicaId replica,
                               Callback<ConsistencyAnswer> callback) {
   admit_read(std::make_shared<ConsistencyRead>(ConsistencyRead{query, {replica}, std::move(callback)}));
