@@ -15,7 +15,8 @@ constexpr size_t max_overloaded_read_count = 1024;
 constexpr Duration overload_duration = 1s;
 // An attempt that reaches its timeout doubles it, since the read itself may be slow.
 constexpr Duration initial_attempt_timeout = 300ms;
-constexpr Duration initial_search_timeout = 2s;
+constexpr Duration initial_search_timeout = 1s;
+constexpr Duration search_timeout_per_payment = 2ms;
 constexpr Duration max_attempt_timeout = 10s;
 // Further requests for a confirmation wait for the backoff.
 constexpr size_t max_immediate_confirmation_count = 2;
@@ -194,9 +195,10 @@ void Reader::read_signed_transfer(LogIndex index, bool confirms_condition,
 }
 
 void Reader::read_payments(PaymentQuery query, Callback<PaymentAnswer> callback) {
-  admit_read(std::make_shared<PaymentRead>(PaymentRead{.query = std::move(query),
-                                                       .callback = std::move(callback),
-                                                       .attempt_timeout = initial_search_timeout}));
+  auto read = std::make_shared<PaymentRead>(PaymentRead{std::move(query), {}, std::move(callback)});
+  read->attempt_timeout =
+      initial_search_timeout + search_timeout_per_payment * std::ssize(read->query.payments);
+  admit_read(std::move(read));
 }
 
 void Reader::read_format_status(Callback<FormatStatus> callback) {

@@ -22,8 +22,8 @@ from .identity import Fingerprint, FingerprintKind, PaymentIdentity, TransferCon
 from .keys import load_signing_key
 from .leaf import EntryKind, ExecutedTransfer, Leaf, Outcome, TransactionId
 from .payload import check_payload
-from .proof_file import apply_proved_recoveries
 from .payment_search import PaymentCandidate, PaymentSearch
+from .proof_file import apply_proved_recoveries
 from .receipt import Receipt
 from .statement import Statement, verify_statement
 from .transfer import Operation, Transfer, normalize_reference

@@ -208,13 +208,15 @@ class Connections:
         response_type: type[Response],
         timeout: float,
         response_bytes: int = 0,
+        work_seconds: float = 0,
     ) -> Response:
-        """`response_bytes` is the size to allow for, if the response can be large."""
+        """`response_bytes` is the size to allow for, and `work_seconds` the replica's time."""
         # Unlike a blocking unary call, this one can be cancelled.
         stream_method = self.get_method(replica, "unary_stream", method, response_type)
-        timeout += self.tracker.estimate_transfer_seconds(response_bytes)
+        timeout += work_seconds + self.tracker.estimate_transfer_seconds(response_bytes)
         call = self.start_call(stream_method, request, timeout, self.get_metadata())
-        with self.tracker.track_call(replica, call, getattr(request, "wait_ms", 0) / 1000, response_bytes):
+        wait_seconds = work_seconds + getattr(request, "wait_ms", 0) / 1000
+        with self.tracker.track_call(replica, call, wait_seconds, response_bytes):
             responses: list[Response] = list(itertools.islice(call, 2))
         if len(responses) != 1:
             raise UnavailableError(f"{method} did not return exactly one response")

@@ -13,6 +13,8 @@ from .leaf import TransactionId
 from .reader import read_with_confirmation
 from .v1.ledger_pb2 import FindPaymentsRequest, FindPaymentsResponse
 
+_SECONDS_PER_IDENTITY = 0.002
+
 
 @dataclass(frozen=True)
 class PaymentCandidate:
@@ -52,6 +54,7 @@ def find_payments(
     deadline: float,
 ) -> PaymentSearch:
     request = FindPaymentsRequest(member=member, first_index=first_index)
+    work_seconds = _SECONDS_PER_IDENTITY * len(identities)
     for identity in identities:
         request.payments.add(
             identity=encode_identity(identity), same_message_or_flagged=not identity.is_flagged
@@ -59,7 +62,9 @@ def find_payments(
 
     def read_replica(replica: Replica, timeout: float) -> _Page:
         request.min_commit_index = connections.commit_index
-        response = connections.call_replica(replica, "FindPayments", request, FindPaymentsResponse, timeout)
+        response = connections.call_replica(
+            replica, "FindPayments", request, FindPaymentsResponse, timeout, work_seconds=work_seconds
+        )
         searched_id = TransactionId(response.searched_id.term, response.searched_id.index)
         if response.commit_index < request.min_commit_index:
             raise UnavailableError(

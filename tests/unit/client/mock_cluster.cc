@@ -22,12 +22,17 @@ class MockStream final : public http2::Stream {
  public:
   using AnswerFunction = std::function<bool(http2::Stream&, ByteView request)>;
 
-  explicit MockStream(AnswerFunction answer_request) : answer_request_(std::move(answer_request)) {}
+  MockStream(AnswerFunction answer_request, bool ends_with_input)
+      : answer_request_(std::move(answer_request)), ends_with_input_(ends_with_input) {}
 
  private:
   void handle_message(ByteView message) override {
     requests_.push_back(to_bytes(message));
     if (requests_.size() == 1) answer_requests();
+  }
+
+  void handle_input_end() override {
+    if (ends_with_input_) finish_output();
   }
 
   void answer_requests() {
@@ -40,6 +45,7 @@ class MockStream final : public http2::Stream {
   }
 
   const AnswerFunction answer_request_;
+  const bool ends_with_input_;
   std::deque<Bytes> requests_;
 };
 
@@ -49,7 +55,8 @@ class MockCluster::Service {
  public:
   Service(MockCluster& cluster, const ReplicaRecord& record) : cluster_(cluster), id_(record.id) {
     const auto accept_call = [this](const http2::IncomingCall& call) {
-      return std::make_shared<MockStream>(std::bind_front(&Service::answer_request, this, call.headers.path));
+      return std::make_shared<MockStream>(std::bind_front(&Service::answer_request, this, call.headers.path),
+                                          call.headers.path.ends_with("/Submit"));
     };
     const auto find_quota = [quota = std::make_shared<http2::Quota>(http2::QuotaLimits())](const PublicKey&) {
       return quota;
@@ -253,7 +260,7 @@ SubmitUpdate MockCluster::execute_batch(const SharedBatch& batch) {
                               .batches = {&batch, 1},
                               .ends_with_checkpoint = true,
                               .salt_key = SaltKey{},
-                              .version = format_version_});
+                              .version = format_version_4});
   for (size_t offset = 0; offset < output.leaves.size(); ++offset)
     leaves_.push_back(to_bytes(output.leaves.get_leaf(offset)));
   const Checkpoint checkpoint{{mock_term, leaves_.size() - 1},

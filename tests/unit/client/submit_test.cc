@@ -105,7 +105,7 @@ TEST_F(SubmitTest, LostAnswerIsRetriedAndPaysOnce) {
                           response.mutable_error()->set_code(v1::SubmitError::NOT_LEADER);
                         }});
   EXPECT_EQ(get_outcome(client_->submit_transfer(make_transfer("a"))), Outcome::settled);
-  EXPECT_GE(cluster_.get_log(0).batches.size(), 2);
+  EXPECT_GE(cluster_.list_batches().size(), 2);
   EXPECT_EQ(get_debtor_balance(), -100);
 }
 
@@ -143,8 +143,11 @@ TEST(RefusedRetryTest, OwnEarlierAttemptIsNoReplay) {
 TEST(RefusedRetryTest, FullQueueLeavesTheOutcomeUnknown) {
   MockCluster cluster(1);
   const auto client = cluster.create_client({.max_queue_bytes = 250});
-  const auto refuse_batch = [count = 0](v1::SubmitResponse& response) mutable {
-    if (response.receipts_size() > 0) refuse_executed_batch(response, ++count == 1);
+  TransferRequest original = make_transfer("a");
+  original.payload = "other content";
+  cluster.create_client()->submit_transfer(original);
+  const auto refuse_batch = [](v1::SubmitResponse& response) {
+    if (response.receipts_size() > 0) refuse_executed_batch(response, false);
   };
   const auto fill_queue = [&](v1::GetStatusResponse&) {
     client->submit_transfer_async(make_transfer("b"), [](const auto&) {});
