@@ -16,7 +16,8 @@ paths:
       summary: Submit up to 10,000 transfers, and wait for their final status
       description: >-
         Nothing is sent if any transfer is malformed. Status 200 does not mean paid: read each `outcome`.
-        Repeating a request never pays twice.
+        Repeating a request never pays twice. On an upgraded ledger, pacs.008 and pacs.009 get 503
+        until the member has run `lemark import-payments`.
       parameters:
         - $ref: "#/components/parameters/receipt"
       requestBody:
@@ -79,6 +80,9 @@ paths:
     get:
       operationId: getTransfer
       summary: Read the status of one of the member's transfers
+      description: >-
+        The reference of an ISO 20022 resend has the status of its original if it was answered as a replay,
+        and otherwise that of its own AM05 entry.
       parameters:
         - $ref: "#/components/parameters/reference"
         - $ref: "#/components/parameters/createdAt"

@@ -20,21 +20,15 @@ def gateway(cluster, tmp_path):
     return Gateway(cluster, "bank01", tmp_path / "token")
 
 
-def record_unsent_message(sender, message_id, transactions, header=""):
-    """Leaves records without entries, as a run that is killed between binding and sending does."""
+def send_expired_message(sender, message_id, transactions, header=""):
     created_at = get_current_time() - timedelta(days=30)
     text = format_message(message_id, transactions, header, created_at=created_at)
     assert set(list_codes(sender.send_text(text))) == {"DT01"}
 
 
-def send_from_other_host(sender, message_id, transaction):
-    """Settles `transaction` from an empty state directory, and returns its status."""
-    state_directory = sender.cluster.directory / "client-state"
-    saved_directory = state_directory.rename(state_directory.with_name("saved-state"))
+def settle_transaction(sender, message_id, transaction):
     (status,) = sender.send_text(format_message(message_id, [transaction]))
     assert list_codes([status]) == ["ACSC"]
-    state_directory.rename(state_directory.with_name("other-state"))
-    saved_directory.rename(state_directory)
     return status
 
 
@@ -48,9 +42,9 @@ def format_unidentified(sender, text, uetr=None, **options):
 
 
 @pytest.mark.parametrize("header", ["", POSSIBLE_DUPLICATE])
-def test_repaired_resend_does_not_take_the_unused_reference_of_another_payment(sender, gateway, header):
+def test_repaired_resend_of_a_partly_paid_message_pays_nothing(sender, gateway, header):
     originals = [format_unidentified(sender, f"Employee {number}") for number in (1, 2)]
-    record_unsent_message(sender, "M", originals)
+    send_expired_message(sender, "M", originals)
     assert list_codes(sender.send_text(format_message("M", originals[:1]))) == ["ACSC"]
     uetrs = {number: generate_uetr() for number in (2, 1)}
     resends = [format_unidentified(sender, f"Employee No. {number}", uetr) for number, uetr in uetrs.items()]
@@ -58,14 +52,16 @@ def test_repaired_resend_does_not_take_the_unused_reference_of_another_payment(s
         assert list_codes(sender.send_text(format_message("M", resends, header))) == ["AM05"] * 2
     for uetr in uetrs.values():
         transfer = {"reference": uetr, "creditor_account": "bank02", "amount": "1", "currency": "EUR"}
-        assert gateway.send_request("POST", "/v1/transfers", transfer)[0] == 400
-    assert list_codes(sender.send_text(format_message("M", originals))) == ["ACSC replay", "ACSC"]
+        assert gateway.send_request("POST", "/v1/transfers", transfer)[1]["reason_code"] == "AM05"
+    # The unpaid original matches a refused resend, so it pays only as a new payment.
+    assert list_codes(sender.send_text(format_message("M", originals))) == ["ACSC replay", "AM05"]
+    assert send_for_codes(sender, "N", format_unidentified(sender, "Employee 2")) == ["ACSC"]
     assert sender.get_paid_minor() == 200
 
 
 def test_flagged_repair_of_its_only_possible_original_settles_once(sender):
     original = sender.format_transaction(generate_uetr(), "T")
-    record_unsent_message(sender, "M", [original])
+    send_expired_message(sender, "M", [original])
     resend = sender.format_transaction(generate_uetr(), "T", text="Invoice 1")
     assert list_codes(sender.send_text(format_message("N", [resend], POSSIBLE_DUPLICATE))) == ["ACSC"]
     assert list_codes(sender.send_text(format_message("M", [original]))) == ["AM05"]
@@ -75,7 +71,7 @@ def test_flagged_repair_of_its_only_possible_original_settles_once(sender):
 @pytest.mark.parametrize("message_id", ["NONREF", "1"])
 def test_payment_without_identifiers_is_no_resend_of_one_to_another_creditor(sender, gateway, message_id):
     expired_uetr = generate_uetr()
-    record_unsent_message(sender, message_id, [format_unidentified(sender, "Rent", expired_uetr)])
+    send_expired_message(sender, message_id, [format_unidentified(sender, "Rent", expired_uetr)])
     for member in ("bank03", "bank04"):
         transaction = format_unidentified(sender, "Tuition", creditor_member=member)
         assert list_codes(sender.send_text(format_message(message_id, [transaction]))) == ["ACSC"]
@@ -96,24 +92,25 @@ def test_resend_with_only_placeholders_neither_pays_nor_gets_a_receipt(sender):
 
 
 @pytest.mark.parametrize("amount", ["1", "9"])
-def test_refused_resend_has_no_status_if_another_payment_has_its_reference(sender, cluster, gateway, amount):
+def test_refused_resend_has_am05_if_another_payment_has_its_reference(sender, cluster, gateway, amount):
     used_uetr, new_uetr = generate_uetr(), generate_uetr()
     text = format_message("M", [sender.format_transaction(used_uetr)])
     assert list_codes(sender.send_text(text)) == ["ACSC"]
     for uetr in (used_uetr, new_uetr):
         transaction = sender.format_transaction(uetr, "T", amount=amount, text="Other")
         assert list_codes(sender.send_text(format_message("N", [transaction]))) == ["AM05"]
-    assert gateway.send_request("GET", f"/v1/transfers/{new_uetr}")[1] == {"status": "unknown"}
-    assert gateway.send_request("GET", f"/v1/receipts/{new_uetr}")[0] == 404
-    result = cluster.run_json("status", "--member", "bank01", "--reference", new_uetr)
-    assert result["status"] == "unknown"
+    for report in (
+        gateway.send_request("GET", f"/v1/transfers/{new_uetr}")[1],
+        cluster.run_json("status", "--member", "bank01", "--reference", new_uetr),
+    ):
+        assert (report["reference"], report["reason_code"]) == (new_uetr, "AM05")
 
 
 @pytest.mark.parametrize("keeps_uetr", [True, False])
 def test_rerun_of_a_flagged_message_finds_an_original_that_has_settled_since(sender, keeps_uetr):
     uetr = generate_uetr()
-    record_unsent_message(sender, "N", [sender.format_transaction(uetr, "T")], POSSIBLE_DUPLICATE)
-    original = send_from_other_host(sender, "M", sender.format_transaction(generate_uetr(), "T"))
+    send_expired_message(sender, "N", [sender.format_transaction(uetr, "T")], POSSIBLE_DUPLICATE)
+    original = settle_transaction(sender, "M", sender.format_transaction(generate_uetr(), "T"))
     uetr = uetr if keeps_uetr else generate_uetr()
     for uetr, header in ((uetr, POSSIBLE_DUPLICATE), (uetr, ""), (generate_uetr(), "")):
         statuses = sender.send_text(format_message("N", [sender.format_transaction(uetr, "T")], header))
@@ -126,8 +123,8 @@ def test_rerun_of_a_flagged_message_finds_an_original_that_has_settled_since(sen
 def test_flagged_resend_finds_a_settled_original_after_an_unflagged_attempt(sender, keeps_uetr, message_id):
     attempt, copy = (sender.format_transaction(generate_uetr(), "T") for _ in range(2))
     for transaction in (attempt, copy):
-        record_unsent_message(sender, "M", [transaction])
-    original = send_from_other_host(sender, message_id, sender.format_transaction(generate_uetr(), "T"))
+        send_expired_message(sender, "M", [transaction])
+    original = settle_transaction(sender, message_id, sender.format_transaction(generate_uetr(), "T"))
     resend = attempt if keeps_uetr else sender.format_transaction(generate_uetr(), "T")
     for transaction, header in ((resend, POSSIBLE_DUPLICATE), (copy, ""), (attempt, "")):
         statuses = sender.send_text(format_message("M", [transaction], header))
@@ -139,41 +136,31 @@ def test_flagged_resend_finds_a_settled_original_after_an_unflagged_attempt(send
 def test_flagged_rerun_finds_an_original_that_this_host_has_replayed(sender, header):
     first_copy, second_copy, original = (sender.format_transaction(generate_uetr(), "T") for _ in range(3))
     for transaction in (first_copy, second_copy):
-        record_unsent_message(sender, "M", [transaction], POSSIBLE_DUPLICATE)
-    send_from_other_host(sender, "M", original)
+        send_expired_message(sender, "M", [transaction], POSSIBLE_DUPLICATE)
+    settle_transaction(sender, "M", original)
     assert send_for_codes(sender, "M", first_copy if header else original, header) == ["ACSC replay"]
     assert send_for_codes(sender, "M", second_copy, POSSIBLE_DUPLICATE) == ["ACSC replay"]
     assert sender.get_paid_minor() == 100
 
 
-@pytest.mark.parametrize("message_id, expected_code", [("M", "ACSC"), ("N", "AM05")])
-def test_flagged_resend_does_not_get_the_status_of_an_equal_payment(sender, message_id, expected_code):
-    """Only two transactions of one message are known to be two payments."""
+@pytest.mark.parametrize("header", ["", POSSIBLE_DUPLICATE])
+def test_rerun_of_a_whole_message_pays_the_sibling_of_an_equal_payment(sender, header):
     settled, unsent = (sender.format_transaction(generate_uetr()) for _ in range(2))
-    record_unsent_message(sender, "M", [unsent, settled] if message_id == "M" else [unsent])
-    assert send_for_codes(sender, message_id, settled) == ["ACSC"]
-    assert send_for_codes(sender, "M", unsent, POSSIBLE_DUPLICATE) == [expected_code]
-    assert sender.get_paid_minor() == (200 if expected_code == "ACSC" else 100)
-
-
-def test_flagged_rerun_is_not_refused_for_a_later_payment_to_another_creditor(sender):
-    """The first run can still send the transaction under its own UETR, so AM05 would not be final."""
-    payment = sender.format_transaction(generate_uetr(), "", "1", "NOTPROVIDED", text="Rent")
-    record_unsent_message(sender, "M", [payment], POSSIBLE_DUPLICATE)
-    unrelated = sender.format_transaction(generate_uetr(), "", "1", "NOTPROVIDED", creditor_member="bank03")
-    assert send_for_codes(sender, "N", unrelated) == ["ACSC"]
-    assert send_for_codes(sender, "M", payment, POSSIBLE_DUPLICATE) == ["ACSC"]
+    assert send_for_codes(sender, "M", settled) == ["ACSC"]
+    assert list_codes(sender.send_text(format_message("M", [unsent, settled], header))) == [
+        "ACSC", "ACSC replay"
+    ]
+    assert sender.get_paid_minor() == 200
 
 
 def test_flagged_rerun_that_is_refused_for_a_later_payment_can_never_settle(sender, cluster):
     uetr = generate_uetr()
     payment = sender.format_transaction(uetr, "", "1", "NOTPROVIDED", text="Rent")
-    record_unsent_message(sender, "M", [payment], POSSIBLE_DUPLICATE)
+    send_expired_message(sender, "M", [payment], POSSIBLE_DUPLICATE)
     unrelated = sender.format_transaction(generate_uetr(), "", "1", "NOTPROVIDED")
     assert send_for_codes(sender, "N", unrelated) == ["ACSC"]
     for header in (POSSIBLE_DUPLICATE, POSSIBLE_DUPLICATE, ""):
         assert send_for_codes(sender, "M", payment, header) == ["AM05"]
-    # A first run that was paused after its binding consults no record again.
     delayed = Transfer(uetr, "bank01", "bank02", 100, "EUR", get_current_time())
     assert not cluster.connect_client("bank01").submit_transfer(delayed).receipt.is_settled
     assert sender.get_paid_minor() == 100
@@ -181,8 +168,8 @@ def test_flagged_rerun_that_is_refused_for_a_later_payment_can_never_settle(send
 
 @pytest.mark.parametrize("identifiers", [("T", ""), ("", "I-1")])
 def test_flagged_repair_of_an_unflagged_attempt_finds_a_settled_original(sender, identifiers):
-    record_unsent_message(sender, "N", [sender.format_transaction(generate_uetr(), *identifiers)])
-    send_from_other_host(sender, "M", sender.format_transaction(generate_uetr(), *identifiers))
+    send_expired_message(sender, "N", [sender.format_transaction(generate_uetr(), *identifiers)])
+    settle_transaction(sender, "M", sender.format_transaction(generate_uetr(), *identifiers))
     repair = sender.format_transaction(generate_uetr(), *identifiers, text="Invoice 1")
     assert send_for_codes(sender, "N", repair, POSSIBLE_DUPLICATE) == ["AM05"]
     assert sender.get_paid_minor() == 100
@@ -194,7 +181,7 @@ def test_resends_of_an_executed_repair_are_identified(sender, cluster):
         return send_for_codes(sender, "M", transaction, header)
 
     original, replay_uetr = sender.format_transaction(generate_uetr(), "", "I-1"), generate_uetr()
-    record_unsent_message(sender, "M", [original])
+    send_expired_message(sender, "M", [original])
     assert send_repair(generate_uetr(), "I-1", POSSIBLE_DUPLICATE) == ["ACSC"]
     assert send_repair(replay_uetr, "I-1") == ["ACSC replay"]
     result = cluster.run_json("status", "--member", "bank01", "--reference", replay_uetr)

@@ -5,7 +5,7 @@ from urllib.parse import quote
 
 from support.gateway import Gateway
 from support.governance import apply_change, run_transfer
-from support.messages import MessageSender, create_other_host, format_message, generate_uetr
+from support.messages import MessageSender, create_other_host, format_message, generate_uetr, list_codes
 from support.payments import get_current_time, wait_for_window_to_pass
 
 
@@ -68,3 +68,47 @@ def test_late_resend_without_uetr_is_committed_on_every_host(cluster, tmp_path):
     assert [read_status(host, "RENT", time) for host in hosts] == ["committed"] * 2
     # This can be last month's transfer with that reference.
     assert read_status(hosts[1], "RENT", time - timedelta(days=30)) == "expired"
+
+
+def test_paid_resend_without_uetr_is_committed_on_every_host(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=1)
+    sender, hosts = MessageSender(cluster, tmp_path), (cluster, create_other_host(cluster))
+    old_time = get_current_time() - timedelta(days=30)
+    original, resend = ([sender.format_transaction(value, "T")] for value in (generate_uetr(), ""))
+    sender.send_text(format_message("M", original))
+    assert list_codes(sender.send_text(format_message("M", resend, created_at=old_time))) == ["ACSC replay"]
+    statuses = [read_status(host, "T", old_time) for host in hosts]
+    assert statuses == ["committed"] * 2
+
+
+def test_expired_transfer_whose_reference_is_the_transaction_id_of_a_resend(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=1)
+    sender, expired_time = MessageSender(cluster, tmp_path), get_current_time() - timedelta(days=30)
+    run_transfer(cluster, "bank01", "bank03", "--reference", "T", "--created-at", expired_time.isoformat())
+    statuses = []
+    for uetr in (generate_uetr(), ""):
+        sender.send_text(format_message("M", [sender.format_transaction(uetr, "T")]))
+        statuses.append(read_status(cluster, "T", expired_time))
+    assert statuses == ["expired"] * 2
+
+
+def test_paid_resend_is_committed_on_its_host_after_an_expired_attempt(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=1)
+    sender, time = MessageSender(cluster, tmp_path), get_current_time()
+    original, resend = ([sender.format_transaction(value, "T")] for value in (generate_uetr(), ""))
+    for transactions, age_days in ((original, 30), (resend, 30), (original, 0), (resend, 20)):
+        created_at = time - timedelta(days=age_days)
+        codes = list_codes(sender.send_text(format_message("M", transactions, created_at=created_at)))
+    assert (codes, read_status(cluster, "T", created_at)) == (["ACSC replay"], "committed")
+
+
+def test_resend_with_an_old_time_stays_a_replay_after_its_transaction_id_is_reused(cluster, tmp_path):
+    sender, old_time = MessageSender(cluster, tmp_path), get_current_time() - timedelta(days=30)
+    sender.send_text(format_message("M", [sender.format_transaction("", "RENT")]))
+    resend = format_message("M", [sender.format_transaction(generate_uetr(), "RENT")], created_at=old_time)
+    sender.send_text(resend)
+    apply_change(cluster, "--duplicate-window", 10)
+    wait_for_window_to_pass(cluster)
+    options = ("--reference", "RENT", "--created-at", get_current_time().isoformat())
+    run_transfer(cluster, "bank01", "bank02", *options, check=True)
+    assert list_codes(sender.send_text(resend)) == ["ACSC replay"]

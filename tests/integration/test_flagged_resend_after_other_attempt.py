@@ -24,8 +24,7 @@ def create_transactions(sender, count, *identifiers):
     return [sender.format_transaction(generate_uetr(), *identifiers) for _ in range(count)]
 
 
-def record_unsent_attempt(sender, message_id, transaction):
-    """Leaves a record without an entry, as a run does that is killed between binding and sending."""
+def send_expired_attempt(sender, message_id, transaction):
     created_at = get_current_time() - timedelta(days=30)
     assert send_transaction(sender, message_id, transaction, created_at=created_at) == ["DT01"]
 
@@ -36,34 +35,30 @@ def record_rejection(sender, message_id, transaction):
     apply_change(sender.cluster, "--debit-cap", "bank01:EUR=100.00")
 
 
-def settle_from_other_host(sender, message_id, transaction):
-    state_directory = sender.cluster.directory / "client-state"
-    saved_directory = state_directory.rename(state_directory.with_name("saved-state"))
+def settle_transaction(sender, message_id, transaction):
     assert send_transaction(sender, message_id, transaction) == ["ACSC"]
-    state_directory.rename(state_directory.with_name("other-state"))
-    saved_directory.rename(state_directory)
 
 
 def test_original_that_precedes_an_unsent_attempt_is_found(sender):
     original, attempt = create_transactions(sender, 2, "T")
     send_transaction(sender, "M", original)
-    record_unsent_attempt(sender, "N", attempt)
+    send_expired_attempt(sender, "N", attempt)
     send_transaction(sender, "N", attempt, POSSIBLE_DUPLICATE)
     assert sender.get_paid_minor() == 100
 
 
 def test_original_without_the_transaction_id_is_found_after_an_unsent_attempt(sender):
     attempt = sender.format_transaction(generate_uetr(), "T", "I-1")
-    record_unsent_attempt(sender, "N", attempt)
-    settle_from_other_host(sender, "M", sender.format_transaction(generate_uetr(), "", "I-1"))
+    send_expired_attempt(sender, "N", attempt)
+    settle_transaction(sender, "M", sender.format_transaction(generate_uetr(), "", "I-1"))
     send_transaction(sender, "N", attempt, POSSIBLE_DUPLICATE)
     assert sender.get_paid_minor() == 100
 
 
 def test_replayed_original_is_found_after_an_unsent_attempt(sender):
     original, attempt = create_transactions(sender, 2, "", "I-1")
-    record_unsent_attempt(sender, "N", attempt)
-    settle_from_other_host(sender, "M", original)
+    send_expired_attempt(sender, "N", attempt)
+    settle_transaction(sender, "M", original)
     send_transaction(sender, "M", original)
     send_transaction(sender, "N", attempt, POSSIBLE_DUPLICATE)
     assert sender.get_paid_minor() == 100
@@ -88,9 +83,9 @@ def test_resend_of_a_rejected_payment_stays_rejected(sender):
     assert send_transaction(sender, "M", resend) == ["AM04 replay"]
 
 
-def test_interrupted_recurring_payment_with_its_own_instruction_id_settles(sender):
+def test_expired_recurring_payment_with_its_own_instruction_id_settles(sender):
     january, february = (sender.format_transaction(generate_uetr(), "", item) for item in ("JAN", "FEB"))
     send_transaction(sender, "M", january)
-    record_unsent_attempt(sender, "N", february)
-    assert send_transaction(sender, "N", february, POSSIBLE_DUPLICATE) == ["ACSC"]
+    send_expired_attempt(sender, "N", february)
+    assert send_transaction(sender, "N", february) == ["ACSC"]
     assert sender.get_paid_minor() == 200

@@ -1,7 +1,5 @@
 """A resend that precedes its original, and other payments that have two references without an entry."""
 
-import sqlite3
-from contextlib import closing
 from datetime import timedelta
 
 import pytest
@@ -10,7 +8,6 @@ from lemark import Transfer
 from support.messages import (
     POSSIBLE_DUPLICATE,
     MessageSender,
-    create_other_host,
     format_message,
     generate_uetr,
     list_codes,
@@ -58,19 +55,15 @@ def format_payment(sender, message_id, uetr, header="", is_expired=False, amount
     return format_message(message_id, [transaction], header, created_at=created_at)
 
 
-@pytest.mark.parametrize("reads_markers_first", [False, True])
-def test_resend_finds_a_corrected_payment_of_a_library_under_a_recorded_uetr(sender, reads_markers_first):
+def test_resend_finds_a_corrected_payment_of_a_library_after_an_import(sender):
     uetr = generate_uetr()
     sender.send_text(format_payment(sender, "M", uetr, is_expired=True))
     payload = format_payment(sender, "N", uetr, amount="2").encode()
     client = sender.cluster.connect_client("bank01")
     client.submit_transfer(Transfer(uetr, "bank01", "bank02", 200, "EUR", payload=payload))
-    if reads_markers_first:
-        # This host indexes the entry before it has the record. A flagged message reads every marker.
-        sender = MessageSender(create_other_host(sender.cluster), sender.directory)
-        sender.send_text(format_payment(sender, "O", generate_uetr(), POSSIBLE_DUPLICATE, True, amount="3"))
+    sender.cluster.run_command("import-payments", "--member", "bank01")
     statuses = sender.send_text(format_payment(sender, "N", generate_uetr(), amount="2"))
-    assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC replay"], 200)
+    assert (list_codes(statuses), sender.get_paid_minor()) == (["AM05"], 200)
 
 
 @pytest.mark.parametrize("header", ["", POSSIBLE_DUPLICATE], ids=["unflagged", "flagged"])
@@ -82,15 +75,10 @@ def test_corrected_amount_pays_once_under_the_uetr_of_the_expired_attempt_and_a_
     assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC replay"], 100)
 
 
-@pytest.mark.parametrize("has_schema_version_2", [False, True])
-def test_message_pays_once_under_its_uetr_and_that_of_an_expired_flagged_resend(sender, has_schema_version_2):
+def test_message_pays_once_under_its_uetr_and_that_of_an_expired_flagged_resend(sender):
     uetr = generate_uetr()
     sender.send_text(format_payment(sender, "N", uetr, POSSIBLE_DUPLICATE, is_expired=True))
     sender.send_text(format_payment(sender, "M", generate_uetr()))
-    if has_schema_version_2:
-        (path,) = (sender.cluster.directory / "client-state").rglob("*.messages-v1")
-        with closing(sqlite3.connect(path)) as connection:
-            connection.executescript("DROP INDEX IF EXISTS adopted_payments; PRAGMA user_version = 2")
     statuses = sender.send_text(format_payment(sender, "M", uetr))
     assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC replay"], 100)
 
@@ -102,5 +90,6 @@ def test_equal_transactions_of_one_message_both_pay_if_one_was_new_elsewhere(sen
     expired_time = get_current_time() - timedelta(days=30)
     sender.send_text(format_message("N", transactions[:1], POSSIBLE_DUPLICATE, created_at=expired_time))
     sender.send_text(format_message("M", transactions[::order], created_at=expired_time))
-    for index in (first_index, 1 - first_index):
-        assert list_codes(sender.send_text(format_message("M", [transactions[index]]))) == ["ACSC"]
+    for message in ([transactions[first_index]], transactions[::order]):
+        assert list_codes(sender.send_text(format_message("M", message))).count("ACSC") == 1
+    assert sender.get_paid_minor() == 200

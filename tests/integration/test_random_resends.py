@@ -106,7 +106,7 @@ def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp
     def check_statuses(transmission, statuses):
         for payment, status in zip(transmission.payments, statuses, strict=True):
             # A DUPL can precede every transmission that may pay.
-            if status.code == "NOOR" and transmission.has_copy:
+            if status.code == "AG09" and transmission.has_copy:
                 continue
             assert status.code == "ACSC", payment
             assert transaction_ids.setdefault(payment.text, status.transaction_id) == status.transaction_id

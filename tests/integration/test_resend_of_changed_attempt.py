@@ -39,9 +39,6 @@ def test_resend_finds_an_original_that_was_renewed_with_another_transaction_id(
         return sender.send_text(format_message(message_id, [transaction], header))
 
     assert send_resend("LAST") == [status._replace(is_replay=True)]
-    # Such a resend is a replay only on a host that has recorded its TxId first.
-    for transaction_id in ("FIRST", "SECOND"):
-        assert list_codes(send_resend(transaction_id)) in (["AM05"], ["ACSC replay"])
     assert sender.get_paid_minor() == 100
 
 

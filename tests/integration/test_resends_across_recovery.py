@@ -1,6 +1,5 @@
-"""A disaster recovery revokes markers and payments, and a state directory still knows their resends."""
+"""A payment that a disaster recovery has revoked settles once more, through any of its resends."""
 
-import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -50,7 +49,7 @@ def recover_from_backup(cluster, backup):
     recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
 
 
-def test_flagged_resend_of_a_revoked_payment_republishes_its_marker(sender, other_sender, cluster):
+def test_flagged_resend_of_a_revoked_payment_stops_its_original(sender, other_sender, cluster):
     backup, uetr = create_backup(sender), generate_uetr()
     send_payment(sender, "M", uetr)
     recover_from_backup(cluster, backup)
@@ -59,15 +58,7 @@ def test_flagged_resend_of_a_revoked_payment_republishes_its_marker(sender, othe
     assert sender.get_paid_minor() == 100
 
 
-def test_uetr_of_a_revoked_marker_names_its_kept_original(sender, cluster):
-    send_payment(sender, "M")
-    backup, uetr = create_backup(sender), generate_uetr()
-    send_payment(sender, "N", uetr, POSSIBLE_DUPLICATE)
-    recover_from_backup(cluster, backup)
-    assert send_payment(sender, "N", uetr) == "ACSC replay"
-
-
-def test_revoked_record_outlasts_a_marker_of_another_payment(sender, other_sender, cluster):
+def test_revoked_payment_pays_once_beside_another_of_its_message(sender, other_sender, cluster):
     backup, uetr = create_backup(sender), generate_uetr()
     send_payment(sender, "M", uetr)
     recover_from_backup(cluster, backup)
@@ -77,24 +68,12 @@ def test_revoked_record_outlasts_a_marker_of_another_payment(sender, other_sende
     assert send_payment(sender, "M", uetr) == "ACSC replay"
 
 
-def test_resend_does_not_pay_after_its_revoked_original_has_another_reference(sender, other_sender, cluster):
-    backup, uetr = create_backup(sender), generate_uetr()
-    send_payment(sender, "M")
-    send_payment(sender, "N", uetr, POSSIBLE_DUPLICATE)
-    recover_from_backup(cluster, backup)
-    assert send_payment(other_sender, "M") == "ACSC"
-    assert send_payment(sender, "N", uetr) == "AM05"
-    assert sender.get_paid_minor() == 100
-
-
 @pytest.mark.parametrize("keeps_uetr", [True, False])
-def test_payment_imported_from_a_revoked_entry_yields_to_a_marker(sender, other_sender, cluster, keeps_uetr):
+def test_resend_finds_the_payment_that_has_replaced_a_revoked_one(sender, other_sender, cluster, keeps_uetr):
     backup, uetr = create_backup(sender), generate_uetr()
     send_payment(sender, "M", uetr)
-    # It has the amount and the creditor of M, so its run imports the entry of M.
     send_payment(other_sender, "X", transaction_id="X")
     recover_from_backup(cluster, backup)
-    shutil.rmtree(cluster.directory / "client-state")
     assert send_payment(sender, "M") == "ACSC"
     assert send_payment(other_sender, "M", uetr if keeps_uetr else None) == "ACSC replay"
 
@@ -111,7 +90,6 @@ def test_gateway_request_across_a_recovery_is_recognised_in_its_resend(sender, c
     cursor = read_entries(client)[-1].cursor
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(post_message, gateway, format_payments())
-        # The pause follows the first of three markers, and almost always precedes the last.
         while not client.read_transfers(cursor).receipts and not future.done():
             pass
         gateway.process.send_signal(signal.SIGSTOP)
@@ -124,26 +102,25 @@ def test_gateway_request_across_a_recovery_is_recognised_in_its_resend(sender, c
     assert sender.get_paid_minor() == 1000
 
 
-def test_rerun_of_a_resend_that_has_paid_does_not_rely_on_its_journal(sender):
-    """Only the ledger shows whether a recovery has kept the alias entry that follows the payment."""
+def test_rerun_of_a_resend_does_not_rely_on_its_journal(sender):
+    """Only the ledger shows whether a recovery has kept the entry of the resend."""
     original, resend = ([sender.format_transaction(generate_uetr(), "T")] for _ in range(2))
-    sender.send_text(format_message("M", original, created_at=get_current_time() - timedelta(days=30)))
+    sender.send_text(format_message("M", original))
     path = sender.write_file(format_message("M", resend))
     reports = [sender.cluster.run_json("submit", path, "--member", "bank01") for _ in range(2)]
-    assert [(report["replayed_count"], report["resumed_count"]) for report in reports] == [(0, 0), (1, 0)]
+    assert [(report["replayed_count"], report["resumed_count"]) for report in reports] == [(1, 0)] * 2
 
 
-def test_payment_in_flight_does_not_reach_the_recovered_ledger_without_its_marker(
-    sender, other_sender, cluster
-):
+def test_payment_in_flight_at_a_recovery_does_not_pay_after_its_resend(sender, other_sender, cluster):
     backup, client = create_backup(sender), cluster.connect_client("bank01")
     cursor = read_entries(client)[-1].cursor
-    # The ledger executes the marker at once, and the postdated payment only when it is due.
+    # The ledger executes the first payment at once, and the postdated one only when it is due.
     created_at = get_current_time() + timedelta(seconds=55)
     text = format_message("M", [sender.format_transaction(generate_uetr(), "T")], created_at=created_at)
-    path = sender.write_file(text)
+    first = format_message("L", [sender.format_transaction(generate_uetr(), creditor_member="bank03")])
+    path = sender.write_file(first + text)
     process = cluster.start_command("submit", path, "--member", "bank01", "--timeout", 300)
-    wait_until(lambda: client.read_transfers(cursor).receipts, "the marker has committed")
+    wait_until(lambda: client.read_transfers(cursor).receipts, "the first payment has committed")
     # These round trips let the payment leave.
     for _ in range(100):
         client.get_balance("bank01", "EUR")
@@ -172,3 +149,11 @@ def test_rerun_pays_each_revoked_payment_that_two_hosts_had_recorded(sender, oth
     for host, text in messages:
         host.send_text(text)
     assert sender.get_paid_minor() == 600
+
+
+def test_flagged_resend_whose_entry_is_revoked_finds_its_kept_original(sender, cluster):
+    send_payment(sender, "M")
+    backup, uetr = create_backup(sender), generate_uetr()
+    send_payment(sender, "N", uetr, POSSIBLE_DUPLICATE)
+    recover_from_backup(cluster, backup)
+    assert {send_payment(sender, "N", uetr, header) for header in (POSSIBLE_DUPLICATE, "")} == {"ACSC replay"}

@@ -1,4 +1,4 @@
-"""The ledger's markers link a MsgId to its payments, whatever state directory a sender has."""
+"""The ledger links a MsgId to its payments, whatever state directory a sender has."""
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -6,7 +6,6 @@ from datetime import timedelta
 
 import pytest
 
-from lemark import Transfer
 from support.gateway import Gateway
 from support.governance import apply_change
 from support.messages import (
@@ -73,7 +72,7 @@ def test_resend_from_another_host_settles_for_an_original_without_an_entry(sende
 
 
 @pytest.mark.sanitizer
-@pytest.mark.parametrize("transaction_count", [1, 1200], ids=["one_marker", "several_markers"])
+@pytest.mark.parametrize("transaction_count", [1, 1200])
 def test_concurrent_copies_from_several_hosts_pay_once(sender, cluster, tmp_path, transaction_count):
     gateways = [Gateway(create_other_host(cluster), "bank01", tmp_path / "token") for _ in range(3)] * 2
     round_count = 10 if transaction_count == 1 else 1
@@ -98,31 +97,6 @@ def test_concurrent_flagged_copies_under_other_message_ids_pay_once(sender, clus
     assert sender.get_paid_minor() == 1500
 
 
-def test_marker_moves_no_money_and_is_in_no_statement_or_incoming_feed(sender, cluster, tmp_path):
-    path = sender.write_file(format_payment(sender))
-    for _ in range(2):
-        sender.submit_path(path)
-    marker, payment = (receipt.transfer for receipt in read_entries(cluster.connect_client("bank01")))
-    assert (marker.operation.name, marker.amount_minor, marker.debtor_sequence) == ("OPEN_ACCOUNT", 0, 0)
-    assert marker.reference.startswith("lemark-message/") and payment.debtor_sequence == 1
-    assert len(read_entries(cluster.connect_client("bank02"))) == 1
-    assert cluster.run_command("watch", "--member", "bank01", "--incoming", "--no-follow").stdout == ""
-    outputs = {option: tmp_path / option for option in ("output", "camt053", "csv")}
-    arguments = [item for option, output in outputs.items() for item in (f"--{option}", output)]
-    arguments += ["--account", "bank01", "--currency", marker.currency]
-    cluster.run_command("statement", "export", *arguments)
-    assert not any(b"lemark-message/" in output.read_bytes() for output in outputs.values())
-
-
-def test_transfer_with_the_reference_of_a_marker_blocks_no_message(sender, cluster):
-    sender.send_text(format_payment(sender))
-    client = cluster.connect_client("bank01")
-    reference = read_entries(client)[0].transfer.reference.replace("/0", "/1")
-    client.submit_transfer(Transfer(reference, "bank01", "bank03", 1, "EUR", get_current_time(), b"text"))
-    for resender in (sender, create_other_sender(sender)):
-        assert list_codes(resender.send_text(format_payment(sender))) == ["ACSC replay"]
-
-
 def test_suspended_member_reruns_a_recorded_message_and_sends_no_other(sender, cluster):
     text = format_payment(sender)
     sender.send_text(text)
@@ -137,16 +111,15 @@ def test_suspended_member_reruns_a_recorded_message_and_sends_no_other(sender, c
     assert statuses is None and "suspended" in result.stderr
 
 
-def test_marker_outlasts_the_duplicate_window(start_cluster, tmp_path):
+def test_message_key_outlasts_the_duplicate_window(start_cluster, tmp_path):
     cluster = start_cluster("--duplicate-window", 10)
     sender, uetr = MessageSender(cluster, tmp_path), generate_uetr()
-    sender.send_text(format_payment(sender, uetr=uetr, created_at=get_expired_time()))
-    wait_for_window_to_pass(cluster)
     assert list_codes(create_other_sender(sender).send_text(format_payment(sender))) == ["ACSC"]
+    wait_for_window_to_pass(cluster)
     assert list_codes(sender.send_text(format_payment(sender, uetr=uetr))) == ["ACSC replay"]
 
 
-def test_records_of_a_revoked_marker_yield_to_those_of_another_host(sender, cluster, tmp_path):
+def test_revoked_payment_is_a_replay_of_its_resend_from_another_host(sender, cluster, tmp_path):
     sender.send_text(format_payment(sender, "kept"))
     index = read_entries(cluster.connect_client("bank01"))[-1].index
     backup, text = back_up_replica(cluster, "r0", tmp_path / "backup", index), format_payment(sender)
@@ -167,7 +140,7 @@ def test_suspended_member_gets_the_status_of_a_resend_under_a_new_message_id(sen
         assert list_codes(sender.send_text(text)) == ["ACSC replay"]
 
 
-def test_replacement_of_a_reference_is_in_the_markers_of_each_of_its_messages(sender):
+def test_replay_stops_the_resends_of_its_own_message(sender):
     attempt_uetr, resend_uetr, expired_time = generate_uetr(), generate_uetr(), get_expired_time()
     sender.send_text(format_payment(sender, "M", attempt_uetr, created_at=expired_time))
     sender.send_text(
@@ -175,7 +148,7 @@ def test_replacement_of_a_reference_is_in_the_markers_of_each_of_its_messages(se
     )
     sender.send_text(format_payment(sender, "O"))
     assert sender.send_text(format_payment(sender, "M", attempt_uetr, header=POSSIBLE_DUPLICATE))[0].is_replay
-    statuses = create_other_sender(sender).send_text(format_payment(sender, "N", resend_uetr))
+    statuses = create_other_sender(sender).send_text(format_payment(sender, "M", resend_uetr))
     assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC replay"], 100)
 
 
@@ -187,5 +160,5 @@ def test_transaction_that_was_new_in_two_messages_does_not_get_a_sibling_receipt
     sender.send_text(format_message(message_id, [settled]))
     other_sender = create_other_sender(sender)
     other_sender.send_text(format_message(other_id, [unsent], created_at=get_expired_time()))
-    statuses = other_sender.send_text(format_message(message_id, [unsent], POSSIBLE_DUPLICATE))
-    assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC"], 200)
+    statuses = other_sender.send_text(format_message(message_id, [unsent, settled], POSSIBLE_DUPLICATE))
+    assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC", "ACSC replay"], 200)

@@ -78,7 +78,7 @@ def test_resend_gets_the_original_status(start_cluster, tmp_path, interface, is_
         assert sender.send_message(amounts, header) == ["ACSC replay", "AM04 replay"]
     assert sender.send_message({"T1": "2"}, identifier="TxId") == ["ACSC replay"]
     assert sender.send_row(row_reference.upper() + "\u200b") == ("settled", "true")
-    assert sender.send_message({new: "4"}, DUPLICATE) == ["NOOR"]
+    assert sender.send_message({new: "4"}, DUPLICATE) == ["AG09"]
     regrouped = {new: "4", settled.upper(): "1.00"}
     assert sender.send_message(regrouped, POSSIBLE_DUPLICATE) == ["ACSC", "ACSC replay"]
     assert sender.get_paid_minor() == 1500
@@ -163,7 +163,7 @@ def test_transactions_of_one_message_that_differ_only_in_their_uetr_each_pay_onc
 
     with ThreadPoolExecutor(len(senders)) as executor:
         assert list(executor.map(send_with_new_uetrs, senders)).count(["ACSC"] * 3) == 1
-    assert send_with_new_uetrs(senders[0]) == ["ACSC replay"] * 3
+    assert send_with_new_uetrs(senders[0]) == ["AM05"] * 3
     assert senders[0].get_paid_minor() == 300
 
 
@@ -183,33 +183,34 @@ def test_two_transactions_of_one_message_never_share_an_original(cluster, tmp_pa
         assert sender.send_xml(format_equal_payments(cluster, [sent], "M", amount)) == ["ACSC"]
         uetrs = [unsent, sent if keeps_uetr else changed]
         text = format_equal_payments(cluster, uetrs, message_id, amount, header)
-        assert sorted(sender.send_xml(text)) == ["ACSC", "ACSC replay"]
-        assert sender.send_xml(text) == ["ACSC replay"] * 2
-        assert sender.get_paid_minor() - paid_minor == 200 * amount
+        # Without the UETR, either can be the resend.
+        assert sender.send_xml(text) == (["ACSC", "ACSC replay"] if keeps_uetr else ["AM05"] * 2)
+        assert sender.send_xml(text) == ["ACSC replay" if keeps_uetr else "AM05"] * 2
+        assert sender.get_paid_minor() - paid_minor == (200 if keeps_uetr else 100) * amount
 
 
-def test_original_without_a_uetr_answers_one_of_two_transactions_with_its_id(cluster, tmp_path):
+def test_original_without_a_uetr_stops_two_equal_transactions_with_its_id(cluster, tmp_path):
     sender = Sender(cluster, "submit", tmp_path)
     assert sender.send_xml(remove_element(format_with_new_uetr(cluster, "T1", "M"), "UETR")) == ["ACSC"]
     text = format_equal_payments(cluster, [str(uuid.uuid4()) for _ in range(2)], "N", 1, POSSIBLE_DUPLICATE)
-    assert sorted(sender.send_xml(text.replace("<UETR>", "<TxId>T1</TxId><UETR>"))) == ["ACSC", "ACSC replay"]
-    assert sender.get_paid_minor() == 200
+    assert sender.send_xml(text.replace("<UETR>", "<TxId>T1</TxId><UETR>")) == ["AM05"] * 2
+    assert sender.get_paid_minor() == 100
 
 
 @pytest.mark.parametrize("interfaces", [("submit", "gateway"), ("gateway", "submit")])
 def test_uetr_that_got_the_status_of_another_keeps_it_in_any_message(cluster, tmp_path, interfaces):
     first, second = (Sender(cluster, interface, tmp_path) for interface in interfaces)
     for amount, (message_id, header) in enumerate([("M", ""), ("N", POSSIBLE_DUPLICATE)], 1):
-        original, alias, third = ([str(uuid.uuid4())] for _ in range(3))
+        original, resend, third = ([str(uuid.uuid4())] for _ in range(3))
         assert first.send_xml(format_equal_payments(cluster, original, "M", amount)) == ["ACSC"]
         for sender, text in [
-            (first, format_equal_payments(cluster, alias, message_id, amount, header)),
-            (second, format_equal_payments(cluster, alias, message_id, amount)),
-            (second, format_equal_payments(cluster, alias, "regrouped", amount)),
+            (first, format_equal_payments(cluster, resend, message_id, amount, header)),
+            (second, format_equal_payments(cluster, resend, message_id, amount)),
+            (second, format_equal_payments(cluster, resend, "regrouped", amount)),
             (second, format_equal_payments(cluster, third, message_id, amount)),
         ]:
             assert sender.send_xml(text) == ["ACSC replay"]
-        assert second.send_xml(format_equal_payments(cluster, alias, "other", 9)) == ["AM05"]
+        assert second.send_xml(format_equal_payments(cluster, resend, "other", 9)) == ["AM05"]
     assert first.get_paid_minor() == 300
 
 

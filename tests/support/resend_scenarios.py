@@ -1,7 +1,8 @@
 """Payments with hidden identities are resent from two hosts. The ledger's entries are the oracle.
 
 The workload has only resends that something identifies: an unflagged one keeps its MsgId, and a payment
-has one variant beside its original, since two different changes can leave nothing in common.
+has one variant beside its original, since two different changes can leave nothing in common. While a
+flagged resend can have overtaken its original, the unflagged messages keep their CreDtTm too.
 """
 
 import csv
@@ -50,7 +51,6 @@ class Transaction:
 class Host:
     def __init__(self, cluster, directory):
         self.sender = MessageSender(cluster, directory)
-        self.message_ids = set()  # Those whose original its state directory has recorded.
         self.start_gateway()
 
     def start_gateway(self):
@@ -61,7 +61,6 @@ class Host:
         self.gateway.process.wait()
         if loses_state:
             shutil.rmtree(self.sender.cluster.directory / "client-state")
-            self.message_ids.clear()
         self.start_gateway()
 
     def post_transfers(self, body, content_type):
@@ -89,6 +88,7 @@ class Scenario:
         self.cluster, self.hosts, self.random = cluster, hosts, random.Random(seed)
         self.variants = {}  # The changed fields, by number.
         self.answers = []  # The transactions with their statuses, in the order of completion.
+        self.original_times = {}  # The CreDtTm of each original that may have no entries, by MsgId.
 
     def generate_uetr(self):
         return str(uuid.UUID(int=self.random.getrandbits(128), version=4))
@@ -128,9 +128,9 @@ class Scenario:
     def format_text(self, message_id, elements, header, created_at):
         return format_message(message_id, elements, header, created_at=created_at)
 
-    def create_send(self, message_id, transactions, header="", is_expired=False, may_kill=False, host=None):
+    def create_send(self, message_id, transactions, header="", is_expired=False, may_kill=False):
         """Returns a function that sends the message through a random host and interface."""
-        host, uses_gateway = host or self.random.choice(self.hosts), self.random.random() < 0.6
+        host, uses_gateway = self.random.choice(self.hosts), self.random.random() < 0.6
         kill_delay = self.random.uniform(0, 0.1) if may_kill and self.random.random() < 0.5 else None
         elements = [
             host.sender.format_transaction(
@@ -143,7 +143,8 @@ class Scenario:
             )
             for item in transactions
         ]
-        created_at = get_current_time() - timedelta(days=30 * is_expired)
+        created_at = not header and self.original_times.get(message_id) or get_current_time()
+        created_at -= timedelta(days=30 * is_expired)
         text = self.format_text(message_id, elements, header, created_at)
 
         def send_message():
@@ -189,6 +190,8 @@ class Scenario:
         else:
             rejected = None
         start = choose(["settled", "unexecuted", "concurrent"])
+        if start != "settled":
+            self.original_times[message_id] = get_current_time()
         if start == "concurrent":
             self.run_concurrently(
                 [self.create_send(message_id, self.renew_uetrs(payments), may_kill=True) for _ in range(3)]
@@ -204,6 +207,7 @@ class Scenario:
         ]
         for step in self.random.sample(steps, len(steps)):
             step()
+        self.original_times.pop(message_id, None)
         for other_id, others in ((f"attempt-{message_id}", attempts), (f"rejected-{message_id}", rejected)):
             for _ in range(2 if others else 0):
                 resend_id = choose([other_id, other_id, self.generate_uetr()[:18]])
@@ -249,11 +253,10 @@ class FaultScenario(Scenario):
         self.cluster.wait_until_healthy()
 
     def send_original(self, message_id, payments):
-        host = self.random.choice(self.hosts)
-        self.create_send(message_id, payments, host=host)()
-        host.message_ids.add(message_id)
+        self.create_send(message_id, payments)()
 
     def run_revoked_tail(self, messages, backup_directory):
+        self.original_times |= dict.fromkeys(messages, get_current_time())
         steps = [
             partial(step, *message)
             for message in messages.items()
@@ -272,14 +275,13 @@ class FaultScenario(Scenario):
         recover_ledger(self.cluster, [backup_directory], ["r3", "r4", "r5"])
 
     def resend_after_recovery(self, message_id, payments):
-        """Only a host that has recorded a revoked message can link another MsgId to it."""
-        host = self.random.choice(self.hosts)
         resends = self.renew_uetrs(self.random.sample(payments, self.random.randint(1, len(payments))))
-        if message_id in host.message_ids and self.random.random() < 0.7:
-            self.create_send(self.generate_uetr()[:18], resends, POSSIBLE_DUPLICATE, host=host)()
+        if self.random.random() < 0.7:
+            self.create_send(self.generate_uetr()[:18], resends, POSSIBLE_DUPLICATE)()
         else:
-            self.create_send(message_id, resends, self.random.choice(["", POSSIBLE_DUPLICATE]), host=host)()
+            self.create_send(message_id, resends, self.random.choice(["", POSSIBLE_DUPLICATE]))()
         self.send_original(message_id, payments)
+        del self.original_times[message_id]
         self.resend_at_random(message_id, payments)
 
 

@@ -57,16 +57,12 @@ void run_gateway(GatewayOptions& options) {
   options.server.bearer_token = load_or_create_token(options.token_path);
   GatewayMonitor monitor;
   options.server.count_response = std::bind_front(&GatewayMonitor::count_response, &monitor);
-  std::optional<SentMessages> sent_messages;  // The server's threads use it.
   // The server outlives the client, whose destructor answers the requests in progress.
   HttpServer server(options.server);
   boost::asio::thread_pool file_threads(file_thread_count);  // The client's callbacks use it.
   const auto client = connect_member(options.connection, options.file.member);
-  sent_messages.emplace(std::bind_front(get_state_directory, options.connection),
-                        client->get_context().get_configurations()->get_genesis(), client->get_name(),
-                        options.connection.get_timeout());
   const GatewayApi api(
-      *client, monitor, *sent_messages,
+      *client, monitor,
       [&file_threads](std::function<void()> task) { boost::asio::post(file_threads, std::move(task)); },
       options.connection.get_timeout(), options.file);
   const absl::Cleanup join_file_threads = [&file_threads] {

@@ -13,12 +13,11 @@
 #include "tools/common/created_at.h"
 #include "tools/common/formats.h"
 #include "tools/gateway/transfer_json.h"
-#include "tools/payments/alias_entry.h"
-#include "tools/payments/bound_reference.h"
 #include "tools/payments/branch_admissions.h"
-#include "tools/payments/instruction_binder.h"
-#include "tools/payments/instruction_submitter.h"
+#include "tools/payments/payment_import.h"
+#include "tools/payments/payment_payload.h"
 #include "tools/payments/payment_reader.h"
+#include "tools/payments/resend_status.h"
 #include "tools/payments/status_report.h"
 
 namespace lemark {
@@ -100,21 +99,6 @@ void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAns
   client.submit_by_reference_async(std::move(input.transfer), std::move(callback));
 }
 
-void submit_bound_transfer(Client& client, GatewayTransfer input, const Binding& binding,
-                           Callback<TransferAnswer> callback) {
-  const std::string reference = input.transfer.reference;
-  client.find_original_async(
-      reference, [&client, input = std::move(input), binding,
-                  callback = std::move(callback)](const Result<TransferAnswer>& result) mutable {
-        const auto* answer = std::get_if<TransferAnswer>(&result);
-        if (answer == nullptr) return callback(result);
-        if (!binding.may_execute && (!answer->receipt || may_be_alias_entry(*answer->receipt)))
-          return callback(create_doubtful_resend_error(binding));
-        if (!answer->receipt && !apply_binding(binding, input.transfer)) input.has_created_at = false;
-        submit_transfer(client, std::move(input), std::move(callback));
-      });
-}
-
 template <typename Answer>
 Result<std::vector<Answer>> collect_answers(std::vector<Result<Answer>>& results) {
   std::vector<Answer> answers;
@@ -194,11 +178,10 @@ void respond_with_error(const HttpResponder& respond, HttpStatus status, const s
 
 }  // namespace
 
-GatewayApi::GatewayApi(Client& client, const GatewayMonitor& monitor, SentMessages& sent_messages,
-                       TaskRunner run_task, Duration timeout, PaymentFileOptions file_options)
+GatewayApi::GatewayApi(Client& client, const GatewayMonitor& monitor, TaskRunner run_task, Duration timeout,
+                       PaymentFileOptions file_options)
     : client_(client),
       monitor_(monitor),
-      sent_messages_(sent_messages),
       run_task_(std::move(run_task)),
       timeout_(timeout),
       file_options_(std::move(file_options)) {
@@ -308,13 +291,8 @@ void GatewayApi::post_json_transfers(const Call& call) const {
   JsonTransfers input =
       parse_json_transfers(call.request.body, *client_.get_context().get_configuration(), client_.get_name());
   std::vector<std::string> references;
-  std::vector<std::optional<Binding>> bindings;
   references.reserve(input.transfers.size());
-  bindings.reserve(input.transfers.size());
-  for (const GatewayTransfer& item : input.transfers) {
-    references.push_back(item.transfer.reference);
-    bindings.push_back(sent_messages_.find_binding(item.transfer.reference));
-  }
+  for (const GatewayTransfer& item : input.transfers) references.push_back(item.transfer.reference);
   auto format_response = [references = std::move(references), is_array = input.is_array,
                           include_receipt = call.get_flag("receipt")](const Answers& answers) {
     Json output = Json::array();
@@ -337,10 +315,7 @@ void GatewayApi::post_json_transfers(const Call& call) const {
         return callback(ItemAnswer{.refusal = *error});
       callback(*error);
     };
-    GatewayTransfer& item = input.transfers[index];
-    if (const std::optional<Binding>& binding = bindings[index])
-      return submit_bound_transfer(client_, std::move(item), *binding, std::move(handle_result));
-    submit_transfer(client_, std::move(item), std::move(handle_result));
+    submit_transfer(client_, std::move(input.transfers[index]), std::move(handle_result));
   };
   submit_items(client_.get_context(), input.transfers.size(), submit_item,
                make_response_callback<Answers>(call.respond, std::move(format_response)));
@@ -386,25 +361,26 @@ void GatewayApi::submit_payment_file(const Call& call) const {
         instructions->push_back(instruction);
       });
   for (const std::string& warning : summary.warnings) spdlog::warn("{}", warning);
-  const int64_t recovery_salt =
-      create_binder(client_, sent_messages_, options.first_searched_index, [&](InstructionBinder& binder) {
-        if (summary.format == PaymentFormat::iso20022) {
-          binder.add_instructions(*instructions);
-          binder.bind_instructions();
-        }
-        for (size_t index = 0; index < instructions->size(); ++index)
-          binder.assign_binding(index, (*instructions)[index]);
-      })->get_recovery_salt();
+  if (summary.format == PaymentFormat::iso20022) check_ledger_support();
+  assign_identities(*instructions);
   const auto format_response = [configuration, format = summary.format,
                                 instructions](const InstructionAnswers& answers) {
     return format_status_report(*configuration, format, *instructions, answers);
   };
-  InstructionSubmitter submitter(client_, recovery_salt);
+  InstructionSubmitter submitter(client_, run_task_);
   const auto submit_item = [&](size_t index, Callback<InstructionAnswer> callback) {
     submitter.submit_instruction({instructions, &(*instructions)[index]}, std::move(callback));
   };
   submit_items(client_.get_context(), instructions->size(), submit_item,
                make_response_callback<InstructionAnswers>(call.respond, format_response));
+}
+
+void GatewayApi::check_ledger_support() const {
+  auto history = client_.get_context().get_configurations();
+  if (const std::lock_guard lock(mutex_); history == checked_history_) return;
+  check_iso20022_support(client_);
+  const std::lock_guard lock(mutex_);
+  checked_history_ = std::move(history);
 }
 
 ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {
@@ -417,11 +393,15 @@ ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {
           created_at ? std::optional(parse_timestamp(*created_at)) : std::nullopt};
 }
 
-void GatewayApi::read_status(StatusQuery query, Callback<TransferAnswer> callback) const {
-  const auto* key = std::get_if<ReferenceKey>(&query.key);
-  if (key == nullptr) return client_.get_status_async(std::move(query), std::move(callback));
-  read_bound_status(client_, query, sent_messages_.find_binding(key->reference), no_replica,
-                    std::move(callback));
+void GatewayApi::read_status(const StatusQuery& query, Callback<TransferAnswer> callback) const {
+  client_.get_status_async(query, [&client = client_, run_task = run_task_, query,
+                                   callback = std::move(callback)](const Result<TransferAnswer>& result) {
+    const auto* answer = std::get_if<TransferAnswer>(&result);
+    if (answer == nullptr || !may_be_resend_status(client, query, *answer)) return callback(result);
+    run_task([&client, query, answer = *answer, callback] {
+      callback(capture_error([&] { return resolve_resend_status(client, query, answer); }));
+    });
+  });
 }
 
 void GatewayApi::answer_status_query(const Call& call, StatusQuery query) const {
@@ -431,7 +411,7 @@ void GatewayApi::answer_status_query(const Call& call, StatusQuery query) const 
     ReceiptFormatter formatter;
     return make_json_response(describe_answer(answer, include_receipt, formatter));
   };
-  read_status(std::move(query), make_response_callback<TransferAnswer>(call.respond, format_response));
+  read_status(query, make_response_callback<TransferAnswer>(call.respond, format_response));
 }
 
 void GatewayApi::get_transfer(const Call& call) const {

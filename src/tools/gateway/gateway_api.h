@@ -1,20 +1,19 @@
 #pragma once
 
+#include <mutex>
+
 #include "tools/gateway/gateway_monitor.h"
-#include "tools/payments/sent_messages.h"
+#include "tools/payments/instruction_submitter.h"
 
 namespace lemark {
 
 // The routes of docs/openapi.yaml, for the member of `client`. Thread-safe.
 class GatewayApi {
  public:
-  // Runs a task on a thread that may block.
-  using TaskRunner = std::function<void(std::function<void()>)>;
-
-  // `client`, `monitor` and `sent_messages` must outlive the API. A payment file that has waited `timeout`
+  // `client` and `monitor` must outlive the API. A payment file that has waited `timeout`
   // for `run_task` is not sent.
-  GatewayApi(Client& client, const GatewayMonitor& monitor, SentMessages& sent_messages, TaskRunner run_task,
-             Duration timeout, PaymentFileOptions file_options);
+  GatewayApi(Client& client, const GatewayMonitor& monitor, TaskRunner run_task, Duration timeout,
+             PaymentFileOptions file_options);
 
   void handle_request(HttpRequest request, const HttpResponder& respond) const;
 
@@ -29,6 +28,7 @@ class GatewayApi {
   void post_json_transfers(const Call& call) const;
   void post_payment_file(const Call& call) const;
   void submit_payment_file(const Call& call) const;
+  void check_ledger_support() const;
   void get_transfer(const Call& call) const;
   void get_transaction(const Call& call) const;
   void get_receipt(const Call& call) const;
@@ -39,16 +39,18 @@ class GatewayApi {
   void get_incoming_payments(const Call& call) const;
 
   ReferenceKey parse_reference_key(const Call& call) const;
-  // Also finds the entry of a resend that is bound to the reference of its original.
-  void read_status(StatusQuery query, Callback<TransferAnswer> callback) const;
+  // Also finds the payment of a resend that has another reference.
+  void read_status(const StatusQuery& query, Callback<TransferAnswer> callback) const;
   void answer_status_query(const Call& call, StatusQuery query) const;
 
   Client& client_;
   const GatewayMonitor& monitor_;
-  SentMessages& sent_messages_;
   TaskRunner run_task_;
   Duration timeout_;
   PaymentFileOptions file_options_;
+  // The history with which check_iso20022_support has passed. A disaster recovery can revoke an import.
+  mutable std::mutex mutex_;
+  mutable std::shared_ptr<const ConfigurationHistory> checked_history_;
 };
 
 }  // namespace lemark

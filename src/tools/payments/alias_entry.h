@@ -1,34 +1,28 @@
 #pragma once
 
-// An alias entry uses up the own reference of a resend that has been answered under another one, so that the
-// ledger refuses that reference to every client. It moves no money, and its payload holds the Binding. Its
-// outcome is that of the resend: a settled open_account, or a rejected transfer of the amount 0.
-
-#include "client/client.h"
-#include "tools/payments/instruction.h"
+#include "tools/payments/payment_payload.h"
 
 namespace lemark {
 
+// Release 1.2.0 answered a resend under the reference of its original, and used up the resend's own reference
+// with an entry of the amount 0 whose payload has these fields.
+struct AliasEntry {
+  bool is_expired = false;  // The resend has got DT01.
+  std::string ledger_reference;
+  bool is_certain = true;   // Otherwise a date or another value differs from that of the original.
+  int64_t payload_key = 0;  // Of the resend, for compute_payload_key.
+  TransactionKeys keys;     // Of the resend. Only those of tie_fields are set.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.is_expired, self.ledger_reference, self.is_certain, self.payload_key,
+                    self.keys.value_key, self.keys.date_key, self.keys.creditor_key,
+                    self.keys.instructed_agent_key);
+  }
+};
+
 // False if the fields exclude an alias entry. Otherwise parse_alias_entry decides.
 bool may_be_alias_entry(const Receipt& receipt);
-
-// Returns nothing for any other entry. Otherwise it returns the entry's binding, without may_execute. But a
-// resend that has only expired can still be sent under its original's reference, so it keeps
-// `stored_binding`.
-std::optional<Binding> parse_alias_entry(const SignedTransfer& entry,
-                                         const std::optional<Binding>& stored_binding = std::nullopt);
-
-// True if the resend of `entry`, which must be an alias entry, has got DT01.
-bool is_alias_of_expired_resend(const SignedTransfer& entry);
-
-// Returns nothing unless `answer` is a receipt, AM05 or an expiry. `resend` must be an ISO 20022
-// transaction.
-std::optional<TransferRequest> create_alias_entry(const PaymentInstruction& resend,
-                                                  const InstructionAnswer& answer);
-
-// `lookup_index` is a commit index at which the reference of `alias` was unused, on the ledger of
-// `recovery_salt`. The value is false if another entry has used the reference.
-void submit_alias_entry(Client& client, TransferRequest alias, LogIndex lookup_index, int64_t recovery_salt,
-                        Callback<bool> callback);
+// Returns nothing for any other entry.
+std::optional<AliasEntry> parse_alias_entry(const SignedTransfer& entry);
 
 }  // namespace lemark

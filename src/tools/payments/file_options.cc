@@ -60,11 +60,6 @@ void add_payment_file_options(CLI::App& command, PaymentFileOptions& options) {
           "An XML element or attribute that does not affect the payments")
       ->type_name("NAME")
       ->allow_extra_args(false);
-  group
-      .add_option(
-          "--search-from-index", options.first_searched_index,
-          "Search no earlier entry for the original of an ISO 20022 resend, as after a loss of history")
-      ->check(CLI::PositiveNumber);
   group.add_flag("--allow-control-sum-mismatch", options.allow_control_sum_mismatch,
                  "Only warn if a message's CtrlSum or total differs from the sum of its amounts");
 }

@@ -35,27 +35,6 @@ struct MessageIdentifiers {
   }
 };
 
-// The reference under which the ledger has a payment, or will have it.
-struct Binding {
-  // The instruction's own, or that of its original. Empty for a flagged resend that must not be sent.
-  std::string ledger_reference;
-  bool is_certain = true;   // Otherwise a date or another value differs from that of the original.
-  int64_t payload_key = 0;  // Of the resend, for compute_payload_key.
-  bool is_shared = false;   // An equal transaction of the same message has ledger_reference.
-  // Of a DUPL: the latest created_at with which the payment may have been sent, or 0.
-  Timestamp last_created_at = 0;
-  // False if the resend can be that of another payment, so that it must not take an unused ledger_reference.
-  bool may_execute = true;
-  // The resend's keys of TransactionKeys, for status queries. All are 0 in an alias of schema version 1.
-  int64_t value_key = 0;
-  int64_t date_key = 0;
-  int64_t creditor_key = 0;
-  int64_t instructed_agent_key = 0;
-  // If set, the reference of another payment that may be this one. If ledger_reference has no entry, it is
-  // cancelled, since an earlier run can still send it.
-  std::string possible_original;
-};
-
 // One transfer of a payment file.
 struct PaymentInstruction {
   TransferRequest transfer;
@@ -64,7 +43,21 @@ struct PaymentInstruction {
   // XpryDtTm precedes the end of the duplicate window, but not that of a former one, so it can only be a
   // replay.
   bool has_early_expiry = false;
-  Binding binding;  // InstructionBinder sets it.
+  // Only an ISO 20022 transaction has these two, which must be set before it is submitted.
+  TransactionKeys keys;
+  std::shared_ptr<const MessageSummary> message;
+
+  bool is_iso20022() const { return !identifiers.message_name.empty(); }
+  bool is_flagged() const { return identifiers.resend_flag != ResendFlag::none; }
+  PaymentTransaction get_transaction() const {
+    return {transfer.reference, keys, is_flagged(), transfer.created_at};
+  }
+  // Requires `keys`. Also sets the condition of `transfer`.
+  void set_message(std::shared_ptr<const MessageSummary> summary) {
+    transfer.condition = {.is_checked = true, .identity = summary->create_identity(keys, is_flagged())};
+    message = std::move(summary);
+  }
+  const PaymentIdentity& get_identity() const { return transfer.condition.identity.value(); }
 };
 
 struct InstructionAnswer {
@@ -92,7 +85,6 @@ struct PaymentFileOptions {
   std::set<std::string, std::less<>> ignored_elements;  // Names of XML elements and attributes.
   std::string control_sum;  // If set, the sum of all amounts, as a plain decimal number.
   std::optional<size_t> transfer_count;
-  LogIndex first_searched_index = 1;  // Of the entries in which originals without a known MsgId are searched.
   Timestamp max_created_at = UINT64_MAX;
   // The shortest duplicate window that the ledger has had, if that is shorter than the current one.
   uint64_t min_duplicate_window_seconds = UINT64_MAX;

@@ -5,22 +5,28 @@
 
 namespace lemark {
 
-// Sends the instructions of one file in order. An ISO 20022 payment, or a row whose reference is a UUID,
-// executes only if its reference is unused at any age, since a resend has a new created_at.
-// Each instruction must have the binding from InstructionBinder.
+// Runs a task on a thread that may block.
+using TaskRunner = std::function<void(std::function<void()>)>;
+
+// Sends the instructions of one file in order. A new payment takes one round trip. An ISO 20022 transaction
+// that execution skips, or that is flagged, waits until all before it have an answer to their latest attempt.
+// A round then takes many such transactions in file order, reads what they need in bulk, and answers each
+// or sends it again.
 class InstructionSubmitter {
  public:
-  // `client` must outlive the callbacks. The submitter need not. `recovery_salt` is the binder's. After
-  // another disaster recovery, an ISO 20022 payment without an entry fails with `unavailable`.
-  InstructionSubmitter(Client& client, int64_t recovery_salt);
+  // `client` must outlive the callbacks and the tasks. The submitter need not. Once the client has adopted
+  // another disaster recovery, each transaction that needs a round fails with `unavailable`.
+  InstructionSubmitter(Client& client, TaskRunner run_task);
 
-  // `callback` runs as a callback of Client does, and must not call this method.
+  // One thread calls this method. `callback` runs as a callback of Client does, or in a task.
   void submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,
                           Callback<InstructionAnswer> callback);
 
  private:
-  class Pipeline;
-  std::shared_ptr<Pipeline> pipeline_;
+  class Queue;
+
+  Client& client_;
+  std::shared_ptr<Queue> queue_;
 };
 
 }  // namespace lemark

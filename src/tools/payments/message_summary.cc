@@ -1,17 +1,14 @@
 #include "tools/payments/message_summary.h"
 
 #include "crypto/hash.h"
+#include "io/checksum.h"
 
 namespace lemark {
 namespace {
 
-ShortDigest compute_short_digest(ByteView prefix, ByteView suffix) {
-  return ByteReader(compute_sha256({prefix, suffix})).read_value<ShortDigest>();
-}
-
 ShortDigest compute_transaction_digest(std::string_view reference, const TransactionKeys& keys) {
   const std::array fingerprints = {keys.transaction_id_key, keys.value_key, keys.instruction_key};
-  return compute_short_digest(get_object_bytes(fingerprints), to_byte_view(reference));
+  return compute_checksum(get_object_bytes(fingerprints), compute_checksum(to_byte_view(reference)));
 }
 
 }  // namespace
@@ -26,7 +23,8 @@ void MessageSummary::add_transaction(std::string_view reference, const Transacti
 
 void MessageSummary::finish_message() {
   std::ranges::sort(transaction_digests_);
-  digest_ = compute_short_digest(encode_fields(message_key_), get_object_bytes(transaction_digests_)) | 1;
+  const Digest digest = compute_sha256({encode_fields(message_key_), get_object_bytes(transaction_digests_)});
+  digest_ = ByteReader(digest).read_value<ShortDigest>() | 1;
   std::ranges::sort(fingerprints_);
   std::vector<ShortDigest> repeated_values;
   for (size_t index = 1; index < fingerprints_.size(); ++index) {

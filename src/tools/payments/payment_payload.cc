@@ -112,8 +112,7 @@ std::string read_instructed_agent(const PaymentPayload& payload) {
 
 // `Fields` is TransferRequest or TransferFields.
 template <typename Fields>
-TransactionKeys compute_identity(const Fields& fields, std::string_view payload) {
-  const PaymentPayload parsed(payload);
+TransactionKeys compute_keys(const Fields& fields, const PaymentPayload& parsed) {
   const std::string money =
       fmt::format("{} {} {}", fields.debtor_account, fields.amount_minor, fields.currency);
   const auto compute_key = [&money](const Values& values) {
@@ -161,72 +160,39 @@ PaymentPayload::PaymentPayload(std::string_view payload) {
   if (transaction_ == nullptr) throw_error(ErrorCode::invalid_argument, "the payload is not one transaction");
 }
 
-bool has_equivalent_payload(const PaymentInstruction& instruction, std::string_view original_payload) {
-  // A UETR in both messages, or a resend flag without one, says that a payment with a new date is the same
-  // one. A TxId alone can be that of a recurring payment.
-  const MessageIdentifiers& identifiers = instruction.identifiers;
-  try {
-    const PaymentPayload original(original_payload);
-    const bool includes_dates = identifiers.uetr.empty()
-                                    ? identifiers.resend_flag == ResendFlag::none
-                                    : original.get_transaction().get_text("PmtId/UETR").empty();
-    const PaymentPayload resend(instruction.transfer.payload);
-    return collect_identifying_values(resend, false) == collect_identifying_values(original, false) &&
-           (!includes_dates ||
-            collect_identifying_values(resend, true) == collect_identifying_values(original, true));
-  } catch (const Error&) {
-    return instruction.transfer.payload == original_payload;
-  }
-}
-
-bool has_same_instructed_agent(std::string_view payload, std::string_view original_payload) {
-  try {
-    return read_instructed_agent(PaymentPayload(payload)) ==
-           read_instructed_agent(PaymentPayload(original_payload));
-  } catch (const Error&) {
-    return false;
-  }
-}
-
 TransactionKeys compute_transaction_keys(const TransferRequest& transfer) {
-  return compute_identity(transfer, transfer.payload);
+  return compute_keys(transfer, PaymentPayload(transfer.payload));
 }
 
-std::optional<TransactionKeys> find_transaction_keys(const SignedTransfer& transfer) {
-  try {
-    return compute_identity(transfer.receipt.get_transfer().fields, to_string_view(transfer.payload));
-  } catch (const Error&) {
-    return std::nullopt;
+std::optional<PaymentTransaction> parse_payment_transaction(const SignedTransfer& transfer) try {
+  const PaymentPayload payload(to_string_view(transfer.payload));
+  const std::string& uetr = payload.get_transaction().get_text("PmtId/UETR");
+  return PaymentTransaction{
+      normalize_reference(uetr.empty() ? payload.get_transaction().get_text("PmtId/TxId") : uetr),
+      compute_keys(transfer.receipt.get_transfer().fields, payload)};
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+bool has_payload(const TransferFields& fields) {
+  static const Digest empty_payload_digest = compute_sha256({ByteView()});
+  return fields.payload_digest != empty_payload_digest;
+}
+
+void assign_identities(std::span<PaymentInstruction> instructions) {
+  while (!instructions.empty() && instructions.front().is_iso20022()) {
+    const auto message = std::make_shared<MessageSummary>();
+    size_t count = 0;
+    for (PaymentInstruction& instruction : instructions) {
+      if (instruction.message_index != instructions.front().message_index) break;
+      instruction.keys = compute_transaction_keys(instruction.transfer);
+      message->add_transaction(instruction.transfer.reference, instruction.keys);
+      ++count;
+    }
+    message->finish_message();
+    for (PaymentInstruction& instruction : instructions.first(count)) instruction.set_message(message);
+    instructions = instructions.subspan(count);
   }
-}
-
-bool has_other_reference(const SignedTransfer& transfer) {
-  const PaymentPayload payload(to_string_view(transfer.payload));
-  const std::string& uetr = payload.get_transaction().get_text("PmtId/UETR");
-  return normalize_reference(uetr.empty() ? payload.get_transaction().get_text("PmtId/TxId") : uetr) !=
-         normalize_reference(transfer.receipt.get_transfer().fields.reference);
-}
-
-bool has_uetr(const SignedTransfer& transfer, std::string_view reference) {
-  const PaymentPayload payload(to_string_view(transfer.payload));
-  const std::string& uetr = payload.get_transaction().get_text("PmtId/UETR");
-  return !uetr.empty() && normalize_reference(uetr) == normalize_reference(reference);
-}
-
-bool has_same_identifiers(const TransactionKeys& left, const TransactionKeys& right) {
-  return left.transaction_id_key != 0 && right.transaction_id_key != 0
-             ? left.transaction_id_key == right.transaction_id_key
-             : left.instruction_key == right.instruction_key;
-}
-
-// A recurring payment can repeat everything but its dates, and a resend can have a new InstrId.
-bool is_same_payment(const TransactionKeys& left, const TransactionKeys& right) {
-  const bool has_identifier =
-      (left.transaction_id_key != 0 && right.transaction_id_key != 0) || left.has_instruction_id ||
-      left.has_end_to_end_id ||
-      (left.message_key != 0 && left.message_key == right.message_key && !left.has_placeholder_message_id);
-  return left.value_key == right.value_key && left.date_key == right.date_key && has_identifier &&
-         has_same_identifiers(left, right);
 }
 
 }  // namespace lemark

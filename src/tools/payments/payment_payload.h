@@ -26,14 +26,6 @@ class PaymentPayload {
   const XmlNode* transaction_ = nullptr;
 };
 
-// True if `instruction` differs from `original_payload` only in what a resend may change: the group header,
-// the version, the formatting, and the identifiers and priorities of one transmission. The caller compares
-// the fields of the two transfers.
-bool has_equivalent_payload(const PaymentInstruction& instruction, std::string_view original_payload);
-
-// If this holds, equivalent payloads name the same creditor, whichever member has its BIC at present.
-bool has_same_instructed_agent(std::string_view payload, std::string_view original_payload);
-
 // A hash that is the same in every process and release, so that it can be stored.
 int64_t compute_stable_key(const auto&... fields) {
   uint64_t key = 0;
@@ -47,19 +39,12 @@ inline int64_t compute_payload_key(const Digest& payload_digest) {
 
 // Throws Error(invalid_argument) unless the payload is that of a PaymentPayload.
 TransactionKeys compute_transaction_keys(const TransferRequest& transfer);
-// Returns nothing for any other payload.
-std::optional<TransactionKeys> find_transaction_keys(const SignedTransfer& transfer);
+// Returns nothing for any other payload. Sets only the keys, and the reference: the UETR, or else the TxId.
+std::optional<PaymentTransaction> parse_payment_transaction(const SignedTransfer& transfer);
 
-// True if the transaction of `transfer` has another UETR, or else TxId, than its entry's reference. Throws as
-// compute_transaction_keys does.
-bool has_other_reference(const SignedTransfer& transfer);
+bool has_payload(const TransferFields& fields);
 
-// True if the UETR in the payload is `reference`. `transfer` must have a TransactionKeys.
-bool has_uetr(const SignedTransfer& transfer, std::string_view reference);
-
-// Compares the TxIds if both have one, and otherwise InstrId and EndToEndId.
-bool has_same_identifiers(const TransactionKeys& left, const TransactionKeys& right);
-// True if two payments under different references are certainly one.
-bool is_same_payment(const TransactionKeys& left, const TransactionKeys& right);
+// Sets the keys and the message of each ISO 20022 transaction of a whole file.
+void assign_identities(std::span<PaymentInstruction> instructions);
 
 }  // namespace lemark

@@ -88,6 +88,19 @@ RecordedPayment describe_marker_record(const MarkerRecord& record, LogIndex inde
           .is_marker_record = true};
 }
 
+bool PaymentProbe::finds_identity(const PaymentIdentity& identity) const {
+  return (message_key == 0 || message_key == identity.message_key) &&
+         (!is_flagged_only || identity.is_flagged) &&
+         std::ranges::any_of(identity.fingerprints,
+                             std::bind_front(&Fingerprint::collides_with, fingerprint));
+}
+
+bool PaymentProbe::finds_transaction(const PaymentTransaction& transaction) const {
+  return finds_identity({.message_key = static_cast<ShortDigest>(transaction.keys.message_key),
+                         .is_flagged = transaction.is_flagged,
+                         .fingerprints = list_fingerprints(transaction.keys, transaction.is_flagged)});
+}
+
 // Many payments share an amount and lack identifiers, so each lookup is as narrow as may_repeat_payment
 // allows.
 std::vector<PaymentProbe> list_payment_probes(const PaymentTransaction& transaction) {

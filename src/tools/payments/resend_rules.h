@@ -29,7 +29,15 @@ struct PaymentProbe {
   ShortDigest message_key = 0;  // If not 0, selects the payments of that MsgId.
   bool is_flagged_only = false;
 
+  bool finds_identity(const PaymentIdentity& identity) const;
+  bool finds_transaction(const PaymentTransaction& transaction) const;
+
   bool operator==(const PaymentProbe&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state,
+                             const PaymentProbe& probe) {  // NOLINT(readability-identifier-naming)
+    return State::combine(std::move(state), probe.fingerprint.value, probe.message_key);
+  }
 };
 
 // Returns the lookups that find every payment which can affect find_original for `transaction`.

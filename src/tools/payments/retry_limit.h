@@ -4,8 +4,8 @@
 
 namespace lemark {
 
-// Bounds the retries of a transfer whose lookup is outdated. Any snapshot can outdate a lookup, so the
-// retries end only after both min_retry_count of them and `timeout` since the first.
+// Bounds the retries of a transfer whose search is outdated. Any colliding payment can outdate a search, so
+// the retries end only after both min_retry_count of them and `timeout` since the first.
 class RetryLimit {
  public:
   bool try_add_retry(Duration timeout) {

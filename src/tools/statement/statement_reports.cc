@@ -28,11 +28,6 @@ std::string format_camt_account(std::string_view element_name, std::string_view 
   return xml + fmt::format("</{}>", element_name);
 }
 
-bool has_payload(const TransferFields& fields) {
-  static const Digest empty_digest = compute_sha256({ByteView()});
-  return fields.payload_digest != empty_digest;
-}
-
 // The payer chooses the payload, so a value is omitted if it would make the statement fail its schema.
 void append_identifier(std::string& xml, std::string_view name, std::string_view text) {
   if (count_characters(text) <= max_identifier_length) append_xml_element(xml, name, text);

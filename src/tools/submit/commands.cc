@@ -13,6 +13,7 @@
 #include "tools/payments/branch_admissions.h"
 #include "tools/payments/file_options.h"
 #include "tools/submit/file_submission.h"
+#include "tools/submit/import_command.h"
 #include "tools/submit/receipt_journal.h"
 
 namespace lemark {
@@ -184,12 +185,9 @@ void run_submit(SubmitCommandOptions& options) {
   SubmissionSummary summary;
   try {
     const auto client = connect_submitter(options);
-    SentMessages sent_messages(std::bind_front(get_state_directory, options.connection),
-                               client->get_context().get_configurations()->get_genesis(), client->get_name(),
-                               options.connection.get_timeout());
     submission.file.precedes_branch_admission =
         std::bind_front(&BranchAdmissions::precedes_admission, BranchAdmissions(*client));
-    summary = submit_payment_file(submission, directory, *client, sent_messages);
+    summary = submit_payment_file(submission, directory, *client);
   } catch (...) {
     directory.move_previous_receipts();
     throw;
@@ -262,6 +260,7 @@ void register_extract_command(CLI::App& app) {
 
 void register_submit_commands(CLI::App& app) {
   register_submit_command(app);
+  register_import_command(app);
   register_extract_command(app);
 }
 

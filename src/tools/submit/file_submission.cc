@@ -11,7 +11,8 @@
 #include "io/file_system.h"
 #include "receipt/recovery.h"
 #include "tools/common/progress_line.h"
-#include "tools/payments/instruction_binder.h"
+#include "tools/payments/payment_import.h"
+#include "tools/payments/resend_resolver.h"
 #include "tools/payments/status_report.h"
 #include "tools/submit/instruction_spool.h"
 #include "tools/submit/ordered_submitter.h"
@@ -22,7 +23,6 @@ namespace lemark {
 namespace {
 
 constexpr size_t transfers_per_progress_update = 1024;
-constexpr size_t instructions_per_chunk = 1024;
 constexpr size_t max_listed_failure_count = 10;
 
 // Percent-encodes the characters of a reference that are unsafe in a file name.
@@ -118,6 +118,10 @@ std::shared_ptr<const Configuration> fetch_configuration(Client& client) {
   }
 }
 
+void check_ledger_support(Client& client) try { check_iso20022_support(client); } catch (const Error& error) {
+  throw_error(error.get_code(), "nothing was sent: {}", error.what());
+}
+
 // Names the revoked transfers and removes their receipt files. A copy of the journal keeps their receipts.
 // Returns their number.
 size_t withdraw_revoked_receipts(ReceiptJournal& journal, const std::filesystem::path& path) {
@@ -143,21 +147,18 @@ using PaymentKey = std::pair<std::string, int64_t>;
 
 // `Fields` is TransferRequest or TransferFields.
 template <typename Fields>
-PaymentKey create_payment_key(std::string_view reference, const Fields& fields) {
-  return {normalize_reference(reference),
+PaymentKey create_payment_key(const Fields& fields) {
+  return {normalize_reference(fields.reference),
           compute_stable_key(fields.debtor_account, fields.creditor_account, fields.currency,
                              std::to_string(fields.amount_minor))};
 }
 
 // Returns those of `payments` that the file of `spool` lacks.
-std::set<PaymentKey> list_unsent_payments(std::set<PaymentKey> payments, InstructionSpool& spool,
-                                          SentMessages& sent_messages) {
+std::set<PaymentKey> list_unsent_payments(std::set<PaymentKey> payments, InstructionSpool& spool) {
   spool.rewind_spool();
   for (size_t index = 0; index < spool.get_instruction_count() && !payments.empty(); ++index) {
     const TransferRequest transfer = spool.read_instruction().transfer;
-    if (payments.erase(create_payment_key(transfer.reference, transfer)) > 0) continue;
-    if (const auto binding = sent_messages.find_binding(transfer.reference))
-      payments.erase(create_payment_key(binding->ledger_reference, transfer));
+    payments.erase(create_payment_key(transfer));
   }
   return payments;
 }
@@ -166,7 +167,7 @@ std::set<PaymentKey> list_unsent_payments(std::set<PaymentKey> payments, Instruc
 // one. A journal with a revoked transfer that this file lacks stays unchanged, for the rerun of its own file.
 // Returns the number of revoked transfers that this file has.
 size_t withdraw_from_other_journals(const std::filesystem::path& own_path, ClientContext& context,
-                                    InstructionSpool& spool, SentMessages& sent_messages) {
+                                    InstructionSpool& spool, std::string_view member) {
   if (list_recoveries(*context.get_configurations()).empty()) return 0;
   std::vector<std::filesystem::path> paths;
   for (const auto& entry : std::filesystem::directory_iterator(own_path.parent_path())) {
@@ -182,11 +183,10 @@ size_t withdraw_from_other_journals(const std::filesystem::path& own_path, Clien
     std::set<PaymentKey> payments;
     saved_journal.visit_revoked_entries([&](const Leaf& leaf) {
       const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
-      if (fields.member == sent_messages.get_member())
-        payments.insert(create_payment_key(fields.reference, fields));
+      if (fields.member == member) payments.insert(create_payment_key(fields));
     });
     if (payments.empty()) continue;
-    const std::set<PaymentKey> unsent_payments = list_unsent_payments(payments, spool, sent_messages);
+    const std::set<PaymentKey> unsent_payments = list_unsent_payments(payments, spool);
     total_count += payments.size() - unsent_payments.size();
     if (!unsent_payments.empty()) {
       fmt::print(stderr,
@@ -203,32 +203,22 @@ size_t withdraw_from_other_journals(const std::filesystem::path& own_path, Clien
   return total_count;
 }
 
-void bind_instructions(InstructionSpool& spool, InstructionBinder& binder) {
-  spool.rewind_spool();
-  std::vector<PaymentInstruction> chunk;
-  for (size_t index = 0; index < spool.get_instruction_count(); index += chunk.size()) {
-    chunk.resize(std::min(instructions_per_chunk, spool.get_instruction_count() - index));
-    std::ranges::generate(chunk, [&spool] { return spool.read_instruction(); });
-    binder.add_instructions(chunk);
-  }
-  binder.bind_instructions();
-}
-
-// Removes the journal's next receipt if it has a reference of `instruction`, and returns it if it is that of
-// this very transfer. The journal has no receipt for some instructions, and an original's for others.
+// Removes the journal's next receipt if it can be the answer to `instruction`, and returns it if it is that
+// of this very transfer. The journal has no receipt for some instructions, and an original's for others.
 std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const PaymentInstruction& instruction) {
   const Receipt* next_receipt = journal.peek_receipt();
   if (next_receipt == nullptr) return std::nullopt;
   const Receipt receipt = *next_receipt;
   const TransferFields fields = receipt.get_transfer().fields;
   const TransferRequest& transfer = instruction.transfer;
-  const std::string reference = normalize_reference(fields.reference);
-  if (reference != normalize_reference(transfer.reference) &&
-      reference != normalize_reference(instruction.binding.ledger_reference))
+  if (normalize_reference(fields.reference) != normalize_reference(transfer.reference)) {
+    // It is probably the receipt of the instruction's original. If not, its own instruction is looked up.
+    if (instruction.is_iso20022() && moves_same_money(transfer, fields) &&
+        fields.created_at != transfer.created_at)
+      journal.pop_receipt();
     return std::nullopt;
+  }
   journal.pop_receipt();
-  // A disaster recovery can have revoked the alias entry of a resend, and kept its payment.
-  if (reference != normalize_reference(transfer.reference)) return std::nullopt;
   if (fields.created_at != transfer.created_at || !has_same_content(transfer, fields)) return std::nullopt;
   return receipt;
 }
@@ -236,23 +226,20 @@ std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const Payment
 // Returns the number of transfers that `saved_journal` answered. Every receipt goes to `new_journal`, which
 // replaces the other one once it has the answers to all instructions that the other one covers.
 // `own_entries` are those of this run's previous pass, which stay no replays, and then those of this pass.
-size_t send_instructions(InstructionSpool& spool, InstructionBinder& binder, ReceiptJournal& saved_journal,
-                         ReceiptJournal& new_journal, Client& client, ResultWriter& results,
-                         OwnEntries& own_entries) {
+size_t send_instructions(InstructionSpool& spool, ReceiptJournal& saved_journal, ReceiptJournal& new_journal,
+                         Client& client, ResultWriter& results, OwnEntries& own_entries) {
   const OwnEntries previous_entries = std::exchange(own_entries, {});
   size_t answer_count = 0;
-  OrderedSubmitter submitter(client, binder.get_recovery_salt(),
-                             [&](const PaymentInstruction& instruction, InstructionAnswer answer) {
-                               const size_t index = answer_count++;
-                               if (answer.receipt) {
-                                 new_journal.append_receipt(*answer.receipt);
-                                 const EntryId id = answer.receipt->get_leaf().id;
-                                 answer.is_replay =
-                                     answer.is_replay && !previous_entries.contains_entry(index, id);
-                                 if (!answer.is_replay) own_entries.add_entry(index, id);
-                               }
-                               results.write_result(instruction, answer);
-                             });
+  OrderedSubmitter submitter(client, [&](const PaymentInstruction& instruction, InstructionAnswer answer) {
+    const size_t index = answer_count++;
+    if (answer.receipt) {
+      new_journal.append_receipt(*answer.receipt);
+      const EntryId id = answer.receipt->get_leaf().id;
+      answer.is_replay = answer.is_replay && !previous_entries.contains_entry(index, id);
+      if (!answer.is_replay) own_entries.add_entry(index, id);
+    }
+    results.write_result(instruction, answer);
+  });
   bool is_replaced = false;
   size_t resumed_count = 0;
   spool.rewind_spool();
@@ -263,7 +250,6 @@ size_t send_instructions(InstructionSpool& spool, InstructionBinder& binder, Rec
       is_replaced = true;
     }
     PaymentInstruction instruction = spool.read_instruction();
-    binder.assign_binding(index, instruction);
     std::optional<Receipt> receipt = take_saved_receipt(saved_journal, instruction);
     if (receipt && !previous_entries.contains_entry(index, receipt->get_leaf().id)) ++resumed_count;
     submitter.submit_instruction(std::move(instruction), std::move(receipt));
@@ -276,15 +262,16 @@ size_t send_instructions(InstructionSpool& spool, InstructionBinder& binder, Rec
 // Returns false, and publishes no report, if the client has adopted a disaster recovery meanwhile, which can
 // have revoked the receipts of this run.
 bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Client& client,
-                     SentMessages& sent_messages, OwnEntries& own_entries, SubmissionSummary& summary) {
+                     OwnEntries& own_entries, SubmissionSummary& summary) {
   const auto configuration = fetch_configuration(client);
   const auto history = client.get_context().get_configurations();
-  const int64_t recovery_salt = get_recovery_salt(client);
+  const uint64_t recovery_salt = get_recovery_salt(client);
   options.file.min_duplicate_window_seconds = find_min_duplicate_window(*history);
   InstructionSpool spool(directory.get_path());
   const PaymentFormat format = check_payment_file(
       options, *configuration,
       [&](const PaymentInstruction& instruction) { spool.append_instruction(instruction); });
+  if (format == PaymentFormat::iso20022) check_ledger_support(client);
 
   summary.transfer_count = spool.get_instruction_count();
   summary.report_path = directory.get_report_path(format);
@@ -298,7 +285,7 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
   }
   ReceiptJournal journal(summary.journal_path, ReceiptJournal::Access::read_write, client.get_context());
   summary.revoked_count =
-      withdraw_from_other_journals(summary.journal_path, client.get_context(), spool, sent_messages);
+      withdraw_from_other_journals(summary.journal_path, client.get_context(), spool, client.get_name());
   summary.revoked_count += withdraw_revoked_receipts(journal, summary.journal_path);
   directory.keep_receipts();
   ResultWriter results(format, *configuration, summary);
@@ -306,13 +293,7 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
   std::filesystem::remove(partial_path);
   ReceiptJournal new_journal(partial_path, ReceiptJournal::Access::read_write, client.get_context());
   try {
-    const auto binder = create_binder(client, sent_messages, options.file.first_searched_index,
-                                      [&](InstructionBinder& new_binder) {
-                                        if (format == PaymentFormat::iso20022)
-                                          bind_instructions(spool, new_binder);
-                                      });
-    summary.resumed_count =
-        send_instructions(spool, *binder, journal, new_journal, client, results, own_entries);
+    summary.resumed_count = send_instructions(spool, journal, new_journal, client, results, own_entries);
   } catch (const Error& error) {
     new_journal.sync_journal();
     std::filesystem::remove(partial_path);
@@ -351,11 +332,11 @@ PaymentFormat check_payment_file(const SubmissionOptions& options, const Configu
 }
 
 SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDirectory& directory,
-                                      Client& client, SentMessages& sent_messages) {
+                                      Client& client) {
   OwnEntries own_entries;
   for (size_t revoked_count = 0;;) {
     SubmissionSummary summary;
-    const bool is_complete = try_submit_file(options, directory, client, sent_messages, own_entries, summary);
+    const bool is_complete = try_submit_file(options, directory, client, own_entries, summary);
     revoked_count = summary.revoked_count += revoked_count;
     if (is_complete) return summary;
   }

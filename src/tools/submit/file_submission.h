@@ -4,7 +4,6 @@
 
 #include "client/client.h"
 #include "tools/payments/payment_reader.h"
-#include "tools/payments/sent_messages.h"
 #include "tools/submit/result_directory.h"
 
 namespace lemark {
@@ -36,6 +35,6 @@ PaymentFormat check_payment_file(const SubmissionOptions& options, const Configu
 
 // Checks the whole file, submits the transfers that have no saved receipt, and writes the results.
 SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDirectory& directory,
-                                      Client& client, SentMessages& sent_messages);
+                                      Client& client);
 
 }  // namespace lemark

@@ -13,7 +13,8 @@ class InstructionSpool {
 
   void append_instruction(const PaymentInstruction& instruction);
   // Ends the appending, and starts the reading.
-  void rewind_spool() { file_.seek_to(0); }
+  void rewind_spool();
+  // An ISO 20022 transaction has its identity.
   PaymentInstruction read_instruction();
 
   size_t get_instruction_count() const { return instruction_count_; }
@@ -21,7 +22,14 @@ class InstructionSpool {
   uint64_t get_digest() const { return digest_; }
 
  private:
+  void read_next_message();
+
   BufferedFile file_;
+  // The reference and the keys of each ISO 20022 transaction, and a separator between two messages. It is
+  // read one message ahead of file_.
+  BufferedFile key_file_;
+  uint64_t message_index_ = 0;  // Of the last instruction that was appended or read.
+  std::shared_ptr<const MessageSummary> message_;
   Bytes record_;
   size_t instruction_count_ = 0;
   uint64_t digest_ = 0;

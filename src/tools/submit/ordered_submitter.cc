@@ -21,10 +21,19 @@ struct OrderedSubmitter::Chunk {
   std::atomic<size_t> unanswered_count = 0;
 };
 
-OrderedSubmitter::OrderedSubmitter(Client& client, int64_t recovery_salt, AnswerHandler handler)
-    : submitter_(client, recovery_salt),
-      handler_(std::move(handler)),
+OrderedSubmitter::OrderedSubmitter(Client& client, AnswerHandler handler)
+    : handler_(std::move(handler)),
+      submitter_(client, std::bind_front(post_task, std::weak_ptr(state_))),
       delivery_thread_(std::bind_front(&OrderedSubmitter::deliver_chunks, this)) {}
+
+void OrderedSubmitter::post_task(const std::weak_ptr<SharedState>& weak_state, std::function<void()> task) {
+  const std::shared_ptr<SharedState> state = weak_state.lock();
+  if (!state) return;
+  const std::lock_guard lock(state->mutex);
+  LEMARK_CHECK(!state->task, "the previous task has not started");
+  state->task = std::move(task);
+  state->changed.notify_all();
+}
 
 void OrderedSubmitter::submit_instruction(PaymentInstruction instruction,
                                           std::optional<Receipt> saved_receipt) {
@@ -78,8 +87,18 @@ void OrderedSubmitter::wait_until_in_flight_below(size_t byte_count) {
 
 void OrderedSubmitter::deliver_chunks(const std::stop_token& stop_token) try {
   std::unique_lock lock(state_->mutex);
-  while (state_->changed.wait(
-      lock, stop_token, [this] { return !chunks_.empty() && chunks_.front()->unanswered_count == 0; })) {
+  const auto has_answered_chunk = [this] {
+    return !chunks_.empty() && chunks_.front()->unanswered_count == 0;
+  };
+  while (!stop_token.stop_requested() &&
+         state_->changed.wait(lock, stop_token, [&] { return has_answered_chunk() || state_->task; })) {
+    if (!has_answered_chunk()) {
+      std::function<void()> task = std::exchange(state_->task, nullptr);
+      lock.unlock();
+      std::exchange(task, nullptr)();
+      lock.lock();
+      continue;
+    }
     std::shared_ptr<const Chunk> chunk = std::move(chunks_.front());
     chunks_.pop_front();
     lock.unlock();

@@ -16,7 +16,7 @@ class OrderedSubmitter {
   using AnswerHandler = std::function<void(const PaymentInstruction&, const InstructionAnswer&)>;
 
   // `client` must outlive the submitter.
-  OrderedSubmitter(Client& client, int64_t recovery_salt, AnswerHandler handler);
+  OrderedSubmitter(Client& client, AnswerHandler handler);
 
   // The instruction waits until it fills a chunk, or until wait_for_answers.
   // One with a `saved_receipt` is not sent, and gets that as a replay.
@@ -29,13 +29,14 @@ class OrderedSubmitter {
   struct SharedState {
     std::mutex mutex;
     std::condition_variable_any changed;
+    std::function<void()> task;  // Of submitter_, which has at most one. The delivery thread runs it.
   };
 
+  static void post_task(const std::weak_ptr<SharedState>& weak_state, std::function<void()> task);
   void submit_chunk();
   void wait_until_in_flight_below(size_t byte_count);
   void deliver_chunks(const std::stop_token& stop_token);
 
-  InstructionSubmitter submitter_;
   AnswerHandler handler_;
   std::vector<PaymentInstruction> unsent_instructions_;
   std::vector<std::optional<Receipt>> saved_receipts_;  // Of unsent_instructions_.
@@ -45,6 +46,7 @@ class OrderedSubmitter {
   std::deque<std::shared_ptr<Chunk>> chunks_;
   size_t in_flight_bytes_ = 0;
   std::exception_ptr failure_;
+  InstructionSubmitter submitter_;
   std::jthread delivery_thread_;
 };
 

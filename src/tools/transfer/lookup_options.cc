@@ -2,9 +2,7 @@
 
 #include "tools/common/connect.h"
 #include "tools/common/formats.h"
-#include "tools/payments/blocking_calls.h"
-#include "tools/payments/bound_reference.h"
-#include "tools/payments/sent_messages.h"
+#include "tools/payments/resend_status.h"
 
 namespace lemark {
 namespace {
@@ -48,13 +46,6 @@ void add_lookup_options(CLI::App& command, LookupOptions& options) {
   add_read_options(command, options);
 }
 
-std::optional<Binding> find_resend_binding(const ConnectionOptions& options, const Client& client,
-                                           const std::string& member, std::string_view reference) {
-  return SentMessages::find_stored_binding(std::bind_front(get_state_directory, options),
-                                           client.get_context().get_configurations()->get_genesis(), member,
-                                           options.get_timeout(), reference);
-}
-
 std::unique_ptr<Client> connect_for_lookup(const LookupOptions& options) {
   const ConnectionOptions& connection = options.connection;
   if (options.transaction_id.empty() && options.member.empty() && connection.party.empty() &&
@@ -74,16 +65,9 @@ TransferAnswer look_up_transfer(Client& client, const LookupOptions& options, bo
     if (!options.date.empty()) key.created_day = parse_day(options.date);
     query.key = std::move(key);
   }
-  const auto* key = std::get_if<ReferenceKey>(&query.key);
-  if (key == nullptr) return client.get_status(query, options.get_replica());
-  const auto binding = find_resend_binding(options.connection, client, key->member, key->reference);
-  TransferAnswer answer;
-  run_calls<TransferAnswer>(
-      1,
-      [&](size_t, Callback<TransferAnswer> callback) {
-        read_bound_status(client, query, binding, options.get_replica(), std::move(callback));
-      },
-      [&answer](const TransferAnswer& value) { answer = value; });
+  if (std::holds_alternative<ReferenceKey>(query.key)) query.include_receipt = true;
+  TransferAnswer answer =
+      resolve_resend_status(client, query, client.get_status(query, options.get_replica()));
   if (!include_receipt) answer.receipt.reset();
   return answer;
 }

@@ -4,7 +4,6 @@
 
 #include "client/client.h"
 #include "tools/common/options.h"
-#include "tools/payments/instruction.h"
 
 namespace lemark {
 
@@ -31,10 +30,6 @@ struct LookupOptions : ReadOptions {
 void add_read_options(CLI::App& command, ReadOptions& options);
 void add_min_commit_index_option(CLI::App& command, LogIndex& min_commit_index);
 void add_lookup_options(CLI::App& command, LookupOptions& options);
-
-// Returns the state directory's binding of `reference`, if an ISO 20022 resend has had it.
-std::optional<Binding> find_resend_binding(const ConnectionOptions& options, const Client& client,
-                                           const std::string& member, std::string_view reference);
 
 // Without --member, a lookup by transaction ID in a cluster directory acts as the auditor.
 std::unique_ptr<Client> connect_for_lookup(const LookupOptions& options);

@@ -8,9 +8,7 @@
 #include "tools/common/connect.h"
 #include "tools/common/created_at.h"
 #include "tools/common/output_option.h"
-#include "tools/payments/bound_reference.h"
 #include "tools/payments/instruction_checker.h"
-#include "tools/transfer/lookup_options.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {
@@ -80,15 +78,7 @@ void run_write_command(const WriteOptions& options) {
     fmt::print(stderr, "To repeat this transfer without paying twice, add --reference {}\n",
                request.reference);
   }
-  bool resolves_time = !options.request.reference.empty() && options.created_at.empty();
-  if (!options.request.reference.empty()) {
-    const auto binding =
-        find_resend_binding(options.connection, *client, client->get_name(), request.reference);
-    if (binding && !client->get_status({.key = ReferenceKey{client->get_name(), request.reference}}).id) {
-      if (!binding->may_execute) throw create_doubtful_resend_error(*binding);
-      if (!apply_binding(*binding, request)) resolves_time = true;
-    }
-  }
+  const bool resolves_time = !options.request.reference.empty() && options.created_at.empty();
   const TransferAnswer answer = submit_request(*client, request, resolves_time);
   if (!answer.receipt) {
     const std::string created_at = format_timestamp(request.created_at);

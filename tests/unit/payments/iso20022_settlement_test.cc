@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "tools/payments/payment_payload.h"
+#include "tools/payments/resend_rules.h"
 #include "unit/payments/payment_file_test.h"
 
 namespace lemark {
@@ -65,8 +66,10 @@ class Iso20022Settlement : public PaymentFileTest {
   }
 
   bool is_resend(const std::string& text, const std::string& original_text) {
-    return has_equivalent_payload(read_instructions(text)[0],
-                                  read_instructions(original_text)[0].transfer.payload);
+    std::vector<PaymentInstruction> resends = read_instructions(text);
+    assign_identities(resends);
+    return repeats_first_use(resends[0].get_transaction(),
+                             compute_transaction_keys(read_instructions(original_text)[0].transfer));
   }
 };
 
@@ -341,7 +344,7 @@ TEST_F(Iso20022Settlement, ResendMayUseTheElementsOfAnotherVersion) {
   }
 }
 
-// A change of these values hides the records of existing state directories.
+// A change of these values hides the payments of existing ledgers from their resends.
 TEST_F(Iso20022Settlement, IdentityKeysAreStable) {
   const TransactionKeys identity = compute_transaction_keys(read_instructions(format_message())[0].transfer);
   EXPECT_THAT((std::array{identity.value_key, identity.transaction_id_key, identity.date_key,
@@ -372,7 +375,6 @@ TEST_F(Iso20022Settlement, ResendMayChangeOnlyWhatDescribesTheTransmission) {
        Replacements{{"E1", "E2"}, {"Payee", "Other"}, {"Invoice 17", "Invoice 18"}, {">6<", ">60<"}}) {
     EXPECT_FALSE(is_resend(replace_text(original, old_text, new_text), original)) << new_text;
   }
-  EXPECT_FALSE(has_equivalent_payload(read_instructions(original)[0], "not XML"));
 
   const std::string without_uetr = replace_text(original, format_path("UETR", uetr), "");
   const std::string next_day = replace_text(without_uetr, "01-04", "01-05");

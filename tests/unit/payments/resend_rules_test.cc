@@ -182,12 +182,8 @@ TEST(ResendRules, ProbesFindEveryMatch) {
     const TransactionFields resend = generate_fields("B");
     if (find_original_index(resend, {payment}) == 0) continue;
     ++match_count;
-    const PaymentTransaction& stored = payment.transaction;
     const auto finds_payment = [&](const PaymentProbe& probe) {
-      return (probe.message_key == 0 || std::cmp_equal(probe.message_key, stored.keys.message_key)) &&
-             (!probe.is_flagged_only || stored.is_flagged) &&
-             std::ranges::any_of(list_fingerprints(stored.keys, stored.is_flagged),
-                                 std::bind_front(&Fingerprint::collides_with, probe.fingerprint));
+      return probe.finds_transaction(payment.transaction);
     };
     ASSERT_TRUE(std::ranges::any_of(list_payment_probes(create_transaction(resend)), finds_payment))
         << iteration;

@@ -3,8 +3,6 @@
 import json
 from datetime import timedelta
 
-import pytest
-
 from support.messages import (
     POSSIBLE_DUPLICATE,
     MessageSender,
@@ -14,14 +12,11 @@ from support.messages import (
 )
 from support.payments import get_current_time
 
-pytestmark = pytest.mark.own_assertion
-
 
 def add_settlement_date(transaction):
     return transaction.replace("<ChrgsInf>", "<IntrBkSttlmDt>2020-01-02</IntrBkSttlmDt><ChrgsInf>")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal transactions are separate payments")
 def test_two_equal_resends_in_one_message_pay_once(start_cluster, tmp_path):
     sender = MessageSender(start_cluster(replicas=1), tmp_path)
     original, *resends = (sender.format_transaction(generate_uetr(), "T", "I") for _ in range(3))
@@ -30,7 +25,6 @@ def test_two_equal_resends_in_one_message_pay_once(start_cluster, tmp_path):
     assert sender.get_paid_minor() == 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exact resend claims the original first")
 def test_settled_resend_keeps_its_status_beside_a_resend_of_its_original(start_cluster, tmp_path):
     sender = MessageSender(start_cluster(replicas=1), tmp_path)
     original, copy, resend = (sender.format_transaction(generate_uetr(), "T") for _ in range(3))
@@ -43,7 +37,6 @@ def test_settled_resend_keeps_its_status_beside_a_resend_of_its_original(start_c
     assert codes == ["ACSC", "ACSC replay"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the alias entry of the first answer is final")
 def test_refused_resend_has_a_status_after_a_later_replay(start_cluster, tmp_path):
     sender = MessageSender(start_cluster(replicas=1), tmp_path)
     uetrs = [generate_uetr() for _ in range(3)]

@@ -1,11 +1,8 @@
-"""Each ISO 20022 transaction is bound to one ledger reference before it is sent."""
+"""A search of the ledger's history finds the original of an ISO 20022 resend."""
 
 import csv
-import shutil
-import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 from datetime import timedelta
 
 import pytest
@@ -37,22 +34,19 @@ def list_transaction_ids(statuses):
     return [status.transaction_id for status in statuses]
 
 
-@pytest.mark.parametrize("has_records", [True, False])
-def test_flagged_resend_in_another_version_or_with_a_repaired_value_never_pays(sender, cluster, has_records):
+def test_flagged_resend_in_another_version_or_with_a_repaired_value_never_pays(sender):
     def send_payment(
         message_id, uetr, transaction_id="T", header=POSSIBLE_DUPLICATE, version="08", text="Invoice"
     ):
-        if not has_records:
-            shutil.rmtree(cluster.directory / "client-state", ignore_errors=True)
         transaction = sender.format_transaction(uetr, transaction_id, "I", text=text)
         return list_codes(sender.send_text(format_message(message_id, [transaction], header, version)))
 
     assert send_payment("M", "", header="", version="02") == ["ACSC"]
     assert send_payment("N", generate_uetr()) == ["ACSC replay"]
     assert send_payment("O", generate_uetr(), text="Invoice.") == ["AM05"]
-    assert send_payment("P", generate_uetr(), transaction_id="", text="Invoice 1") == ["AM05"]
     assert send_payment("Q", generate_uetr(), transaction_id="other") == ["AM05"]
     assert send_payment("R", generate_uetr(), transaction_id="third", text="Other") == ["ACSC"]
+    assert send_payment("P", generate_uetr(), transaction_id="", text="Invoice 1") == ["AM05"]
     assert sender.get_paid_minor() == 200
 
 
@@ -67,10 +61,8 @@ def test_transaction_id_that_repeats_the_uetr_may_change_with_it(sender, message
     assert list_codes(sender.send_text(format_message(message_id, [resend], header))) == ["ACSC replay"]
 
 
-@pytest.mark.parametrize("message_id, has_records", [("N", True), ("O", True), ("O", False)])
-def test_flagged_resend_gets_the_settled_attempt_rather_than_a_rejected_one(
-    sender, cluster, message_id, has_records
-):
+@pytest.mark.parametrize("message_id", ["N", "O"])
+def test_flagged_resend_gets_the_settled_attempt_rather_than_a_rejected_one(sender, cluster, message_id):
     def send_payment(message_id, uetr, header=""):
         transaction = sender.format_transaction(uetr, "T", amount="5")
         return list_codes(sender.send_text(format_message(message_id, [transaction], header)))
@@ -79,8 +71,6 @@ def test_flagged_resend_gets_the_settled_attempt_rather_than_a_rejected_one(
     assert send_payment("M", "") == ["AM04"]
     apply_change(cluster, "--debit-cap", "bank01:EUR=100.00")
     assert send_payment("N", generate_uetr()) == ["ACSC"]
-    if not has_records:
-        shutil.rmtree(cluster.directory / "client-state")
     assert send_payment(message_id, generate_uetr(), POSSIBLE_DUPLICATE) == ["ACSC replay"]
 
 
@@ -95,21 +85,22 @@ def test_original_and_its_resends_in_one_file_pay_once(sender, optional_gateway)
     assert len(set(list_transaction_ids(statuses))) == 1 and sender.get_paid_minor() == 100
 
 
-def format_salaries(sender, texts, header=""):
+def format_salaries(sender, texts, end_to_end_id="SALARY"):
     transactions = [
-        sender.format_transaction(generate_uetr(), "NOTPROVIDED", end_to_end_id="NOTPROVIDED", text=text)
+        sender.format_transaction(generate_uetr(), "NOTPROVIDED", end_to_end_id=end_to_end_id, text=text)
         for text in texts
     ]
-    return format_message("PAYROLL", transactions, header)
+    return format_message("PAYROLL", transactions)
 
 
 def test_equal_amounts_are_paired_by_their_content(sender, optional_gateway):
     texts = [f"Employee {number}" for number in range(1500)]
     originals = sender.send_text(format_salaries(sender, texts), optional_gateway)
     added, *resends = sender.send_text(format_salaries(sender, ["New", *reversed(texts)]), optional_gateway)
-    assert list_codes([added, *resends]) == ["ACSC"] + ["ACSC replay"] * len(texts)
+    # The added one has the identifiers of the others, so it can be a repaired resend.
+    assert list_codes([added, *resends]) == ["AM05"] + ["ACSC replay"] * len(texts)
     assert list_transaction_ids(resends) == list_transaction_ids(originals)[::-1]
-    assert sender.get_paid_minor() == 100 * (len(texts) + 1)
+    assert sender.get_paid_minor() == 100 * len(texts)
 
 
 def test_none_of_the_transactions_that_may_be_a_repaired_resend_pays(sender):
@@ -134,7 +125,7 @@ def test_payment_with_equal_values_does_not_take_the_original_of_a_repaired_rese
 
 
 @pytest.mark.parametrize("has_equal_texts", [True, False])
-def test_resend_of_equal_amounts_holds_the_write_lock_briefly(sender, cluster, tmp_path, has_equal_texts):
+def test_resend_of_equal_amounts_delays_no_other_message(sender, cluster, tmp_path, has_equal_texts):
     gateway = Gateway(cluster, "bank01", tmp_path / "token")
     texts = ["Salary" if has_equal_texts else f"Employee {number}" for number in range(10_000)]
     sender.send_text(format_salaries(sender, texts), gateway)
@@ -145,7 +136,7 @@ def test_resend_of_equal_amounts_holds_the_write_lock_briefly(sender, cluster, t
             sender.send_text(format_message("", [sender.format_transaction(generate_uetr())]), gateway)
             # A quadratic match takes over 90 s.
             assert time.monotonic() - start_time < 30
-    assert list_codes(resend.result()) == ["ACSC replay"] * len(texts)
+    assert list_codes(resend.result()) == ["AM05" if has_equal_texts else "ACSC replay"] * len(texts)
 
 
 def test_many_flagged_messages_with_equal_content_are_matched_in_linear_time(sender):
@@ -160,8 +151,7 @@ def test_many_flagged_messages_with_equal_content_are_matched_in_linear_time(sen
     assert set(list_codes(sender.send_text(format_messages("N", POSSIBLE_DUPLICATE)))) == {"ACSC replay"}
 
 
-def record_unsent_payment(sender, transaction_id):
-    """Leaves a record without an entry, as a run that ends between binding and sending does."""
+def send_expired_payment(sender, transaction_id):
     uetr, created_at = generate_uetr(), get_current_time() - timedelta(days=30)
     text = format_message("M", [sender.format_transaction(uetr, transaction_id)], created_at=created_at)
     assert list_codes(sender.send_text(text)) == ["DT01"]
@@ -172,9 +162,9 @@ def record_unsent_payment(sender, transaction_id):
 def test_resend_before_the_entry_of_its_original_settles_in_its_place(
     sender, optional_gateway, message_id, header
 ):
-    uetr = record_unsent_payment(sender, "T")
+    uetr = send_expired_payment(sender, "T")
     copy = format_message("C", [sender.format_transaction(generate_uetr(), "T")], DUPLICATE)
-    assert list_codes(sender.send_text(copy, optional_gateway)) == ["NOOR"]
+    assert list_codes(sender.send_text(copy, optional_gateway)) == ["AG09"]
     resend = format_message(message_id, [sender.format_transaction(generate_uetr(), "T")], header)
     statuses = sender.send_text(resend, optional_gateway)
     statuses += sender.send_text(
@@ -184,20 +174,17 @@ def test_resend_before_the_entry_of_its_original_settles_in_its_place(
     assert len(set(list_transaction_ids(statuses))) == 1 and sender.get_paid_minor() == 100
 
 
-def test_copy_is_not_rejected_while_its_original_can_settle(sender, cluster):
-    uetr = record_unsent_payment(sender, "T")
-    # As if the run had had a current CreDtTm.
-    with closing(open_database(cluster)) as database:
-        database.execute("UPDATE payments SET created_at = ?", [time.time_ns() // 1000])
-    path = sender.write_file(
-        format_message("C", [sender.format_transaction(generate_uetr(), "T")], DUPLICATE)
-    )
-    result, statuses = sender.submit_path(path)
-    assert (result.returncode, statuses) == (1, None) and "has no entry yet" in result.stderr
-    assert list_codes(sender.send_text(format_message("M", [sender.format_transaction(uetr, "T")]))) == [
-        "ACSC"
-    ]
-    assert list_codes(sender.submit_path(path)[1]) == ["ACSC replay"]
+def test_copy_that_precedes_its_original_does_not_stop_it(sender):
+    transactions = [sender.format_transaction(generate_uetr(), "T")]
+    texts = [format_message("M", transactions, header) for header in (DUPLICATE, "", DUPLICATE)]
+    assert [list_codes(sender.send_text(text)) for text in texts] == [["AG09"], ["ACSC"], ["ACSC replay"]]
+
+
+def test_equal_salaries_pay_and_their_resend_under_new_uetrs_is_refused(sender, optional_gateway):
+    for expected_code in ("ACSC", "AM05"):
+        text = format_salaries(sender, ["Salary"] * 3, "NOTPROVIDED")
+        assert list_codes(sender.send_text(text, optional_gateway)) == [expected_code] * 3
+    assert sender.get_paid_minor() == 300
 
 
 @pytest.mark.sanitizer
@@ -209,31 +196,11 @@ def test_concurrent_copies_of_a_flagged_message_get_the_same_originals(sender, c
             sender.send_text(
                 format_message(f"M{number}", [sender.format_transaction("", f"T{number}")]), gateways[0]
             )
-            transactions = [sender.format_transaction(generate_uetr(), f"T{number}") for _ in range(2)]
+            transactions = [sender.format_transaction(generate_uetr(), f"{name}{number}") for name in "TU"]
             text = format_message(f"N{number}", transactions, POSSIBLE_DUPLICATE)
             reports = executor.map(sender.send_text, [text] * len(gateways), gateways)
             assert len({tuple(list_transaction_ids(statuses)) for statuses in reports}) == 1
     assert sender.get_paid_minor() == 200 * round_count
-
-
-def open_database(cluster):
-    (path,) = (cluster.directory / "client-state").glob("*.messages-v1")
-    return sqlite3.connect(path, isolation_level=None)
-
-
-def test_locked_database_fails_the_run_and_is_used_once_it_is_released(sender, cluster, tmp_path):
-    def format_payment():
-        return format_message("M", [sender.format_transaction(generate_uetr(), "T")])
-
-    assert list_codes(sender.send_text(format_payment())) == ["ACSC"]
-    with closing(open_database(cluster)) as database:
-        database.execute("BEGIN IMMEDIATE")
-        result, statuses = sender.submit_path(sender.write_file(format_payment()), "--timeout", 5)
-        assert (result.returncode, statuses) == (1, None) and "locked" in result.stderr
-        gateway = Gateway(cluster, "bank01", tmp_path / "token", "--timeout", 5)
-        assert gateway.send_request("POST", "/v1/transfers", format_payment(), "application/xml")[0] == 503
-    assert list_codes(sender.send_text(format_payment(), gateway)) == ["ACSC replay"]
-    assert sender.get_paid_minor() == 100
 
 
 @pytest.mark.parametrize("original_uetr", ["", generate_uetr()], ids=["transaction_id", "uetr"])
@@ -252,7 +219,7 @@ def test_uetr_of_a_resend_names_its_payment_on_every_route(sender, cluster, tmp_
         "transaction_id"
     ] == original.transaction_id
     assert gateway.send_request("GET", f"/v1/receipts/{uetr}")[0] == 200
-    assert gateway.send_request("GET", f"/v1/transfers/{refused_uetr}")[1] == {"status": "unknown"}
+    assert gateway.send_request("GET", f"/v1/transfers/{refused_uetr}")[1]["reason_code"] == "AM05"
     transfer = {"reference": uetr, "creditor_account": "bank02", "amount": "1", "currency": "EUR"}
     for fields in ({}, {"created_at": get_current_time().isoformat()}):
         assert gateway.send_request("POST", "/v1/transfers", transfer | fields)[1]["reason_code"] == "AM05"
@@ -269,9 +236,9 @@ def test_uetr_of_a_resend_names_its_payment_on_every_route(sender, cluster, tmp_
     assert sender.get_paid_minor() == 100
 
 
-def test_message_with_a_resend_beside_its_original_reports_the_payment_once(sender):
+def test_resend_beside_its_original_keeps_its_answer(sender):
     original, resend = (sender.format_transaction(generate_uetr(), "T") for _ in range(2))
     assert list_codes(sender.send_text(format_message("M", [original]))) == ["ACSC"]
     assert list_codes(sender.send_text(format_message("M", [resend]))) == ["ACSC replay"]
-    assert list_codes(sender.send_text(format_message("M", [resend, original]))) == ["AM05", "ACSC replay"]
+    assert list_codes(sender.send_text(format_message("M", [resend, original]))) == ["ACSC replay"] * 2
     assert sender.get_paid_minor() == 100

@@ -1,4 +1,4 @@
-"""Resends that the markers of their own MsgId do not link to their originals."""
+"""The answer to a resend is on the ledger, so it holds on every host and through every interface."""
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -20,7 +20,7 @@ from support.messages import (
     list_codes,
     read_entries,
 )
-from support.payments import CSV_HEADER, get_current_time, wait_for_window_to_pass
+from support.payments import CSV_HEADER, get_current_time
 from support.programs import wait_until
 from support.recovery import back_up_replica, recover_ledger
 
@@ -30,19 +30,6 @@ def test_uetr_of_a_resend_does_not_pay_as_a_transfer_from_another_host(cluster, 
     for uetr in (generate_uetr(), resend_uetr):
         sender.send_text(format_message("M", [sender.format_transaction(uetr, "T")]))
     run_transfer(create_other_host(cluster), "bank01", "bank02", "--reference", resend_uetr)
-    assert sender.get_paid_minor() == 100
-
-
-def test_resend_of_an_old_original_without_a_marker_pays_once(start_cluster, tmp_path):
-    cluster = start_cluster(replicas=1)
-    sender, uetr = MessageSender(cluster, tmp_path), generate_uetr()
-    payload = format_message("M", [sender.format_transaction(uetr, "T")]).encode()
-    original = Transfer(uetr, "bank01", "bank02", 100, "EUR", get_current_time(), payload)
-    cluster.connect_client("bank01").submit_transfer(original)
-    suffix = f",{get_current_time().isoformat()},bank03,bank04,0.01,EUR\n"
-    path = sender.write_file(CSV_HEADER + "".join(f"{index}{suffix}" for index in range(500_001)))
-    cluster.run_command("submit", path, "--member", "bank03", timeout=600)
-    sender.send_text(format_message("M", [sender.format_transaction(generate_uetr(), "T")]))
     assert sender.get_paid_minor() == 100
 
 
@@ -87,15 +74,14 @@ def test_uetr_of_an_answered_resend_has_that_answer_on_every_host(sender, cluste
     assert resend == (original._replace(is_replay=True) if is_settled else ("AM05", None, False))
 
     host, client = create_other_host(cluster), cluster.connect_client("bank01")
-    gateway = Gateway(host, "bank01", tmp_path / "token")
+    gateway, record = Gateway(host, "bank01", tmp_path / "token"), read_entries(client)[-1]
     for report in (
         host.run_json("status", "--member", "bank01", "--reference", uetr),
         gateway.send_request("GET", f"/v1/transfers/{uetr}")[1],
     ):
-        assert report["status"] == ("committed" if is_settled else "unknown")
-        assert report.get("transaction_id") == resend.transaction_id
-    alias = read_entries(client)[-1]
-    assert (alias.transfer.reference, alias.transfer.amount_minor, alias.is_settled) == (uetr, 0, is_settled)
+        assert report["status"] == "committed"
+        assert report["transaction_id"] == (resend.transaction_id or str(record.leaf.transaction_id))
+    assert (record.transfer.reference, record.is_settled) == (uetr, False)
 
     transfer = {"reference": uetr, "creditor_account": "bank02", "amount": "1", "currency": "EUR"}
     assert gateway.send_request("POST", "/v1/transfers", transfer)[1]["reason_code"] == "AM05"
@@ -108,7 +94,7 @@ def test_uetr_of_an_answered_resend_has_that_answer_on_every_host(sender, cluste
     assert sender.get_paid_minor() == 100
 
 
-def test_uetr_that_was_bound_only_in_memory_does_not_pay(sender, cluster):
+def test_uetr_of_a_resend_does_not_pay_without_a_state_directory(sender, cluster):
     shutil.rmtree(cluster.directory / "client-state", ignore_errors=True)
     (cluster.directory / "client-state").touch()
     send_payment(sender, "M")
@@ -117,44 +103,11 @@ def test_uetr_that_was_bound_only_in_memory_does_not_pay(sender, cluster):
     assert "AM05" in run_transfer(cluster, "bank01", "bank02", "--reference", uetr).stdout
 
 
-@pytest.mark.parametrize("header", ["", POSSIBLE_DUPLICATE])
-def test_search_from_index_skips_earlier_originals(sender, cluster, header):
-    client = cluster.connect_client("bank01")
-    for transaction_id in ("T", "U"):
-        uetr = generate_uetr()
-        payload = format_message("M", [sender.format_transaction(uetr, transaction_id)]).encode()
-        answer = client.submit_transfer(Transfer(uetr, "bank01", "bank02", 100, "EUR", payload=payload))
-    resends = [sender.format_transaction(generate_uetr(), transaction_id) for transaction_id in ("T", "U")]
-    path = sender.write_file(format_message("M", resends, header))
-    statuses = sender.submit_path(path, "--search-from-index", answer.receipt.index)[1]
-    assert list_codes(statuses) == ["ACSC", "ACSC replay"]
-
-
-@pytest.mark.parametrize("header", ["", POSSIBLE_DUPLICATE])
-def test_search_from_index_holds_for_later_runs_but_not_for_later_entries(sender, cluster, header):
-    def submit_original(transaction_id):
-        uetr = generate_uetr()
-        payload = format_message("M", [sender.format_transaction(uetr, transaction_id)]).encode()
-        client.submit_transfer(Transfer(uetr, "bank01", "bank02", 100, "EUR", payload=payload))
-
-    client = cluster.connect_client("bank01")
-    submit_original("T")
-    path = sender.write_file(format_message("N", [sender.format_transaction(generate_uetr(), "V")]))
-    assert list_codes(sender.submit_path(path, "--search-from-index", 10**9)[1]) == ["ACSC"]
-    submit_original("U")
-    resends = [sender.format_transaction(generate_uetr(), transaction_id) for transaction_id in ("T", "U")]
-    assert list_codes(sender.send_text(format_message("M", resends, header))) == ["ACSC", "ACSC replay"]
-
-
-@pytest.mark.parametrize("party", ["bank02", "auditor"])
-def test_other_parties_do_not_follow_an_alias_entry(sender, cluster, party):
-    send_payment(sender, "M")
-    send_payment(sender, "M")
-    client = cluster.connect_client("bank01")
-    alias_payload = client.get_payload(read_entries(client)[-1])
-    client.submit_transfer(Transfer("unpaid", "bank01", "bank02", 0, "EUR", payload=alias_payload))
-    report = cluster.run_json("status", "--as", party, "--member", "bank01", "--reference", "unpaid")
-    assert (report["reference"], report["outcome"]) == ("unpaid", "rejected")
+def test_other_party_gets_the_own_entry_of_a_resend(sender, cluster):
+    original, uetr = send_payment(sender, "M"), generate_uetr()
+    assert send_payment(sender, "M", uetr) == original._replace(is_replay=True)
+    report = cluster.run_json("status", "--as", "auditor", "--member", "bank01", "--reference", uetr)
+    assert (report["reference"], report["outcome"]) == (uetr, "rejected")
 
 
 @pytest.mark.parametrize("is_other_host", [False, True])
@@ -172,30 +125,9 @@ def test_equal_payment_without_a_transaction_id_pays_after_a_flagged_one(sender)
         assert list_codes(sender.send_text(text)) == ["ACSC"]
 
 
-def test_copy_is_not_refused_while_a_later_attempt_of_another_host_can_settle(sender, cluster):
-    uetr, time = generate_uetr(), get_current_time()
-    assert send_payment(sender, "M", uetr, created_at=time - timedelta(days=30)).code == "DT01"
-    # The ledger executes the markers of the postdated attempt at once, and its payment only when it is due.
-    text = format_message(
-        "M", [sender.format_transaction(uetr, "T")], created_at=time + timedelta(seconds=55)
-    )
-    client = cluster.connect_client("bank01")
-    process = cluster.start_command("submit", sender.write_file(text), "--member", "bank01")
-    wait_until(lambda: len(read_entries(client)) > 1, "the attempt has an entry")
-    process.kill()
-    other_sender = create_other_sender(sender)
-    copy = format_message("M", [sender.format_transaction(uetr, "T")], DUPLICATE)
-    result, statuses = other_sender.submit_path(sender.write_file(copy))
-    assert statuses is None and "has no entry yet" in result.stderr, statuses
-
-
-def test_no_interface_of_the_command_reuses_the_reference_of_a_marker(start_cluster, tmp_path):
-    cluster = start_cluster("--duplicate-window", 10)
-    sender = MessageSender(cluster, tmp_path)
-    send_payment(sender, "M", created_at=get_current_time() - timedelta(days=30))
-    reference = read_entries(cluster.connect_client("bank01"))[0].transfer.reference
+def test_no_interface_of_the_command_reuses_the_reference_of_a_marker(sender, cluster, tmp_path):
+    reference = f"lemark-message/{1:016x}/0"
     gateway = Gateway(cluster, "bank01", tmp_path / "token")
-    wait_for_window_to_pass(cluster)
     time = get_current_time().isoformat()
     row = f"{CSV_HEADER}{reference},{time},bank01,bank03,1,EUR\n"
     transfer = {"reference": reference, "creditor_account": "bank03", "amount": "1", "currency": "EUR"}
@@ -207,7 +139,7 @@ def test_no_interface_of_the_command_reuses_the_reference_of_a_marker(start_clus
         assert "is reserved" in message
 
 
-def test_flagged_resend_finds_a_recorded_payment_beyond_the_limit_of_candidates(sender, cluster):
+def test_flagged_resend_finds_a_recorded_payment_among_many_with_its_amount(sender, cluster):
     uetr, time = generate_uetr(), get_current_time()
     assert send_payment(sender, "M", uetr, created_at=time - timedelta(days=30)).code == "DT01"
     original = send_payment(sender, "N")
@@ -216,10 +148,10 @@ def test_flagged_resend_finds_a_recorded_payment_beyond_the_limit_of_candidates(
     assert send_payment(sender, "O", uetr, POSSIBLE_DUPLICATE) == original._replace(is_replay=True)
 
 
-def test_archived_marker_is_read_or_else_nothing_is_sent(start_cluster, archives, tmp_path):
+def test_archived_original_is_read_or_else_nothing_is_paid(start_cluster, archives, tmp_path):
     cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
     sender, uetr = MessageSender(cluster, tmp_path), generate_uetr()
-    send_payment(sender, "M", uetr, created_at=get_current_time() - timedelta(days=30))
+    send_payment(sender, "M", uetr)
     submit_history(cluster.connect_client("bank01"), "filler")
     wait_until_evicted(cluster)
     wait_until(lambda: not [*cluster.directory.glob(f"data/*/log/{1:020}.log")], "the first logs are removed")
@@ -230,44 +162,14 @@ def test_archived_marker_is_read_or_else_nothing_is_sent(start_cluster, archives
     assert other_sender.submit_path(path, "--timeout", 2)[1] is None
     for archive in archives:
         archive.with_suffix(".offline").rename(archive)
-    assert list_codes(other_sender.submit_path(path)[1]) == ["ACSC"]
+    assert list_codes(other_sender.submit_path(path)[1]) == ["ACSC replay"]
     assert send_payment(sender, "M", uetr).is_replay
-    assert sender.get_paid_minor() == paid_minor + 100
-
-
-def test_uetr_of_an_expired_resend_and_its_original_pay_once(sender, cluster):
-    uetrs = [generate_uetr(), generate_uetr()]
-    transactions = [sender.format_transaction(uetr, "T") for uetr in uetrs]
-    expired_time = get_current_time() - timedelta(days=30)
-    for transaction in transactions:
-        sender.send_text(format_message("M", [transaction], created_at=expired_time))
-    run_transfer(create_other_host(cluster), "bank01", "bank02", "--reference", uetrs[1])
-    statuses = create_other_sender(sender).send_text(format_message("M", transactions[1:]))
-    statuses += sender.send_text(format_message("M", transactions[:1]))
-    assert list_codes(statuses) == ["ACSC", "ACSC replay"]
-    assert sender.get_paid_minor() == 100
-
-
-@pytest.mark.parametrize("is_host_of_original", [False, True])
-def test_uetr_of_a_resend_that_has_paid_without_an_alias_entry_is_a_replay(sender, is_host_of_original):
-    uetrs, cluster = [generate_uetr(), generate_uetr()], sender.cluster
-    send_payment(sender, "M", uetrs[0], created_at=get_current_time() - timedelta(days=30))
-    # The run of a postdated resend is killed after its marker. The library then sends its payment.
-    resend = format_dated_payment(sender, "M", age=timedelta(seconds=-55), uetr=uetrs[1])
-    path = sender.write_file(resend)
-    process = create_other_host(cluster).start_command("submit", path, "--member", "bank01")
-    client = cluster.connect_client("bank01")
-    wait_until(lambda: len(read_entries(client)) > 1, "the resend has a marker")
-    process.kill()
-    client.submit_transfer(Transfer(uetrs[0], "bank01", "bank02", 100, "EUR", payload=resend.encode()))
-    status = send_payment(sender if is_host_of_original else create_other_sender(sender), "N", uetrs[1])
-    assert (list_codes([status]), sender.get_paid_minor()) == (["ACSC replay"], 100)
+    assert sender.get_paid_minor() == paid_minor
 
 
 def test_flagged_message_is_new_beside_any_number_of_recorded_payments_with_other_transaction_ids(sender):
     transactions = [sender.format_transaction(generate_uetr(), f"T{index}") for index in range(20_001)]
     sender.send_text(format_message("M", transactions))
-    # It would get NOOR if its search had to read their payloads.
     assert send_payment(sender, "N", header=POSSIBLE_DUPLICATE).code == "ACSC"
 
 
@@ -312,28 +214,14 @@ def format_dated_payment(sender, message_id, header="", age=timedelta(), uetr=No
     return format_message(message_id, [transaction], header, created_at=get_current_time() - age)
 
 
-def test_flagged_resend_finds_a_corrected_payment_under_a_recorded_uetr(sender, cluster):
-    uetr = generate_uetr()
-    expired_message = format_dated_payment(sender, "M", age=timedelta(days=30), uetr=uetr)
-    assert list_codes(sender.send_text(expired_message)) == ["DT01"]
-    payload = format_dated_payment(sender, "M2", uetr=uetr, amount="2").encode()
-    client = cluster.connect_client("bank01")
-    client.submit_transfer(Transfer(uetr, "bank01", "bank02", 200, "EUR", payload=payload))
-    statuses = sender.send_text(format_dated_payment(sender, "N", POSSIBLE_DUPLICATE, amount="2"))
-    assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC replay"], 200)
-
-
 def test_file_on_two_hosts_pays_once_although_one_has_an_unused_resend(sender, cluster, tmp_path):
     other_sender = MessageSender(create_other_host(cluster), tmp_path)
-    client = cluster.connect_client("bank01")
     resend = format_dated_payment(sender, "N", POSSIBLE_DUPLICATE, timedelta(days=30))
     assert list_codes(sender.send_text(resend)) == ["DT01"]
-    entry_count = len(read_entries(client))
     # The postdated CreDtTm keeps both payments in flight.
     original = format_dated_payment(sender, "M", age=timedelta(seconds=-9))
     with ThreadPoolExecutor() as executor:
         future = executor.submit(other_sender.send_text, original)
-        wait_until(lambda: len(read_entries(client)) > entry_count, "the marker of M has committed")
         statuses = sender.send_text(original) + future.result()
     assert sender.get_paid_minor() == 100, statuses
 
@@ -344,16 +232,12 @@ def test_flagged_resend_has_one_original_in_a_file(sender):
     assert sender.get_paid_minor() == 200
 
 
-def test_uetr_of_a_resend_with_an_early_expiry_does_not_pay(sender, cluster, tmp_path):
+def test_uetr_of_a_resend_with_an_early_expiry_does_not_pay(sender, cluster):
     apply_change(cluster, "--duplicate-window", 10 * 86400)
-    uetrs = [generate_uetr(), generate_uetr()]
+    replay, uetr = send_payment(sender, "M")._replace(is_replay=True), generate_uetr()
     expiry = f"<XpryDtTm>{(get_current_time() + timedelta(days=7)).isoformat()}</XpryDtTm>"
-    for uetr in uetrs:
-        text = format_dated_payment(sender, "M", uetr=uetr).replace("<NbOfTxs>", expiry + "<NbOfTxs>")
-        assert list_codes(sender.send_text(text)) == ["DT01"]
-    other_sender = MessageSender(create_other_host(cluster), tmp_path)
-    other_sender.send_text(format_dated_payment(sender, "O", uetr=uetrs[1]))
-    sender.send_text(format_dated_payment(sender, "M", uetr=uetrs[0]))
+    text = format_dated_payment(sender, "M", uetr=uetr).replace("<NbOfTxs>", expiry + "<NbOfTxs>")
+    assert [*sender.send_text(text), send_payment(sender, "O", uetr)] == [replay] * 2
     assert sender.get_paid_minor() == 100
 
 

@@ -1,0 +1,25 @@
+#pragma once
+
+// A search finds a payment by its identity, or by its marker. Releases 1.0.0 and 1.1.0 wrote neither, nor do
+// users' own programs. The import gives each such payment a duplicate entry with an identity.
+// Both functions block, and throw the errors of the client.
+
+#include "client/client.h"
+
+namespace lemark {
+
+struct ImportProgress {
+  size_t imported_count = 0;
+  LogIndex next_index = 0;  // The import is complete below it.
+};
+
+// Imports the member's payments from `first_index` on, and then records on the ledger that it has done so.
+// Calls `report_progress` after each page of the member's feed. A repeated run imports nothing twice.
+ImportProgress import_payments(Client& client, LogIndex first_index,
+                               const std::function<void(const ImportProgress&)>& report_progress);
+
+// Throws Error(unavailable), with the next step of the upgrade, unless the ledger can recognise every resend
+// of the member's ISO 20022 payments.
+void check_iso20022_support(Client& client);
+
+}  // namespace lemark

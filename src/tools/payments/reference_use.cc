@@ -1,0 +1,75 @@
+#include "tools/payments/reference_use.h"
+
+#include "api/reference.h"
+#include "tools/payments/blocking_calls.h"
+
+namespace lemark {
+namespace {
+
+// Another payment can have used the ledger reference of `alias` first, and the resend itself can have
+// executed under it.
+bool is_payment_of_alias(std::string_view resend_reference, const AliasEntry& alias,
+                         const PaymentEntry& entry) {
+  if (!entry.payment || entry.payment->original_index != 0) return false;
+  if (alias.payload_key == compute_payload_key(entry.receipt.get_transfer().fields.payload_digest) ||
+      entry.payment->transaction.reference == resend_reference)
+    return true;
+  const TransactionKeys& keys = entry.payment->transaction.keys;
+  return repeats_first_use({alias.ledger_reference, alias.keys}, keys) &&
+         (alias.is_certain || (alias.is_expired && alias.keys.date_key == keys.date_key));
+}
+
+}  // namespace
+
+bool ReferenceUse::has_transaction(const PaymentTransaction& request) const {
+  if (first_entry.alias) return repeats_first_use(request, first_entry.alias->keys);
+  return first_entry.payment && repeats_first_use(request, first_entry.payment->transaction.keys);
+}
+
+std::optional<Receipt> ReferenceUse::find_payment() const {
+  if (!is_resend()) return first_entry.receipt;
+  if (!original || !original->payment) return std::nullopt;
+  const bool is_replay =
+      first_entry.alias
+          ? is_payment_of_alias(first_entry.receipt.get_transfer().fields.reference, *first_entry.alias,
+                                *original)
+          : first_entry.payment && is_replay_of_original(*first_entry.payment, *original->payment);
+  return is_replay ? std::optional(original->receipt) : std::nullopt;
+}
+
+std::string ReferenceUse::describe_refusal() const {
+  if (!original || !original->marker_records.empty())
+    return "it may repeat a payment that release 1.2.0 has recorded; repeat that message unchanged";
+  return fmt::format("it may repeat transaction {}, with the reference {}",
+                     format_transaction_id(original->receipt.get_leaf().id),
+                     original->receipt.get_transfer().fields.reference);
+}
+
+std::map<LogIndex, ReferenceUse> read_reference_uses(Client& client, const std::set<LogIndex>& first_uses) {
+  std::map<LogIndex, ReferenceUse> uses;
+  std::map<LogIndex, LogIndex> original_indexes;  // By the index of the first use.
+  std::vector<LogIndex> alias_indexes;
+  std::vector<std::string> ledger_references;
+  for (auto& [index, entry] : read_payment_entries(client, first_uses)) {
+    if (entry.alias) {
+      alias_indexes.push_back(index);
+      ledger_references.push_back(entry.alias->ledger_reference);
+    } else if (const LogIndex original_index = get_original_index(entry.receipt); original_index != 0) {
+      original_indexes[index] = original_index;
+    }
+    uses.emplace(index, ReferenceUse{std::move(entry)});
+  }
+  auto alias_index = alias_indexes.begin();
+  for (const std::optional<Receipt>& receipt : find_first_uses(client, ledger_references)) {
+    if (receipt) original_indexes[*alias_index] = receipt->get_index();
+    ++alias_index;
+  }
+  std::set<LogIndex> unread_indexes;
+  for (const auto& [index, original_index] : original_indexes) unread_indexes.insert(original_index);
+  const std::map<LogIndex, PaymentEntry> originals = read_payment_entries(client, unread_indexes);
+  for (const auto& [index, original_index] : original_indexes)
+    uses.at(index).original = originals.at(original_index);
+  return uses;
+}
+
+}  // namespace lemark

@@ -1,0 +1,69 @@
+"""A new ISO 20022 payment has one entry, and a file of them executes in order."""
+
+import pytest
+
+from lemark import Transfer
+from support.gateway import Gateway
+from support.messages import (
+    POSSIBLE_DUPLICATE,
+    MessageSender,
+    format_message,
+    generate_uetr,
+    list_codes,
+    read_entries,
+)
+
+
+@pytest.fixture
+def sender(cluster, tmp_path):
+    return MessageSender(cluster, tmp_path)
+
+
+def list_references(cluster, member="bank01"):
+    return [receipt.transfer.reference for receipt in read_entries(cluster.connect_client(member))]
+
+
+@pytest.mark.parametrize("interface", ["submit", "gateway"])
+@pytest.mark.parametrize("variant", ["unflagged", "flagged", "mixed", "constant_message_id"])
+def test_new_payments_have_one_entry_each_in_file_order(sender, cluster, tmp_path, interface, variant):
+    gateway = Gateway(cluster, "bank01", tmp_path / "token") if interface == "gateway" else None
+    uetrs, text = [], ""
+    for index, count in enumerate([1, 5000, 1, 1, 700, 3]):
+        uetrs += [generate_uetr() for _ in range(count)]
+        transactions = [sender.format_transaction(uetr, uetr[:30], amount="0.01") for uetr in uetrs[-count:]]
+        is_flagged = variant == "flagged" or (variant == "mixed" and index % 2 == 0)
+        message_id = "M" if variant == "constant_message_id" else f"M{index}"
+        text += format_message(message_id, transactions, POSSIBLE_DUPLICATE * is_flagged)
+    for expected_code in ("ACSC", "ACSC replay"):
+        assert set(list_codes(sender.send_text(text, gateway))) == {expected_code}
+        assert list_references(cluster) == uetrs
+    assert {path.suffix for path in (cluster.directory / "client-state").iterdir()} == {".index"}
+
+
+def test_each_identity_of_a_resend_has_one_entry_that_only_its_member_sees(sender, cluster):
+    original, resend = generate_uetr(), generate_uetr()
+    for message_id, uetr in [("M", original), ("N", original), ("N", resend)] * 2:
+        sender.send_text(format_message(message_id, [sender.format_transaction(uetr, "T")]))
+    assert list_references(cluster) == [original, original, resend]
+    assert list_references(cluster, "bank02") == [original]
+    assert cluster.connect_client("bank01").get_status(original).receipt.is_settled
+
+
+@pytest.mark.parametrize("message_id, header", [("M", ""), ("N", POSSIBLE_DUPLICATE)])
+def test_import_protects_the_payments_of_a_program(sender, cluster, message_id, header):
+    def import_payments(*options):
+        return cluster.run_json("import-payments", "--member", "bank01", *options)["imported_count"]
+
+    client, uetrs = cluster.connect_client("bank01"), {name: generate_uetr() for name in "TU"}
+    client.submit_transfer(Transfer("plain", "bank01", "bank03", 1, "EUR", payload=b"text"))
+    for name, uetr in uetrs.items():
+        payload = format_message("M", [sender.format_transaction(uetr, name)]).encode()
+        answer = client.submit_transfer(Transfer(uetr, "bank01", "bank02", 100, "EUR", payload=payload))
+    sender.send_text(format_message("M", [sender.format_transaction(generate_uetr(), "V")]))
+    assert import_payments("--from-index", answer.receipt.index) == 1
+    assert [import_payments() for _ in range(2)] == [1, 0]
+
+    resends = [sender.format_transaction(generate_uetr(), name) for name in "TUVW"]
+    codes = list_codes(sender.send_text(format_message(message_id, resends, header)))
+    assert codes == ["AM05", "AM05", "ACSC replay", "ACSC"] and sender.get_paid_minor() == 400
+    assert all(client.get_status(uetr).receipt.is_settled for uetr in uetrs.values())

@@ -1,0 +1,73 @@
+"""Random chains of similar messages go to both releases. No message that the previous one stops may pay."""
+
+import os
+import uuid
+from collections import Counter
+from random import Random
+
+import pytest
+
+from support.messages import DUPLICATE, POSSIBLE_DUPLICATE, MessageSender, format_message, list_codes
+from support.previous_release import PreviousReleaseCluster, start_release_cluster
+
+CHAIN_COUNT, CHAIN_LENGTH = 1500, 4
+# "{}" is the number of the chain.
+FIELD_VALUES = {
+    "message_id": ["M{}", "M{}", "N{}", "O{}", "NONREF", ""],
+    "header": ["", "", POSSIBLE_DUPLICATE, POSSIBLE_DUPLICATE, DUPLICATE],
+    "transaction_id": ["", "T{}", "U{}"],
+    "instruction_id": ["", "I", "J"],
+    "end_to_end_id": ["NOTPROVIDED", "E", "F"],
+    "text": ["Invoice", "Repaired invoice"],
+    "day": ["01", "02"],
+}
+
+
+def generate_chain(random, number):
+    """Each message changes up to three fields of an earlier one, and usually its UETR."""
+    chain = []
+    for index in range(CHAIN_LENGTH):
+        names = random.sample(list(FIELD_VALUES), random.randint(0, 3)) if chain else FIELD_VALUES
+        changes = {name: random.choice(FIELD_VALUES[name]).format(number) for name in names}
+        fields = random.choice(chain or [{}]) | changes
+        uetr = uuid.UUID(int=(number << 8) + random.choice([0, index, index, index]), version=4)
+        has_uetr = not fields["transaction_id"] or random.random() < 0.85
+        chain.append(fields | {"uetr": str(uetr) * has_uetr})
+    return chain
+
+
+def format_chain_message(sender, number, fields):
+    identifiers = [fields[name] for name in ("uetr", "transaction_id", "instruction_id", "end_to_end_id")]
+    transaction = sender.format_transaction(*identifiers, f"{(number + 1) / 100:.2f}", fields["text"])
+    date = f"<IntrBkSttlmDt>2020-01-{fields['day']}</IntrBkSttlmDt>"
+    transactions = [transaction.replace("<ChrgsInf>", date + "<ChrgsInf>")]
+    return format_message(fields["message_id"], transactions, fields["header"])
+
+
+def send_chains(sender, chains):
+    """Returns the codes of each chain. One file has one message of every chain."""
+    reports = []
+    for messages in zip(*chains):
+        text = "".join(format_chain_message(sender, *message) for message in enumerate(messages))
+        reports.append(list_codes(sender.send_text(text)))
+    return zip(*reports)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("LEMARK_RESEND_SEED_COUNT", "1"))))
+def test_no_message_pays_that_the_previous_release_stops(start_cluster, tmp_path, seed):
+    random = Random(seed)
+    chains = [generate_chain(random, number) for number in range(CHAIN_COUNT)]
+    with start_release_cluster(tmp_path / "release") as cluster:
+        old_reports = send_chains(MessageSender(PreviousReleaseCluster(cluster.directory), tmp_path), chains)
+    new_reports = send_chains(MessageSender(start_cluster(replicas=1), tmp_path), chains)
+    counts, violations = Counter(), []
+    for chain, old_codes, new_codes in zip(chains, old_reports, new_reports, strict=True):
+        for index, codes in enumerate(zip(old_codes, new_codes)):
+            counts[codes] += 1
+            # After this, the two ledgers have different payments.
+            if codes.count("ACSC") == 1:
+                violations += [(chain[: index + 1], old_codes, new_codes)] * (codes[1] == "ACSC")
+                break
+    print(counts)
+    assert violations == []
+    assert all(counts[code, code] > CHAIN_COUNT / 10 for code in ("ACSC", "ACSC replay", "AM05"))
