@@ -1,13 +1,6 @@
 #include "server/unary_call.h"
 
-#include "server/request_parsing.h"
-
 namespace lemark {
-namespace {
-
-constexpr size_t max_request_field_count = 64;
-
-}  // namespace
 
 UnaryCallBase::~UnaryCallBase() {
   usage_.active_call_count -= call_weight_;
@@ -22,10 +15,7 @@ void UnaryCallBase::handle_message(ByteView message) {
     context_.require_call_capacity(*caller_, usage_.active_call_count += call_weight_);
     encoded_request_ = to_bytes(message);
     run_when_permitted(call_weight_, [this] {
-      run_or_fail([this] {
-        require_field_count(encoded_request_, max_request_field_count);
-        handle_request(std::exchange(encoded_request_, {}));
-      });
+      run_or_fail([this] { handle_request(std::exchange(encoded_request_, {})); });
     });
   });
 }

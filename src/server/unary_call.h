@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rpc/conversions.h"
+#include "server/request_parsing.h"
 #include "server/response_check.h"
 #include "server/server_call.h"
 
@@ -8,6 +9,12 @@ namespace lemark {
 
 // The thread that builds a response. A large one would delay the other connections of the RPC thread.
 enum class ResponseThread : uint8_t { rpc, worker };
+
+// Each element of a repeated message is a field.
+template <typename Request>
+constexpr size_t max_request_field_count = 64 + (std::is_same_v<Request, v1::FindPaymentsRequest>
+                                                     ? max_searched_payment_count
+                                                     : 0);
 
 // The part of a unary call that does not depend on its message types.
 class UnaryCallBase : public ServerCall {
@@ -87,6 +94,7 @@ class UnaryCall final : public UnaryCallBase {
 
  private:
   void handle_request(ByteView request) override {
+    require_field_count(request, max_request_field_count<Request>);
     request_ = http2::parse_proto<Request>(request);
     request_.DiscardUnknownFields();
     handler_(context_, *this);
