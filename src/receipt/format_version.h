@@ -17,6 +17,6 @@ constexpr FormatVersion salted_format_version = 2;
 constexpr FormatVersion guarded_format_version = 3;
 // Batches have conditions and streams, and execution keeps permanent keys (docs/execution.md).
 constexpr FormatVersion format_version_4 = 4;
-constexpr FormatVersion max_format_version = guarded_format_version;
+constexpr FormatVersion max_format_version = format_version_4;
 
 }  // namespace lemark
