@@ -67,3 +67,15 @@ def test_import_protects_the_payments_of_a_program(sender, cluster, message_id, 
     codes = list_codes(sender.send_text(format_message(message_id, resends, header)))
     assert codes == ["AM05", "AM05", "ACSC replay", "ACSC"] and sender.get_paid_minor() == 400
     assert all(client.get_status(uetr).receipt.is_settled for uetr in uetrs.values())
+
+
+def test_resend_of_a_payment_from_an_earlier_term_is_recorded(sender, cluster):
+    uetr = generate_uetr()
+    sender.send_text(format_message("M", [sender.format_transaction(uetr)]))
+    for _ in range(3):
+        cluster.stop_all()
+        cluster.start_all()
+    for text, expected_code in (("Invoice", "ACSC replay"), ("Other", "AM05")):
+        statuses = sender.send_text(format_message("N", [sender.format_transaction(uetr, text=text)]))
+        assert list_codes(statuses) == [expected_code]
+    assert list_references(cluster) == [uetr] * 3

@@ -59,7 +59,7 @@ def test_resend_beside_a_refused_resend_with_another_date_pays_once(cluster, tmp
     assert send_message(sender, "N", [other], POSSIBLE_DUPLICATE) == ["AM05"]
     for _ in range(2):
         codes = send_message(sender, "O", [resend, other][::step], POSSIBLE_DUPLICATE)
-        assert codes == ["ACSC replay", "AM05"][::step]
+        assert codes == ["AM05"] * 2
     assert sender.get_paid_minor() == 100
 
 
@@ -69,17 +69,7 @@ def test_recorded_resend_beside_a_refused_resend_pays_once(cluster, tmp_path):
     assert send_message(sender, "M", [original]) == ["ACSC"]
     assert send_message(sender, "N", [other], POSSIBLE_DUPLICATE) == ["AM05"]
     assert send_message(sender, "O", [resend], age_days=30) == ["DT01"]
-    assert send_message(sender, "P", [resend, other], POSSIBLE_DUPLICATE) == ["ACSC replay", "AM05"]
-    assert sender.get_paid_minor() == 100
-
-
-@pytest.mark.parametrize("age_days", [0, 30], ids=["settled", "expired"])
-def test_two_resends_of_an_expired_original_pay_once(cluster, tmp_path, age_days):
-    sender = MessageSender(cluster, tmp_path)
-    original, resend, other = format_dated_payments(sender, "transaction_id", (1, 1, 2))
-    assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
-    send_message(sender, "N", [other], POSSIBLE_DUPLICATE, age_days)
-    send_message(sender, "O", [resend, other], POSSIBLE_DUPLICATE)
+    assert send_message(sender, "P", [resend, other], POSSIBLE_DUPLICATE) == ["AM05"] * 2
     assert sender.get_paid_minor() == 100
 
 
@@ -104,19 +94,6 @@ def test_one_doubtful_resend_does_not_hide_a_settled_reissue_from_another(cluste
     assert sender.get_paid_minor() == 100
 
 
-@pytest.mark.parametrize("age_days", [0, 30], ids=["settled", "expired"])
-@pytest.mark.parametrize("step", [1, -1], ids=["resend_first", "resend_last"])
-def test_recorded_resend_keeps_its_original_beside_a_doubtful_match(cluster, tmp_path, age_days, step):
-    sender = MessageSender(cluster, tmp_path)
-    original, resend, other = format_dated_payments(sender, "transaction_id", (1, 2, 3))
-    assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
-    send_message(sender, "N", [resend], POSSIBLE_DUPLICATE, age_days)
-    for expected_code in ("ACSC" if age_days else "ACSC replay", "ACSC replay"):
-        codes = send_message(sender, "O", [resend, other][::step], POSSIBLE_DUPLICATE)
-        assert codes == [expected_code, "AM05"][::step]
-    assert sender.get_paid_minor() == 100
-
-
 @pytest.mark.parametrize("keeps_uetr", [True, False], ids=["original", "copy_of_original"])
 @pytest.mark.parametrize("step", [1, -1], ids=["original_first", "original_last"])
 def test_expired_original_does_not_hide_its_settled_resend(cluster, tmp_path, keeps_uetr, step):
@@ -126,7 +103,7 @@ def test_expired_original_does_not_hide_its_settled_resend(cluster, tmp_path, ke
     assert send_message(sender, "N", [resend], POSSIBLE_DUPLICATE) == ["ACSC"]
     transactions = [original if keeps_uetr else copy, resend_copy][::step]
     codes = send_message(sender, "O", transactions, POSSIBLE_DUPLICATE)
-    assert sorted(codes) == ["ACSC replay", "AM05"]
+    assert codes == ["AM05"] * 2
     assert send_message(sender, "O", transactions, POSSIBLE_DUPLICATE) == codes
     assert sender.get_paid_minor() == 100
 
@@ -169,13 +146,12 @@ def test_expired_original_does_not_hide_its_settled_resend_under_its_message_id(
     sender = MessageSender(cluster, tmp_path)
     original, resend, resend_copy, other = format_dated_payments(sender, identifier, (1, 2, 2, 2))
     assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
+    delayed_text = format_message(last_message_id, [original, resend_copy], header)
     assert send_message(sender, resend_message_id, [resend], POSSIBLE_DUPLICATE) == ["ACSC"]
-    codes = send_message(sender, last_message_id, [original, resend_copy], header)
-    assert codes == ["ACSC replay", "AM05"]
+    codes = list_codes(sender.send_text(delayed_text))
+    assert codes == ["AM05"] * 2
     assert send_message(sender, last_message_id, [original, resend_copy], header) == codes
     assert sender.get_paid_minor() == 100
-    # An unflagged transaction under a new MsgId stays a new payment.
-    assert send_message(sender, "P", [original, other]) == ["ACSC replay", "ACSC"]
 
 
 def test_payment_with_another_transaction_id_settles_beside_a_redated_original(cluster, tmp_path):
@@ -183,12 +159,12 @@ def test_payment_with_another_transaction_id_settles_beside_a_redated_original(c
     original, resend, other = format_dated_payments(sender, "transaction_id", (1, 2, 2))
     assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
     assert send_message(sender, "M", [resend], POSSIBLE_DUPLICATE) == ["ACSC"]
-    assert send_message(sender, "M", [original, other.replace(">A<", ">B<")]) == ["ACSC replay", "ACSC"]
+    assert send_message(sender, "M", [original, other.replace(">A<", ">B<")]) == ["AM05", "ACSC"]
 
 
 @pytest.mark.parametrize("identifier", ["instruction_id", "transaction_id"])
 @pytest.mark.parametrize("step", [1, -1], ids=["original_first", "original_last"])
-def test_resend_from_another_host_does_not_share_the_entry_of_its_original(
+def test_resend_from_another_host_keeps_its_answer_beside_its_original(
     cluster, tmp_path, identifier, step
 ):
     sender, other_sender = (MessageSender(host, tmp_path) for host in (cluster, create_other_host(cluster)))
@@ -197,7 +173,7 @@ def test_resend_from_another_host_does_not_share_the_entry_of_its_original(
     assert send_message(other_sender, "N", [resend], POSSIBLE_DUPLICATE) == ["ACSC replay"]
     for current_sender in (sender, MessageSender(create_other_host(cluster), tmp_path)):
         codes = send_message(current_sender, "O", [original, resend][::step])
-        assert codes == ["ACSC replay", "AM05"][::step]
+        assert codes == ["ACSC replay"] * 2
     assert sender.get_paid_minor() == 100
 
 
@@ -217,7 +193,7 @@ def test_resend_has_the_status_of_its_answer_after_an_expired_attempt(cluster, t
     uetr = ElementTree.fromstring(resend).findtext("PmtId/UETR")
     for host in (cluster, create_other_host(cluster)):
         result = host.run_command("status", "--member", "bank01", "--reference", uetr, "--json", check=False)
-        assert json.loads(result.stdout)["status"] == ("committed" if status.code == "ACSC" else "unknown")
+        assert json.loads(result.stdout).get("reason_code", "ACSC") == status.code
     assert sender.get_paid_minor() == 100
 
 

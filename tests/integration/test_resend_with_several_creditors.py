@@ -1,4 +1,4 @@
-"""Of two transactions that differ only in InstdAgt, a resend is paired with the one of its creditor."""
+"""Two transactions that differ only in InstdAgt are ambiguous, so neither gets the status of the other."""
 
 from datetime import timedelta
 
@@ -26,7 +26,7 @@ def format_payments(sender, transaction_id="", instruction_id=""):
     [(("", ""), ("", "")), (("T", ""), ("", "")), (("", ""), ("T", "")), (("T", "I"), ("T", "J"))],
     ids=["equal", "lost_transaction_id", "gained_transaction_id", "new_instruction_id"],
 )
-def test_resend_takes_the_reference_of_its_creditor(
+def test_originals_after_one_resend_pay_no_creditor_twice(
     cluster, tmp_path, original_identifiers, resend_identifiers
 ):
     sender = MessageSender(cluster, tmp_path)
@@ -35,21 +35,21 @@ def test_resend_takes_the_reference_of_its_creditor(
     assert list_codes(sender.send_text(expired_text)) == ["DT01", "DT01"]
     resend = format_payments(sender, *resend_identifiers)[1]
     assert list_codes(sender.send_text(format_message("M", [resend]))) == ["ACSC"]
-    assert list_codes(sender.send_text(format_message("M", originals))) == ["ACSC", "ACSC replay"]
-    assert [sender.get_paid_minor(creditor) for creditor in CREDITORS] == [100, 100]
+    assert list_codes(sender.send_text(format_message("M", originals))) == ["AM05"] * 2
+    assert [sender.get_paid_minor(creditor) for creditor in CREDITORS] == [0, 100]
 
 
 @pytest.mark.parametrize("step", [1, -1], ids=["same_order", "reverse_order"])
-def test_flagged_resends_get_the_statuses_of_their_creditors(cluster, tmp_path, step):
+def test_flagged_resends_are_refused(cluster, tmp_path, step):
     sender = MessageSender(cluster, tmp_path)
-    statuses = sender.send_text(format_message("M", format_payments(sender)))
-    replays = sender.send_text(format_message("N", format_payments(sender)[::step], POSSIBLE_DUPLICATE))
-    assert replays[::step] == [status._replace(is_replay=True) for status in statuses]
+    assert list_codes(sender.send_text(format_message("M", format_payments(sender)))) == ["ACSC"] * 2
+    resends = sender.send_text(format_message("N", format_payments(sender)[::step], POSSIBLE_DUPLICATE))
+    assert list_codes(resends) == ["AM05"] * 2
 
 
-def test_original_is_a_replay_of_the_earlier_resend_with_its_creditor(cluster, tmp_path):
+def test_earlier_resend_stops_only_the_original_with_its_creditor(cluster, tmp_path):
     sender = MessageSender(cluster, tmp_path)
     sender.send_text(format_message("N", format_payments(sender, "T")[1:], POSSIBLE_DUPLICATE))
     codes = list_codes(sender.send_text(format_message("M", format_payments(sender, "T"))))
-    assert codes == ["ACSC", "ACSC replay"]
+    assert codes == ["ACSC", "AM05"]
     assert [sender.get_paid_minor(creditor) for creditor in CREDITORS] == [100, 100]

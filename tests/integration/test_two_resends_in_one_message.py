@@ -50,4 +50,4 @@ def test_refused_resend_has_a_status_after_a_later_replay(start_cluster, tmp_pat
     result = sender.cluster.run_command(
         "status", "--member", "bank01", "--reference", uetrs[1], "--json", check=False
     )
-    assert (codes[-1] == "ACSC replay") == (json.loads(result.stdout)["status"] == "committed")
+    assert (codes[-1] == "ACSC replay") == (json.loads(result.stdout)["outcome"] == "settled")

@@ -11,9 +11,10 @@ from support.messages import DUPLICATE, POSSIBLE_DUPLICATE, MessageSender, forma
 from support.previous_release import PreviousReleaseCluster, start_release_cluster
 
 CHAIN_COUNT, CHAIN_LENGTH = 1500, 4
-# "{}" is the number of the chain.
+# "{}" is the number of the chain. Every message has a MsgId: the previous release documents that an unflagged
+# resend without one pays, but stops it if its state directory has happened to cache the original's entry.
 FIELD_VALUES = {
-    "message_id": ["M{}", "M{}", "N{}", "O{}", "NONREF", ""],
+    "message_id": ["M{}", "M{}", "N{}", "O{}", "NONREF"],
     "header": ["", "", POSSIBLE_DUPLICATE, POSSIBLE_DUPLICATE, DUPLICATE],
     "transaction_id": ["", "T{}", "U{}"],
     "instruction_id": ["", "I", "J"],
@@ -68,6 +69,5 @@ def test_no_message_pays_that_the_previous_release_stops(start_cluster, tmp_path
             if codes.count("ACSC") == 1:
                 violations += [(chain[: index + 1], old_codes, new_codes)] * (codes[1] == "ACSC")
                 break
-    print(counts)
     assert violations == []
     assert all(counts[code, code] > CHAIN_COUNT / 10 for code in ("ACSC", "ACSC replay", "AM05"))

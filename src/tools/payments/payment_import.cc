@@ -70,14 +70,24 @@ std::optional<TransferRequest> create_import_record(const SignedTransfer& transf
   const PaymentIdentity identity{.message_key = static_cast<ShortDigest>(transaction->keys.message_key),
                                  .fingerprints = list_fingerprints(transaction->keys, false)};
   const TransferFields fields = transfer.receipt.get_transfer().fields;
-  const EntryId id = transfer.receipt.get_leaf().id;
-  return TransferRequest{.reference = format_import_reference(id.index),
+  const LogIndex index = transfer.receipt.get_index();
+  return TransferRequest{.reference = format_import_reference(index),
                          .debtor_account = std::string(fields.debtor_account),
                          .creditor_account = std::string(fields.creditor_account),
                          .amount_minor = fields.amount_minor,
                          .currency = std::string(fields.currency),
                          .payload = std::string(to_string_view(transfer.payload)),
-                         .condition = {true, identity, id, id.index}};
+                         .condition = {.is_checked = true, .identity = identity, .duplicate_of = index}};
+}
+
+// Execution accepts duplicate_of only with the ID of a recent entry.
+void assign_searched_id(Client& client, std::vector<TransferRequest>& records) {
+  if (records.empty()) return;
+  const TransferCondition& condition = records.back().condition;
+  const PaymentAnswer answer = client.find_payments({.member = client.get_name(),
+                                                     .payments = {{condition.identity.value(), true}},
+                                                     .first_index = condition.duplicate_of.value()});
+  for (TransferRequest& record : records) record.condition.searched_id = answer.searched_id;
 }
 
 // The account exists, or else the currency is ISO 4217's code for none, so the entry changes nothing.
@@ -125,7 +135,8 @@ ImportProgress import_payments(Client& client, LogIndex first_index,
                               records.push_back(std::move(*record));
                           });
     progress.imported_count += records.size();
-    submit_import_records(client, std::move(records));
+    assign_searched_id(client, records);
+    if (get_recovery_salt(client) == recovery_salt) submit_import_records(client, std::move(records));
     // A disaster recovery can have revoked the records so far, and kept their payments.
     if (get_recovery_salt(client) != recovery_salt)
       return import_payments(client, first_index, report_progress);

@@ -55,8 +55,7 @@ StepAction decide_unused_reference(const TransactionProgress& progress, EntryId 
 }  // namespace
 
 InstructionAnswer TransactionProgress::create_answer(const Receipt& receipt, bool is_replay) const {
-  for (const auto& attempt : attempts)
-    is_replay = is_replay && attempt->resolve_replay(receipt.get_leaf());
+  for (const auto& attempt : attempts) is_replay = is_replay && attempt->resolve_replay(receipt.get_leaf());
   return {.receipt = receipt, .is_replay = is_replay};
 }
 
@@ -104,9 +103,6 @@ std::vector<TransactionStep> ResendResolver::decide_steps(
       action = progress.create_answer(*first_use, true);
     } else if (first_use && !may_need_record(progress, use->second)) {
       action = answer_used_reference(progress, use->second);
-    } else if (first_use && !use->second.has_transaction(progress.instruction->get_transaction())) {
-      // Its AM05 has a receipt, so it is sent even if an entry has its keys.
-      action = create_searched_condition(progress, first_use->get_leaf().id, first_use->get_index());
     } else {
       searched_indexes.push_back(index);
       queries.push_back({progress.instruction.get(), first_use.has_value()});
@@ -121,11 +117,12 @@ std::vector<TransactionStep> ResendResolver::decide_steps(
     if (const std::optional<Receipt>& first_use = first_uses[index]; !first_use) {
       steps[index] = {decide_unused_reference(progress, searched_id, match.duplicate_of),
                       !match.duplicate_of || match.is_late_original};
-    } else if (match.is_recorded) {
-      steps[index].action = answer_used_reference(progress, uses.at(first_use->get_index()));
     } else {
-      steps[index].action =
-          create_searched_condition(progress, first_use->get_leaf().id, first_use->get_index());
+      // The AM05 for other content has a receipt, so that transaction is sent even if an entry has its keys.
+      const ReferenceUse& use = uses.at(first_use->get_index());
+      steps[index].action = match.is_recorded && use.has_transaction(progress.instruction->get_transaction())
+                                ? StepAction(answer_used_reference(progress, use))
+                                : create_searched_condition(progress, searched_id, first_use->get_index());
     }
   }
   if (get_recovery_salt(client_) != recovery_salt_)
