@@ -19,7 +19,7 @@ Two temporary changes of the simulator confirmed that. Neither was kept.
 **Why it is not fixed.** The real transport loses messages only when a connection closes or its queue is full. An earlier resend cannot tell a lost reply from a slow one,
 so it would duplicate replies of a megabyte on the slowest links, and delay the switch from a peer with a hung disk. No resend was built or measured.
 
-**Test.** The seed remains an expected failure in `tests/known_issues/test_simulator_seeds.py`.
+The seed was an expected failure of 1.2.0.
 
 **Fixed in 1.3.0.** The objection was wrong: the timeout already counts only the time without bulk input from the peer, so a slow reply is distinguishable from a lost one. A request is now resent once, after a quarter of the timeout without input.
-The peer ignores a request that it is still serving, so a slow disk costs no second reply, and the timeout is unchanged. The seed passes, and is the CTest case `recovery_seed_3547`. Other changes of the same build may have altered its faults too.
+The peer ignores a request that it is still serving, so a slow disk costs no second reply, and the timeout is unchanged. The seed passes, and is the CTest case `recovery_seed_3547`. On commit 7ec2c62c it fails without this change, and passes with it alone.

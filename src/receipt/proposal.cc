@@ -5,6 +5,7 @@
 
 #include "common/codec.h"
 #include "common/text.h"
+#include "receipt/leaf.h"
 
 namespace lemark {
 namespace {

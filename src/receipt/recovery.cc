@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "receipt/leaf.h"
+
 namespace lemark {
 
 Recovery make_recovery(const Proposal& proposal) {
