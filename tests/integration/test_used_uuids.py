@@ -107,7 +107,7 @@ def test_status_of_a_late_resend_is_that_of_its_original(cluster):
     assert client.get_status(reference, created_at=earlier_time).status == Status.EXPIRED
 
 
-def test_status_of_a_resend_stays_committed_after_an_unchecked_reuse(start_cluster):
+def test_status_of_a_resend_stays_committed_after_an_unchecked_attempt(start_cluster):
     cluster = start_cluster("--duplicate-window", WINDOW_SECONDS)
     reference = pay_and_expire_uuid(cluster)
     resend_time = datetime.now(timezone.utc)
@@ -115,5 +115,5 @@ def test_status_of_a_resend_stays_committed_after_an_unchecked_reuse(start_clust
     wait_for_window_to_pass(cluster)
     time.sleep(3)
     raw_client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
-    assert raw_client.submit_batches(raw_client.sign_transfer(reference))[0].receipts
+    assert not raw_client.submit_batches(raw_client.sign_transfer(reference))[0].receipts
     assert cluster.connect_client("bank01").get_status(reference, resend_time).status == Status.COMMITTED

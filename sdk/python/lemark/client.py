@@ -192,6 +192,7 @@ class Client:
         if not allow_mismatch:
             check_payload(receipt, payload)
         return payload
+
     def find_payments(
         self, identities: Sequence[PaymentIdentity], first_index: int = 0, member: str | None = None
     ) -> PaymentSearch:

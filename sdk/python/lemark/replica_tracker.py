@@ -40,8 +40,12 @@ _MAX_BYTES_PER_SECOND = 12.5e6
 _MIN_BYTES_PER_SECOND = 25e3
 _RATE_DIVISOR = 4
 _MIN_LARGE_CALL_BYTES = 16 << 10
-# How long one observation of a busy link counts. Polls repeat it sooner.
-_LINK_ACTIVITY_SECONDS = 0.3
+# How long one observation of a busy link counts. Polls repeat it sooner. It grows with the age of the call,
+# so that one late poll does not discard seconds of an upload.
+_MIN_LINK_ACTIVITY_SECONDS = 0.3
+_MAX_LINK_ACTIVITY_SECONDS = 1.0
+# Leaves a busy link to the large call.
+_BUSY_POLL_SECONDS = 0.15
 # How long one observation of a slow download counts.
 _SLOW_DOWNLOAD_SECONDS = 30.0
 
@@ -159,14 +163,24 @@ class ReplicaTracker:
 
     def get_busy_seconds(self, replica: Replica) -> float:
         """For how long the large calls to `replica` may still occupy its connection."""
-        with self._lock:
-            end_times = [
-                item.transfer_end_time
-                for item in self._calls.values()
-                if item.replica == replica and item.byte_count >= _MIN_LARGE_CALL_BYTES
-            ]
-        end_times.append(self.get_link_activity_time(replica) + _LINK_ACTIVITY_SECONDS)
+        calls, activity_time = self._list_large_calls(replica), self.get_link_activity_time(replica)
+        age_seconds = max((activity_time - item.due_time for item in calls), default=0)
+        activity_seconds = min(max(age_seconds, _MIN_LINK_ACTIVITY_SECONDS), _MAX_LINK_ACTIVITY_SECONDS)
+        end_times = [activity_time + activity_seconds, *(item.transfer_end_time for item in calls)]
         return max(max(end_times) - time.monotonic(), 0)
+
+    def _list_large_calls(self, replica: Replica) -> list[_TrackedCall]:
+        with self._lock:
+            calls = [item for item in self._calls.values() if item.replica == replica]
+        return [item for item in calls if item.byte_count >= _MIN_LARGE_CALL_BYTES]
+
+    def _has_slow_link(self, now: float) -> bool:
+        """Whether a link is still carrying a large call that is already overdue."""
+        with self._lock:
+            return any(
+                item.due_time < now - _MIN_LINK_ACTIVITY_SECONDS < self.get_link_activity_time(item.replica)
+                for item in self._calls.values()
+            )
 
     @contextmanager
     def track_call(
@@ -207,7 +221,7 @@ class ReplicaTracker:
     def _run_polls(self) -> None:
         with suppress(LemarkError, ValueError):  # The client or a channel is closed.
             while True:
-                time.sleep(_MIN_POLL_SECONDS)
+                time.sleep(_BUSY_POLL_SECONDS if self._has_slow_link(time.monotonic()) else _MIN_POLL_SECONDS)
                 now = time.monotonic()
                 with self._lock:
                     if not self._calls and now > self._activity_time + _IDLE_SECONDS:

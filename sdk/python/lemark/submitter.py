@@ -4,6 +4,7 @@ A batch stays in the StreamOrder until a receipt proves that it has executed, or
 replicas report that execution has skipped it. So no single replica can make a later batch pass it.
 """
 
+import struct
 import threading
 import time
 from collections import deque
@@ -53,6 +54,8 @@ _MAX_CLOCK_SKEW_SECONDS = 5
 _STALL_SECONDS = 3.0
 _BYPASS_SECONDS = 10.0
 _TRANSFER_LEAF_PREFIX = LEAF_TAG + bytes([EntryKind.TRANSFER])
+_pack_leaf_header = struct.Struct("<QQQ").pack
+_pack_leaf_result = struct.Struct("<BQQq").pack
 _PREFIX_END = len(_TRANSFER_LEAF_PREFIX)
 _FIELDS_END = OUTCOME_OFFSET - DIGEST_SIZE
 # Reading a member of an enumeration is slow.
@@ -78,6 +81,20 @@ class _Batch:
     deadline: float
     open_batch: OpenBatch
     attempts: BatchAttempts = field(default_factory=BatchAttempts)
+
+
+def _restore_leaves(batch: _Batch, run: ledger_pb2.SubmitResponse.ReceiptRun) -> None:
+    """Encodes the leaves that the latest attempt has created. They are verified like any others."""
+    compact, commitment = run.compact_leaves, batch.attempts.commitments[-1]
+    term, ledger_time = compact.term, compact.ledger_time
+    columns = compact.outcomes, compact.debtor_sequences, compact.creditor_sequences, compact.details
+    pairs = zip(batch.submissions[run.first_offset :], map(_pack_leaf_result, *columns))
+    try:
+        for index, (submission, result) in enumerate(pairs, run.receipts.first_index):
+            header = _TRANSFER_LEAF_PREFIX + _pack_leaf_header(term, index, ledger_time)
+            run.receipts.leaves.append(b"".join((header, submission.fields, commitment, result)))
+    except struct.error as error:
+        raise VerificationError(f"compact_leaves has a field out of range: {error}") from None
 
 
 def _matches_in_any_spelling(submission: Submission, receipt: Receipt) -> bool:
@@ -250,14 +267,15 @@ class Submitter:
             return ledger_pb2.SubmitError(message=_INACTIVE_VERSION_MESSAGE)
         position = self._order.assign_position(batch.open_batch)
         try:
-            request = ledger_pb2.SubmitRequest(forward=True)
+            request = ledger_pb2.SubmitRequest(forward=True, compact_receipts=True)
             request.batch = sign_batch(
                 self._connections.verifier.configuration.origin,
                 self._member,
                 self._key,
                 [(item.record, item.fields) for item in batch.submissions],
-                commitments=batch.attempts.commitments,
-                condition=StreamCondition(conditions, position) if version >= FORMAT_VERSION_4 else None,
+                version,
+                batch.attempts.commitments,
+                StreamCondition(conditions, position) if version >= FORMAT_VERSION_4 else None,
             )
             if version < FORMAT_VERSION_4:  # Execution takes another spelling for another reference.
                 request.reference_checks.extend([request.SPELLINGS] * len(conditions))
@@ -341,6 +359,8 @@ class Submitter:
             if skipped.reason in _SKIP_REASONS:
                 skips[skipped.offset] = SkipReason(skipped.reason)
         for run in response.receipts:
+            if run.HasField("compact_leaves"):
+                _restore_leaves(batch, run)
             receipts = self._connections.verify_range(source, run.receipts)
             pairs = zip(batch.submissions[run.first_offset :], receipts)
             for offset, (submission, receipt) in enumerate(pairs, run.first_offset):
