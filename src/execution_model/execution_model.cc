@@ -42,8 +42,7 @@ KeyedLeaf::KeyedLeaf(const Leaf& leaf) : Leaf(leaf) {
   creditor_key = compute_name_key(fields.currency, fields.creditor_account);
 }
 
-ExecutionModel::ExecutionModel(Configuration configuration, Timestamp retention_horizon)
-    : retention_horizon_(retention_horizon) {
+ExecutionModel::ExecutionModel(Configuration configuration, TimeModel time) : time_(time) {
   activate_configuration(std::move(configuration));
 }
 
@@ -68,7 +67,7 @@ void ExecutionModel::prefetch_accounts(const KeyedLeaf& leaf) const {
 
 void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
   const LogIndex index = leaf.id.index;
-  ledger_time_ = leaf.ledger_time;
+  time_.start_frame(leaf.ledger_time, leaf.frame_version);
   if (leaf.kind == EntryKind::governance) apply_governance(std::get<ByteView>(leaf.body));
   if (leaf.kind == EntryKind::configuration) {
     if (!pending_configuration_) throw ModelViolation(index, "activates a configuration without a proposal");
@@ -79,11 +78,12 @@ void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
   const auto* body = std::get_if<TransferBody>(&leaf.body);
   if (body == nullptr) return;
 
-  retention_horizon_ = compute_horizon(ledger_time_);
+  time_.retention_horizon = compute_horizon(time_.ledger_time);
   const Timestamp created_at = body->fields.created_at;
-  if (created_at < retention_horizon_ || created_at > ledger_time_ + max_created_at_lead) {
-    throw ModelViolation(index, fmt::format("has created_at {}, expected {} to {}", created_at,
-                                            retention_horizon_, ledger_time_ + max_created_at_lead));
+  if (created_at < time_.retention_horizon || created_at > time_.ledger_time + max_created_at_lead) {
+    throw ModelViolation(
+        index, fmt::format("has created_at {}, expected {} to {}", created_at, time_.retention_horizon,
+                           time_.ledger_time + max_created_at_lead));
   }
   const ExecutionResult expected = is_duplicate(leaf)
                                        ? ExecutionResult{Outcome::duplicate, 0, 0, body->result.detail}
@@ -95,21 +95,18 @@ void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
 }
 
 void ExecutionModel::finish_frame() {
-  retention_horizon_ = compute_horizon(ledger_time_);
-  if (const auto reset_time = std::exchange(reset_time_, std::nullopt)) {
-    ledger_time_ = std::min(ledger_time_, *reset_time);
-    retention_horizon_ = std::min(retention_horizon_, *reset_time);
-  }
+  time_.retention_horizon = compute_horizon(time_.ledger_time);
+  time_.apply_reset();
 }
 
 Timestamp ExecutionModel::compute_horizon(Timestamp ledger_time) const {
   const WideInteger window = WideInteger{configuration_.duplicate_window_seconds} * microseconds_per_second;
-  return static_cast<Timestamp>(std::max<WideInteger>(retention_horizon_, ledger_time - window));
+  return static_cast<Timestamp>(std::max<WideInteger>(time_.retention_horizon, ledger_time - window));
 }
 
 void ExecutionModel::apply_governance(ByteView body) {
   Proposal proposal = decode_value<SignedProposal>(body).proposal;
-  if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) reset_time_ = reset->time;
+  if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) time_.reset_time = reset->time;
   if (proposal.find_resume_checkpoint() != nullptr) {
     activate_configuration(std::move(proposal.configuration));
   } else {

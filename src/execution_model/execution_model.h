@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "execution_model/reference_model.h"
+#include "execution_model/time_model.h"
 #include "receipt/configuration.h"
 #include "receipt/leaf.h"
 
@@ -20,6 +21,7 @@ struct KeyedLeaf : Leaf {
   NameKey reference_key{};
   NameKey debtor_key{};
   NameKey creditor_key{};
+  uint32_t frame_version = 1;
   bool is_checked = false;  // From the BatchCondition, which a leaf does not show.
 };
 
@@ -31,7 +33,7 @@ class ExecutionModel {
   };
 
   // Starts at genesis, or with the values of a snapshot, whose accounts go to restore_account.
-  explicit ExecutionModel(Configuration configuration, Timestamp retention_horizon = 0);
+  explicit ExecutionModel(Configuration configuration, TimeModel time = {});
   void restore_account(std::string_view name, std::string_view currency, Account account);
 
   // Returns the use of its reference by `leaf`, which is the next leaf and a transfer.
@@ -43,6 +45,7 @@ class ExecutionModel {
   void prefetch_accounts(const KeyedLeaf& leaf) const;
   // Call it after the last leaf of a frame. A checkpoint leaf implies it.
   void finish_frame();
+  const TimeModel& get_time() const { return time_; }
 
  private:
   void apply_governance(ByteView body);
@@ -56,9 +59,7 @@ class ExecutionModel {
 
   Configuration configuration_;
   std::optional<Configuration> pending_configuration_;
-  std::optional<Timestamp> reset_time_;  // It takes effect at the end of its frame.
-  Timestamp ledger_time_ = 0;
-  Timestamp retention_horizon_;
+  TimeModel time_;
   absl::flat_hash_map<NameKey, Account> accounts_;
   absl::flat_hash_map<std::string, uint64_t> owned_account_counts_;
   absl::flat_hash_map<std::string_view, const MemberRecord*> members_;  // Of configuration_.

@@ -249,32 +249,6 @@ void History::scan_spellings(LogIndex index) const {
   spellings_.save_changes(/*includes_ranges=*/true);
 }
 
-std::optional<Timestamp> History::find_latest_created_at(TimeRange range) const {
-  const UnsealedSegments unsealed = get_unsealed_segments();
-  if (unsealed.builders.empty() || !find_missing_ranges(unsealed).empty())
-    throw_error(ErrorCode::unavailable, "this replica's history is incomplete");
-  std::optional<Timestamp> latest_time;
-  const auto scan_segment = [&](SegmentReader& segment) {
-    for (LogIndex index = segment.get_range().first_index; index <= segment.get_range().last_index; ++index) {
-      const Leaf leaf = parse_leaf(segment.read_leaf(index));
-      const auto* transfer = std::get_if<TransferBody>(&leaf.body);
-      if (transfer != nullptr &&
-          range.overlaps_range({transfer->fields.created_at, transfer->fields.created_at}))
-        latest_time = std::max(latest_time.value_or(0), transfer->fields.created_at);
-    }
-    return segment.get_range().last_index;
-  };
-  if (const auto sealed = store_.get_catalog().find_range_created_in(range)) {
-    for (LogIndex index = sealed->first_index; index <= sealed->last_index;)
-      index = scan_segment(*open_segment(index)) + 1;
-  }
-  for (const auto& builder : unsealed.builders) {
-    if (builder->get_created_at_range().overlaps_range(range))
-      scan_segment(*builder->open_reader(unsealed.certificate, log_));
-  }
-  return latest_time;
-}
-
 NodeReader History::open_node_reader() const {
   return [this, segment = std::shared_ptr<SegmentReader>()](unsigned level, uint64_t position) mutable {
     const LogIndex last_index = ((position + 1) << level) - 1;

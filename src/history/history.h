@@ -41,9 +41,6 @@ class History {
   // only memory.
   LogIndex estimate_last_index_created_by(Timestamp max_time, LogIndex last_index) const;
 
-  // Returns the latest created_at in `range` of any transfer. It reads every segment that may have one.
-  std::optional<Timestamp> find_latest_created_at(TimeRange range) const;
-
   // Yields every node of the tree through get_last_index, for roots and consistency proofs. The reader
   // itself is not thread-safe.
   NodeReader open_node_reader() const;

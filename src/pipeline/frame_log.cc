@@ -26,7 +26,8 @@ size_t estimate_memory_bytes(const LogFrame& frame) {
 
 FrameLog::FrameLog(Runtime& runtime, const LocalConditions& conditions, Ledger& ledger,
                    const Consensus& consensus, const ConfigurationChain& configurations,
-                   DisasterRecovery& recovery, ProtocolLog& log, LogWriter& log_writer)
+                   DisasterRecovery& recovery, ProtocolLog& log, LogWriter& log_writer,
+                   const ClockReadings& clock_readings)
     : runtime_(runtime),
       conditions_(conditions),
       ledger_(ledger),
@@ -34,7 +35,8 @@ FrameLog::FrameLog(Runtime& runtime, const LocalConditions& conditions, Ledger& 
       configurations_(configurations),
       recovery_(recovery),
       log_(log),
-      log_writer_(log_writer) {
+      log_writer_(log_writer),
+      clock_readings_(clock_readings) {
   log_.add_observer(*this);
 }
 
@@ -94,6 +96,7 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
                    .defers_leaves = true};
   input.version = select_frame_version(draft.control_entries);
   input.salt_key = draw_salt_key(runtime_.environment);
+  std::vector<ClockReading> clock_readings = clock_readings_.collect_readings(input.ledger_time);
   FrameOutput output = ledger_.execute_frame(input);
   // An origin looks for its batches in the log, so a frame of retries needs an entry too.
   if (output.entry_count == 0) {
@@ -104,6 +107,7 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
   FrameContent content = make_frame_content(input, output);
   content.batches = std::move(draft.compressed_batches);
   content.submission_ids = std::move(draft.submission_ids);
+  content.clock_readings = std::move(clock_readings);
   const LogIndex commit_index = consensus_.get_commit_id().index;
   if (content.proposal && std::exchange(embedded_certificate_index_, commit_index) != commit_index) {
     content.certificate = log_.copy_certificate();

@@ -6,6 +6,7 @@
 #include "consensus/consensus.h"
 #include "ledger/frame_check.h"
 #include "pipeline/log_writer.h"
+#include "protocol/clock_readings.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/disaster_recovery.h"
 #include "protocol/local_conditions.h"
@@ -53,7 +54,7 @@ class FrameLog : public LogObserver {
  public:
   FrameLog(Runtime& runtime, const LocalConditions& conditions, Ledger& ledger, const Consensus& consensus,
            const ConfigurationChain& configurations, DisasterRecovery& recovery, ProtocolLog& log,
-           LogWriter& log_writer);
+           LogWriter& log_writer, const ClockReadings& clock_readings);
 
   void add_frame_observer(FrameObserver& observer) { observers_.push_back(&observer); }
 
@@ -135,6 +136,7 @@ class FrameLog : public LogObserver {
   DisasterRecovery& recovery_;
   ProtocolLog& log_;
   LogWriter& log_writer_;
+  const ClockReadings& clock_readings_;
 
   std::deque<LogFrame> frames_;
   std::deque<ExecutedFrame> executed_frames_;  // The ledger has them after frames_.

@@ -115,7 +115,7 @@ void FrameReceiver::acknowledge_frames() {
 bool FrameReceiver::is_waiting_for_source() const {
   if (subscription_.truncation) return false;
   if (const IncomingFrame* next = find_next_frame()) {
-    return !is_time_acceptable(next->frame->header) || exceeds_uncommitted_limit(next->frame->header);
+    return !try_accept_time(next->frame) || exceeds_uncommitted_limit(next->frame->header);
   }
   return leader_monitor_.get_leader() == no_replica ||
          leader_monitor_.get_leader_last_id() > consensus_.get_last_id();

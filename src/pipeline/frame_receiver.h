@@ -10,8 +10,8 @@
 #include "protocol/certifier.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/durable_signer.h"
+#include "protocol/frame_time_gate.h"
 #include "protocol/leader_monitor.h"
-#include "protocol/ledger_clock.h"
 #include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"
@@ -37,7 +37,7 @@ class FrameReceiver : public Component {
  public:
   FrameReceiver(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
                 const Consensus& consensus, const ConfigurationChain& configurations,
-                LedgerClock& ledger_clock, Messenger& messenger, LeaderMonitor& leader_monitor,
+                FrameTimeGate& time_gate, Messenger& messenger, LeaderMonitor& leader_monitor,
                 DurableSigner& signer, ProtocolLog& log, Certifier& certifier, LogWriter& log_writer,
                 FrameLog& frame_log, const InputMonitor& input_monitor, CatchUpRouter& catch_up_router)
       : Component(runtime),
@@ -45,7 +45,7 @@ class FrameReceiver : public Component {
         ledger_(ledger),
         consensus_(consensus),
         configurations_(configurations),
-        ledger_clock_(ledger_clock),
+        time_gate_(time_gate),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
         signer_(signer),
@@ -133,7 +133,7 @@ class FrameReceiver : public Component {
   void start_verifications();
   void start_verification(const std::shared_ptr<IncomingFrame>& incoming);
   IncomingFrame* find_next_frame() const;
-  bool is_time_acceptable(const FrameHeader& header) const;
+  bool try_accept_time(const SharedFrame& frame) const;
   bool has_capacity_for(const Frame& frame) const;
   bool exceeds_uncommitted_limit(const FrameHeader& header) const;
   void reject_stream(const Cause& cause, std::string_view message_name, const Error& error);
@@ -144,7 +144,7 @@ class FrameReceiver : public Component {
   const Ledger& ledger_;
   const Consensus& consensus_;
   const ConfigurationChain& configurations_;
-  LedgerClock& ledger_clock_;
+  FrameTimeGate& time_gate_;
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
   DurableSigner& signer_;

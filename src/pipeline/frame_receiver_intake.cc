@@ -157,15 +157,14 @@ FrameReceiver::IncomingFrame* FrameReceiver::find_next_frame() const {
   return incoming.frame->header.get_previous_id() == consensus_.get_last_id() ? &incoming : nullptr;
 }
 
-// Ledger time never falls, so a frame from the future would expire references for good. It waits until
-// this replica's clock, or a majority's certificate, supports it. Through the resume checkpoint of a
-// disaster recovery, the governors' signatures stand for that certificate.
-bool FrameReceiver::is_time_acceptable(const FrameHeader& header) const {
-  const Timestamp max_time = ledger_clock_.get_max_frame_time(runtime_.environment.get_wall_time(),
-                                                              runtime_.environment.get_monotonic_time());
-  return header.ledger_time <= ledger_.get_time() || header.ledger_time <= max_time ||
-         header.get_last_id() <= log_.get_highest_certified_id() ||
-         header.get_last_id().index <= consensus_.get_resume_index();
+// Through the resume checkpoint of a disaster recovery, the governors' signatures stand for a certificate.
+// Without a leader, a recovering replica may know none, but it has accepted the times through its mark
+// before.
+bool FrameReceiver::try_accept_time(const SharedFrame& frame) const {
+  const EntryId last_id = frame->header.get_last_id();
+  if (consensus_.is_recovering() && last_id.index <= consensus_.get_signer_state().mark.index) return true;
+  return last_id <= log_.get_highest_certified_id() || last_id.index <= consensus_.get_resume_index() ||
+         time_gate_.try_admit_frame(frame);
 }
 
 bool FrameReceiver::has_capacity_for(const Frame& frame) const {
@@ -199,8 +198,7 @@ void FrameReceiver::reject_stream(const Cause& cause, std::string_view message_n
 
 void FrameReceiver::append_frames() {
   while (IncomingFrame* next = find_next_frame()) {
-    if (!next->is_verified || !has_capacity_for(*next->frame) || !is_time_acceptable(next->frame->header))
-      break;
+    if (!next->is_verified || !has_capacity_for(*next->frame) || !try_accept_time(next->frame)) break;
     const auto* preparation = std::get_if<0>(&next->preparation);
     if ((preparation != nullptr && !frame_log_.is_lookup_current(preparation->lookup)) ||
         exceeds_uncommitted_limit(next->frame->header))

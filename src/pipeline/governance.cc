@@ -36,6 +36,13 @@ void Governance::check_readiness(const Configuration& next) const {
 void Governance::validate_change(const SignedProposal& signed_proposal) const {
   const ConfigurationState& state = *ledger_.get_configuration_state();
   validate_governance(state, signed_proposal);
+  if (std::holds_alternative<TimeReset>(signed_proposal.proposal.recovery) &&
+      ledger_.get_time_state().confirmed_time == 0) {
+    throw_error(
+        ErrorCode::invalid_argument,
+        "a reset of ledger time needs format version 4, which is not activated while that time is ahead; "
+        "reset it under release 1.2.0, and upgrade afterwards");
+  }
   reject_weak_keys(signed_proposal.proposal.configuration, state.configuration);
   reject_frozen_keys(state.history, signed_proposal.proposal.configuration);
 }

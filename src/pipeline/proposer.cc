@@ -131,6 +131,13 @@ bool Proposer::is_checkpoint_due() const {
   return runtime_.get_time() >= next_checkpoint_time_ || leadership_.get_successor() != no_replica;
 }
 
+bool Proposer::should_advance_idle_time() const {
+  return leadership_.is_idle_checkpoint_due() && ledger_.get_time_state().confirmed_time != 0 &&
+         consensus_.get_commit_id() == consensus_.get_last_id() &&
+         leadership_.get_successor() == no_replica && log_writer_.has_capacity() &&
+         leadership_.has_disk_space();
+}
+
 bool Proposer::should_close_frame() const {
   const ReplicaOptions& options = runtime_.options;
   if (queue_.empty() || pending_frames_.size() >= max_pending_frame_count ||
@@ -291,7 +298,7 @@ void Proposer::make_progress() {
   }
   while (should_close_frame()) close_frame();
 
-  const bool needs_checkpoint = frame_log_.needs_checkpoint();
+  const bool needs_checkpoint = frame_log_.needs_checkpoint() || should_advance_idle_time();
   if (!is_checkpoint_due()) {
     if (needs_checkpoint || !queue_.empty()) timer_.schedule_wakeup(runtime_, next_checkpoint_time_);
   } else if (needs_checkpoint && pending_frames_.empty()) {

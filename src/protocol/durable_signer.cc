@@ -62,6 +62,10 @@ Signature DurableSigner::sign_statement(const CosignatureToken& token) const {
       to_byte_view(format_checkpoint_text(runtime_.get_origin(), token.get_statement())));
 }
 
+Signature DurableSigner::sign_statement(const ClockStatement& statement) const {
+  return signer_.get_key().sign_message(encode_clock_statement(runtime_.get_origin(), statement));
+}
+
 std::optional<Signature> DurableSigner::attest_catalog(const CatalogVersion& version) {
   if (!consensus_.can_attest_catalog(version)) return std::nullopt;
   const CatalogToken token = consensus_.attest_catalog(version);

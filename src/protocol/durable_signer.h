@@ -22,6 +22,8 @@ class DurableSigner : public Component {
   Signature sign_statement(const VoteToken& token) const;
   Signature sign_statement(const ProposalToken& token) const;
   Signature sign_statement(const CosignatureToken& token) const;
+  // A clock reading decides no vote or commit, so it is no step of the specification.
+  Signature sign_statement(const ClockStatement& statement) const;
   // Takes the attest_snapshot step first.
   SnapshotSignature attest_snapshot(const SnapshotId& snapshot);
   // Takes the attest_catalog step first. Returns nothing until the commit covers the catalog.

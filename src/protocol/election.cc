@@ -258,6 +258,7 @@ void Election::handle_early_request(ReplicaId successor) {
 }
 
 void Election::send_vote_reply(ReplicaId candidate, std::optional<Signature> vote) {
+  if (vote) clock_readings_.send_reading(candidate);
   const VoteReply reply{consensus_.get_term(), vote, consensus_.get_last_checkpoint().id,
                         runtime_.environment.get_wall_time()};
   if (!vote || (!is_candidate_unconfirmed_ && !consensus_.is_signer_unconfirmed()))

@@ -2,6 +2,7 @@
 
 #include "consensus/consensus.h"
 #include "protocol/certifier.h"
+#include "protocol/clock_readings.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/disaster_recovery.h"
 #include "protocol/durable_signer.h"
@@ -28,7 +29,8 @@ class Election : public Component {
   Election(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
            Messenger& messenger, const SignatureChecks& signatures, DisasterRecovery& recovery,
            LeaderMonitor& leader_monitor, const CandidateRanking& ranking, DurableSigner& signer,
-           ProtocolLog& log, const VoteProofs& vote_proofs, Leadership& leadership, Certifier& certifier)
+           ProtocolLog& log, const VoteProofs& vote_proofs, Leadership& leadership, Certifier& certifier,
+           ClockReadings& clock_readings)
       : Component(runtime),
         consensus_(consensus),
         configurations_(configurations),
@@ -41,7 +43,8 @@ class Election : public Component {
         log_(log),
         vote_proofs_(vote_proofs),
         leadership_(leadership),
-        certifier_(certifier) {}
+        certifier_(certifier),
+        clock_readings_(clock_readings) {}
 
   void handle_message(const Cause& cause, const PreVoteRequest& message);
   void handle_message(const Cause& cause, const PreVoteReply& message) {
@@ -117,6 +120,7 @@ class Election : public Component {
   const VoteProofs& vote_proofs_;
   Leadership& leadership_;
   Certifier& certifier_;
+  ClockReadings& clock_readings_;
 
   Duration deadline_{};
   Duration heartbeat_deadline_ = Duration::max();

@@ -25,6 +25,7 @@ void HeartbeatHandler::handle_message(const Cause& cause, const Heartbeat& messa
     certifier_.observe_leader_commit(cause.sender,
                                      message.certificate ? message.certificate->checkpoint.id : EntryId{});
   }
+  clock_readings_.send_reading(cause.sender);
   messenger_.send_message(cause.sender, build_heartbeat_reply());
 }
 

@@ -2,6 +2,7 @@
 
 #include "consensus/consensus.h"
 #include "protocol/certifier.h"
+#include "protocol/clock_readings.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/election.h"
 #include "protocol/leader_monitor.h"
@@ -19,7 +20,7 @@ class HeartbeatHandler {
   HeartbeatHandler(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus,
                    const ConfigurationChain& configurations, Messenger& messenger,
                    const SignatureChecks& signatures, LeaderMonitor& leader_monitor, Certifier& certifier,
-                   Election& election)
+                   Election& election, ClockReadings& clock_readings)
       : runtime_(runtime),
         conditions_(conditions),
         consensus_(consensus),
@@ -28,7 +29,8 @@ class HeartbeatHandler {
         signatures_(signatures),
         leader_monitor_(leader_monitor),
         certifier_(certifier),
-        election_(election) {}
+        election_(election),
+        clock_readings_(clock_readings) {}
 
   void handle_message(const Cause& cause, const Heartbeat& message);
   void handle_message(const Cause& cause, const Handover& message);
@@ -45,6 +47,7 @@ class HeartbeatHandler {
   LeaderMonitor& leader_monitor_;
   Certifier& certifier_;
   Election& election_;
+  ClockReadings& clock_readings_;
 };
 
 }  // namespace lemark

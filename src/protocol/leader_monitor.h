@@ -32,7 +32,6 @@ class LeaderMonitor : public Component {
   // The verified ballot of the current term's leader, or nullptr.
   const Ballot* find_leader_ballot() const;
   EntryId get_leader_last_id() const { return leader_last_id_; }
-  Duration get_last_heartbeat_time() const { return last_heartbeat_time_; }
   ReplicaId get_relay() const { return relay_; }
   Term get_resigned_term() const { return resigned_term_; }
   // If the leader was lost since the last call, returns the limit of a random delay before standing.

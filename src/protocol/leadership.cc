@@ -6,9 +6,7 @@
 
 #include <algorithm>
 
-#include "common/codec.h"
 #include "receipt/leaf.h"
-#include "receipt/shortcut.h"
 
 namespace lemark {
 namespace {
@@ -22,6 +20,8 @@ constexpr int reelection_interval = 20;
 constexpr int min_term_duration = 2;
 constexpr int min_relay_duration = 10;
 
+// An idle period must not look like a jump.
+constexpr Duration idle_checkpoint_interval = max_confirmed_advance / 2;
 constexpr size_t max_announced_index_count = 256;
 constexpr Timestamp max_wall_time = Timestamp{1} << 62;
 
@@ -52,28 +52,13 @@ Timestamp Leadership::get_reference_time() const {
   return committed_time != 0 ? committed_time : inherited_ledger_time_;
 }
 
-// A reset takes effect at its governance entry, so the pending change counts too.
-void Leadership::update_reset_time() {
-  const ConfigurationState& state = *ledger_.get_committed_configuration_state();
-  while (scanned_configuration_number_ < state.configuration.number + (state.pending ? 1 : 0)) {
-    const uint64_t number = ++scanned_configuration_number_;
-    const SignedProposal signed_proposal =
-        state.pending && number > state.configuration.number
-            ? decode_value<SignedProposal>(std::get<ByteView>(parse_leaf(state.pending->leaf).body))
-            : get_link_proposal(state.history, number);
-    if (const auto* reset = std::get_if<TimeReset>(&signed_proposal.proposal.recovery))
-      reset_time_ = reset->time;
-  }
+bool Leadership::is_reset_pending() const {
+  const std::optional<PendingChange>& pending = ledger_.get_configuration_state()->pending;
+  return pending && ledger_.get_time() < parse_leaf(pending->leaf).ledger_time;
 }
 
 void Leadership::update_ledger_clock(Duration monotonic_time) {
-  update_reset_time();
-  const Timestamp reference_time = get_reference_time();
-  // Each disaster recovery adds a configuration, and one microsecond to a ledger time that is in the future.
-  const bool is_resumed_reset = reset_time_ != 0 && reference_time > reset_time_ &&
-                                reference_time - reset_time_ <= scanned_configuration_number_;
-  ledger_clock_.observe_times(reference_time, runtime_.environment.get_wall_time(), monotonic_time,
-                              is_resumed_reset ? reference_time : reset_time_);
+  ledger_clock_.observe_times(get_reference_time(), runtime_.environment.get_wall_time(), monotonic_time);
 }
 
 Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times) {
@@ -84,7 +69,12 @@ Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times
       voters, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
   if (time + max_clock_skew.count() < voters.majority_time)
     runtime_.environment.increment_counter("clock_step_ignored");
-  return time;
+  idle_checkpoint_time_ = runtime_.get_time() + idle_checkpoint_interval;
+  // WindowHistory reads the result of a reset from the frame that follows it.
+  if (is_reset_pending()) return 0;
+  // Without tokens, the advance grows until there are enough, or until it is a jump, which needs none.
+  return pacer_.try_take_tokens(ledger_.get_time_state(), time, now, ConfirmationPacer::leader_reserve) ? time
+                                                                                                        : 0;
 }
 
 VoterTimes Leadership::get_supported_times() const {
@@ -119,6 +109,10 @@ void Leadership::record_reply(const Cause& cause, const HeartbeatReply& message)
   follower.reply = message;
   follower.reply_time = runtime_.get_time();
   observe_clock(cause.sender, message.wall_time);
+  // A process that starts with a slow clock cannot co-sign until a commit shows it the present time.
+  if (std::exchange(follower.incarnation, cause.stamp.incarnation) != cause.stamp.incarnation &&
+      follower.wall_time + max_clock_skew.count() < runtime_.environment.get_wall_time())
+    idle_checkpoint_time_ = {};
 }
 
 bool Leadership::resign_for_reelection() {

@@ -5,6 +5,7 @@
 #include "ledger/ledger.h"
 #include "protocol/candidate_ranking.h"
 #include "protocol/configuration_chain.h"
+#include "protocol/confirmation_pacer.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/ledger_clock.h"
 #include "protocol/local_conditions.h"
@@ -21,7 +22,8 @@ class Leadership : public Component {
  public:
   Leadership(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger, Consensus& consensus,
              const ConfigurationChain& configurations, LedgerClock& ledger_clock, Messenger& messenger,
-             LeaderMonitor& leader_monitor, const CandidateRanking& ranking, ProtocolLog& log)
+             LeaderMonitor& leader_monitor, const CandidateRanking& ranking, ProtocolLog& log,
+             ConfirmationPacer& pacer)
       : Component(runtime),
         conditions_(conditions),
         ledger_(ledger),
@@ -31,7 +33,8 @@ class Leadership : public Component {
         messenger_(messenger),
         leader_monitor_(leader_monitor),
         ranking_(ranking),
-        log_(log) {}
+        log_(log),
+        pacer_(pacer) {}
 
   void start_term(const ElectionCertificate& election, const Cause& cause);
   // `message` has this term.
@@ -44,11 +47,10 @@ class Leadership : public Component {
   }
   void observe_clock(ReplicaId peer, Timestamp wall_time);
 
-  // Returns the ledger time for a frame with `batches`, or an earlier time if it must not advance.
+  // Returns the ledger time for the next frame, or an earlier time if it must not advance.
   Timestamp select_frame_time(std::span<const MemberTime> member_times);
-  // The latest time that the clocks of a majority have reached, or 0 if too few are known. Requires
-  // leadership.
-  Timestamp get_majority_time() const { return get_supported_times().majority_time; }
+  // True if the leader should append a checkpoint only to advance ledger time.
+  bool is_idle_checkpoint_due() const { return runtime_.get_time() >= idle_checkpoint_time_; }
   // The followers that are not recovering and lag by at most a few heartbeats, or by less than `max_lag`. A
   // lag includes the round trip. Requires leadership.
   ReplicaSet get_caught_up_followers(Duration max_lag = {}) const;
@@ -72,6 +74,7 @@ class Leadership : public Component {
     HeartbeatReply reply;
     Duration reply_time{};
     EntryId cosigned_id;
+    uint64_t incarnation = 0;
     Timestamp wall_time = 0;       // The latest that it has reported, or 0.
     Duration wall_time_arrival{};  // On this replica's monotonic clock.
   };
@@ -90,7 +93,7 @@ class Leadership : public Component {
   ReplicaId select_successor() const;
   void send_heartbeats();
   Timestamp get_reference_time() const;
-  void update_reset_time();
+  bool is_reset_pending() const;
   void update_ledger_clock(Duration monotonic_time);
   void check_health();
   void advance_handover();
@@ -106,14 +109,14 @@ class Leadership : public Component {
   LeaderMonitor& leader_monitor_;
   const CandidateRanking& ranking_;
   ProtocolLog& log_;
+  ConfirmationPacer& pacer_;
 
   ElectionCertificate election_;
   std::array<Follower, max_replica_count> followers_{};
   RelayPlan relay_plan_;
   TopologySelector topology_selector_;
-  Timestamp inherited_ledger_time_ = 0;        // Of the log at the start of the latest term.
-  Timestamp reset_time_ = 0;                   // Of the latest committed TimeReset.
-  uint64_t scanned_configuration_number_ = 0;  // The last whose proposal update_reset_time has read.
+  Timestamp inherited_ledger_time_ = 0;  // Of the log at the start of the latest term.
+  Duration idle_checkpoint_time_{};
   Duration term_start_time_{};
   Duration next_heartbeat_time_{};
   // The last index of recent heartbeats, oldest first.

@@ -35,46 +35,38 @@ Duration LedgerClock::get_elapsed_time(Duration now) const {
   return gap <= max_regular_gap ? elapsed_time_ + gap : elapsed_time_;
 }
 
-void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, Duration now,
-                                Timestamp reset_time) {
+void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, Duration now) {
   const Duration gap = now - last_observation_time_;
   const Duration wall_gap(wall_time - std::exchange(last_wall_time_, wall_time));
   const bool is_pause = gap <= max_counted_pause && std::chrono::abs(wall_gap - gap) <= max_regular_gap;
   elapsed_time_ = is_pause ? elapsed_time_ + gap : get_elapsed_time(now);
   last_observation_time_ = now;
-  // Governors choose a future reset_time. Unlike a frame's time, it is no evidence that a clock has reached
-  // it.
-  const Timestamp reached_time =
-      committed_time == reset_time ? std::min(committed_time, wall_time) : committed_time;
-  // Committed time raises it, or a start with a slow clock would hold it back for good. Once the clock has
-  // been level with committed time, a later lead of that time comes from a step of other clocks.
-  const Timestamp unstepped_time = unstepped_clock_.extrapolate_to(now);
-  if (committed_time_ == 0 || committed_time < committed_time_) {
-    const bool has_started_slow = committed_time_ == 0 && reached_time > wall_time + max_clock_skew.count();
-    unstepped_clock_ = {has_started_slow ? reached_time : wall_time, now};
-    is_clock_slow_ = true;
-  } else if (wall_time <= unstepped_time + max_clock_skew.count()) {
-    unstepped_clock_ = {std::max({unstepped_time, wall_time, is_clock_slow_ ? reached_time : 0}), now};
-  } else {
-    is_clock_slow_ = false;
-  }
-  if (committed_time != 0 && committed_time <= wall_time + max_clock_skew.count()) is_clock_slow_ = false;
   if (committed_time < committed_time_) {
-    // Governors have reset ledger time, to a time that the corrected clocks have yet to reach.
+    // Governors have reset ledger time, which refutes every earlier observation. The corrected clocks may
+    // have yet to reach the new time.
     ledger_ = {std::min(committed_time, wall_time), elapsed_time_};
-  } else if (committed_time > committed_time_ && reached_time > ledger_.extrapolate_to(elapsed_time_)) {
+    own_clock_ = {wall_time, elapsed_time_};
+    signed_clocks_ = {};
+  } else if (committed_time > committed_time_ && committed_time > ledger_.extrapolate_to(elapsed_time_)) {
     // A frame's time may be capped by its transfers, so a lower one says nothing about the present.
-    ledger_ = {reached_time, elapsed_time_};
+    ledger_ = {committed_time, elapsed_time_};
   }
   committed_time_ = committed_time;
   if (std::chrono::abs(Duration(wall_time - ledger_.extrapolate_to(elapsed_time_))) <= max_clock_skew)
     own_clock_ = {wall_time, elapsed_time_};
 }
 
+void LedgerClock::observe_signed_time(Timestamp time, Duration now) {
+  if (time > signed_clocks_.extrapolate_to(get_elapsed_time(now)))
+    signed_clocks_ = {time, get_elapsed_time(now)};
+}
+
 // The elapsed ledger time has no allowance, which a bad leader could gain again with every commit.
 Timestamp LedgerClock::get_max_frame_time(Timestamp wall_time, Duration now) const {
-  return std::max<Timestamp>(std::max(wall_time, get_own_time(now)) + max_clock_skew.count(),
-                             ledger_.extrapolate_to(get_elapsed_time(now)));
+  const Duration elapsed_time = get_elapsed_time(now);
+  const Timestamp clock_time =
+      std::max({wall_time, get_own_time(now), signed_clocks_.extrapolate_to(elapsed_time)});
+  return std::max<Timestamp>(clock_time + max_clock_skew.count(), ledger_.extrapolate_to(elapsed_time));
 }
 
 void LedgerClock::record_member_times(std::span<const MemberTime> member_times) {

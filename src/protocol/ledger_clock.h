@@ -22,7 +22,7 @@ struct VoterTimes {
 };
 
 // Keeps ledger time right when a majority's clocks step. Following a forward step would make every later
-// transfer expire, since ledger time never falls, and after a backward step they would all be in the future.
+// transfer too old until governors reset it, and after a backward step they would all be in the future.
 // So where the clocks disagree with the time that has elapsed on this replica, the members' signed times
 // decide.
 //
@@ -30,24 +30,18 @@ struct VoterTimes {
 class LedgerClock {
  public:
   LedgerClock(Timestamp wall_time, Duration now)
-      : last_observation_time_(now),
-        last_wall_time_(wall_time),
-        own_clock_{wall_time},
-        unstepped_clock_{wall_time, now} {}
+      : last_observation_time_(now), last_wall_time_(wall_time), own_clock_{wall_time} {}
 
-  // Call these in every role: the first regularly, and the second for each new frame. `reset_time` is that of
-  // the latest committed TimeReset, or 0.
-  void observe_times(Timestamp committed_time, Timestamp wall_time, Duration now, Timestamp reset_time = 0);
+  // Call these in every role: the first regularly, and the second for each new frame.
+  void observe_times(Timestamp committed_time, Timestamp wall_time, Duration now);
   void record_member_times(std::span<const MemberTime> member_times);
+  // `time` is one that the signed readings of a majority have reached, or 0.
+  void observe_signed_time(Timestamp time, Duration now);
   // The latest time that a follower accepts in an uncertified frame.
   Timestamp get_max_frame_time(Timestamp wall_time, Duration now) const;
   // Returns the time for a frame with `member_times`.
   Timestamp select_frame_time(const VoterTimes& voters, std::span<const MemberTime> member_times,
                               uint64_t duplicate_window_seconds, Duration now);
-  // `wall_time` without the forward steps since the start, even those that ledger time has followed.
-  Timestamp get_unstepped_time(Timestamp wall_time, Duration now) const {
-    return std::min(wall_time, unstepped_clock_.extrapolate_to(now));
-  }
 
  private:
   struct Observation {
@@ -71,9 +65,8 @@ class LedgerClock {
   Duration elapsed_time_{};  // At last_observation_time_.
   Timestamp committed_time_ = 0;
   Observation own_clock_;
-  Observation unstepped_clock_;  // Its elapsed_time is of the monotonic clock, with every pause.
-  bool is_clock_slow_ = true;    // It has always been behind committed time, and has not stepped forward.
-  Observation ledger_;           // The committed time that extrapolates to the latest time.
+  Observation signed_clocks_;
+  Observation ledger_;  // The committed time that extrapolates to the latest time.
   std::unordered_map<std::string, Observation> members_;  // The last MemberTime of each.
 };
 

@@ -57,18 +57,6 @@ Duration LinkMonitor::get_silence_duration(ReplicaId peer) const {
   return link == links_.end() ? Duration{} : now - link->second.silence_start_time.value_or(now);
 }
 
-// Heartbeats and the replies to probes share one channel, which keeps their order.
-std::optional<Duration> LinkMonitor::find_min_heartbeat_send_time() const {
-  const auto link = links_.find(leader_monitor_.get_leader());
-  if (link == links_.end()) return std::nullopt;
-  std::optional<Duration> time;
-  for (const Probe& probe : link->second.probes) {
-    if (probe.round_trip && probe.send_time + *probe.round_trip < leader_monitor_.get_last_heartbeat_time())
-      time = std::chrono::milliseconds(probe.nonce >> random_nonce_bit_count);
-  }
-  return time;
-}
-
 // A follower must know of a lost site before its election timeout. A leader with bad links needs late
 // reports.
 bool LinkMonitor::is_responsive(ReplicaId peer) const {

@@ -43,8 +43,6 @@ class LinkMonitor : public Component {
   bool is_load_high() const { return runtime_.get_time() < high_load_deadline_; }
   // The age of the first probe since the last reply of `peer`, or zero.
   Duration get_silence_duration(ReplicaId peer) const;
-  // A monotonic time after which the leader sent the latest heartbeat that has arrived.
-  std::optional<Duration> find_min_heartbeat_send_time() const;
   // Returns nullptr unless `replica` is this one, or responds and has sent a report recently.
   const LinkReport* find_report(ReplicaId replica) const;
   // The monotonic clock of `peer` in milliseconds, less the transit time of its last probe. It is empty

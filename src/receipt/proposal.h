@@ -23,8 +23,8 @@ struct UncertifiedRecovery {
   static auto tie_fields(auto& self) { return std::tie(self.resume_checkpoint, self.certified_index); }
 };
 
-// Moves a ledger time that is in the future back to `time`. Transfers that were created before it stay
-// expired.
+// Moves ledger time back to the confirmed time, so that transfers which were created from `time` on can
+// execute. See LedgerTime::apply_reset.
 struct TimeReset {
   Timestamp time = 0;
 

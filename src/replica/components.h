@@ -58,7 +58,6 @@
 #include "service/member_reads.h"
 #include "service/open_batches.h"
 #include "service/proposal_forwarder.h"
-#include "service/proposal_intake.h"
 #include "service/queries.h"
 #include "service/receipt_lookup.h"
 #include "service/reference_checker.h"
@@ -111,6 +110,9 @@ struct ReplicaComponents final : LocalConditions {
   DisasterRecovery recovery{ledger, consensus, configurations};
   LeaderMonitor leader_monitor{runtime, consensus, messenger};
   DurableSigner signer{runtime, consensus, configurations, messenger, leader_monitor};
+  ClockReadings clock_readings{runtime, ledger, consensus, messenger, signer};
+  ConfirmationPacer pacer{runtime.environment.get_monotonic_time()};
+  FrameTimeGate time_gate{runtime, ledger, ledger_clock, pacer, clock_readings};
   ProtocolLog log{ledger, consensus, configurations, signatures, recovery, leader_monitor, signer};
   VoteProofs vote_proofs{ledger, consensus, signatures, log};
   CommitLag commit_lag{runtime, consensus, log};
@@ -120,16 +122,16 @@ struct ReplicaComponents final : LocalConditions {
   BacklogMonitor backlog_monitor{runtime, *this,      consensus,    messenger,    leader_monitor,
                                  log,     commit_lag, link_monitor, input_monitor};
   CandidateRanking ranking{runtime, consensus, leader_monitor, link_monitor};
-  Leadership leadership{runtime,      *this,     ledger,         consensus, configurations,
-                        ledger_clock, messenger, leader_monitor, ranking,   log};
+  Leadership leadership{runtime,   *this,          ledger,  consensus, configurations, ledger_clock,
+                        messenger, leader_monitor, ranking, log,       pacer};
   LeaderPlacement placement{runtime,        *this,        consensus, messenger,
                             leader_monitor, link_monitor, ranking,   leadership};
   Certifier certifier{runtime, *this, consensus, messenger, signatures, signer, log, leadership};
-  Election election{runtime,     consensus,      configurations, messenger, signatures,
-                    recovery,    leader_monitor, ranking,        signer,    log,
-                    vote_proofs, leadership,     certifier};
+  Election election{runtime,     consensus,      configurations, messenger,     signatures,
+                    recovery,    leader_monitor, ranking,        signer,        log,
+                    vote_proofs, leadership,     certifier,      clock_readings};
   HeartbeatHandler heartbeat_handler{runtime,    *this,          consensus, configurations, messenger,
-                                     signatures, leader_monitor, certifier, election};
+                                     signatures, leader_monitor, certifier, election,       clock_readings};
   BranchResolver branch_resolver{runtime, consensus, messenger, leader_monitor,
                                  signer,  log,       certifier, election};
   ReadBarrier read_barrier{runtime, consensus, configurations, messenger, recovery, link_monitor};
@@ -141,14 +143,15 @@ struct ReplicaComponents final : LocalConditions {
                   runtime.options.genesis,
                   Signer::load_key(runtime.environment.get_file_system(), runtime.options.signer_directory),
                   log_writer.get_store()};
-  FrameLog frame_log{runtime, *this, ledger, consensus, configurations, recovery, log, log_writer};
+  FrameLog frame_log{runtime,  *this, ledger,     consensus,     configurations,
+                     recovery, log,   log_writer, clock_readings};
   FrameSender frame_sender{runtime,    ledger,     consensus, messenger, log,
                            leadership, log_writer, history,   frame_log, backlog_monitor};
   CatchUpRouter catch_up_router{runtime,    *this,        consensus,      leader_monitor,
                                 commit_lag, link_monitor, backlog_monitor};
-  FrameReceiver frame_receiver{runtime,      *this,      ledger,         consensus,     configurations,
-                               ledger_clock, messenger,  leader_monitor, signer,        log,
-                               certifier,    log_writer, frame_log,      input_monitor, catch_up_router};
+  FrameReceiver frame_receiver{runtime,   *this,      ledger,         consensus,     configurations,
+                               time_gate, messenger,  leader_monitor, signer,        log,
+                               certifier, log_writer, frame_log,      input_monitor, catch_up_router};
   BlockCache block_cache{runtime, *this, messenger};
   BlockRouter block_router{runtime,        consensus,    configurations,  messenger,
                            leader_monitor, link_monitor, backlog_monitor, block_cache};
@@ -192,15 +195,14 @@ struct ReplicaComponents final : LocalConditions {
   AnswerGate answer_gate{runtime, ledger, consensus, configurations, answer_steps, log, frame_log};
   ReceiptLookup receipt_lookup{runtime, *this,        ledger,    consensus,      answer_steps,
                                log,     read_barrier, frame_log, history_queries};
-  ExpiryGuard expiry_guard{runtime, *this, ledger, ledger_clock, consensus, leader_monitor, link_monitor};
+  ExpiryGuard expiry_guard{runtime, ledger};
   Queries queries{*this,        ledger,    expiry_guard,    consensus,
                   read_barrier, frame_log, history_queries, receipt_lookup};
   StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
-  ProposalIntake proposal_intake{runtime, ledger, consensus, leadership, governance, history_queries};
-  ProposalForwarder proposal_forwarder{runtime,        *this,           ledger,     consensus,      messenger,
-                                       leader_monitor, backlog_monitor, governance, proposal_intake};
+  ProposalForwarder proposal_forwarder{runtime,   *this,          ledger,          consensus,
+                                       messenger, leader_monitor, backlog_monitor, governance};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
   Intake intake{runtime,        *this,         ledger,       consensus,    messenger,
                 leader_monitor, log,           commit_lag,   leadership,   proposer,
@@ -208,8 +210,7 @@ struct ReplicaComponents final : LocalConditions {
   ReferenceChecker reference_checker{runtime, *this,           ledger,          consensus,    leadership,
                                      history, history_indexer, history_queries, read_barrier, intake};
   ForwardingInbox forwarding_inbox{runtime, messenger, intake};
-  LedgerTimeMonitor ledger_time_monitor{runtime,        ledger,    ledger_clock,
-                                        leader_monitor, frame_log, expiry_guard};
+  LedgerTimeMonitor ledger_time_monitor{runtime, ledger, ledger_clock, leader_monitor, frame_log};
 };
 
 }  // namespace lemark

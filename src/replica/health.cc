@@ -13,9 +13,10 @@ constexpr const char* full_disk_problem = "the data directory's disk is nearly f
 
 std::string describe_write_problem(const ReplicaComponents& components) {
   const Timestamp wall_time = components.runtime.environment.get_wall_time();
-  if (components.ledger.get_retention_horizon() > wall_time) {
-    return fmt::format("ledger time is {} s ahead of this replica's clock, by which new transfers expire",
-                       Duration(components.ledger.get_time() - wall_time) / std::chrono::seconds(1));
+  if (const Timestamp horizon = components.ledger.get_retention_horizon(); horizon > wall_time) {
+    return fmt::format(
+        "ledger time is {} s ahead of this replica's clock, by which new transfers expire",
+        Duration(std::max(components.ledger.get_time(), horizon) - wall_time) / std::chrono::seconds(1));
   }
   if (!components.log_writer.has_space_for_writes()) return full_disk_problem;
   return "";

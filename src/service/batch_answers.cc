@@ -267,15 +267,15 @@ void BatchAnswers::resolve_old_transfer(const SharedTrackedBatch& tracked, Skipp
   }
   receipt_lookup_.search_history(
       fields.member, create_transfer_search(tracked->submission, offset),
-      [this, tracked, offset](Result<std::optional<ReceiptRange>> result) {
+      [this, tracked, offset, expiry_error = expiry_guard_.find_early_expiry_error(fields.created_at)](
+          Result<std::optional<ReceiptRange>> result) {
         SubmitUpdate& update = tracked->final_update;
         if (const auto* error = std::get_if<Error>(&result)) {
           update.error = *error;
         } else if (auto& receipt = std::get<std::optional<ReceiptRange>>(result)) {
           add_replayed_receipt(tracked->submission, offset, std::move(*receipt), update);
-        } else if (auto clock_error = expiry_guard_.find_early_expiry_error(
-                       tracked->submission.batch->items[offset].fields.created_at)) {
-          update.error = std::move(clock_error);
+        } else if (expiry_error) {
+          update.error = expiry_error;
         } else {
           update.expired_offsets.push_back(offset);
         }

@@ -26,13 +26,8 @@ bool refuses_transfer_through(const Frame& frame, std::span<const SharedBatch> b
 }  // namespace
 
 LedgerTimeMonitor::LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, LedgerClock& ledger_clock,
-                                     LeaderMonitor& leader_monitor, FrameLog& frame_log,
-                                     ExpiryGuard& expiry_guard)
-    : Component(runtime),
-      ledger_(ledger),
-      ledger_clock_(ledger_clock),
-      leader_monitor_(leader_monitor),
-      expiry_guard_(expiry_guard) {
+                                     LeaderMonitor& leader_monitor, FrameLog& frame_log)
+    : Component(runtime), ledger_(ledger), ledger_clock_(ledger_clock), leader_monitor_(leader_monitor) {
   frame_log.add_frame_observer(*this);
 }
 
@@ -60,7 +55,6 @@ void LedgerTimeMonitor::handle_frame(const Frame& frame, std::span<const SharedB
 }
 
 void LedgerTimeMonitor::handle_tick() {
-  expiry_guard_.sample_leader_log();
   if (!period_ || !period_->first_refusal_time || period_->leader != leader_monitor_.get_leader()) return;
   const Duration election_timeout = runtime_.options.election_timeout;
   if (runtime_.get_time() - period_->last_refusal_time > election_timeout * max_refusal_interval) {

@@ -4,19 +4,17 @@
 #include "protocol/leader_monitor.h"
 #include "protocol/ledger_clock.h"
 #include "runtime/runtime.h"
-#include "service/expiry.h"
 
 namespace lemark {
 
 // Shows a follower's LedgerClock the members' times, so that it has them when the replica is elected.
-// It also gives the ExpiryGuard its ticks.
 //
 // A leader could refuse every transfer as being in the future, by holding ledger time back. So a follower
 // complains once the leader's frames have long refused transfers that its own frames would have executed.
 class LedgerTimeMonitor : public Component, public FrameObserver {
  public:
   LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, LedgerClock& ledger_clock,
-                    LeaderMonitor& leader_monitor, FrameLog& frame_log, ExpiryGuard& expiry_guard);
+                    LeaderMonitor& leader_monitor, FrameLog& frame_log);
 
   void handle_frame(const Frame& frame, std::span<const SharedBatch> batches) override;
   void handle_rollback(LogIndex /*last_index*/) override {}
@@ -33,7 +31,6 @@ class LedgerTimeMonitor : public Component, public FrameObserver {
   const Ledger& ledger_;
   LedgerClock& ledger_clock_;
   LeaderMonitor& leader_monitor_;
-  ExpiryGuard& expiry_guard_;
 
   std::optional<LagPeriod> period_;
 };

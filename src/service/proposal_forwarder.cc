@@ -12,7 +12,6 @@ constexpr int send_interval = 3;
 constexpr int min_receive_interval = send_interval - 1;
 constexpr int proposal_complaint_timeout = 16;
 constexpr int proposal_lifetime = 64;  // After the last submission.
-constexpr int max_check_duration = 3;
 // A message can be lost, or arrive during a handover.
 constexpr int min_send_count = 3;
 
@@ -38,35 +37,19 @@ bool ProposalForwarder::may_leader_postpone(ReplicaSet voters) const {
          !contains_majority(backlog_monitor_.get_current_replicas() | to_replica_set(leader), voters);
 }
 
-// A correct leader refuses a TimeReset from max_clock_skew before its time, by a clock that can be
-// max_clock_skew ahead of this replica's.
-Duration ProposalForwarder::get_proposal_lifetime(const Proposal& proposal) const {
-  const Duration lifetime = runtime_.options.election_timeout * proposal_lifetime;
-  const auto* reset = std::get_if<TimeReset>(&proposal.recovery);
-  if (reset == nullptr) return lifetime;
-  const Timestamp min_time = runtime_.environment.get_wall_time() + 2 * max_clock_skew.count();
-  return Duration(std::clamp<Timestamp>(reset->time, min_time, min_time + lifetime.count()) - min_time);
-}
-
-// ProposalIntake answers not_leader only to a TimeReset that is safe by this replica's clock and history. If
-// that check is slow here, the leader's may be slow too, and no successor would finish it either.
 void ProposalForwarder::submit_proposal(const SignedProposal& signed_proposal,
                                         const Callback<std::string>& callback) {
-  const Duration check_deadline =
-      runtime_.get_time() + runtime_.options.election_timeout * max_check_duration;
-  proposal_intake_.submit_proposal(signed_proposal, [=, this](const Result<std::string>& result) {
+  governance_.submit_proposal(signed_proposal, [=, this](const Result<std::string>& result) {
     const auto* error = std::get_if<Error>(&result);
-    const Duration lifetime = get_proposal_lifetime(signed_proposal.proposal);
-    if (error == nullptr || error->get_code() != ErrorCode::not_leader || lifetime == Duration::zero() ||
-        runtime_.get_time() > check_deadline || !is_executable(signed_proposal))
+    if (error == nullptr || error->get_code() != ErrorCode::not_leader || !is_executable(signed_proposal))
       return callback(result);
-    record_submission(signed_proposal, lifetime);
+    record_submission(signed_proposal);
     callback(Error(ErrorCode::not_leader,
                    fmt::format("r{} does not lead; {}", runtime_.get_self(), proposal_forwarding_notice)));
   });
 }
 
-void ProposalForwarder::record_submission(const SignedProposal& signed_proposal, Duration lifetime) {
+void ProposalForwarder::record_submission(const SignedProposal& signed_proposal) {
   const Duration now = runtime_.get_time();
   const Duration election_timeout = runtime_.options.election_timeout;
   const SharedConfigurationState& state = ledger_.get_configuration_state();
@@ -74,7 +57,7 @@ void ProposalForwarder::record_submission(const SignedProposal& signed_proposal,
     timer_.reset_timer();
     proposal_ = {.state = state, .start_time = now, .next_send_time = now + election_timeout * send_interval};
   }
-  proposal_->expiry_time = std::max(proposal_->expiry_time, now + lifetime);
+  proposal_->expiry_time = now + election_timeout * proposal_lifetime;
   if (now >= proposal_->next_send_time &&
       !may_leader_postpone(signed_proposal.proposal.configuration.get_voters()))
     forward_proposal(signed_proposal);
@@ -114,8 +97,8 @@ void ProposalForwarder::handle_message(const Cause& cause, const ForwardedPropos
                           verifying_peers_ &= ~to_replica_set(peer);
                           // A correct peer can send a proposal that has become outdated.
                           if (const auto* signed_proposal = std::get_if<SignedProposal>(&result))
-                            proposal_intake_.submit_proposal(*signed_proposal,
-                                                             [](const Result<std::string>& /*link*/) {});
+                            governance_.submit_proposal(*signed_proposal,
+                                                        [](const Result<std::string>& /*link*/) {});
                         };
                       });
 }

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "pipeline/governance.h"
 #include "protocol/backlog_monitor.h"
 #include "protocol/omission_timer.h"
-#include "service/proposal_intake.h"
 
 namespace lemark {
 
@@ -16,8 +16,7 @@ class ProposalForwarder : public Component {
  public:
   ProposalForwarder(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
                     const Consensus& consensus, Messenger& messenger, LeaderMonitor& leader_monitor,
-                    const BacklogMonitor& backlog_monitor, const Governance& governance,
-                    ProposalIntake& proposal_intake)
+                    const BacklogMonitor& backlog_monitor, Governance& governance)
       : Component(runtime),
         conditions_(conditions),
         ledger_(ledger),
@@ -26,7 +25,6 @@ class ProposalForwarder : public Component {
         leader_monitor_(leader_monitor),
         backlog_monitor_(backlog_monitor),
         governance_(governance),
-        proposal_intake_(proposal_intake),
         timer_(runtime, conditions, leader_monitor) {}
 
   void submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback);
@@ -49,9 +47,7 @@ class ProposalForwarder : public Component {
   // Whether a correct leader could wait for a majority of `voters` to catch up. No copy is sent meanwhile, so
   // that time causes no complaint.
   bool may_leader_postpone(ReplicaSet voters) const;
-  // How long a submission of `proposal` is timed, or zero if a correct leader could refuse it as too late.
-  Duration get_proposal_lifetime(const Proposal& proposal) const;
-  void record_submission(const SignedProposal& signed_proposal, Duration lifetime);
+  void record_submission(const SignedProposal& signed_proposal);
   void forward_proposal(const SignedProposal& signed_proposal);
 
   const LocalConditions& conditions_;
@@ -60,8 +56,7 @@ class ProposalForwarder : public Component {
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
   const BacklogMonitor& backlog_monitor_;
-  const Governance& governance_;
-  ProposalIntake& proposal_intake_;
+  Governance& governance_;
 
   std::optional<TimedProposal> proposal_;
   OmissionTimer timer_;

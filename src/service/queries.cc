@@ -217,6 +217,7 @@ void Queries::resolve_current_reference(const SharedRead& read) {
   const std::optional<EntryId> id = std::get<0>(entry);
   if (read->query.first_use) return find_first_use(read, id);
   StatusAnswer answer{.commit_index = read->commit_index};
+  std::optional<Error> expiry_error;
   if (id && id->index > answer.commit_index) {
     const LogFrame& frame = *frame_log_.find_frame(id->index);
     if (matches_time(key, frame.leaves->get_leaf(id->index - frame.frame->header.first_index))) {
@@ -226,14 +227,13 @@ void Queries::resolve_current_reference(const SharedRead& read) {
     }
   } else if (key.created_at && precedes_window(key)) {
     answer.status = TransferStatus::expired;
+    expiry_error = expiry_guard_.find_early_expiry_error(*key.created_at);
   }
-  auto find_match = [this, read, id, answer](const std::optional<ReceiptRange>& conflicting_use) {
-    find_committed_match(read, id, [this, read, answer, conflicting_use] {
+  auto find_match = [this, read, id, answer,
+                     expiry_error](const std::optional<ReceiptRange>& conflicting_use) {
+    find_committed_match(read, id, [read, answer, expiry_error, conflicting_use] {
       if (conflicting_use) return read->answer_with_receipt(*conflicting_use);
-      if (answer.status == TransferStatus::expired) {
-        if (auto error = expiry_guard_.find_early_expiry_error(read->get_key().created_at.value()))
-          return read->callback(std::move(*error));
-      }
+      if (expiry_error) return read->callback(*expiry_error);
       read->callback(answer);
     });
   };
@@ -286,14 +286,12 @@ void Queries::find_conflicting_use(const SharedRead& read, TimeRange range,
 
 void Queries::date_window_change(const SharedRead& read, LogIndex governance_index,
                                  std::function<void()> continue_read) {
-  history_queries_.run_query<Timestamp>(
+  history_queries_.run_query<ChangeTimes>(
       read->query.caller_name, read->commit_index,
-      [governance_index](const History& history) {
-        return read_last_pending_time(history, governance_index);
-      },
-      [=, this, continue_read = std::move(continue_read)](const Result<Timestamp>& result) {
+      [governance_index](const History& history) { return read_change_times(history, governance_index); },
+      [=, this, continue_read = std::move(continue_read)](const Result<ChangeTimes>& result) {
         if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
-        windows_.set_last_pending_time(governance_index, std::get<Timestamp>(result));
+        windows_.set_change_times(governance_index, std::get<ChangeTimes>(result));
         continue_read();
       });
 }
@@ -334,7 +332,6 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
         if (!read->get_key().created_at && !read->has_passed_barrier) return handle_absence();
         answer_with_original(read, std::move(*receipt), execution.detail);
       };
-  if (ledger_.get_committed_retention_horizon() < read->horizon) return read->callback(create_reset_error());
   const ReferenceKey& key = read->get_key();
   ReferenceSearch search{key.member, key.reference, get_created_at_range(key)};
   // The caller has found no committed use inside the window.

@@ -114,9 +114,9 @@ void ReceiptLookup::search_history(std::string_view party, ReferenceSearch searc
   find_reference(
       party, std::move(search),
       [=, this, callback = std::move(callback)](Result<std::optional<ReceiptRange>> result) {
-        if (*absence != Absence::none)
+        // A reset of ledger time can end an absence from the final horizon on.
+        if (*absence != Absence::none && created_at < horizon)
           answer_steps_.confirm_absence(reference, created_at, *absence == Absence::complete ? horizon : 0);
-        if (ledger_.report_committed_horizon() < horizon) return callback(create_reset_error());
         callback(std::move(result));
       },
       absence);

@@ -17,11 +17,6 @@
 
 namespace lemark {
 
-// For a read that depends on a retention horizon which a reset of ledger time has since lowered.
-inline Error create_reset_error() {
-  return {ErrorCode::unavailable, "ledger time was reset during the read"};
-}
-
 // How a search of the history ended. An incomplete search has omitted a committed entry.
 enum class Absence : uint8_t { none, incomplete, complete };
 

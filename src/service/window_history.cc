@@ -36,8 +36,9 @@ bool WindowHistory::is_conflicting_use(const Leaf& use, Timestamp created_at) co
     if (change.index > use.id.index) break;
     if (change.window_length > length || change.reset_time)
       horizon = std::max(horizon, compute_window_start(change.ledger_time.value_or(use.ledger_time), length));
-    horizon = std::min(horizon, change.reset_time.value_or(horizon));
-    horizon = std::max(horizon, compute_window_start(change.last_pending_time.value_or(0), length));
+    const ChangeTimes times = change.times.value_or(ChangeTimes{});
+    if (change.reset_time) horizon = std::min(horizon, std::max(*change.reset_time, times.next_time));
+    horizon = std::max(horizon, compute_window_start(times.last_pending_time, length));
     length = change.window_length;
   }
   return created_at >= std::max(horizon, compute_window_start(use.ledger_time, length)) &&
@@ -52,29 +53,34 @@ std::optional<LogIndex> WindowHistory::find_undated_change(const Leaf& use, Time
   for (size_t number = 1; number < changes_.size() && changes_[number].index <= use.id.index; ++number) {
     const Change& change = changes_[number];
     const Timestamp previous_length = changes_[number - 1].window_length;
-    if (change.window_length > previous_length && change.ledger_time && !change.last_pending_time) {
+    if (change.window_length > previous_length && change.ledger_time && !change.times) {
       index = change.index;
       max_horizon = std::max(max_horizon, compute_window_start(use.ledger_time, previous_length));
     }
-    if (index) max_horizon = std::max(max_horizon, change.reset_time.value_or(0));
+    if (change.reset_time && (index || !change.times)) {
+      if (!change.times) index = change.index;
+      max_horizon = max_timestamp;
+    }
   }
   return created_at < max_horizon ? index : std::nullopt;
 }
 
-void WindowHistory::set_last_pending_time(LogIndex governance_index, Timestamp time) {
+void WindowHistory::set_change_times(LogIndex governance_index, ChangeTimes times) {
   for (Change& change : changes_) {
-    if (change.index == governance_index) change.last_pending_time = time;
+    if (change.index == governance_index) change.times = times;
   }
 }
 
-Timestamp read_last_pending_time(const History& history, LogIndex governance_index) {
-  Timestamp time = 0;
+ChangeTimes read_change_times(const History& history, LogIndex governance_index) {
+  ChangeTimes times;
   for (LogIndex index = governance_index;;) {
     for (const SharedFrame& frame : history.read_frames(index)) {
       if (index > governance_index) {
+        if (times.last_pending_time == 0 && frame->version >= format_version_4)
+          times.next_time = frame->header.ledger_time;
         if (std::ranges::count(frame->control_entries, EntryKind::configuration, &ControlEntry::kind) > 0)
-          return time;
-        time = frame->header.ledger_time;
+          return times;
+        times.last_pending_time = frame->header.ledger_time;
       }
       index = frame->header.get_last_id().index + 1;
     }

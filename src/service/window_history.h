@@ -6,6 +6,15 @@
 
 namespace lemark {
 
+// The ledger times of the frames after a governance entry, which no link states.
+struct ChangeTimes {
+  // Of the next frame, or 0 before format version 4. After a reset, a correct leader gives it confirmed_time,
+  // and no leader can give it less.
+  Timestamp next_time = 0;
+  // Of the last frame before that of the configuration entry, or 0 if there is none between them.
+  Timestamp last_pending_time = 0;
+};
+
 // The duplicate windows and resets of ledger time so far, from which follows what the ledger retained at any
 // committed entry.
 class WindowHistory {
@@ -17,11 +26,11 @@ class WindowHistory {
   // No later entry changes the result, so neither `committed` nor `expired` ever changes. It requires that
   // find_undated_change returns nothing.
   bool is_conflicting_use(const Leaf& use, Timestamp created_at) const;
-  // Returns the index of a governance entry that lengthened the window, if is_conflicting_use depends on how
-  // long the previous window lasted after it. No link states that.
+  // Returns the index of a governance entry that lengthened the window or reset ledger time, if
+  // is_conflicting_use depends on its ChangeTimes.
   std::optional<LogIndex> find_undated_change(const Leaf& use, Timestamp created_at) const;
-  // `time` is the result of read_last_pending_time for that entry.
-  void set_last_pending_time(LogIndex governance_index, Timestamp time);
+  // `times` is the result of read_change_times for that entry.
+  void set_change_times(LogIndex governance_index, ChangeTimes times);
 
  private:
   struct Change {
@@ -29,15 +38,14 @@ class WindowHistory {
     std::optional<Timestamp> ledger_time;  // Unknown for a disaster recovery.
     std::optional<Timestamp> reset_time;
     Timestamp window_length = 0;  // After the change.
-    std::optional<Timestamp> last_pending_time;
+    std::optional<ChangeTimes> times;
   };
 
   std::vector<Change> changes_;  // By configuration number.
   Timestamp max_length_ = 0;
 };
 
-// Returns the ledger time of the last frame between that of the governance entry and that of its
-// configuration entry, or 0 if there is none. It reads `history`, so it belongs on JobQueue::history.
-Timestamp read_last_pending_time(const History& history, LogIndex governance_index);
+// It reads `history`, so it belongs on JobQueue::history.
+ChangeTimes read_change_times(const History& history, LogIndex governance_index);
 
 }  // namespace lemark

@@ -74,6 +74,11 @@ SharedFrame decode_frame(SharedBytes encoded) {
   }
   reader.read_fields(static_cast<FrameContent&>(*frame));
   if (frame->version >= salted_format_version) reader.read_fields(frame->salt_key.emplace());
+  if (frame->version >= format_version_4) reader.read_fields(frame->clock_readings);
+  if (frame->clock_readings.size() > max_replica_count) {
+    throw_error(ErrorCode::invalid_argument, "frame has {} clock readings, expected at most {}",
+                frame->clock_readings.size(), max_replica_count);
+  }
   if (frame->version >= guarded_format_version && !reader.get_remaining().empty()) {
     reader.read_fields(frame->submission_ids);
     if (const size_t count = frame->submission_ids.size(); count == 0 || count > frame->results.size()) {
@@ -102,6 +107,11 @@ TransferResult read_result(ByteReader& reader) {
 
 }  // namespace
 
+Bytes encode_clock_statement(std::string_view origin, const ClockStatement& statement) {
+  return encode_fields(std::string_view("lemark/clock/v1"), origin, statement.term,
+                       statement.configuration_number, statement.wall_time);
+}
+
 Bytes encode_unsigned_frame(const FrameContent& content) {
   constexpr size_t header_allowance_bytes = 1024;
   Bytes encoded;
@@ -109,6 +119,7 @@ Bytes encode_unsigned_frame(const FrameContent& content) {
                   content.submission_ids.size() * sizeof(SubmissionId));
   ByteWriter(encoded).write_fields(static_cast<uint8_t>(content.get_version()), content);
   if (content.salt_key) ByteWriter(encoded).write_fields(*content.salt_key);
+  if (content.version >= format_version_4) ByteWriter(encoded).write_fields(content.clock_readings);
   if (content.version >= guarded_format_version && !content.results.empty() &&
       !content.submission_ids.empty())
     ByteWriter(encoded).write_fields(content.submission_ids);

@@ -75,6 +75,23 @@ struct TransferResult {
 using SubmissionId = uint32_t;
 constexpr SubmissionId no_submission_id = 0;
 
+// What a replica signs about its clock.
+struct ClockStatement {
+  Term term = 0;
+  uint64_t configuration_number = 0;
+  Timestamp wall_time = 0;
+};
+Bytes encode_clock_statement(std::string_view origin, const ClockStatement& statement);
+
+// A ClockStatement for the term of a frame, and the configuration before it.
+struct ClockReading {
+  ReplicaId replica = 0;
+  Timestamp wall_time = 0;
+  Signature signature{};
+
+  static auto tie_fields(auto& self) { return std::tie(self.replica, self.wall_time, self.signature); }
+};
+
 struct FrameContent {
   FrameHeader header;
   std::vector<ControlEntry> control_entries;
@@ -86,6 +103,7 @@ struct FrameContent {
   std::optional<SaltKey> salt_key;  // Present exactly from version 2 on.
   FormatVersion version = initial_format_version;
   std::vector<SubmissionId> submission_ids;  // Empty, or one per batch. Encoded from version 3 on.
+  std::vector<ClockReading> clock_readings;  // Empty, or those of a majority. Encoded from version 4 on.
 
   FormatVersion get_version() const { return version; }
   // The fields of every version.

@@ -459,6 +459,16 @@ struct RetiredMessage {
   static auto tie_fields(auto& self) { return std::tie(self.tail); }
 };
 
+// The sender's signed ClockStatement, for a leader or a candidate.
+struct ClockReport {
+  static constexpr std::string_view name = "clock_report";
+  static constexpr FormatVersion min_version = format_version_4;
+  Timestamp wall_time = 0;
+  Signature signature{};
+
+  static auto tie_fields(auto& self) { return std::tie(self.wall_time, self.signature); }
+};
+
 // The position of an alternative is its type tag on the wire, so new ones go last. One that the previous
 // release cannot read declares `static constexpr FormatVersion min_version`, and is then never delivered to
 // it.
@@ -473,7 +483,7 @@ using PeerMessage =
                  CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
                  AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
                  UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal,
-                 KeyImportRequest, KeyImportSignature>;
+                 KeyImportRequest, KeyImportSignature, ClockReport>;
 
 struct Envelope {
   Stamp stamp;

@@ -23,6 +23,12 @@ def test_transfer_that_only_a_stepped_clock_has_passed_is_not_expired(start_clus
     assert get_statuses_around_reset(cluster, clock) == ("UNAVAILABLE", "UNKNOWN")
 
 
+def test_replica_that_starts_with_a_wrong_clock_expires_nothing(start_cluster):
+    cluster = start_cluster(replicas=1)
+    clock = restart_with_fake_clock(cluster, ["r0"], "+10d")
+    assert get_statuses_around_reset(cluster, clock) == ("UNAVAILABLE", "UNKNOWN")
+
+
 def test_clock_that_steps_after_ledger_time_has_followed_expires_nothing(cluster):
     late_clock = FakeClock(cluster.directory / "late_offset")
     cluster.stop_replica("r0")

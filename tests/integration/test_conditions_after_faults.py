@@ -9,7 +9,7 @@ from lemark import Transfer
 from lemark.encoding import to_microseconds
 from lemark.transfer import BatchCondition, encode_transfer, sign_batch
 from support.fake_clock import FakeClock
-from support.governance import propose_change
+from support.governance import reset_ledger_time
 from support.history import SMALL_HISTORY, get_history_metric, submit_history
 from support.payments import get_current_time
 from support.programs import wait_until
@@ -21,7 +21,7 @@ def create_payment(reference, created_at):
 
 
 @pytest.mark.parametrize("is_checked", [True, False])
-def test_reset_retains_no_expired_record_again(start_cluster, tmp_path, is_checked):
+def test_retry_after_a_reset_gets_its_receipt(start_cluster, tmp_path, is_checked):
     """The payment executes while ledger time is a day ahead, and its window passes too."""
     cluster = start_cluster()
     clock, client = FakeClock(tmp_path / "offset", "+0"), cluster.connect_client("bank01")
@@ -35,22 +35,16 @@ def test_reset_retains_no_expired_record_again(start_cluster, tmp_path, is_check
             cluster.stopped_names.discard(name)
         cluster.wait_for_leader()
 
-    def submit_reset(delay):
-        path = propose_change(cluster, "--reset-ledger-time", (get_current_time() + delay).isoformat())
-        return cluster.run_command("governance", "submit", path, check=False)
-
     restart_replicas("+1d")
     payment = create_payment("invoice", None if is_checked else get_current_time())
     assert client.submit_transfer(payment).is_settled
     for day_count in (3, 5, 7):
         restart_replicas(f"+{day_count}d")
         client.submit_transfer(create_payment(f"old{day_count}", get_current_time() - timedelta(days=9)))
-    assert client.submit_transfer(create_payment("expired", get_current_time())).receipt is None
     clock.set_offset("+0")
-    if is_checked:
-        assert "or ledger time if it was checked" in submit_reset(timedelta(minutes=10)).stderr
-    result = submit_reset(timedelta(days=1 if is_checked else 0, minutes=10))
-    assert result.returncode == 0, result.stderr
+    reset_ledger_time(cluster)
+    assert client.submit_transfer(payment).is_replay
+    assert client.get_balance("bank02", "EUR").balance_minor == payment.amount_minor
 
 
 def test_backfill_from_one_peer_accepts_a_check_time_in_the_future(start_cluster):
@@ -69,28 +63,3 @@ def test_backfill_from_one_peer_accepts_a_check_time_in_the_future(start_cluster
     cluster.start_replica("r1")
     cluster.wait_until_healthy()
     assert get_history_metric(cluster, "r1", "missing_entries") == 0
-
-
-def test_frames_without_a_transfer_do_not_prevent_a_reset(start_cluster, tmp_path):
-    cluster = start_cluster(replicas=1, settings=SMALL_HISTORY)
-    clock, client = FakeClock(tmp_path / "offset", "+0"), cluster.connect_client("bank01")
-
-    def advance_ledger_time(*day_counts):
-        """Ledger time follows only steps below half the window."""
-        for day_count in day_counts:
-            cluster.stop_replica("r0")
-            clock.set_offset(f"+{day_count}d")
-            clock.start_replica(cluster, "r0")
-            cluster.stopped_names.discard("r0")
-            cluster.wait_for_leader()
-            client.submit_transfer(create_payment(f"old{day_count}", get_current_time() - timedelta(days=9)))
-
-    assert client.submit_transfer(create_payment("first", get_current_time())).is_settled
-    advance_ledger_time(1, 3, 5, 7)
-    for index in range(4200):
-        assert client.submit_transfer(create_payment(f"expired{index}", get_current_time())).receipt is None
-    advance_ledger_time(9, 11, 13)
-    clock.set_offset("+0")
-    reset_time = get_current_time() + timedelta(minutes=10)
-    path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
-    cluster.run_command("governance", "submit", path)

@@ -7,7 +7,7 @@ from datetime import timedelta
 
 import grpc
 
-from lemark import Status, Transfer
+from lemark import Transfer
 from lemark.encoding import to_microseconds
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import GetStatusResponse, SubmitRequest
@@ -34,7 +34,7 @@ def advance_ledger_time(cluster):
 
 
 def send_large_batch(cluster):
-    """Returns the call once r0 has appended the batch, which expires."""
+    """Returns the call once r0 has appended the batch, which is too old."""
     client, last_index = RawClient(cluster, "r0", "bank03"), cluster.get_metric("r0", "lemark_last_index")
     items = create_large_transfers("large", 33)
     transfers = [encode_transfer("bank03", item, item.created_at) for item in items]
@@ -54,7 +54,8 @@ def test_no_transfer_expires_while_a_reset_that_covers_it_is_uncommitted(cluster
             key = {"member": "bank01", "reference": "invoice", "created_at": to_microseconds(created_at)}
             return [client.start_call("GetStatus", reference=key) for client in clients]
 
-        wait_until(lambda: all(map(is_expired, start_status_calls(get_current_time()))), "transfers expire")
+        old_time = get_current_time() - timedelta(hours=1)
+        wait_until(lambda: all(map(is_expired, start_status_calls(old_time))), "old transfers expire")
         link.bytes_per_second = 200_000
         large_call = send_large_batch(cluster)
         reset_time = get_current_time() + timedelta(seconds=10)
@@ -65,13 +66,11 @@ def test_no_transfer_expires_while_a_reset_that_covers_it_is_uncommitted(cluster
         has_expired = any(map(is_expired, start_status_calls(transfer.created_at)))
         link.bytes_per_second = math.inf
         _, errors = command.communicate()
-        # On a slow host the proposal can arrive too late. Then the transfer must not execute.
-        assert command.returncode == 0 or "propose a later one" in errors, errors
+        assert command.returncode == 0, errors
         is_settled = cluster.connect_client("bank01").submit_transfer(transfer).is_settled
         large_call.cancel()
         cluster.stop_all()
-    assert not (has_expired and is_settled)
-    assert is_settled == (command.returncode == 0)
+    assert is_settled and not has_expired
 
 
 def test_origin_that_is_paused_across_a_reset_answers_no_settled_transfer_expired(start_cluster):
@@ -100,19 +99,25 @@ def test_origin_that_is_paused_across_a_reset_answers_no_settled_transfer_expire
     assert not (list(responses)[-1].expired_offsets and retry.receipts)
 
 
-def test_leader_with_a_slow_clock_refuses_a_reset_whose_time_has_passed(start_cluster, tmp_path):
-    cluster = start_cluster(settings={"election_timeout_ms": 2000})
+def test_reset_to_a_passed_time_changes_no_expired_status(cluster, tmp_path):
+    reset_time = get_current_time() - timedelta(minutes=5)
     advance_ledger_time(cluster)
-    cluster.stop_replica("r0")
-    FakeClock(tmp_path / "slow_offset", "-600").start_replica(cluster, "r0")
+    slow_clock = FakeClock(tmp_path / "slow_offset", "-600")
+    for name in ("r1", "r0"):
+        cluster.stop_replica(name)
+        slow_clock.start_replica(cluster, name)
     select_leader(cluster, "r0")
-    reset_time = get_current_time()
-    client = cluster.connect_client("bank01")
-    transfer = Transfer("invoice", "bank01", "bank02", 1, "EUR", get_current_time())
-    assert client.submit_transfer(transfer).status == Status.EXPIRED
-    path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
-    assert "propose a later one" in cluster.run_command("governance", "submit", path, check=False).stderr
-    assert client.submit_transfer(transfer).status == Status.EXPIRED
+    client = RawClient(cluster, "r2", "bank01")
+    key = {"member": "bank01", "reference": "invoice", "created_at": to_microseconds(reset_time)}
+    wait_until(lambda: is_expired(client.start_call("GetStatus", reference=key)), "r2 answers EXPIRED")
+    apply_change(cluster, "--reset-ledger-time", reset_time.isoformat())
+
+    def has_answer():
+        call = client.start_call("GetStatus", reference=key)
+        assert call.code() != grpc.StatusCode.OK or is_expired(call)
+        return is_expired(call)
+
+    wait_until(has_answer, "r2 answers again")
 
 
 def test_replicas_that_start_before_the_reset_time_refuse_a_future_transfer(start_cluster):
@@ -141,34 +146,3 @@ def test_replicas_that_recover_before_the_reset_time_refuse_a_future_transfer(st
     wait_until(lambda: get_current_time() > reset_time, "the clocks have passed reset_time")
     response = list(send_future_transfer(cluster, timedelta(seconds=25), cluster.wait_for_leader()))[-1]
     assert not response.receipts and "ahead" in response.error.message, response
-
-
-def test_silent_replicas_do_not_delay_a_reset_beyond_its_time(start_cluster):
-    """A call to a silent replica takes 3 s, so four of them would precede the leader's by 12 s."""
-    cluster = start_cluster(replicas=9, settings={"election_timeout_ms": 2000})
-    silent_names = ["r0", "r1", "r2", "r3"]
-    select_leader(cluster, "r8")
-
-    def is_reset_applied():
-        reset_time = get_current_time() + timedelta(seconds=16)
-        path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
-        return cluster.run_command("governance", "submit", path, check=False).returncode == 0
-
-    for name in silent_names:
-        cluster.pause_replica(name)
-    try:
-        assert any(is_reset_applied() for _ in range(3))  # A busy host can delay an attempt too.
-    finally:
-        for name in silent_names:
-            cluster.resume_replica(name)
-
-
-def test_followers_do_not_time_a_reset_that_a_correct_leader_refuses(cluster):
-    restart_with_fake_clock(cluster, ["r0"], "+4")
-    select_leader(cluster, "r0")
-    reset_time = get_current_time() + timedelta(seconds=9)
-    path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
-    cluster.run_command("governance", "submit", path, check=False)
-    # A complaint needs forwarded copies. The term is no evidence, since a busy host causes elections too.
-    for name in cluster.get_replica_names():
-        assert not cluster.get_metric(name, "lemark_events_total", event="proposal_forwarded")

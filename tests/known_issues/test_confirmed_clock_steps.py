@@ -5,18 +5,10 @@ from datetime import timedelta
 
 import pytest
 
-from support.clock_steps import get_statuses_around_reset, restart_with_fake_clock, send_future_transfer
+from support.clock_steps import restart_with_fake_clock, send_future_transfer
 from support.governance import run_transfer
 from support.payments import get_current_time
 from support.recovery import recover_ledger
-
-
-@pytest.mark.own_assertion
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start with a wrong clock shows no step")
-def test_transfer_expired_under_wrong_clocks_stays_expired_after_a_reset(start_cluster):
-    cluster = start_cluster(replicas=1)
-    clock = restart_with_fake_clock(cluster, ["r0"], "+10d")
-    assert get_statuses_around_reset(cluster, clock) != ("EXPIRED", "UNKNOWN")
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="a stepped leader follows the only member")

@@ -23,36 +23,28 @@ LedgerModel::LedgerModel(const Configuration& genesis)
   leaves_.emplace_back();
 }
 
-void LedgerModel::append_leaf(ByteView encoded, bool is_checked) {
+void LedgerModel::append_leaf(ByteView encoded, bool is_checked, FormatVersion frame_version) {
   const Leaf leaf = parse_leaf(encoded);
   const Leaf& previous = leaves_.back();
   require_condition(leaf.id.index == leaves_.size() && leaf.id.term >= previous.id.term,
                     "P2: entry {} follows entry {}", format_transaction_id(leaf.id),
                     format_transaction_id(previous.id));
-  // A governance entry and its checkpoint form one frame.
-  if (leaves_.size() > 1 && leaves_.end()[-2].kind == EntryKind::governance) {
-    const Proposal proposal =
-        decode_value<SignedProposal>(std::get<ByteView>(leaves_.end()[-2].body)).proposal;
-    if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) {
-      reset_index_ = previous.id.index;
-      reset_time_ = reset->time;
-    }
-  }
-  require_condition(
-      leaf.ledger_time >= (previous.id.index == reset_index_ ? reset_time_ : previous.ledger_time),
-      "ledger time decreases at index {}", leaf.id.index);
+  require_condition(leaf.ledger_time >= times_.back().ledger_time, "ledger time decreases at index {}",
+                    leaf.id.index);
   require_condition((leaf.kind == EntryKind::term_start) == (leaf.id.term != previous.id.term),
                     "a term must begin with exactly one term-start entry, but index {} has kind {}",
                     leaf.id.index, static_cast<int>(leaf.kind));
   leaves_.push_back(leaf);
   tree_.append_leaf_hash(hash_leaf(encoded));
-  check_execution(leaf, is_checked);
+  check_execution(leaf, is_checked, frame_version);
+  times_.push_back(checkers_->execution.get_time());
   if (const auto* body = std::get_if<TransferBody>(&leaf.body)) apply_transfer(leaf, *body);
 }
 
-void LedgerModel::check_execution(const Leaf& leaf, bool is_checked) {
+void LedgerModel::check_execution(const Leaf& leaf, bool is_checked, FormatVersion frame_version) {
   KeyedLeaf keyed_leaf(leaf);
   keyed_leaf.is_checked = is_checked;
+  keyed_leaf.frame_version = frame_version;
   if (leaf.kind == EntryKind::transfer) {
     const ReferenceUse use = checkers_->execution.describe_use(keyed_leaf);
     const std::string violation = describe_failure([&] { checkers_->references.check_use(use); });
@@ -121,8 +113,7 @@ bool LedgerModel::is_resume_id(EntryId id) const {
 }
 
 bool LedgerModel::is_outside_window(Timestamp created_at, LogIndex index) const {
-  if (index >= reset_index_ && created_at < reset_time_) return true;
-  return leaves_.at(index).ledger_time > created_at + genesis_.duplicate_window_seconds * 1'000'000;
+  return created_at < times_.at(index).get_final_horizon();
 }
 
 }  // namespace lemark::simulation

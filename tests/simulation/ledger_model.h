@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "execution_model/time_model.h"
 #include "receipt/configuration.h"
 #include "receipt/leaf.h"
 #include "receipt/merkle.h"
@@ -23,7 +24,8 @@ class LedgerModel {
 
   // `encoded` must outlive the model. Throws SimulationFailure if the leaf is out of order, or
   // ExecutionModel or ReferenceModel gives another result.
-  void append_leaf(ByteView encoded, bool is_checked = false);
+  void append_leaf(ByteView encoded, bool is_checked = false,
+                   FormatVersion frame_version = max_format_version);
 
   LogIndex get_last_index() const { return leaves_.size() - 1; }
   const Leaf& get_leaf(LogIndex index) const { return leaves_.at(index); }
@@ -34,6 +36,7 @@ class LedgerModel {
   // The entries after `cursor` and through `last_index` that `member` submitted or that credit it.
   std::vector<LogIndex> list_feed_entries(std::string_view member, LogIndex cursor,
                                           LogIndex last_index) const;
+  // Whether `created_at` precedes the final horizon at `index`.
   bool is_outside_window(Timestamp created_at, LogIndex index) const;
   bool is_resume_id(EntryId id) const;
 
@@ -42,7 +45,7 @@ class LedgerModel {
 
   struct Checkers;
 
-  void check_execution(const Leaf& leaf, bool is_checked);
+  void check_execution(const Leaf& leaf, bool is_checked, FormatVersion frame_version);
   void apply_transfer(const Leaf& leaf, const TransferBody& body);
   void update_balance(NamePair account, int64_t change_minor, uint64_t sequence, LogIndex index);
 
@@ -52,9 +55,7 @@ class LedgerModel {
   MerkleTree tree_;
   std::map<NamePair, std::map<LogIndex, Balance>> balance_history_;
   std::map<NamePair, std::vector<LogIndex>> reference_entries_;
-  // Of the governors' last TimeReset.
-  LogIndex reset_index_ = 0;
-  Timestamp reset_time_ = 0;
+  std::vector<TimeModel> times_{1};  // After each leaf.
 };
 
 }  // namespace lemark::simulation

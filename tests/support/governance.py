@@ -61,15 +61,10 @@ def start_without_history(cluster, name, settings=None):
 
 
 def reset_ledger_time(cluster):
-    """Returns the new time. A slow host needs a later one."""
-    for delay_seconds in (8, 30, 120):
-        reset_time = datetime.now(timezone.utc) + timedelta(seconds=delay_seconds)
-        path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
-        result = cluster.run_command("governance", "submit", path, check=False)
-        if result.returncode == 0:
-            return reset_time
-        assert "propose a later one" in result.stderr, result.stderr
-    raise AssertionError("every proposed time had passed")
+    """Returns the time from which transfers settle."""
+    reset_time = datetime.now(timezone.utc)
+    apply_change(cluster, "--reset-ledger-time", reset_time.isoformat())
+    return reset_time
 
 
 def select_leader(cluster, name):

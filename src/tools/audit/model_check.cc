@@ -19,11 +19,11 @@ using KeyedFrame = std::vector<KeyedLeaf>;
 
 std::vector<KeyedFrame> parse_frame_leaves(const std::vector<ModelFrame>& frames) {
   std::vector<KeyedFrame> keyed_frames;
-  for (const auto& [frame, checked_offsets] : frames) {
+  for (const auto& [frame, checked_offsets, version] : frames) {
     KeyedFrame& leaves = keyed_frames.emplace_back();
     leaves.reserve(frame->leaves.size());
     for (size_t offset = 0; offset < frame->leaves.size(); ++offset)
-      leaves.emplace_back(parse_leaf(frame->leaves.get_leaf(offset)));
+      leaves.emplace_back(parse_leaf(frame->leaves.get_leaf(offset))).frame_version = version;
     for (const uint32_t offset : checked_offsets) leaves.at(offset).is_checked = true;
   }
   return keyed_frames;
@@ -44,12 +44,16 @@ std::vector<ReferenceUse> check_frames(ExecutionModel& model, const std::vector<
   return uses;
 }
 
+TimeModel create_time_model(const LedgerTime& time) {
+  return {time.ledger_time, time.retention_horizon, time.confirmed_time};
+}
+
 }  // namespace
 
 ModelCheck::ModelCheck(WorkerPool& pool, const Configuration& genesis, const SharedStoredSnapshot& start)
     : pool_(pool),
       model_(start ? start->get_configurations().get_latest() : genesis,
-             start ? start->manifest.summary.time.retention_horizon : 0) {
+             start ? create_time_model(start->manifest.summary.time) : TimeModel{}) {
   if (!start) return;
   tasks_.push_back(run_on_pool(account_thread_, [this, start] { restore_accounts(*start); }));
   tasks_.push_back(run_on_pool(reference_thread_, [this, start] { restore_references(*start); }));
@@ -75,7 +79,7 @@ void ModelCheck::restore_references(const StoredSnapshot& snapshot) {
       ReferenceUse summary;
       uint64_t content_tag = 0;
       reader.read_fields(summary.key, content_tag, summary.original_index, summary.created_at);
-      if (summary.created_at >= snapshot.manifest.summary.time.retention_horizon)
+      if (summary.created_at >= snapshot.manifest.summary.time.get_final_horizon())
         references_.add_use(summary);
     }
   }
@@ -84,7 +88,7 @@ void ModelCheck::restore_references(const StoredSnapshot& snapshot) {
 void ModelCheck::add_frame(const Frame& frame, std::span<const SharedBatch> batches,
                            SharedHashedLeaves leaves) {
   leaf_count_ += leaves->leaves.size();
-  frames_.push_back({std::move(leaves), list_checked_offsets(frame, batches)});
+  frames_.push_back({std::move(leaves), list_checked_offsets(frame, batches), frame.version});
   if (leaf_count_ >= group_leaf_count) start_group();
   while (tasks_.size() > max_task_count) finish_oldest_task();
 }

@@ -13,6 +13,7 @@ namespace lemark {
 struct ModelFrame {
   SharedHashedLeaves leaves;
   std::vector<uint32_t> checked_offsets;  // In `leaves`.
+  FormatVersion version = initial_format_version;
 };
 
 // Runs the execution model behind a replay, on one thread for the accounts and one for the references.

@@ -94,7 +94,7 @@ void GovernanceClient::submit_proposal(const SignedProposal& step,
     std::optional<Error> refusal;
     ReplicaSet refusing_replicas = 0;
     bool is_forwarded = false;
-    // Each silent replica costs submit_call_timeout, during which the time of a TimeReset can pass.
+    // Each silent replica costs submit_call_timeout.
     std::vector<ReplicaRecord> replicas = configuration.replicas;
     std::stable_partition(replicas.begin(), replicas.end(), [this](const ReplicaRecord& replica) {
       return contains_replica(responsive_replicas_, replica.id);

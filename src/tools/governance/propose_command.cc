@@ -22,7 +22,12 @@ struct ProposeOptions {
 Proposal plan_time_reset(const Configuration& base, const Configuration& target, const std::string& time) {
   if (target != base) throw_error(ErrorCode::invalid_argument, "--reset-ledger-time must be the only action");
   Proposal proposal = start_proposal(base);
-  proposal.recovery = TimeReset{parse_timestamp(time)};
+  const Timestamp reset_time = parse_timestamp(time);
+  // Statements treat every later time of an earlier entry as wrong.
+  if (reset_time + Duration(std::chrono::days(1)).count() < get_current_timestamp())
+    throw_error(ErrorCode::invalid_argument, "--reset-ledger-time {} is over a day before this host's clock",
+                time);
+  proposal.recovery = TimeReset{reset_time};
   return proposal;
 }
 
@@ -52,7 +57,7 @@ void add_propose_command(CLI::App& parent) {
   command.add_option("--output", options->output_path, "The proposal file to create")->required();
   CLI::App& actions = add_action_options(command, options->actions);
   actions.add_option("--reset-ledger-time", options->reset_time,
-                     "The time, in the near future, to which a ledger time that is far ahead moves back");
+                     "Undo a jump of ledger time, so that transfers created from this time on settle");
   command.add_flag("--allow-site-majority", options->allow_site_majority,
                    "Permit one site to have a majority of the voters");
   add_json_option(command, options->use_json);

@@ -71,15 +71,26 @@ RecordedBalances find_recorded_balances(Client& client, const StatementRequest& 
                                         const BalanceEntry& start, bool may_close_at_transfer) {
   // The history may lack a reset that followed the entries, because their receipts verify without it.
   client.refresh_configuration();
-  const TimeResets resets(*client.get_context().get_configurations());
+  const auto open_feed = [&](LogIndex previous_index) {
+    return FeedReader(
+        client,
+        {.member = std::string(get_account_owner(request.account)),
+         .cursor = CursorCodec(*client.get_context().get_configurations()).encode_index(previous_index),
+         .account = request.account,
+         .currency = request.currency});
+  };
+  TimeResets resets(*client.get_context().get_configurations());
+  resets.lower_times([&](LogIndex reset_index) -> std::optional<Timestamp> {
+    if (reset_index < start.id.index) return std::nullopt;
+    for (FeedReader feed = open_feed(reset_index);;) {
+      const TransferPage page = feed.read_page();
+      if (!page.receipts.empty()) return page.receipts.front().get_leaf().ledger_time;
+      if (page.is_at_end) return std::nullopt;
+    }
+  });
   const Timestamp start_time = request.start_time.value_or(0);
   const Timestamp end_time = request.end_time.value_or(get_current_timestamp());
-  const FeedCursor cursor =
-      CursorCodec(*client.get_context().get_configurations()).encode_index(start.id.index);
-  FeedReader feed(client, {.member = std::string(get_account_owner(request.account)),
-                           .cursor = cursor,
-                           .account = request.account,
-                           .currency = request.currency});
+  FeedReader feed = open_feed(start.id.index);
   RecordedBalances balances{.closing_balance_minor = start.balance_minor};
   bool has_period_started = false;
   bool closes_at_balance = false;

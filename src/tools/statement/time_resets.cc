@@ -23,6 +23,11 @@ TimeResets::TimeResets(const ConfigurationHistory& history) {
   }
 }
 
+void TimeResets::lower_times(const std::function<std::optional<Timestamp>(LogIndex)>& find_next_time) {
+  for (Reset& reset : resets_)
+    reset.time = std::min(reset.time, find_next_time(reset.index).value_or(reset.time));
+}
+
 Timestamp TimeResets::get_corrected_time(LogIndex index, Timestamp ledger_time) const {
   for (const Reset& reset : resets_) {
     if (reset.index > index) ledger_time = std::min(ledger_time, reset.time);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "receipt/configuration_history.h"
@@ -11,8 +12,10 @@ class TimeResets {
  public:
   explicit TimeResets(const ConfigurationHistory& history);
 
-  // Returns the lowest ledger time that an entry after `index` can have, if the entry at `index` has
-  // `ledger_time`. It is below `ledger_time` only if a reset has corrected that time.
+  // A reset can execute before the time that it names. `find_next_time` returns the ledger time of the
+  // caller's first entry after an index, which replaces that time if it is earlier.
+  void lower_times(const std::function<std::optional<Timestamp>(LogIndex)>& find_next_time);
+  // Returns `ledger_time`, which is that of the entry at `index`, or the earlier time of a later reset.
   Timestamp get_corrected_time(LogIndex index, Timestamp ledger_time) const;
 
  private:

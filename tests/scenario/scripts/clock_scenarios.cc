@@ -403,7 +403,7 @@ LEMARK_SCENARIO(short_clock_step_and_crash_stop_no_transfer, 3) {
 }
 
 // tests/known_issues runs it. The only active member has stepped too, and the leader still counts r1's clock.
-LEMARK_SCENARIO(DISABLED_confirmed_clock_step_and_crash_stop_no_transfer, 1) {
+LEMARK_SCENARIO(confirmed_clock_step_and_crash_stop_no_transfer, 1) {
   script.start_cluster(3);
   set_clock_offsets(script, make_set({0, 1}), 1h);
   script.run_for(11s);

@@ -1,5 +1,7 @@
 // Governors move back a ledger time that is far in the future.
 
+#include <random>
+
 #include "scenario/scripts/script.h"
 
 namespace lemark::simulation {
@@ -50,6 +52,38 @@ bool submit_reset_to_followers(Script& script, Duration offset) {
   return is_applied();
 }
 
+SubmitUpdate wait_for_answer(Script& script, ReplicaId replica, const SharedBatch& batch) {
+  const auto record = script.submit_batch(replica, batch, /*may_forward=*/true);
+  script.wait_until([&] { return record->final_update.has_value(); });
+  return *record->final_update;
+}
+
+bool is_undecided(const SubmitUpdate& update) {
+  return update.error && update.expired_offsets.empty() && update.receipts.empty();
+}
+
+// Remembers the first final answer for a batch of one transfer, and checks every later one against it.
+struct AnsweredBatch {
+  SharedBatch batch;
+  std::optional<LogIndex> index;
+  bool is_expired = false;
+  bool is_status_expired = false;
+
+  void check_answers(Script& script, ReplicaId replica) {
+    const std::optional<TransferStatus> status = script.read_status(replica, get_reference_key(batch));
+    LEMARK_REQUIRE(!status || !is_status_expired || status == TransferStatus::expired);
+    is_status_expired |= status == TransferStatus::expired;
+    const SubmitUpdate update = wait_for_answer(script, replica, batch);
+    is_expired |= is_status_expired || !update.expired_offsets.empty();
+    if (!update.receipts.empty()) {
+      const LogIndex receipt_index = get_first_leaf(update).id.index;
+      LEMARK_REQUIRE(index.value_or(receipt_index) == receipt_index);
+      index = receipt_index;
+    }
+    LEMARK_REQUIRE(!index || !is_expired);
+  }
+};
+
 }  // namespace
 
 LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
@@ -60,12 +94,11 @@ LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
   const SharedBatch future = step_all_clocks(script, one_year);
   const SharedBatch expired = script.make_batch();
   for (int count = 0; count < 10; ++count) {
-    LEMARK_REQUIRE(script.commit_batch(expired).expired_offsets.size() == 1);
+    LEMARK_REQUIRE(is_undecided(wait_for_answer(script, 0, expired)));
     script.run_for(1s);
   }
   LEMARK_REQUIRE(!script.get_status(0).is_healthy && script.get_counter("snapshot_certified") > 0);
 
-  LEMARK_REQUIRE(std::holds_alternative<Error>(reset_time(script, 1s)));
   LEMARK_REQUIRE(std::holds_alternative<std::string>(reset_time(script, 8s)));
   script.run_for(8s);
   script.crash_replicas(all_replicas);
@@ -73,6 +106,7 @@ LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
   LEMARK_REQUIRE(get_first_leaf(script.commit_batch(script.make_batch())).ledger_time <=
                  get_time_after(script, 5s));
   LEMARK_REQUIRE(script.commit_batch(earlier).receipts.front().is_replay);
+  script.run_for(31s);
   LEMARK_REQUIRE(script.commit_batch(expired).expired_offsets.size() == 1);
   LEMARK_REQUIRE(script.read_status(1, get_reference_key(future)) == TransferStatus::committed);
   LEMARK_REQUIRE(script.read_settled_count(1) == 4);
@@ -112,38 +146,81 @@ LEMARK_SCENARIO(transfer_that_a_reset_can_revive_is_not_expired, 2) {
   LEMARK_REQUIRE(is_settled_transfer(get_first_leaf(script.commit_batch(batch))));
 }
 
-LEMARK_SCENARIO(time_reset_is_refused_below_forgotten_transfer, 2) {
+// The transfer leaves the duplicate window, and snapshots follow, before the reset returns it there.
+LEMARK_SCENARIO(time_reset_below_an_executed_transfer_repeats_nothing, 2) {
+  script.get_options().replica.snapshots.interval_entry_count = 10;
   script.start_cluster(3);
-  step_all_clocks(script, 40s);
+  const SharedBatch batch = step_all_clocks(script, 90s);
   step_all_clocks(script, one_year);
-  const Result<std::string> refusal = reset_time(script, 8s);
-  LEMARK_REQUIRE(std::string_view(std::get<Error>(refusal).what()).find("would pay again") !=
-                 std::string_view::npos);
-  LEMARK_REQUIRE(script.get_status(0).configuration_number == 0);
-  LEMARK_REQUIRE(std::holds_alternative<std::string>(reset_time(script, 40s)));
-  script.run_for(40s);
+  while (script.get_counter("snapshot_certified") < 6) wait_for_answer(script, 0, script.make_batch());
+  LEMARK_REQUIRE(std::holds_alternative<std::string>(reset_time(script, 0s)));
+  script.run_for(90s);
+  script.crash_replicas(all_replicas);
+  script.start_processes(all_replicas);
+  LEMARK_REQUIRE(script.commit_batch(batch).receipts.front().is_replay);
+  LEMARK_REQUIRE(script.read_settled_count(1) == 3);
 }
 
 // With seed 2, the leader omits the reset.
-LEMARK_SCENARIO(followers_pass_on_only_a_safe_time_reset, 2) {
+LEMARK_SCENARIO(followers_pass_on_a_time_reset_whose_time_has_passed, 2) {
   script.start_cluster(3);
   const bool is_omitted = script.get_options().seed == 2;
   if (is_omitted) script.drop_messages<ForwardedProposal>(all_replicas, make_set({0}));
-  step_all_clocks(script, 60s);
   step_all_clocks(script, one_year);
-  LEMARK_REQUIRE(!submit_reset_to_followers(script, 30s) && script.get_counter("proposal_forwarded") == 0);
-  LEMARK_REQUIRE(submit_reset_to_followers(script, 60s));
+  LEMARK_REQUIRE(submit_reset_to_followers(script, -1h));
   LEMARK_REQUIRE((script.get_counter("complaint_sent") > 0) == is_omitted);
-  script.run_for(60s);
+  LEMARK_REQUIRE(is_settled_transfer(get_first_leaf(script.commit_batch(script.make_batch()))));
 }
 
-// The leader's clock is ahead by less than max_clock_skew, so only the followers find the reset timely.
-LEMARK_SCENARIO(leader_that_refuses_a_late_time_reset_stays, 2) {
+LEMARK_SCENARIO(transfer_expires_on_an_idle_ledger, 1) {
+  script.get_options().replica.genesis.duplicate_window_seconds = 3;
   script.start_cluster(3);
-  script.commit_batch(script.make_batch());
-  script.get_host(0).set_wall_clock_offset(4500ms);
-  LEMARK_REQUIRE(!submit_reset_to_followers(script, 9s));
-  LEMARK_REQUIRE(script.get_counter("complaint_sent") == 0 && script.get_status(0).role == "leader");
+  script.commit_transfer();
+  script.run_for(70s);
+  const SharedBatch batch = script.make_batch();
+  script.run_for(34s);
+  LEMARK_REQUIRE(script.read_status(1, get_reference_key(batch)) == TransferStatus::expired);
+}
+
+// References are reused, and any batch may be withheld, or sent again at any later time.
+LEMARK_SCENARIO(random_clock_steps_and_resets_change_no_final_answer, 8) {
+  script.get_options().replica.genesis.duplicate_window_seconds = 20;
+  script.get_options().replica.snapshots.interval_entry_count = 20;
+  script.start_cluster(3);
+  std::mt19937_64 random(script.get_options().seed);
+  const auto draw_duration = [&](std::initializer_list<Duration> values) {
+    return values.begin()[random() % values.size()];
+  };
+  std::vector<AnsweredBatch> batches;
+  Duration offset{};
+  for (int step = 0; step < 60; ++step) {
+    const std::string reference = fmt::format("invoice-{}", random() % 12);
+    const Timestamp created_at = get_time_after(script, offset + draw_duration({0s, 0s, -3s, -1h, 15s}));
+    batches.push_back(
+        {make_test_batch("bank01", {{.reference = reference, .created_at = created_at, .amount_minor = 1}})});
+    if (random() % 4 != 0) batches.back().check_answers(script, random() % 3);
+    for (int count = 0; count < 3; ++count)
+      batches[random() % batches.size()].check_answers(script, random() % 3);
+
+    const uint64_t action = random() % 10;
+    if (action < 3) {
+      offset = action == 0 ? draw_duration({20s, 90s, 1h, one_year}) : 0s;
+      for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_wall_clock_offset(offset);
+    } else if (action < 5) {
+      Proposal proposal = start_proposal(script.get_cluster().get_configurations().get_latest());
+      proposal.recovery = TimeReset{get_time_after(script, draw_duration({-one_year, -30s, 0s, 8s}))};
+      for (const ReplicaId replica : {0, 1, 2})
+        script.get_cluster().submit_proposal(replica, proposal, [](const Result<std::string>& /*link*/) {});
+    } else if (action == 5) {
+      script.crash_replicas(all_replicas);
+      script.start_processes(all_replicas);
+    }
+    script.run_for(draw_duration({1s, 2s, 5s}));
+  }
+  for (AnsweredBatch& batch : batches) batch.check_answers(script, 0);
+  LEMARK_REQUIRE(script.get_status(0).configuration_number > 0);
+  LEMARK_REQUIRE(std::ranges::any_of(batches, &AnsweredBatch::is_expired));
+  LEMARK_REQUIRE(std::ranges::any_of(batches, [](const auto& batch) { return batch.index.has_value(); }));
 }
 
 }  // namespace lemark::simulation

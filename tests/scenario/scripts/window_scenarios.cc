@@ -16,7 +16,7 @@ SharedBatch make_dated_batch(std::string reference, Timestamp created_at) {
                          {{.reference = std::move(reference), .created_at = created_at, .amount_minor = 1}});
 }
 
-// A leader refuses a reset while ledger time advances, and a clock step can replace it.
+// A clock step can replace the leader.
 void apply_proposal(Script& script, const std::function<void(Proposal&)>& edit_proposal) {
   for (int count = 0; script.get_status(0).configuration_number == 0; ++count) {
     LEMARK_REQUIRE(count < 30);
@@ -39,7 +39,7 @@ SharedBatch advance_ledger_time(Script& script) {
   LEMARK_REQUIRE(!script.commit_batch(batch).receipts.empty());
   for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_wall_clock_offset({});
   script.run_for(1s);
-  script.commit_batch(script.make_batch());
+  script.submit_batch(0, script.make_batch());
   script.run_for(10s);
   return batch;
 }
@@ -83,6 +83,7 @@ LEMARK_SCENARIO(status_uses_horizon_of_late_window_change, 2) {
   script.wait_until([&] { return script.get_status(1).configuration_number == 1; });
   script.run_for(1s);
   const ReferenceKey open_key{"bank01", "invoice", get_future_time(script, -2s)};
+  script.run_for(61s);  // Confirmed time passes the outage.
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
   script.run_for(10s);
   script.commit_batch(make_dated_batch("invoice", get_future_time(script, 0s)));
@@ -94,7 +95,7 @@ LEMARK_SCENARIO(answers_stay_the_same_across_time_reset, 2) {
   script.get_options().replica.snapshots.interval_entry_count = 60;
   script.start_cluster(3);
   const SharedBatch future = advance_ledger_time(script);
-  const ReferenceKey expired_key{"bank01", "invoice", get_future_time(script, 0s)};
+  const ReferenceKey expired_key{"bank01", "invoice", get_future_time(script, -40s)};
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
   reset_ledger_time(script);
   LEMARK_REQUIRE(
@@ -128,6 +129,7 @@ LEMARK_SCENARIO(reset_that_commits_late_revives_no_expired_transfer, 2) {
   script.drop_messages<PreVoteRequest>(all_replicas & ~to_replica_set(leader));
   script.wait_until([&] { return script.get_status(leader).configuration_number == 1; });
   LEMARK_REQUIRE(!script.commit_batch(batch).receipts.empty());
+  script.run_for(31s);  // Confirmed time passes old_key.
   LEMARK_REQUIRE(script.read_status(leader, old_key) == TransferStatus::expired);
 }
 

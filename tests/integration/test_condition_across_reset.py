@@ -5,20 +5,15 @@ from dataclasses import replace
 from datetime import timedelta
 from uuid import uuid4
 
-import pytest
-
 from lemark import Transfer
 from lemark.encoding import to_microseconds
 from lemark.transfer import BatchCondition, encode_transfer, sign_batch
 from support.clock_steps import restart_with_fake_clock
 from support.governance import reset_ledger_time
-from support.known_issues import require_setup
 from support.payments import get_current_time
 from support.raw_client import RawClient
 
 
-@pytest.mark.own_assertion
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ledger time reaches the check_time twice")
 def test_attempt_that_is_withheld_across_a_reset_pays_no_uuid_again(start_cluster):
     """The clocks of the replica and of the member are 400 s ahead at the first attempt."""
     cluster = start_cluster("--duplicate-window", 1000, replicas=1)
@@ -37,19 +32,19 @@ def test_attempt_that_is_withheld_across_a_reset_pays_no_uuid_again(start_cluste
     first = Transfer(str(uuid4()), "bank01", "bank02", 1, "EUR", get_current_time() + timedelta(seconds=400))
     probe = Transfer("probe", "bank01", "bank01", 1, "EUR", first.created_at)
     response = send_batch(sign_attempt(probe))
-    require_setup(response.receipts, response)
+    assert response.receipts, response
     check_time = client.get_status("probe").receipt.leaf.ledger_time
     withheld_batch = sign_attempt(first, BatchCondition(to_microseconds(check_time), [True]))
 
     clock.set_offset("+0")
     time.sleep(max(0, (reset_ledger_time(cluster) - get_current_time()).total_seconds()))
     retry = replace(first, created_at=get_current_time())
-    require_setup(client.submit_transfer(retry).is_settled, "the retry has not settled")
+    assert client.submit_transfer(retry).is_settled, "the retry has not settled"
     # Ledger time follows only steps below half the window.
     for offset in ("+400", "+800", "+1200"):
         restart_with_fake_clock(cluster, ["r0"], offset)
         old_time = get_current_time() - timedelta(days=1)
         client.submit_transfer(replace(probe, reference=offset, created_at=old_time))
     response = send_batch(withheld_batch)
-    require_setup(response.receipts or response.is_lookup_stale, response)
+    assert response.receipts or response.is_lookup_stale, response
     assert client.get_balance("bank01", "EUR").balance_minor == -1
