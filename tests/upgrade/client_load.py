@@ -46,16 +46,18 @@ class Load:
 class BenchLoad(Load):
     """`lemark bench` fails on a missed transfer, a wrong answer or a wrong balance."""
 
-    def __init__(self, cluster, *members):
+    def __init__(self, cluster, *members, options=()):
         super().__init__()
         self._cluster = cluster
         self._members = members
+        self._options = options
 
     def run_round(self):
         record_path = self._cluster.directory / f"{self._members[0]}.record"
         self._cluster.run_command(
             *("bench", "--rate", 200, "--duration", 0.4, "--transfers-per-signature", 4, "--accounts", 4),
             *("--members", *self._members, "--record", record_path, "--timeout", TIMEOUT_SECONDS),
+            *self._options,
         )
         for request in map(json.loads, record_path.read_text().splitlines()):
             if request["type"] == "transfer":
