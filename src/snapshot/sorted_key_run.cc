@@ -55,12 +55,16 @@ size_t locate_link(ByteView links, const PermanentKey& key) {
   return begin;
 }
 
+void verify_page_links(ByteView actual_links, ByteView expected_links, size_t first_page) {
+  if (!std::ranges::equal(actual_links, expected_links))
+    throw_error(ErrorCode::corrupt_data, "a page at or after {} does not match its digest", first_page);
+}
+
 // Reads one page for each of `links`.
 Bytes read_linked_pages(const File& file, size_t first_page, ByteView links) {
   Bytes pages = read_range_around_damage(file, first_page * key_page_bytes,
                                          links.size() / page_link_bytes * key_page_bytes);
-  if (!std::ranges::equal(compute_page_links(pages), links))
-    throw_error(ErrorCode::corrupt_data, "a page at or after {} does not match its digest", first_page);
+  verify_page_links(compute_page_links(pages), links, first_page);
   return pages;
 }
 
@@ -77,7 +81,6 @@ struct PageCursor {
     std::ranges::copy(slice_links(links, link_index, 1), link.begin());
     if (should_prefetch) file->prefetch_range(page_index * key_page_bytes, key_page_bytes);
   }
-  Bytes read_page() const { return read_linked_pages(*file, page_index, link); }
 };
 
 }  // namespace
@@ -163,25 +166,42 @@ std::vector<PermanentKey> SortedKeyRun::read_keys(const PermanentKey& first_key,
 void SortedKeyRun::find_keys(std::span<const Probe> probes, std::vector<PermanentKey>& output) {
   const bool should_prefetch = probes.size() > 1;
   std::vector<PageCursor> cursors(probes.size());
-  // Every probe requests its next page before any probe waits for one.
-  const auto advance_probes = [&](const auto& advance_probe) {
+  const auto visit_probes = [&](const auto& visit_probe) {
     for (size_t index = 0; index < probes.size(); ++index) {
-      const Probe& probe = probes[index];
-      probe.run->detect_damage([&] { advance_probe(*probe.run, probe.key, cursors[index]); });
+      const SortedKeyRun& run = *probes[index].run;
+      run.detect_damage([&] { visit_probe(index, run, cursors[index]); });
     }
   };
-  advance_probes([&](const SortedKeyRun& run, const PermanentKey& key, PageCursor& cursor) {
+  Bytes pages(probes.size() * key_page_bytes);
+  const auto get_page = [&](size_t index) {
+    return std::span(pages).subspan(index * key_page_bytes, key_page_bytes);
+  };
+  // Every probe has requested its page before any waits for one, and the pages are hashed in parallel.
+  const auto read_pages = [&] {
+    visit_probes([&](size_t index, const SortedKeyRun& /*run*/, const PageCursor& cursor) {
+      read_around_damage(*cursor.file, cursor.page_index * key_page_bytes, get_page(index));
+    });
+    const Bytes links = compute_page_links(pages);
+    visit_probes([&](size_t index, const SortedKeyRun& /*run*/, const PageCursor& cursor) {
+      verify_page_links(slice_links(links, index, 1), cursor.link, cursor.page_index);
+    });
+  };
+
+  visit_probes([&](size_t index, const SortedKeyRun& run, PageCursor& cursor) {
     cursor.file = run.pieces_.open_piece(run.piece_.id);
-    cursor.follow_link(run.load_root_links(), run.piece_.key_page_count, key, should_prefetch);
+    cursor.follow_link(run.load_root_links(), run.piece_.key_page_count, probes[index].key, should_prefetch);
   });
-  advance_probes([&](const SortedKeyRun& run, const PermanentKey& key, PageCursor& cursor) {
+  read_pages();
+  visit_probes([&](size_t index, const SortedKeyRun& run, PageCursor& cursor) {
     const size_t first_page = (cursor.page_index - run.piece_.key_page_count) * index_page_link_count;
     const size_t link_count = std::min(index_page_link_count, run.piece_.key_page_count - first_page);
-    cursor.follow_link(slice_links(cursor.read_page(), 0, link_count), first_page, key, should_prefetch);
+    cursor.follow_link(slice_links(get_page(index), 0, link_count), first_page, probes[index].key,
+                       should_prefetch);
   });
-  advance_probes([&](const SortedKeyRun& /*run*/, const PermanentKey& key, const PageCursor& cursor) {
-    if (has_key_in_page(cursor.read_page(), key)) output.push_back(key);
-  });
+  read_pages();
+  for (size_t index = 0; index < probes.size(); ++index) {
+    if (has_key_in_page(get_page(index), probes[index].key)) output.push_back(probes[index].key);
+  }
 }
 
 }  // namespace lemark
