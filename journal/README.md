@@ -47,6 +47,8 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [log-write-path](log-write-path.md) | How the log writes and syncs |
 | [signer-sync](signer-sync.md) | The second sync per checkpoint |
 | [duplicate-window](duplicate-window.md) | Keeping references on disk |
+| [permanent-key-store](permanent-key-store.md) | Keeping every key for good, and its cost at a billion |
+| [key-import](key-import.md) | Taking an existing ledger to format version 4 |
 | [snapshot-certification](snapshot-certification.md) | How a snapshot is taken and certified |
 | [sealed-segments](sealed-segments.md) | Old receipts from sealed segments |
 | [certified-catalog](certified-catalog.md) | Adopting archived history, and sharing its verification |

@@ -94,11 +94,11 @@ groups:
           summary: "Ledger time is {{ $value }} s in the future."
           runbook: operations.md#lemarkledgertimeahead
       - alert: LemarkFormatOutdated
-        expr: max(lemark_format_version) < 3
+        expr: max(lemark_format_version) < 4 unless min(delta(lemark_unimported_entries[10m])) < 0
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: Format version 3 is not active, so an upgrade is unfinished.
+          summary: Format version 4 is not active, and no key import makes progress.
           runbook: operations.md#lemarkformatoutdated
       - alert: LemarkUnsaltedBatches
         expr: sum(rate(lemark_events_total{event="unsalted_batch_admitted"}[1h])) > 0

@@ -20,6 +20,7 @@ tests:
       - {series: lemark_history_unarchived_segments, values: 500+0x60}
       - {series: lemark_archives, values: 0+0x60}
       - {series: lemark_format_version, values: 3+0x60}
+      - {series: lemark_unimported_entries, values: 100-1x60}
       - {series: 'lemark_events_total{event="unsalted_batch_admitted"}', values: 5+0x60}
       - {series: lemark_clock_seconds, values: 2+60x60}
       - {series: lemark_ledger_time_seconds, values: 0+60x60}
@@ -46,7 +47,8 @@ tests:
       - {series: lemark_history_unarchived_segments, values: 500+0x60}
       - {series: lemark_history_damaged_segments, values: 1+0x60}
       - {series: lemark_archives, values: 2+0x60}
-      - {series: lemark_format_version, values: 2+0x60}
+      - {series: lemark_format_version, values: 3+0x60}
+      - {series: lemark_unimported_entries, values: 100+0x60}
       - {series: 'lemark_events_total{event="unsalted_batch_admitted"}', values: 0+1x60}
       - {series: lemark_stalled_archives, values: 1+0x60}
       - {series: lemark_memory_reloads_total, values: 1+0x60}
