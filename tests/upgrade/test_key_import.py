@@ -114,7 +114,8 @@ def test_import_waits_for_unreadable_history(cluster, archives, tmp_path, has_di
         cluster.stop_replica(name)
         cluster.start_replica(name)
     wait_until(lambda: "needs the keys of the entries" in cluster.read_log("r0"), "r0 reports the range")
-    run_transfer(cluster, "bank01", "bank02", "--reference", "during-import", check=True)
+    release_cluster = PreviousReleaseCluster(cluster.directory)
+    run_transfer(release_cluster, "bank01", "bank02", "--reference", "during-import", check=True)
     assert cluster.get_metric("r0", "lemark_format_version") == 3
     assert cluster.get_metric("r0", "lemark_unimported_entries") > 0
     assert any(
