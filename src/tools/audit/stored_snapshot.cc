@@ -10,6 +10,16 @@ bool is_intact_piece(const std::filesystem::path& path, const PieceId& piece) {
   return std::holds_alternative<PieceId>(result) && std::get<PieceId>(result) == piece;
 }
 
+std::filesystem::path find_intact_piece(const std::vector<std::filesystem::path>& directories,
+                                        const PieceId& piece) {
+  for (const std::filesystem::path& directory : directories) {
+    if (std::filesystem::path path = directory / to_hex(piece.digest); is_intact_piece(path, piece))
+      return path;
+  }
+  throw_error(ErrorCode::corrupt_data, "piece {} is missing or does not match its digest",
+              to_hex(piece.digest));
+}
+
 }  // namespace
 
 std::set<PieceId> StoredSnapshot::list_all_pieces() const {
@@ -47,14 +57,11 @@ StoredSnapshot open_snapshot(const SnapshotId& id, const std::filesystem::path& 
   snapshot.manifest = parse_manifest(snapshot.read_piece(id.manifest));
   for (const PieceId& piece : snapshot.manifest.link_pieces)
     snapshot.piece_paths[piece] = piece_directory / to_hex(piece.digest);
-  for (const PieceId& piece : snapshot.manifest.keys.pieces)
-    snapshot.piece_paths[piece] = piece_directory / to_hex(piece.digest);
   const PieceReader read_piece = std::bind_front(&StoredSnapshot::read_piece, &snapshot);
   // The encoding of genesis lacks this field. open_certified_snapshot checks that of the caller.
   Configuration genesis = snapshot.get_configurations().get_genesis();
   genesis.expects_drill = true;
   load_links(snapshot.manifest, ConfigurationHistory(std::move(genesis)), read_piece);
-  snapshot.manifest.keys.load_runs(read_piece);
   return snapshot;
 }
 
@@ -71,16 +78,13 @@ StoredSnapshot open_certified_snapshot(const Configuration& genesis, const Snaps
 
 void locate_pieces(WorkerPool& pool, const std::vector<std::filesystem::path>& piece_directories,
                    StoredSnapshot& snapshot) {
-  for (const PieceId& piece : snapshot.list_all_pieces()) snapshot.piece_paths.try_emplace(piece);
-  visit_on_pool(pool, snapshot.piece_paths, [&](auto& entry) {
-    auto& [piece, path] = entry;
-    for (const std::filesystem::path& directory : piece_directories) {
-      path = directory / to_hex(piece.digest);
-      if (is_intact_piece(path, piece)) return;
-    }
-    throw_error(ErrorCode::corrupt_data, "piece {} is missing or does not match its digest",
-                to_hex(piece.digest));
+  snapshot.manifest.keys.load_runs([&](const PieceId& piece) {
+    snapshot.piece_paths[piece] = find_intact_piece(piece_directories, piece);
+    return snapshot.read_piece(piece);
   });
+  for (const PieceId& piece : snapshot.list_all_pieces()) snapshot.piece_paths.try_emplace(piece);
+  visit_on_pool(pool, snapshot.piece_paths,
+                [&](auto& entry) { entry.second = find_intact_piece(piece_directories, entry.first); });
 }
 
 void copy_pieces(WorkerPool& pool, const StoredSnapshot& snapshot,
