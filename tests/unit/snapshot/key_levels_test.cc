@@ -168,7 +168,9 @@ TEST_F(KeyLevelsTest, EditedTruncatedOrMissingPieceIsAnErrorAndNeverAMiss) {
 
 // The pool returns the chunk that was released last, which gives the test its address.
 TEST_F(KeyLevelsTest, FlippedFilterBitInMemoryHidesNoKey) {
-  auto* const chunk = static_cast<uint8_t*>(allocate_filter_chunk().get());
+  FilterChunk owner = allocate_filter_chunk();
+  auto* const chunk = static_cast<uint8_t*>(owner.get());
+  owner.reset();
   const std::vector<PermanentKey> keys = draw_keys(1);
   add_keys({keys});
   for (size_t bit = 0; bit < 8 * KeyFilter::block_bytes; ++bit) {
