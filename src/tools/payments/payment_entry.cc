@@ -34,12 +34,27 @@ LogIndex get_original_index(const Receipt& receipt) {
   return result.outcome == Outcome::duplicate ? result.detail : 0;
 }
 
-std::map<LogIndex, PaymentEntry> read_payment_entries(Client& client, const std::set<LogIndex>& indexes) {
-  std::map<LogIndex, PaymentEntry> entries;
-  read_signed_transfers(client, {indexes.begin(), indexes.end()}, [&](const SignedTransfer& transfer) {
-    entries.emplace(transfer.receipt.get_index(), transfer);
-  });
-  return entries;
+void PaymentEntryReader::read_entries(const std::set<LogIndex>& indexes,
+                                      const std::function<void(const PaymentEntry&)>& handle_entry) {
+  std::vector<LogIndex> uncached_indexes;
+  for (const LogIndex index : indexes) {
+    const auto entry = entries_.find(index);
+    entry == entries_.end() ? uncached_indexes.push_back(index) : handle_entry(entry->second);
+  }
+  read_signed_transfers(client_, uncached_indexes,
+                        [&](const SignedTransfer& transfer) { handle_entry(cache_entry(transfer)); });
+}
+
+const PaymentEntry& PaymentEntryReader::cache_entry(const SignedTransfer& transfer) {
+  // It holds the originals and the duplicates of two rounds.
+  constexpr size_t max_entry_count = 16'384;
+  if (entries_.size() == max_entry_count) {
+    entries_.erase(insertion_order_.front());
+    insertion_order_.pop_front();
+  }
+  const auto [entry, is_new] = entries_.try_emplace(transfer.receipt.get_index(), transfer);
+  if (is_new) insertion_order_.push_back(entry->first);
+  return entry->second;
 }
 
 }  // namespace lemark

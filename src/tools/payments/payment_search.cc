@@ -206,10 +206,8 @@ void PaymentSearch::load_payments(std::set<LogIndex> indexes) {
                 "shown to be new; send them with a new MsgId, a TxId each and no flag",
                 max_candidate_count);
   }
-  read_signed_transfers(client_, {indexes.begin(), indexes.end()}, [this](const SignedTransfer& transfer) {
-    PaymentEntry entry(transfer);
-    payments_[transfer.receipt.get_index()] =
-        entry.payment ? Payments{std::move(*entry.payment)} : std::move(entry.marker_records);
+  reader_.read_entries(indexes, [this](const PaymentEntry& entry) {
+    payments_[entry.receipt.get_index()] = entry.payment ? Payments{*entry.payment} : entry.marker_records;
   });
 }
 

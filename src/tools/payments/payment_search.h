@@ -23,8 +23,8 @@ class PaymentSearch {
     bool is_late_original = false;         // The transaction is unflagged, and its match has another MsgId.
   };
 
-  // `client` must outlive the search.
-  explicit PaymentSearch(Client& client) : client_(client) {}
+  // `reader` must outlive the search.
+  explicit PaymentSearch(PaymentEntryReader& reader) : client_(reader.get_client()), reader_(reader) {}
 
   // Returns one result per query.
   std::vector<Match> find_matches(const std::vector<Query>& queries);
@@ -54,6 +54,7 @@ class PaymentSearch {
   std::vector<LogIndex> resolve_originals(const Candidates& originals);
 
   Client& client_;
+  PaymentEntryReader& reader_;
   EntryId searched_id_;
   absl::flat_hash_map<PaymentProbe, ProbeResult> probe_results_;
   std::map<LogIndex, Payments> payments_;           // The entries that the current search has needed.

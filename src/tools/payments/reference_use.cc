@@ -45,30 +45,34 @@ std::string ReferenceUse::describe_refusal() const {
                      original->receipt.get_transfer().fields.reference);
 }
 
-std::map<LogIndex, ReferenceUse> read_reference_uses(Client& client, const std::set<LogIndex>& first_uses) {
+std::map<LogIndex, ReferenceUse> read_reference_uses(PaymentEntryReader& reader,
+                                                     const std::set<LogIndex>& first_uses) {
   std::map<LogIndex, ReferenceUse> uses;
-  std::map<LogIndex, LogIndex> original_indexes;  // By the index of the first use.
+  std::multimap<LogIndex, LogIndex> resends_by_original;
   std::vector<LogIndex> alias_indexes;
   std::vector<std::string> ledger_references;
-  for (auto& [index, entry] : read_payment_entries(client, first_uses)) {
+  reader.read_entries(first_uses, [&](const PaymentEntry& entry) {
+    const LogIndex index = entry.receipt.get_index();
     if (entry.alias) {
       alias_indexes.push_back(index);
       ledger_references.push_back(entry.alias->ledger_reference);
     } else if (const LogIndex original_index = get_original_index(entry.receipt); original_index != 0) {
-      original_indexes[index] = original_index;
+      resends_by_original.emplace(original_index, index);
     }
-    uses.emplace(index, ReferenceUse{std::move(entry)});
-  }
+    uses.emplace(index, ReferenceUse{entry});
+  });
   auto alias_index = alias_indexes.begin();
-  for (const std::optional<Receipt>& receipt : find_first_uses(client, ledger_references)) {
-    if (receipt) original_indexes[*alias_index] = receipt->get_index();
+  for (const std::optional<Receipt>& receipt : find_first_uses(reader.get_client(), ledger_references)) {
+    if (receipt) resends_by_original.emplace(receipt->get_index(), *alias_index);
     ++alias_index;
   }
-  std::set<LogIndex> unread_indexes;
-  for (const auto& [index, original_index] : original_indexes) unread_indexes.insert(original_index);
-  const std::map<LogIndex, PaymentEntry> originals = read_payment_entries(client, unread_indexes);
-  for (const auto& [index, original_index] : original_indexes)
-    uses.at(index).original = originals.at(original_index);
+  std::set<LogIndex> original_indexes;
+  for (const auto& [original_index, index] : resends_by_original) original_indexes.insert(original_index);
+  reader.read_entries(original_indexes, [&](const PaymentEntry& original) {
+    for (auto [resend, end] = resends_by_original.equal_range(original.receipt.get_index()); resend != end;
+         ++resend)
+      uses.at(resend->second).original = original;
+  });
   return uses;
 }
 

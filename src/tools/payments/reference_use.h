@@ -19,6 +19,7 @@ struct ReferenceUse {
 };
 
 // Returns one result for each of `first_uses`, by its index. Blocks, and throws the errors of the client.
-std::map<LogIndex, ReferenceUse> read_reference_uses(Client& client, const std::set<LogIndex>& first_uses);
+std::map<LogIndex, ReferenceUse> read_reference_uses(PaymentEntryReader& reader,
+                                                     const std::set<LogIndex>& first_uses);
 
 }  // namespace lemark

@@ -60,7 +60,7 @@ InstructionAnswer TransactionProgress::create_answer(const Receipt& receipt, boo
 }
 
 ResendResolver::ResendResolver(Client& client)
-    : client_(client), recovery_salt_(get_recovery_salt(client)), search_(client) {}
+    : client_(client), recovery_salt_(get_recovery_salt(client)), reader_(client), search_(reader_) {}
 
 std::vector<std::optional<Receipt>> ResendResolver::look_up_references(
     const std::vector<const TransactionProgress*>& transactions) {
@@ -84,10 +84,16 @@ std::vector<TransactionStep> ResendResolver::decide_steps(
   std::set<LogIndex> compared_indexes;
   for (size_t index = 0; index < transactions.size(); ++index) {
     const std::optional<Receipt>& first_use = first_uses[index];
-    if (first_use && !is_unchanged_payment(*transactions[index], *first_use))
+    const TransactionProgress& progress = *transactions[index];
+    if (first_use && !is_unchanged_payment(progress, *first_use))
       compared_indexes.insert(first_use->get_index());
+    if (const TransferRequest& transfer = progress.instruction->transfer; progress.duplicate_entry) {
+      reader_.cache_entry({.receipt = progress.duplicate_entry->receipt.value(),
+                           .payload = to_bytes(to_byte_view(transfer.payload)),
+                           .condition = transfer.condition});
+    }
   }
-  const std::map<LogIndex, ReferenceUse> uses = read_reference_uses(client_, compared_indexes);
+  const std::map<LogIndex, ReferenceUse> uses = read_reference_uses(reader_, compared_indexes);
 
   std::vector<TransactionStep> steps(transactions.size());
   std::vector<size_t> searched_indexes;

@@ -45,6 +45,7 @@ class ResendResolver {
 
   Client& client_;
   const uint64_t recovery_salt_;
+  PaymentEntryReader reader_;
   PaymentSearch search_;
 };
 

@@ -61,7 +61,8 @@ TransferAnswer resolve_resend_status(Client& client, const StatusQuery& query, c
   const std::optional<Receipt> first_use = find_first_uses(client, {key.reference}).front();
   if (!first_use || !(answer.receipt || may_be_resend_status(client, query, {.receipt = first_use})))
     return answer;
-  const ReferenceUse use = read_reference_uses(client, {first_use->get_index()}).begin()->second;
+  PaymentEntryReader reader(client);
+  const ReferenceUse use = read_reference_uses(reader, {first_use->get_index()}).begin()->second;
   const std::optional<Receipt> payment = use.find_payment();
   const Receipt& result = payment ? *payment : *first_use;
   const bool is_named = answer.receipt ? answer.receipt->get_index() == first_use->get_index() ||
