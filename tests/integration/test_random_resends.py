@@ -30,6 +30,10 @@ class Payment:
     end_to_end_id: str
     creditor_member: str = "bank02"
 
+    def has_identifier(self):
+        has_transaction_id = self.transaction_id.startswith("T")
+        return has_transaction_id or bool(self.instruction_id) or self.end_to_end_id != "NOTPROVIDED"
+
 
 @dataclass
 class Transmission:
@@ -108,6 +112,9 @@ def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp
             # A DUPL can precede every transmission that may pay.
             if status.code == "AG09" and transmission.has_copy:
                 continue
+            # Without an identifier, a resend under another UETR is refused.
+            if status.code == "AM05" and not payment.has_identifier():
+                continue
             assert status.code == "ACSC", payment
             assert transaction_ids.setdefault(payment.text, status.transaction_id) == status.transaction_id
 
@@ -171,7 +178,7 @@ def test_reordered_and_repaired_resend_of_an_interrupted_message_pays_nothing_tw
     for round_index in range(5):
         message_id = f"M{round_index}"
         payments = [generate_payment(choose([True, False, False])) for _ in range(30)]
-        # All transactions are bound, and at most 15 have an entry, wherever the kill interrupts the run.
+        # At most 15 transactions have an entry, wherever the kill interrupts the run.
         expired_at = get_current_time() - timedelta(days=30)
         sender.send_text(format_original(message_id, payments, expired_at), gateway)
         sender.send_text(format_original(message_id, payments[:5]), gateway)
@@ -185,14 +192,23 @@ def test_reordered_and_repaired_resend_of_an_interrupted_message_pays_nothing_tw
         resend_statuses = sender.send_text(text, choose([gateway, None]))
         assert {status.code for status in resend_statuses} <= {"ACSC", "AM05"}
         statuses = sender.send_text(format_original(message_id, payments), gateway)
+        # An unpaid transaction that a refused resend may repeat pays only as a new payment.
+        answers = zip(resends + payments, resend_statuses + statuses)
+        paid_texts = {item.text.removesuffix(" repaired") for item, status in answers if status.code == "ACSC"}
+        for index, payment in enumerate(payments):
+            if payment.text not in paid_texts:
+                assert statuses[index].code == "AM05" and not payment.instruction_id
+                new_payment = replace(payment, uetr=workload.generate_uetr())
+                text = format_original(f"{message_id}-{index}", [new_payment])
+                (statuses[index],) = sender.send_text(text, gateway)
 
-        # Without any identifier, equal messages of one file are separate payments. A later one is refused.
+        # Without any identifier, only the first of equal messages with a placeholder MsgId pays.
         unidentified = replace(generate_payment(False), amount=str(3 + round_index))
         copies = [replace(unidentified, uetr=workload.generate_uetr()) for _ in range(3)]
         texts = [format_original("NONREF", [payment]) for payment in copies]
         statuses += sender.send_text(texts[0] + texts[1], gateway)
         assert sender.send_text(texts[2], gateway)[0].code == "AM05"
-        for payment in payments + copies[:2]:
+        for payment in payments + copies[:1]:
             expected_minor[payment.creditor_member] += 100 * int(payment.amount)
         payments += copies[:2]
 

@@ -226,10 +226,11 @@ def test_file_on_two_hosts_pays_once_although_one_has_an_unused_resend(sender, c
     assert sender.get_paid_minor() == 100, statuses
 
 
-def test_flagged_resend_has_one_original_in_a_file(sender):
-    headers = {"N": POSSIBLE_DUPLICATE, "M1": "", "M2": ""}
-    sender.send_text("".join(format_dated_payment(sender, *item) for item in headers.items()))
-    assert sender.get_paid_minor() == 200
+def test_flagged_payment_stops_every_earlier_message_but_only_one_later_one(sender):
+    original = format_dated_payment(sender, "M")
+    statuses = [send_payment(sender, "N", header=POSSIBLE_DUPLICATE), send_payment(sender, "O")]
+    statuses += [*sender.send_text(original), send_payment(sender, "P")]
+    assert list_codes(statuses) == ["ACSC", "ACSC replay", "ACSC replay", "ACSC"]
 
 
 def test_uetr_of_a_resend_with_an_early_expiry_does_not_pay(sender, cluster):

@@ -13,10 +13,12 @@ import re
 import shutil
 import time
 import uuid
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from datetime import timedelta
 from functools import partial
+from itertools import zip_longest
 
 from lemark import InvalidArgumentError, Transfer
 from support.clock_steps import restart_with_fake_clock, send_future_transfer
@@ -88,6 +90,7 @@ class Scenario:
         self.cluster, self.hosts, self.random = cluster, hosts, random.Random(seed)
         self.variants = {}  # The changed fields, by number.
         self.answers = []  # The transactions with their statuses, in the order of completion.
+        self.history = defaultdict(list)  # The sends of each payment, for the message of a failure.
         self.original_times = {}  # The CreDtTm of each original that may have no entries, by MsgId.
 
     def generate_uetr(self):
@@ -150,6 +153,8 @@ class Scenario:
         def send_message():
             statuses = host.send_text(text, uses_gateway, kill_delay)
             assert statuses or may_kill
+            for item, status in zip_longest(transactions, statuses or []):
+                self.history[item.number].append(f"{message_id} {header} {created_at} {item} {status}")
             self.answers += zip(transactions, statuses or [])
 
         return send_message
@@ -223,7 +228,9 @@ class Scenario:
             if match := re.search(rb"<Ustrd>Payment (\d+)", client.get_payload(receipt)):
                 numbers[str(receipt.leaf.transaction_id), receipt.is_settled] = int(match[1])
                 settled_numbers += [int(match[1])] * receipt.is_settled
-        assert sorted(settled_numbers) == sorted(self.variants)
+        counts = Counter(settled_numbers)
+        for number in self.variants:
+            assert counts[number] == 1, "\n".join(self.history[number])
         final_statuses = {}
         for transaction, status in self.answers:
             if status.code in ("ACSC", "AM04"):

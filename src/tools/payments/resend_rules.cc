@@ -61,16 +61,16 @@ class LateOriginalRule {
     if (!flagged.is_flagged || payment.original_index != 0 ||
         (payment.is_marker_record && flagged.reference != payment.ledger_reference))
       return false;
+    if (transaction_.created_at <= flagged.created_at) return true;
     bool is_transaction_id_reused = false;
     for (const RecordedPayment* other : other_uses_) {
       if (other->transaction.keys.message_key == flagged.keys.message_key) continue;
-      // A payment has one original. If that had arrived first, the transaction would be new too.
+      // The payment has had its original. Otherwise a recurring one without dates would never pay again.
       if (other->original_index == payment.index && is_replay_of_original(*other, payment)) return false;
       is_transaction_id_reused = !is_certain_resend(transaction_.keys, flagged.keys);
     }
-    return transaction_.created_at <= flagged.created_at ||
-           (has_same_transaction_id(transaction_.keys, flagged.keys) &&
-            transaction_.keys.creditor_key == flagged.keys.creditor_key && !is_transaction_id_reused);
+    return has_same_transaction_id(transaction_.keys, flagged.keys) &&
+           transaction_.keys.creditor_key == flagged.keys.creditor_key && !is_transaction_id_reused;
   }
 
  private:
