@@ -55,7 +55,7 @@ bool KeyImporter::is_import_allowed() const {
 void KeyImporter::select_request(const KeyImportRequest& request) {
   if (std::exchange(request_, request) == request) return;
   content_.reset();
-  failure_start_time_.reset();
+  read_start_time_ = runtime_.get_time();
 }
 
 void KeyImporter::handle_message(const Cause& cause, const KeyImportRequest& message) {
@@ -95,8 +95,7 @@ void KeyImporter::finish_read(const KeyImportRequest& request, Result<KeyImportC
   if (const auto* error = std::get_if<Error>(&result)) {
     // History indexes an entry shortly after its commit, so the first failures are no cause for a warning.
     const Duration now = runtime_.get_time();
-    failure_start_time_ = failure_start_time_.value_or(now);
-    if (now < std::max(next_warning_time_, *failure_start_time_ + runtime_.options.election_timeout)) return;
+    if (now < std::max(next_warning_time_, read_start_time_ + runtime_.options.election_timeout)) return;
     next_warning_time_ = now + import_warning_interval;
     return spdlog::warn(
         "format version 4 needs the keys of the entries from index {} on, which this replica cannot read: {}",
@@ -157,12 +156,11 @@ void KeyImporter::append_import() {
 }
 
 void KeyImporter::hand_over_if_unable_to_read() {
-  if (content_ || !failure_start_time_ ||
-      runtime_.get_time() - *failure_start_time_ <
-          runtime_.options.election_timeout * import_handover_timeout) {
+  if (content_ ||
+      runtime_.get_time() - read_start_time_ < runtime_.options.election_timeout * import_handover_timeout) {
     return;
   }
-  failure_start_time_.reset();
+  read_start_time_ = runtime_.get_time();
   if (std::ranges::any_of(signatures_, [&](const auto& entry) {
         return !collect_majority(entry.second.content_digest).empty();
       }))

@@ -66,7 +66,7 @@ class KeyImporter : public Component {
   std::optional<KeyImportContent> content_;  // Of request_, once it is read.
   KeyImportSignature own_signature_;         // Of content_.
   bool is_reading_ = false;
-  std::optional<Duration> failure_start_time_;  // Of the failed reads of request_.
+  Duration read_start_time_{};  // Of the first attempt for request_.
   Duration next_warning_time_{};
 
   // The leader's state: the latest signature of each replica, verified in one configuration.

@@ -115,6 +115,14 @@ LEMARK_SCENARIO(replica_that_missed_the_key_import_fetches_the_keys, 2) {
   require_no_second_payment(script, 2);
 }
 
+LEMARK_SCENARIO(key_import_moves_to_a_leader_that_can_read, 2) {
+  start_version_3_ledger(script);
+  script.get_host(0).get_queues().set_stalled(JobQueue::history, true);
+  announce_outdated_replicas(script, 0);
+  wait_for_version_4(script);
+  LEMARK_REQUIRE(script.get_status(0).role != "leader");
+}
+
 // r1 is silent, and r2 signs other keys.
 LEMARK_SCENARIO(key_import_waits_for_equal_signatures_of_a_majority, 2) {
   start_version_3_ledger(script);
