@@ -3,7 +3,7 @@
 #include "client/original_transfer.h"
 #include "receipt/recovery.h"
 #include "tools/payments/blocking_calls.h"
-#include "tools/payments/used_reference.h"
+#include "tools/payments/resolved_reference.h"
 
 namespace lemark {
 namespace {
@@ -20,7 +20,7 @@ bool is_unchanged_payment(const TransactionProgress& progress, const Receipt& fi
          has_same_content(progress.instruction->transfer, first_use.get_transfer().fields);
 }
 
-InstructionAnswer answer_used_reference(const TransactionProgress& progress, const UsedReference& use) {
+InstructionAnswer answer_used_reference(const TransactionProgress& progress, const ResolvedReference& use) {
   if (!use.has_transaction(progress.instruction->get_transaction()))
     return progress.duplicate_entry.value_or(create_other_content_answer(use.first_entry.receipt));
   if (const std::optional<Receipt> payment = use.find_payment())
@@ -29,7 +29,7 @@ InstructionAnswer answer_used_reference(const TransactionProgress& progress, con
 }
 
 // An answer requires an entry with the transaction's keys, which stops its resends under other references.
-bool may_need_record(const TransactionProgress& progress, const UsedReference& use) {
+bool may_need_record(const TransactionProgress& progress, const ResolvedReference& use) {
   const std::optional<RecordedPayment>& payment = use.first_entry.payment;
   return !progress.duplicate_entry && !progress.denial &&
          !(payment && TransactionKeys::tie_fields(payment->transaction.keys) ==
@@ -93,7 +93,7 @@ std::vector<TransactionStep> ResendResolver::decide_steps(
                            .condition = transfer.condition});
     }
   }
-  const std::map<LogIndex, UsedReference> uses = read_used_references(reader_, compared_indexes);
+  const std::map<LogIndex, ResolvedReference> uses = resolve_used_references(reader_, compared_indexes);
 
   std::vector<TransactionStep> steps(transactions.size());
   std::vector<size_t> searched_indexes;
@@ -125,7 +125,7 @@ std::vector<TransactionStep> ResendResolver::decide_steps(
                       !match.duplicate_of || match.is_late_original};
     } else {
       // The AM05 for other content has a receipt, so that transaction is sent even if an entry has its keys.
-      const UsedReference& use = uses.at(first_use->get_index());
+      const ResolvedReference& use = uses.at(first_use->get_index());
       steps[index].action = match.is_recorded && use.has_transaction(progress.instruction->get_transaction())
                                 ? StepAction(answer_used_reference(progress, use))
                                 : create_searched_condition(progress, searched_id, first_use->get_index());

@@ -3,7 +3,7 @@
 #include "api/reference.h"
 #include "tools/payments/blocking_calls.h"
 #include "tools/payments/field_parsers.h"
-#include "tools/payments/used_reference.h"
+#include "tools/payments/resolved_reference.h"
 
 namespace lemark {
 namespace {
@@ -39,7 +39,7 @@ bool names_redated_resend(Client& client, const ReferenceKey& key, TransferStatu
 
 // True if `duplicate`, which follows the first use of its reference, only records another identity of it.
 bool names_first_use(Client& client, const ReferenceKey& key, const Receipt& duplicate,
-                     const UsedReference& use) {
+                     const ResolvedReference& use) {
   const SignedTransfer transfer = client.get_signed_transfer(duplicate.get_index());
   const std::optional<RecordedPayment> payment = PaymentEntry(transfer).payment;
   return transfer.condition && transfer.condition->duplicate_of &&
@@ -62,7 +62,7 @@ TransferAnswer resolve_resend_status(Client& client, const StatusQuery& query, c
   if (!first_use || !(answer.receipt || may_be_resend_status(client, query, {.receipt = first_use})))
     return answer;
   PaymentEntryReader reader(client);
-  const UsedReference use = read_used_references(reader, {first_use->get_index()}).begin()->second;
+  const ResolvedReference use = resolve_used_references(reader, {first_use->get_index()}).begin()->second;
   const std::optional<Receipt> payment = use.find_payment();
   const Receipt& result = payment ? *payment : *first_use;
   const bool is_named = answer.receipt ? answer.receipt->get_index() == first_use->get_index() ||

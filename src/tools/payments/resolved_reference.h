@@ -5,7 +5,7 @@
 namespace lemark {
 
 // What a used reference stands for. It depends only on committed entries, so it is final on every host.
-struct UsedReference {
+struct ResolvedReference {
   PaymentEntry first_entry;
   std::optional<PaymentEntry> original;  // If first_entry is a duplicate or an alias entry that names one.
 
@@ -19,7 +19,7 @@ struct UsedReference {
 };
 
 // Returns one result for each of `first_uses`, by its index. Blocks, and throws the errors of the client.
-std::map<LogIndex, UsedReference> read_used_references(PaymentEntryReader& reader,
-                                                       const std::set<LogIndex>& first_uses);
+std::map<LogIndex, ResolvedReference> resolve_used_references(PaymentEntryReader& reader,
+                                                              const std::set<LogIndex>& first_uses);
 
 }  // namespace lemark

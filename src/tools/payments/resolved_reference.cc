@@ -1,4 +1,4 @@
-#include "tools/payments/used_reference.h"
+#include "tools/payments/resolved_reference.h"
 
 #include "api/reference.h"
 #include "tools/payments/blocking_calls.h"
@@ -21,12 +21,12 @@ bool is_payment_of_alias(std::string_view resend_reference, const AliasEntry& al
 
 }  // namespace
 
-bool UsedReference::has_transaction(const PaymentTransaction& request) const {
+bool ResolvedReference::has_transaction(const PaymentTransaction& request) const {
   if (first_entry.alias) return repeats_first_use(request, first_entry.alias->keys);
   return first_entry.payment && repeats_first_use(request, first_entry.payment->transaction.keys);
 }
 
-std::optional<Receipt> UsedReference::find_payment() const {
+std::optional<Receipt> ResolvedReference::find_payment() const {
   if (!is_resend()) return first_entry.receipt;
   if (!original || !original->payment) return std::nullopt;
   const bool is_replay =
@@ -37,7 +37,7 @@ std::optional<Receipt> UsedReference::find_payment() const {
   return is_replay ? std::optional(original->receipt) : std::nullopt;
 }
 
-std::string UsedReference::describe_refusal() const {
+std::string ResolvedReference::describe_refusal() const {
   if (!original || !original->marker_records.empty())
     return "it may repeat a payment that release 1.2.0 has recorded; repeat that message unchanged";
   return fmt::format("it may repeat transaction {}, with the reference {}",
@@ -45,9 +45,9 @@ std::string UsedReference::describe_refusal() const {
                      original->receipt.get_transfer().fields.reference);
 }
 
-std::map<LogIndex, UsedReference> read_used_references(PaymentEntryReader& reader,
-                                                       const std::set<LogIndex>& first_uses) {
-  std::map<LogIndex, UsedReference> uses;
+std::map<LogIndex, ResolvedReference> resolve_used_references(PaymentEntryReader& reader,
+                                                              const std::set<LogIndex>& first_uses) {
+  std::map<LogIndex, ResolvedReference> uses;
   std::multimap<LogIndex, LogIndex> resends_by_original;
   std::vector<LogIndex> alias_indexes;
   std::vector<std::string> ledger_references;
@@ -59,7 +59,7 @@ std::map<LogIndex, UsedReference> read_used_references(PaymentEntryReader& reade
     } else if (const LogIndex original_index = get_original_index(entry.receipt); original_index != 0) {
       resends_by_original.emplace(original_index, index);
     }
-    uses.emplace(index, UsedReference{entry});
+    uses.emplace(index, ResolvedReference{entry});
   });
   auto alias_index = alias_indexes.begin();
   for (const std::optional<Receipt>& receipt : find_first_uses(reader.get_client(), ledger_references)) {
