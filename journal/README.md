@@ -72,6 +72,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [payment-search](payment-search.md) | Indexing payment identities in history, and what stays of the checks of release 1.2.0 |
 | [payment-file-reading](payment-file-reading.md) | Reading large payment files in bounded memory |
 | [leads-on-payments](leads-on-payments.md) | The outcome of each suspicion about payment files, resends and statements |
+| [stateless-payment-tools](stateless-payment-tools.md) | Resends without markers or a database, and what that loses |
 | [payment-fields-and-resends](payment-fields-and-resends.md) | Which ISO 20022 fields are honoured, and what counts as a resend |
 | [member-feeds](member-feeds.md) | Feeds and statements |
 | [state-across-recovery](state-across-recovery.md) | Cursors and receipts from before a disaster recovery |
