@@ -3,6 +3,8 @@
 import shutil
 import uuid
 
+import pytest
+
 from support.governance import run_transfer
 from support.history import get_history_metric
 from support.known_issues import is_true_within
@@ -20,10 +22,13 @@ from support.programs import wait_until
 LOST_OBJECT_SECONDS = 30
 
 
-def test_new_uuid_settles_after_a_recovery_without_an_old_segment(start_cluster, archives):
-    cluster = recover_without_segment(start_cluster, archives, keeps_catalog=True)
+@pytest.mark.parametrize("keeps_catalog", [True, False])
+def test_new_uuid_settles_after_a_recovery_without_an_old_segment(start_cluster, archives, keeps_catalog):
+    cluster = recover_without_segment(start_cluster, archives, keeps_catalog)
     result = run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), "--timeout", 40)
     assert result.returncode == 0, result.stderr
+    if keeps_catalog:
+        wait_until(lambda: "adopted" in cluster.read_log("r3"), "r3 adopts the catalog")
 
 
 def recover_with_unreadable_frames(start_cluster, archives):
@@ -74,3 +79,17 @@ def test_failing_local_disk_does_not_end_the_backfill(start_cluster, archives):
         shutil.rmtree(directory, ignore_errors=True)
     cluster.wait_until_healthy("r3")
     assert get_history_metric(cluster, "r3", "evicted_segments") == 0
+
+
+def test_new_uuid_settles_before_the_backfill_has_ended(start_cluster, archives):
+    cluster = start_archived_ledger(start_cluster, archives)
+    prepare_from_archive(cluster, archives[0])
+    # A directory in place of an old segment's index stands for a backfill that takes days.
+    for name in NAMES:
+        for path in list_old_frames(archives[0]):
+            (cluster.directory / f"data/{name}/history/{path.name[:20]}.index/entry").mkdir(
+                parents=True, exist_ok=True
+            )
+    start_with_archive(cluster, archives[0])
+    result = run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), "--timeout", 10)
+    assert result.returncode == 0, result.stderr

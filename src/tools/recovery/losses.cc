@@ -36,7 +36,7 @@ void add_history_losses(const UnarchivedHistory& history, Losses& losses) {
   if (history.first_provable_index == 1) return;
   losses.by_damage.push_back(fmt::format(
       "without that copy, expect the new replicas to stay unhealthy, to serve no receipt or feed of entries "
-      "1 to {}, and to settle no payment with a UUID or without created_at; --from-genesis instead ends "
+      "1 to {}, and to decide no resend or flagged payment that needs them; --from-genesis instead ends "
       "the ledger before the first missing entry",
       history.first_provable_index - 1));
 }
