@@ -4,25 +4,23 @@ import json
 import re
 import shutil
 import subprocess
-import urllib.error
-from contextlib import contextmanager
 
 import pytest
 
 from lemark import Verifier
 from support.audit import run_audit
 from support.cluster import Cluster
-from support.governance import generate_replica_key, run_transfer, sign_proposal
+from support.governance import generate_replica_key, run_transfer
 from support.history import get_history_metric
 from support.programs import (
     BIN_DIRECTORY,
     SOURCE_DIRECTORY,
     TIMEOUT_SECONDS,
-    find_free_ports,
     run_lemark,
     run_lemark_json,
     wait_until,
 )
+from support.stored_replica import find_free_addresses, recover_replica, run_replica
 
 
 @pytest.fixture(params=["v1", "v2", "v3"])
@@ -34,46 +32,6 @@ def stored(request, tmp_path):
 @pytest.fixture
 def expected(stored):
     return json.loads((stored.directory / "expected.json").read_text())
-
-
-def find_free_addresses():
-    """Returns a peer, a client and a monitoring address."""
-    return [f"127.0.0.1:{port}" for port in find_free_ports(3)]
-
-
-def is_monitoring(cluster, name):
-    try:
-        return cluster.fetch_page(name, "/metrics")[0] == 200
-    except urllib.error.URLError:
-        return False
-
-
-@contextmanager
-def run_replica(cluster, name, addresses, expected_verdict):
-    """Runs lemarkd on `addresses`, since the ports in the stored genesis file may be in use."""
-    config = {
-        "replica": name,
-        "genesis": "../genesis.toml",
-        "data_directory": f"../data/{name}",
-        "signer_directory": f"../signers/{name}",
-        "trace_directory": f"../traces/{name}",
-        **{
-            f"{kind}_listen_address": address
-            for kind, address in zip(("peer", "client", "monitoring"), addresses)
-        },
-    }
-    config_path = cluster.get_config_path(name)
-    config_path.parent.mkdir(exist_ok=True)
-    config_path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
-    with subprocess.Popen([BIN_DIRECTORY / "lemarkd", "--config", config_path]) as process:
-        try:
-            wait_until(lambda: process.poll() is not None or is_monitoring(cluster, name), f"{name} starts")
-            yield
-        finally:
-            process.terminate()
-        assert process.wait(TIMEOUT_SECONDS) == 0
-    report = cluster.validate_traces()
-    assert report["verdict"] == expected_verdict and report["lost_windows"] == [], report
 
 
 def test_receipts_verify(stored, expected):
@@ -161,21 +119,8 @@ def test_replica_restores_the_snapshot_the_log_and_the_sealed_segments(stored, e
 
 
 def test_recovered_replica_continues_the_ledger(stored, expected):
-    directory = stored.directory
-    addresses = find_free_addresses()
-    generate_replica_key(directory / "signers/r1", directory / "r1.toml", "site1", *addresses[:2])
-    proposal_path = directory / "recovery.toml"
-    run_lemark(
-        *("recovery", "prepare", "--genesis", stored.genesis_path, "--source", directory / "data/r0"),
-        *("--replica", directory / "r1.toml", "--data-directory", directory / "data/r1"),
-        *("--output", proposal_path, "--allow-site-majority"),
-    )
-    sign_proposal(stored, proposal_path)
-    run_lemark(
-        *("recovery", "finish", proposal_path, "--genesis", stored.genesis_path),
-        *("--output", directory / "history.txt"),
-    )
-    shutil.rmtree(directory / "traces")
+    addresses = recover_replica(stored)
+    shutil.rmtree(stored.directory / "traces")
     with run_replica(stored, "r1", addresses, "valid"):
         timeout = ("--timeout", TIMEOUT_SECONDS)
         run_transfer(stored, "bank01", "bank02", *timeout, check=True)
