@@ -144,6 +144,9 @@ uint64_t ExecutionModel::get_debit_cap(std::string_view name, std::string_view c
 
 ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf) {
   const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
+  // A leaf lacks the deadline, so only the execution of its frame confirms this outcome.
+  if (std::get<TransferBody>(leaf.body).result.outcome == Outcome::deadline_passed)
+    return {Outcome::deadline_passed};
   if (parse_owner(fields.debtor_account) != fields.member) return {Outcome::forbidden};
   if (configuration_.find_currency(fields.currency) == nullptr) return {Outcome::invalid_currency};
   Account* account = find_account(leaf.debtor_key);

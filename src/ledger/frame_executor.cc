@@ -180,6 +180,7 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
     store_identity_record(record, previous);
   }
   if (transfer.duplicate_of != 0) return append_transfer(make_duplicate_result(transfer.duplicate_of));
+  if (input_.ledger_time > transfer.deadline) return append_transfer({Outcome::deadline_passed});
   return append_transfer(
       execute_operation(get_configuration(), transfer.fields, state_.accounts, changes_.movements));
 }

@@ -45,7 +45,8 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
            &item,
            &prepared->batches.back(),
            item.condition.is_checked,
-           item.condition.duplicate_of.value_or(0)});
+           item.condition.duplicate_of.value_or(0),
+           item.condition.deadline.value_or(UINT64_MAX)});
     }
   }
   prepared->basis = std::move(basis);

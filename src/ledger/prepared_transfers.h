@@ -29,6 +29,7 @@ struct PreparedTransfer {
   const PreparedBatch* batch = nullptr;
   bool is_checked = false;
   LogIndex duplicate_of = 0;  // 0 if its condition has none.
+  Timestamp deadline = UINT64_MAX;
 };
 
 // What execution reads of a frame's transfers, in three arrays. In the batches, which another core has

@@ -26,7 +26,7 @@ namespace lemark {
 constexpr size_t max_batch_transfer_count = 1024;
 constexpr size_t max_payload_bytes = size_t{60} * 1024;
 constexpr size_t max_batch_bytes = size_t{2} << 20;
-constexpr size_t max_condition_bytes = 76;  // Of one encoded TransferCondition.
+constexpr size_t max_condition_bytes = 85;  // Of one encoded TransferCondition.
 constexpr size_t max_reference_bytes = 64;
 constexpr size_t max_account_name_bytes = 64;
 constexpr uint64_t max_amount_minor = 999'999'999'999'999'999;

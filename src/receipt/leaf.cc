@@ -27,6 +27,7 @@ constexpr std::array<OutcomeText, static_cast<size_t>(max_outcome) + 1> outcome_
     {"AC06", "blocked account"},
     {"AG01", "transaction forbidden"},
     {"AG03", "account limit reached"},
+    {"AB03", "deadline passed"},
 }};
 
 const OutcomeText& get_outcome_text(Outcome outcome) {

@@ -34,8 +34,9 @@ enum class Outcome : uint8_t {
   blocked_account = 7,        // AC06
   forbidden = 8,              // AG01
   account_limit_reached = 9,  // AG03
+  deadline_passed = 10,       // AB03
 };
-constexpr Outcome max_outcome = Outcome::account_limit_reached;
+constexpr Outcome max_outcome = Outcome::deadline_passed;
 
 // Returns "" for `settled`.
 std::string_view get_reason_code(Outcome outcome);

@@ -19,7 +19,8 @@ void validate_payment_identity(const PaymentIdentity& identity) {
 }
 
 void validate_transfer_condition(const TransferCondition& condition) {
-  const auto& [is_checked, identity, searched_id, duplicate_of] = condition;
+  const auto& [is_checked, identity, searched_id, duplicate_of, deadline] = condition;
+  if (deadline && !is_checked) throw_error(ErrorCode::invalid_argument, "deadline requires is_checked");
   if ((identity && !is_checked) || (searched_id && !identity) || (duplicate_of && !searched_id)) {
     throw_error(ErrorCode::invalid_argument,
                 "duplicate_of requires searched_id, which requires an identity, which requires is_checked");

@@ -84,10 +84,12 @@ struct TransferCondition {
   std::optional<PaymentIdentity> identity;
   std::optional<EntryId> searched_id;    // The sender has searched history through this entry.
   std::optional<LogIndex> duplicate_of;  // The search found this entry, so the transfer must move no money.
+  // Execution rejects the transfer with AB03 at any later ledger time. It requires is_checked.
+  std::optional<Timestamp> deadline;
 
   bool operator==(const TransferCondition&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.is_checked, self.identity, self.searched_id, self.duplicate_of);
+    return std::tie(self.is_checked, self.identity, self.searched_id, self.duplicate_of, self.deadline);
   }
 };
 

@@ -30,7 +30,7 @@ def test_ledger_pays_only_new_payments(stored, tmp_path):
     directory, sender = stored.directory, MessageSender(stored, tmp_path)
     expected = json.loads((directory / "expected.json").read_text())
     archives = [directory / "archive", shutil.copytree(directory / "archive", tmp_path / "archive")]
-    with run_replica(stored, "r1", recover_replica(stored, "--archive", archives[0]), "valid", archives):
+    with run_replica(stored, "r1", recover_replica(stored, "--source", archives[0]), "valid", archives):
         run_transfer(stored, "bank01", "bank02", "--timeout", TIMEOUT_SECONDS, check=True)
         wait_until(lambda: stored.get_metric("r1", "lemark_format_version") == 4, "version 4 is active")
         stored.run_command("import-payments", "--member", "bank01")

@@ -196,6 +196,7 @@ def list_proof_vectors():
         "rejected": {
             "insufficient_funds": format_receipt(encode_transfer_leaf(Outcome.INSUFFICIENT_FUNDS)),
             "account_limit_reached": format_receipt(encode_transfer_leaf(Outcome.ACCOUNT_LIMIT_REACHED)),
+            "deadline_passed": format_receipt(encode_transfer_leaf(Outcome.DEADLINE_PASSED)),
         },
         "committed": {"checkpoint_entry": format_receipt(encode_leaf(EntryKind.CHECKPOINT, bytes(4)))},
         "invalid": {
@@ -244,7 +245,7 @@ def list_format_vectors():
         "leaf_names_later_term": encode_transfer_leaf(term=TERM + 1),
         "leaf_has_other_tag": leaf.replace(b"/v1", b"/v2"),
         "leaf_has_unknown_kind": encode_leaf(9, bytes(4)),
-        "leaf_has_unknown_outcome": encode_transfer_leaf(outcome=10),
+        "leaf_has_unknown_outcome": encode_transfer_leaf(outcome=11),
         "leaf_has_trailing_byte": leaf + b"\x00",
         "leaf_is_truncated": leaf[:-1],
     }

@@ -2,9 +2,11 @@
 
 import struct
 from dataclasses import dataclass
+from datetime import datetime
 from enum import IntEnum
 from typing import NamedTuple
 
+from .encoding import to_microseconds
 from .errors import InvalidArgumentError
 
 _MAX_FINGERPRINT_COUNT = 3
@@ -46,6 +48,8 @@ class TransferCondition:
     identity: PaymentIdentity | None = None
     searched_id: tuple[int, int] | None = None  # The TransactionId through which the sender has searched.
     duplicate_of: int | None = None  # The index that the search found. The transfer then moves no money.
+    # This one requires no other. Execution rejects the transfer with AB03 at any later ledger time.
+    deadline: datetime | None = None
 
 
 class StreamPosition(NamedTuple):
@@ -95,6 +99,7 @@ def encode_condition(condition: TransferCondition) -> bytes:
         + (b"\1" + encode_identity(identity) if identity else b"\0")
         + _encode_optional("QQ", searched_id)
         + _encode_optional("Q", (duplicate_of,) if duplicate_of else None)
+        + _encode_optional("Q", (to_microseconds(condition.deadline),) if condition.deadline else None)
     )
 
 
@@ -102,5 +107,5 @@ def encode_position(position: StreamPosition | None) -> bytes:
     return _encode_optional("QQ?", position)
 
 
-UNCHECKED_CONDITION = bytes(4)
+UNCHECKED_CONDITION = bytes(5)
 CHECKED_CONDITION = encode_condition(TransferCondition())

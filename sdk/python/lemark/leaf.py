@@ -42,11 +42,12 @@ class Outcome(IntEnum):
     BLOCKED_ACCOUNT = 7
     FORBIDDEN = 8
     ACCOUNT_LIMIT_REACHED = 9
+    DEADLINE_PASSED = 10
 
     @property
     def reason_code(self) -> str:
         """The ISO 20022 reason code, or "" for SETTLED."""
-        return ("", "AM01", "AM03", "AM04", "AM05", "AM12", "AC01", "AC06", "AG01", "AG03")[self]
+        return ("", "AM01", "AM03", "AM04", "AM05", "AM12", "AC01", "AC06", "AG01", "AG03", "AB03")[self]
 
 
 class TransactionId(NamedTuple):

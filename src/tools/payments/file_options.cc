@@ -60,6 +60,11 @@ void add_payment_file_options(CLI::App& command, PaymentFileOptions& options) {
           "An XML element or attribute that does not affect the payments")
       ->type_name("NAME")
       ->allow_extra_args(false);
+  group
+      .add_option("--instant-timeout", options.instant_timeout_seconds,
+                  "Seconds after AccptncDtTm in which an instant payment (INST) can settle")
+      ->check(CLI::Range(1, 3600))
+      ->capture_default_str();
   group.add_flag("--allow-control-sum-mismatch", options.allow_control_sum_mismatch,
                  "Only warn if a message's CtrlSum or total differs from the sum of its amounts");
 }

@@ -54,7 +54,8 @@ struct PaymentInstruction {
   }
   // Requires `keys`. Also sets the condition of `transfer`.
   void set_message(std::shared_ptr<const MessageSummary> summary) {
-    transfer.condition = {.is_checked = true, .identity = summary->create_identity(keys, is_flagged())};
+    transfer.condition.is_checked = true;
+    transfer.condition.identity = summary->create_identity(keys, is_flagged());
     message = std::move(summary);
   }
   const PaymentIdentity& get_identity() const { return transfer.condition.identity.value(); }
@@ -80,7 +81,8 @@ struct PaymentFileOptions {
   DateOrder date_order = DateOrder::unspecified;
   absl::TimeZone time_zone = absl::UTCTimeZone();  // Of times that state no UTC offset.
   std::map<std::string, std::string> bic_aliases;  // From a BIC to a member name.
-  bool allow_control_sum_mismatch = false;         // Makes it a warning instead of an error.
+  uint32_t instant_timeout_seconds = 7;     // From the acceptance of an instant payment to its deadline.
+  bool allow_control_sum_mismatch = false;  // Makes it a warning instead of an error.
   std::vector<std::string> ignored_columns;
   std::set<std::string, std::less<>> ignored_elements;  // Names of XML elements and attributes.
   std::string control_sum;  // If set, the sum of all amounts, as a plain decimal number.

@@ -220,6 +220,7 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
     }
     TransferRequest transfer = call->progress.instruction->transfer;
     transfer.condition = condition;
+    transfer.condition.deadline = call->progress.instruction->transfer.condition.deadline;
     // The time of the message is executable whenever its payments are, also if this host's clock is ahead.
     if (const Timestamp time = get_current_timestamp(); condition.duplicate_of)
       transfer.created_at = call->progress.has_expired ? time : std::min(time, transfer.created_at);

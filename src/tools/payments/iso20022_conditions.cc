@@ -160,6 +160,20 @@ void SettlementConditions::check_transaction(const XmlNode& transaction, uint64_
   check_absence(transaction, refused_transaction_elements);
 }
 
+std::optional<Timestamp> SettlementConditions::find_deadline(const XmlNode& transaction) const {
+  const auto is_instant = [](const XmlNode& section) {
+    return absl::EqualsIgnoreCase(section.get_text("PmtTpInf/LclInstrm/Cd"), "INST") ||
+           absl::EqualsIgnoreCase(section.get_text("PmtTpInf/LclInstrm/Prtry"), "INST");
+  };
+  if (!is_instant(transaction) && !is_instant(group_)) return std::nullopt;
+  absl::Time start_time = to_time(created_at_);
+  for (const std::string_view path : {"AccptncDtTm", "AddtlDtTm/AccptncDtTm"}) {
+    if (const XmlNode* element = transaction.find_element(path))
+      start_time = std::min(start_time, parse_xml_time(path, element->text, time_zone_));
+  }
+  return absl::ToUnixMicros(start_time + absl::Seconds(checker_.get_options().instant_timeout_seconds));
+}
+
 void SettlementConditions::check_common_elements(const XmlNode& section, uint64_t line_number) {
   if (const XmlNode* date = section.find_element("IntrBkSttlmDt"))
     check_settlement_date(date->text, line_number);
@@ -180,7 +194,7 @@ void SettlementConditions::check_settlement_date(const std::string& date, uint64
   checked_date_ = date;
 }
 
-// The end of the duplicate window is the only deadline that the ledger enforces.
+// No transfer executes after its duplicate window, so a later expiry holds by itself.
 void SettlementConditions::check_expiry(const XmlNode& section, std::string_view path) {
   const XmlNode* expiry = section.find_element(path);
   if (expiry == nullptr) return;

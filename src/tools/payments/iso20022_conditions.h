@@ -24,6 +24,8 @@ class SettlementConditions {
   void check_transaction(const XmlNode& transaction, uint64_t line_number);
   // Of the latest transaction, as in PaymentInstruction.
   bool has_early_expiry() const { return has_early_expiry_; }
+  // The last ledger time at which the transaction may settle, if it is an instant payment.
+  std::optional<Timestamp> find_deadline(const XmlNode& transaction) const;
   Timestamp get_created_at() const { return created_at_; }
 
  private:

@@ -49,6 +49,8 @@ std::string_view find_unpayable_reason(const PaymentInstruction& instruction,
     return "the creditor is suspended";
   if (instruction.identifiers.resend_flag == ResendFlag::duplicate)
     return "CpyDplct is DUPL, so it can only be a replay";
+  if (transfer.condition.deadline.value_or(UINT64_MAX) < get_current_timestamp())
+    return "the deadline of the instant payment has passed, so it can only be a replay";
   if (instruction.has_early_expiry)
     return "XpryDtTm precedes the end of the duplicate window, so it can only be a replay";
   const Duration window = std::chrono::seconds(configuration.duplicate_window_seconds);

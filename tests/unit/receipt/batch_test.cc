@@ -82,7 +82,8 @@ TEST(BatchTest, SignatureCoversTheCondition) {
 }
 
 TransferCondition make_full_condition() {
-  return {true, PaymentIdentity{1, 2, true, false, {{FingerprintKind::values, 3, true}}}, EntryId{4, 6}, 5};
+  return {true, PaymentIdentity{1, 2, true, false, {{FingerprintKind::values, 3, true}}}, EntryId{4, 6}, 5,
+          9};
 }
 
 TEST(BatchTest, SignatureCoversTheConditionsAndTheStream) {
@@ -163,8 +164,8 @@ TEST(LeafTest, ParsesWhatWasAppended) {
   EXPECT_EQ(encode_fields(std::get<TransferBody>(leaf.body)), encode_fields(body));
   EXPECT_EQ(get_reason_code(body.result.outcome), "AM05");
 
-  encoded[encoded.size() - 25] = 10;
-  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 10");
+  encoded[encoded.size() - 25] = 11;
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 11");
   encoded[15] = 8;
   EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown entry kind 8");
   encoded[14] = '2';

@@ -28,6 +28,7 @@ export const rejectionReasons = [
   "AC06, blocked account",
   "AG01, transaction forbidden",
   "AG03, account limit reached",
+  "AB03, deadline passed",
 ];
 
 const headerCodec = defineRecord({ kind: u8, term: u64, index: u64, ledgerTime: u64 });
