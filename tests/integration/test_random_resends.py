@@ -194,7 +194,9 @@ def test_reordered_and_repaired_resend_of_an_interrupted_message_pays_nothing_tw
         statuses = sender.send_text(format_original(message_id, payments), gateway)
         # An unpaid transaction that a refused resend may repeat pays only as a new payment.
         answers = zip(resends + payments, resend_statuses + statuses)
-        paid_texts = {item.text.removesuffix(" repaired") for item, status in answers if status.code == "ACSC"}
+        paid_texts = {
+            item.text.removesuffix(" repaired") for item, status in answers if status.code == "ACSC"
+        }
         for index, payment in enumerate(payments):
             if payment.text not in paid_texts:
                 assert statuses[index].code == "AM05" and not payment.instruction_id
