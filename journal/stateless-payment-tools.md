@@ -17,6 +17,8 @@ alias entries, and a matcher of 934 lines. Eight known issues came from it. Form
 A round blocks, so its code is sequential; 1.2.0 had a chain of callbacks per transaction. It starts once no earlier transaction is in flight, and ends at the first
 decision that a colliding transaction of the same round would outdate. So a `DUPL` after its original in one file needs no rule of its own.
 
+On three replicas of a loaded host, a file of 100,000 new payments took 5.3 s, and 15 to 17 s with a flag. The ledger had at most 300,000 entries.
+
 ## Deviations from the design
 
 | Deviation | Reason |
@@ -50,5 +52,6 @@ When messages could lack that mandatory element, 32 chains differed. 1.2.0 docum
 | `support/resend_scenarios` | Unflagged messages keep their `CreDtTm` while a flagged resend can have overtaken them, which avoids the first case above |
 | `test_random_resends` | A resend without an identifier may get AM05, and its unpaid original is then paid as a new payment |
 | Resends that are ambiguous, lack an identifier or match a refused one | They expect AM05 instead of a replay or a payment |
+| The flagged rerun of an unpaid message that equals a later payment | It is a replay of that payment, instead of AM05 |
 | A resend beside its original | It keeps its replay, instead of changing to AM05 |
 | Those of the database, of writing markers, of `--search-from-index`, and of records without an entry | Deleted, or expected failures |

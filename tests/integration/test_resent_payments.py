@@ -207,9 +207,11 @@ def test_uetr_that_got_the_status_of_another_keeps_it_in_any_message(cluster, tm
             (first, format_equal_payments(cluster, resend, message_id, amount, header)),
             (second, format_equal_payments(cluster, resend, message_id, amount)),
             (second, format_equal_payments(cluster, resend, "regrouped", amount)),
-            (second, format_equal_payments(cluster, third, message_id, amount)),
         ]:
             assert sender.send_xml(text) == ["ACSC replay"]
+        # Without a flag, a replay needs the MsgId of the original.
+        codes = second.send_xml(format_equal_payments(cluster, third, message_id, amount))
+        assert codes == ["AM05" if header else "ACSC replay"]
         assert second.send_xml(format_equal_payments(cluster, resend, "other", 9)) == ["AM05"]
     assert first.get_paid_minor() == 300
 
