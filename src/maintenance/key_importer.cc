@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "receipt/recovery.h"
-
 namespace lemark {
 namespace {
 
@@ -16,14 +14,7 @@ constexpr int import_handover_timeout = 20;
 constexpr Duration import_request_delay = std::chrono::milliseconds(5);
 constexpr Duration import_warning_interval = std::chrono::minutes(1);
 
-KeyImportContent read_import_content(const History& history, KeyImportRequest request,
-                                     std::span<const IndexRange> lost_ranges, LogIndex target_index) {
-  for (const IndexRange& range : lost_ranges) {
-    if (range.contains_index(request.first_index))
-      return {request.first_index, std::min(range.last_index, target_index)};
-    if (range.first_index > request.first_index)
-      request.limit_index = std::min(request.limit_index, range.first_index - 1);
-  }
+KeyImportContent read_import_content(const History& history, const KeyImportRequest& request) {
   KeyImportContent content{request.first_index};
   while (true) {
     for (const SharedFrame& frame : history.read_frames(content.last_index + 1)) {
@@ -75,13 +66,7 @@ void KeyImporter::handle_message(const Cause& cause, const KeyImportRequest& mes
 
 void KeyImporter::read_content() {
   if (content_ || std::exchange(is_reading_, true)) return;
-  std::vector<IndexRange> lost_ranges;
-  for (const Recovery& recovery : list_recoveries(*configurations_.get_configurations())) {
-    for (const LostRange& range : recovery.lost_ranges)
-      lost_ranges.push_back({range.first_index, range.last_index});
-  }
-  const auto read_range = std::bind_front(read_import_content, std::cref(history_), request_,
-                                          std::move(lost_ranges), ledger_.get_key_import().target_index);
+  const auto read_range = std::bind_front(read_import_content, std::cref(history_), request_);
   runtime_.submit_job(JobQueue::history, [this, request = request_, read_range]() -> Completion {
     return [this, request, result = capture_error(read_range)]() mutable {
       is_reading_ = false;

@@ -12,7 +12,7 @@ namespace lemark {
 // reads the range's keys from its own history and signs them, and the leader appends them with a majority's
 // signatures. The first such entry is the first frame of version 4. Clients see the version after the last.
 // While a majority cannot read a range, the import waits, and the ledger serves its clients at version 3.
-// Only a range that the governors have signed as lost in a disaster recovery is imported without keys.
+// That includes a range that a disaster recovery has lost, whose payments could otherwise pay again.
 class KeyImporter : public Component {
  public:
   KeyImporter(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,

@@ -12,6 +12,7 @@ from lemark.transfer import encode_transfer, sign_batch
 from support.audit import copy_directory, run_audit, wait_until_archives_have_no_gap
 from support.governance import run_transfer
 from support.history import SMALL_HISTORY, format_directories_option
+from support.lost_frames import recover_without_first_segment
 from support.payments import get_current_time, wait_for_window_to_pass
 from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster, start_release_cluster
 from support.programs import wait_until
@@ -39,6 +40,12 @@ def pay_until_evicted(cluster):
         load.wait_for_round(6)
     wait_until_archives_have_no_gap(cluster)
     return load
+
+
+def find_middle_segment(archives):
+    """Returns the path of its frames in each archive."""
+    paths = sorted(archives[0].glob("*/*.frames"), key=lambda path: path.name)
+    return [next(archive.glob(f"*/{paths[len(paths) // 2].name}")) for archive in archives]
 
 
 def wait_for_version_4(cluster, names=REPLICA_NAMES):
@@ -104,9 +111,7 @@ def test_rolling_upgrade_under_load_keeps_every_uuid(cluster, archives, tmp_path
 @pytest.mark.parametrize("has_disaster", [False, True])
 def test_import_waits_for_unreadable_history(cluster, archives, tmp_path, has_disaster):
     load = pay_until_evicted(cluster)
-    segment_paths = sorted(archives[0].glob("*/*.frames"), key=lambda path: int(path.name.split("-")[0]))
-    hidden_name = segment_paths[len(segment_paths) // 2].name
-    moves = [(next(archive.glob(f"*/{hidden_name}")), tmp_path / archive.name) for archive in archives]
+    moves = [(path, tmp_path / str(index)) for index, path in enumerate(find_middle_segment(archives))]
     for path, hidden_path in moves:
         shutil.move(path, hidden_path)
 
@@ -141,3 +146,16 @@ def test_recovered_ledger_of_version_3_keeps_every_uuid(cluster, archives):
     recover_ledger(cluster, [*cluster.directory.glob("data/r[01]"), archives[1]], names)
     wait_for_version_4(cluster, names)
     assert_no_second_payment(cluster, load)
+
+
+def test_uuid_in_lost_history_never_pays_again(cluster, archives):
+    release_cluster = PreviousReleaseCluster(cluster.directory)
+    payment = ("bank01", "bank02", "--reference", uuid.uuid4())
+    run_transfer(release_cluster, *payment, check=True)
+    recover_without_first_segment(cluster, archives)
+    wait_for_window_to_pass(cluster)
+
+    creditor = cluster.connect_client("bank02")
+    balance_minor = creditor.get_balance("bank02", "EUR").balance_minor
+    assert run_transfer(cluster, *payment, "--timeout", 5).returncode != 0
+    assert creditor.get_balance("bank02", "EUR").balance_minor == balance_minor

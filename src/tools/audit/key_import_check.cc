@@ -16,23 +16,9 @@ struct ImportGroup {
   std::string read_error;
 };
 
-bool skips_lost_range(const AuditedKeyImport& key_import, const std::vector<Recovery>& recoveries) {
-  const auto covers_import = [&](const LostRange& range) {
-    return range.first_index <= key_import.first_index && key_import.last_index <= range.last_index;
-  };
-  return std::ranges::any_of(recoveries,
-                             [&](const Recovery& recovery) {
-                               return std::ranges::any_of(recovery.lost_ranges, covers_import);
-                             }) &&
-         key_import.content_digest ==
-             KeyImportContent{key_import.first_index, key_import.last_index}.compute_digest();
-}
-
 std::vector<ImportGroup> group_imports(const AuditedLedger& ledger) {
-  const std::vector<Recovery> recoveries = list_recoveries(ledger.history.value());
   std::vector<ImportGroup> groups;
   for (size_t position = 0; position < ledger.key_imports.size(); ++position) {
-    if (skips_lost_range(ledger.key_imports.get_element(position), recoveries)) continue;
     if (groups.empty() || groups.back().end != position || position % max_group_import_count == 0)
       groups.push_back({position, position});
     ++groups.back().end;
