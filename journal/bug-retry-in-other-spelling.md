@@ -24,7 +24,7 @@
 A backfilling replica is no origin for the libraries, so after a disaster recovery, payments wait for one complete history. Each sealed segment rewrites the `spellings` file. Each checked batch has 8 more bytes to the leader, and each transfer one `is_normalized_reference` on a pool thread.
 The file has version 2, which earlier releases ignore.
 
-**Tests.** `tests/integration/test_spellings.py`, and `SpellingIndex` in `tests/unit/history/reference_filter_test.cc`.
+**Tests.** `tests/upgrade/test_spellings.py`, and `SpellingIndex` in `tests/unit/history/spelling_index_test.cc`.
 
 ## A lagging origin
 
@@ -45,4 +45,4 @@ A reference is at most 64 printable characters, so one that is not a UUID has at
 A UUID already waited for the history.
 
 The cost is that many lookups per transfer on a pool thread, until the history returns. Ending the search once the lost entries have left the window was dropped, because a reset of ledger time makes that moment uncertain.
-`tests/integration/test_spelling_in_lost_history.py` shows it. As an expected failure it required an answer that is not settled; it requires the timeout, and an unchanged balance.
+`tests/upgrade/test_spelling_in_lost_history.py` shows it. As an expected failure it required an answer that is not settled; it requires the timeout, and an unchanged balance.

@@ -17,7 +17,7 @@ No attempt failed.
 With seven replicas and slow disks, 120 retries paid nothing twice, and neither did 80 with delayed links to five followers.
 A `lookup_index` on the second attempt would remove that dependence, but both libraries take it to mean that the reference must be unused at any age.
 
-**Test.** `test_retry_of_a_pending_reuse_pays_once` in `tests/integration/test_spellings.py`.
+**Test.** `test_retry_of_a_pending_reuse_pays_once` in `tests/upgrade/test_spellings.py`.
 
 ## Still open: concurrent calls that reuse a padded reference
 

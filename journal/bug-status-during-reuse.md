@@ -12,4 +12,4 @@ Ranking the committed use first was not built. A client whose retry was refused 
 
 **Cost.** Such a query waits for one commit and its further barriers.
 
-**Test.** `test_status_stays_committed_during_a_reuse_in_another_spelling` in `tests/integration/test_spellings.py`.
+**Test.** `test_status_stays_committed_during_a_reuse_in_another_spelling` in `tests/upgrade/test_spellings.py`.

@@ -16,6 +16,17 @@ Frames of version 4 add their keys to the existing key tables, from which the re
 - The keys use XXH3, like account keys. A forged collision costs only the read of a frame, since each candidate is compared exactly.
 - The pool job that hashes a frame's leaves also lists its identities. Otherwise indexing would decompress and hash every payload again.
 
+CPU time of one search in a local table of random keys, in the page cache; the range of three runs on a loaded host:
+
+| Fingerprints per call | A segment, 655,360 keys | A table of level 1, 10.5 million keys |
+|---|---|---|
+| 3 | 0.14 to 0.17 ms | 0.11 to 0.14 ms |
+| 768 | 8 to 16 ms | 27 to 28 ms |
+| 12,288 | 9 to 14 ms | 94 to 188 ms |
+
+100 million entries have 2 spans of level 2, 15 tables of level 1 and 11 further segments. **Extrapolated,** a call with 4,096 identities takes 3 s, and 100,000 payments take 73 s of CPU, or 12 s on a member's six threads.
+Searched one at a time, they would take 360 s, which is why a call is that large. No ledger of that size was measured, and evicted tables add the archive's latency.
+
 ## The answer
 
 The first plan returned a list of indexes for each identity. A file of n equal salaries that is sent again then has n² indexes. The answer now has each candidate once, with its identity, and the client joins them.
@@ -46,6 +57,19 @@ The design deletes the spelling index and the origin's checks. Only the referenc
 
 A client of 1.2.0 treats an unresolved transfer without an error, and a receipt in another spelling, as a wrong answer. Its C++ library ignores `used_references` for a transfer without a check, and would retry until its timeout.
 So `reference_used` becomes the refusal that the sender's own kind of check can have, and `INVALID_ARGUMENT` only without one. A retryable error of another transfer prevails, because a client applies a permanent one to the whole remainder.
+
+One wrong guess: a lookup that also accepts other spellings looked harmless. But the merge of the spellings' answers took equal transaction IDs for equal spellings, and ignored a pending reuse.
+The retry then paid twice, only in a cluster mixed with 1.2.0. The spelling tests therefore run on new, mixed and upgraded ledgers.
+
+## Changed tests
+
+| Test | Change and reason |
+|---|---|
+| `test_spellings.py`, `test_spelling_in_lost_history.py` | Moved to `tests/upgrade`, and run at all three stages. 1.2.0's command line repeats each retry, and is the only client that must get the replay in `mixed`, where this release's get `unavailable`. At version 4, `used_references` from a permanent key has no spelling, a new ledger scans nothing, and an imported padded reference cannot be reused |
+| `test_spellings_of_release.py` | Deleted: 1.2.0's command line normalises references, so it stored no spelling. The stage `upgraded` has its cases |
+| `test_reference_indexes_of_release.py`, the last test of `test_stale_lookups.py` | Deleted: they ran release 1.1.0 |
+| `StepThatIndexesSegmentsAlsoUploadsTheBacklog` | A scan of spellings triggers the step, since the filter is gone |
+| `test_member_isolation.py` | Also covers `FindPayments` |
 
 ## Frozen keys
 

@@ -28,8 +28,8 @@ void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id, boo
 }
 
 // A client applies a permanent error to every unresolved transfer of the batch, so a retryable one prevails.
-void add_permanent_error(SubmitUpdate& update, std::string message) {
-  if (!update.error) update.error = Error(ErrorCode::invalid_argument, std::move(message));
+void add_permanent_error(SubmitUpdate& update, const std::string& message) {
+  if (!update.error) update.error = Error(ErrorCode::invalid_argument, message);
 }
 
 bool has_reference_check(const Submission& submission, uint32_t offset) {
@@ -41,14 +41,14 @@ bool has_reference_check(const Submission& submission, uint32_t offset) {
 void refuse_used_reference(const Submission& submission, uint32_t offset, std::string_view spelling,
                            SubmitUpdate& update) {
   const BatchItem& item = submission.batch->items[offset];
-  std::string message =
+  const std::string message =
       fmt::format("reference {} has been used before; query its status", quote_text(item.fields.reference));
   if (has_reference_check(submission, offset)) {
     update.used_references.push_back({offset, std::string(spelling)});
   } else if (item.condition.is_checked || (submission.lookup_index && submission.reference_checks.empty())) {
     update.is_lookup_stale = true;
   } else {
-    return add_permanent_error(update, std::move(message));
+    return add_permanent_error(update, message);
   }
   update.error = Error(ErrorCode::unavailable, message);
 }

@@ -4,7 +4,6 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from datetime import timedelta
 from uuid import uuid4
 
 import grpc
@@ -12,12 +11,10 @@ import grpc
 from lemark import Transfer
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import SubmitRequest
-from support.governance import select_leader
 from support.payments import get_current_time
-from support.previous_release import restart_processes, start_release_cluster
 from support.programs import wait_until
 from support.raw_client import RawClient
-from support.stale_lookups import create_batch_request, get_status, send_stale_batch_and_duplicate
+from support.stale_lookups import send_stale_batch_and_duplicate
 
 BATCH_TRANSFER_COUNT = 16
 
@@ -64,23 +61,3 @@ def test_stale_batch_is_refused_after_a_duplicate_extends_the_retention(cluster)
         responses = send_stale_batch_and_duplicate(cluster, name)
         assert responses[1].receipts
         assert not responses[0].receipts and responses[0].is_lookup_stale
-
-
-def test_upgraded_leader_accepts_a_lookup_that_an_earlier_origin_finds_current(tmp_path):
-    """If the leader dropped `funding`, it would execute after `dependent`, under the next leader."""
-    with start_release_cluster(tmp_path, 2, settings={"election_timeout_ms": 1000}) as cluster:
-        restart_processes(cluster, "r0")
-        select_leader(cluster, "r0")
-        cluster.wait_until_healthy()
-        client, reference, now = RawClient(cluster, "r1", "bank01"), str(uuid4()), get_current_time()
-        lookup_index = get_status(client, reference).commit_index
-        for created_at in (now - timedelta(seconds=1), now + timedelta(milliseconds=1)):
-            request = create_batch_request(client, [reference], created_at)
-            wait_until(lambda: list(client.send_requests([request]))[-1].receipts, "the reference is used")
-        requests = [
-            create_batch_request(client, [reference, "funding"], now, lookup_index=lookup_index),
-            create_batch_request(client, ["dependent"], now, request_id=1),
-        ]
-        assert all(response.receipts for response in client.send_requests(requests) if response.is_final)
-        indexes = [get_status(client, name).transaction_id.index for name in ("funding", "dependent")]
-        assert 0 < indexes[0] < indexes[1]

@@ -353,11 +353,22 @@ TEST_F(ArchiveChangeTest, StepThatIndexesSegmentsAlsoUploadsTheBacklog) {
   replica_.history->seal_segment();
   run_maintenance();
   replica_.registry->adopt_archive(*archives_[1]);
-  HistoryMaintenance maintenance(*replica_.history, *replica_.registry, 0, 0);
   replica_.history->seal_segment();
+  file_system_.remove_file("/data/history/spellings");
+  replica_.restart();
+  HistoryMaintenance maintenance(*replica_.history, *replica_.registry, 0, 0);
   maintenance.run_step(false);
   ASSERT_GT(maintenance.get_refill_count(), 0);
-  replica_.seal_segments();
+  // The spelling index has not scanned the segments that another replica has built.
+  TestReplica peer(file_system_, get_archiver_chain(), 32, 0, "/peer");
+  peer.commit_from(replica_.history->get_last_index() + 1);
+  peer.seal_segments();
+  SegmentStore& store = peer.history->get_store();
+  for (uint64_t position = 0; const auto record = store.get_catalog().find_record_at(position); ++position) {
+    replica_.history->get_store().add_segment(
+        {store.read_manifest(*record), store.read_local_object(*record, nullptr, ObjectKind::index).content},
+        {});
+  }
   ASSERT_GT(replica_.get_totals().unarchived_count, 1);
   maintenance.run_step(false);
   EXPECT_EQ(replica_.get_totals().unarchived_count, 0);

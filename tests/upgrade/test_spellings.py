@@ -3,11 +3,12 @@
 import shutil
 import time
 import uuid
+from contextlib import suppress
 from datetime import datetime, timezone
 
 import pytest
 
-from lemark import Status, Transfer
+from lemark import Status, Transfer, UnavailableError
 from lemark.encoding import to_microseconds
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1 import ledger_pb2
@@ -20,9 +21,19 @@ from support.history import (
     submit_history,
     wait_until_evicted,
 )
+from support.ledger_stages import LEDGER_STAGES, create_stage_factory, finish_upgrade
 from support.limited_link import LimitedLink
+from support.previous_release import PreviousReleaseCluster
 from support.programs import BIN_DIRECTORY, wait_until
 from support.raw_client import RawClient
+
+pytestmark = pytest.mark.parametrize("stage", LEDGER_STAGES)
+
+
+@pytest.fixture
+def start_cluster(stage, start_cluster, tmp_path):
+    with create_stage_factory(stage, start_cluster, tmp_path / "cluster") as factory:
+        yield factory
 
 
 def create_uuid():
@@ -30,7 +41,7 @@ def create_uuid():
 
 
 def create_transfer(spelling, created_at):
-    return Transfer(spelling, "bank01", "bank03", 100, "EUR", created_at)
+    return Transfer(spelling, "bank01", "bank02", 100, "EUR", created_at)
 
 
 def create_request(client, spellings, created_at, check="NONE", request_id=0):
@@ -58,21 +69,30 @@ def list_irregular_spellings():
     return [f"INVOICE-{width}".ljust(width) for width in range(20, 37)] + ["ABC" + reference[3:]]
 
 
-def assert_retries_are_replays(cluster, spellings, created_at):
+def assert_release_command_replays(cluster, reference, created_at):
+    options = ("--reference", reference, *(("--created-at", created_at.isoformat()) if created_at else ()))
+    result = run_transfer(PreviousReleaseCluster(cluster.directory), "bank01", "bank02", *options, check=True)
+    assert "REPLAY" in result.stdout
+
+
+def assert_retries_are_replays(cluster, stage, spellings, created_at):
     client = cluster.connect_client("bank01")
-    payment_count = cluster.connect_client("bank03").get_balance("bank03", "EUR").sequence
+    payment_count = cluster.connect_client("bank02").get_balance("bank02", "EUR").sequence
     for spelling in spellings:
         reference = spelling.strip() if spelling.startswith("INVOICE") else spelling.lower()
         check = "SPELLINGS" if spelling.startswith("INVOICE") else "ANY_AGE"
         for name in cluster.get_replica_names():
             assert not submit_at_replica(cluster, name, [reference], created_at, check).receipts
         for stored_time in (created_at, None):
+            assert_release_command_replays(cluster, reference, stored_time)
+            if stage == "mixed":
+                continue  # This release's clients get `unavailable` until format version 4 is active.
             answer = client.submit_transfer(create_transfer(reference, stored_time))
             assert answer.is_replay and answer.receipt.transfer.reference == spelling
+            options = ("--reference", reference, "--created-at", created_at.isoformat())
+            assert "REPLAY" in run_transfer(cluster, "bank01", "bank02", *options, check=True).stdout
         assert client.get_status(reference, created_at).status == Status.COMMITTED
-        options = ("--reference", reference, "--created-at", created_at.isoformat())
-        assert "REPLAY" in run_transfer(cluster, "bank01", "bank03", *options, check=True).stdout
-    assert cluster.connect_client("bank03").get_balance("bank03", "EUR").sequence == payment_count
+    assert cluster.connect_client("bank02").get_balance("bank02", "EUR").sequence == payment_count
 
 
 def rename_archives(archives, old_suffix, new_suffix):
@@ -80,13 +100,16 @@ def rename_archives(archives, old_suffix, new_suffix):
         archive.with_suffix(old_suffix).rename(archive.with_suffix(new_suffix))
 
 
-def test_mixed_case_and_a_17th_pattern_are_found(cluster):
+def test_mixed_case_and_a_17th_pattern_are_found(cluster, stage):
     spellings = list_irregular_spellings()
-    assert_retries_are_replays(cluster, spellings[-2:], store_originals(cluster, spellings))
+    created_at = store_originals(cluster, spellings)
+    finish_upgrade(cluster, stage)
+    assert_retries_are_replays(cluster, stage, spellings[-2:], created_at)
 
 
 @pytest.mark.parametrize("check", ["SPELLINGS", "ANY_AGE"])
-def test_original_that_the_origin_has_not_committed_is_found(cluster, check):
+def test_original_that_the_origin_has_not_committed_is_found(cluster, stage, check):
+    finish_upgrade(cluster, stage)
     for position, name in enumerate(cluster.get_replica_names()):
         client, created_at = RawClient(cluster, name, "bank01"), datetime.now(timezone.utc)
         reference = create_uuid()
@@ -97,10 +120,11 @@ def test_original_that_the_origin_has_not_committed_is_found(cluster, check):
 
 
 @pytest.mark.parametrize("fault", ["edited_file", "removed_file", "empty_disk"])
-def test_replica_without_its_spellings_takes_no_retry_for_new(start_cluster, archives, fault):
+def test_replica_without_its_spellings_takes_no_retry_for_new(start_cluster, stage, archives, fault):
     cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
     spellings = list_irregular_spellings()
     created_at = store_originals(cluster, spellings)
+    finish_upgrade(cluster, stage)
     submit_history(cluster.connect_client("bank01"), "later")
     wait_until_evicted(cluster)
     wait_until(lambda: get_history_metric(cluster, "r2", "certified_index") > 200, "a catalog is certified")
@@ -116,20 +140,22 @@ def test_replica_without_its_spellings_takes_no_retry_for_new(start_cluster, arc
         rename_archives(archives, "", ".offline")
     cluster.start_replica("r2")
     if fault != "empty_disk":
-        wait_until(lambda: "scanning the spellings" in cluster.fetch_page("r2", "/healthz")[1], "r2 scans")
+        expected_health = "ok" if stage == "new" else "scanning the spellings"
+        wait_until(lambda: expected_health in cluster.fetch_page("r2", "/healthz")[1], "r2 has started")
         for spelling in (spellings[0], spellings[-2]):
             assert not submit_at_replica(cluster, "r2", [spelling.strip()], created_at, "SPELLINGS").receipts
         rename_archives(archives, ".offline", "")
     cluster.wait_until_healthy()
-    assert_retries_are_replays(cluster, spellings[-2:], created_at)
+    assert_retries_are_replays(cluster, stage, spellings[-2:], created_at)
     wait_until(lambda: get_history_metric(cluster, "r2", "unscanned_entries") == 0, "r2 has read all leaves")
     response = submit_at_replica(cluster, "r2", [spellings[-2].strip()], created_at, "SPELLINGS")
     assert [used.spelling for used in response.used_references] == [spellings[-2]]
 
 
-def test_wiped_leader_denies_no_original_during_an_archive_outage(start_cluster, archives):
+def test_wiped_leader_denies_no_original_during_an_archive_outage(start_cluster, stage, archives):
     cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
     created_at = store_originals(cluster, ["rent "])
+    finish_upgrade(cluster, stage)
     submit_history(cluster.connect_client("bank01"), "later")
     wait_until_evicted(cluster)
     wait_until(lambda: not [*cluster.directory.glob(f"data/*/log/{1:020}.log")], "the first logs are removed")
@@ -151,13 +177,14 @@ def test_wiped_leader_denies_no_original_during_an_archive_outage(start_cluster,
     cluster.wait_until_healthy()
 
 
-def test_possible_use_of_the_own_spelling_hides_no_other(start_cluster, archives):
+def test_possible_use_of_the_own_spelling_hides_no_other(start_cluster, stage, archives):
     window_seconds = 8
     cluster = start_cluster(
         format_directories_option(archives), "--duplicate-window", window_seconds, settings=SMALL_HISTORY
     )
     client, reference = cluster.connect_client("bank01"), create_uuid()
     created_at = store_originals(cluster, [reference.upper()])
+    finish_upgrade(cluster, stage)
     submit_history(client, "old")
     time.sleep(window_seconds + 1)
     submit_history(client, "recent")
@@ -169,13 +196,16 @@ def test_possible_use_of_the_own_spelling_hides_no_other(start_cluster, archives
         lambda: submit_at_replica(cluster, "r2", [reference], created_at, "ANY_AGE").used_references,
         "r2 checks the batch",
     )
-    assert [used.spelling for used in used_references] == [reference.upper()]
+    # A permanent key has no spelling, and covers all of them.
+    assert [used.spelling for used in used_references] == [reference.upper() if stage == "mixed" else ""]
     rename_archives(archives, ".offline", "")
-    assert client.submit_transfer(create_transfer(reference, datetime.now(timezone.utc))).is_replay
+    assert_release_command_replays(cluster, reference, datetime.now(timezone.utc))
+    if stage != "mixed":
+        assert client.submit_transfer(create_transfer(reference, datetime.now(timezone.utc))).is_replay
 
 
 @pytest.mark.parametrize("is_query_padded", [False, True])
-def test_status_stays_committed_during_a_reuse_in_another_spelling(start_cluster, is_query_padded):
+def test_status_stays_committed_during_a_reuse_in_another_spelling(start_cluster, stage, is_query_padded):
     window_seconds = 5
     cluster = start_cluster("--duplicate-window", window_seconds, settings={"election_timeout_ms": 1000})
     references = [f"rent-{index}" for index in range(5)]
@@ -184,6 +214,7 @@ def test_status_stays_committed_during_a_reuse_in_another_spelling(start_cluster
             link.limit_input(cluster, name)
         cluster.wait_until_healthy()
         store_originals(cluster, [reference + " " for reference in references])
+        finish_upgrade(cluster, stage)
         time.sleep(window_seconds + 1)
         store_originals(cluster, ["advances-ledger-time"])
         client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
@@ -209,7 +240,7 @@ def test_status_stays_committed_during_a_reuse_in_another_spelling(start_cluster
     ids=["same_spelling", "normalized_spelling", "third_spelling"],
 )
 def test_retry_of_a_pending_reuse_pays_once(
-    start_cluster, tmp_path, monkeypatch, old_formats, retry_format, uses_gateway
+    start_cluster, stage, tmp_path, monkeypatch, old_formats, retry_format, uses_gateway
 ):
     """The reuse has a trailing space, and the latest committed use has another spelling."""
     window_seconds, slow_sync_path = 5, tmp_path / "slow-sync"
@@ -217,9 +248,10 @@ def test_retry_of_a_pending_reuse_pays_once(
         patch.setenv("LD_PRELOAD", str(BIN_DIRECTORY / "libslow_sync.so"))
         patch.setenv("LEMARK_SLOW_SYNC_FILE", str(slow_sync_path))
         cluster = start_cluster("--duplicate-window", window_seconds, settings={"election_timeout_ms": 1000})
-    references = [f"rent-{index}" for index in range(5)]
-    for old_format in old_formats:
-        store_originals(cluster, [old_format.format(reference) for reference in references])
+        references = [f"rent-{index}" for index in range(5)]
+        for old_format in old_formats:
+            store_originals(cluster, [old_format.format(reference) for reference in references])
+        finish_upgrade(cluster, stage)
     time.sleep(window_seconds + 1)
     store_originals(cluster, ["advances-ledger-time"])
     raw_client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
@@ -229,9 +261,18 @@ def test_retry_of_a_pending_reuse_pays_once(
     for reference in references:
         created_at, spelling = datetime.now(timezone.utc), retry_format.format(reference)
         responses = raw_client.send_requests([create_request(raw_client, [reference + " "], created_at)])
+        if stage == "upgraded" and old_formats != ["{}"]:  # A key import makes a padded reference permanent.
+            assert next(responses).error.code == ledger_pb2.SubmitError.INVALID_ARGUMENT
+            return
         assert next(responses).pending
-        if uses_gateway:
-            body = {"creditor_account": "bank03", "amount": "1.00", "currency": "EUR"}
+        if stage == "mixed":
+            # This release's clients do not look up the spelling, and must not pay meanwhile.
+            with suppress(UnavailableError):
+                new_client = cluster.connect_client("bank01", timeout=1)
+                new_client.submit_transfer(create_transfer(spelling, created_at))
+            assert_release_command_replays(cluster, spelling, created_at)
+        elif uses_gateway:
+            body = {"creditor_account": "bank02", "amount": "1.00", "currency": "EUR"}
             body |= {"reference": spelling, "created_at": created_at.isoformat()}
             status, answer = gateway.send_request("POST", "/v1/transfers", body)
             assert status == 200, answer
