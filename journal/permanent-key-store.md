@@ -52,3 +52,9 @@ its files from the page cache before every 1,024 lookups. The host may have cach
 - **The window's filters are still in memory,** at 2.5 bytes per reference, or 27 GB at 25,000/s. The design reads them from disk after a key hit. In their format, a hit would probe about 20 runs with two
   blocks of 10 KB each, an estimated 1 ms per retry, so a resubmitted file would stall the pool. It needs window runs in the shape of the key runs, and old runs until they expire.
 - Each snapshot copies and hashes the list of runs, and removing unused pieces lists the directory, once per 1/256 of the pieces written. Both are linear in the 500,000 runs of a year, and are not measured at that size.
+- The default disk reserve of 512 MiB does not grow with the merges, which write 300 MB per snapshot at a billion keys.
+
+## A changed scenario
+
+`full_disk_with_archives_down_refuses_writes_and_resumes` settles over 18,000 transfers on disks of 768 KiB, which their permanent keys alone outgrow. It now runs with the same limits at format version 3.
+`full_disk_with_archives_down_needs_further_space_only_for_keys` runs it at version 4, and adds 28 bytes of disk per transfer after the outage.

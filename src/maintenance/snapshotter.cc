@@ -255,8 +255,8 @@ void Snapshotter::save_latest_certified() {
       is_saving_ = false;
       if (certified.snapshot->id.last_id.index > get_certified_index()) certified_ = certified;
       runtime_.environment.increment_counter("snapshot_certified");
-      runtime_.submit_job(JobQueue::snapshot, [this] {
-        store_.remove_unused_pieces_if_due();
+      runtime_.submit_job(JobQueue::snapshot, [this, has_space = log_writer_.has_space_for_writes()] {
+        if (!has_space || store_.is_removal_due()) store_.remove_unused_pieces();
         return Completion();
       });
     };

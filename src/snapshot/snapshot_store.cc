@@ -210,8 +210,4 @@ void SnapshotStore::remove_unused_pieces() {
   next_removal_write_count_ = pieces_.get_write_count() + used_pieces.size() / unused_piece_divisor;
 }
 
-void SnapshotStore::remove_unused_pieces_if_due() {
-  if (pieces_.get_write_count() >= next_removal_write_count_) remove_unused_pieces();
-}
-
 }  // namespace lemark

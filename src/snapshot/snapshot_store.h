@@ -82,8 +82,8 @@ class SnapshotStore {
   }
 
   void remove_unused_pieces();
-  // The same, but only once enough pieces were written to amortise a pass over all of them.
-  void remove_unused_pieces_if_due();
+  // True once enough pieces were written to amortise that pass over all of them.
+  bool is_removal_due() const { return pieces_.get_write_count() >= next_removal_write_count_; }
 
  private:
   CertifiedSnapshot register_certified(const SnapshotProof& proof, Manifest manifest);

@@ -9,14 +9,20 @@ namespace {
 
 constexpr uint64_t disk_reserve_bytes = 256 << 10;
 
-void start_history_cluster(Script& script, bool has_archives) {
+void start_history_cluster(Script& script, bool has_archives, FormatVersion version = max_format_version) {
   script.get_options().has_archives = has_archives;
   ReplicaOptions& options = script.get_options().replica;
   options.snapshots = {.interval_entry_count = 400, .catch_up_entry_count = 100};
   options.history.segment_entry_count = 128;
   options.log.segment_bytes = 8 << 10;
   options.min_available_disk_bytes = disk_reserve_bytes;
-  script.start_cluster(3);
+  if (version == max_format_version) return script.start_cluster(3);
+  script.start_replicas(3);
+  for (const ReplicaId replica : {0, 1, 2})
+    script.get_host(replica).set_outdated_peers(all_replicas, version);
+  script.elect_leader(0);
+  script.commit_transfer();
+  script.wait_until_converged();
 }
 
 void commit_batches(Script& script, int batch_count) {
@@ -30,12 +36,11 @@ void set_archives_down(Script& script, bool is_down) {
   }
 }
 
-}  // namespace
-
-LEMARK_SCENARIO(full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
+// After the outage, each disk grows by `key_bytes` per transfer.
+void fill_disks_and_resume(Script& script, FormatVersion version, uint64_t key_bytes) {
   script.get_options().replica.frame_cache_bytes = 1;
   script.get_options().replica.genesis.duplicate_window_seconds = 2;  // Retained references also take space.
-  start_history_cluster(script, true);
+  start_history_cluster(script, true, version);
   set_archives_down(script, true);
   const EntryId id = script.commit_transfer();
   for (const ReplicaId replica : {0, 1, 2}) {
@@ -59,12 +64,27 @@ LEMARK_SCENARIO(full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
   set_archives_down(script, false);
   script.wait_until_converged();
   for (int count = 0; count < 60; ++count) {
+    for (const ReplicaId replica : {0, 1, 2}) {
+      SimulatedHost& host = script.get_host(replica);
+      host.limit_available_bytes(host.get_disk().get_available_bytes("/") + 300 * key_bytes);
+    }
     script.commit_batch(script.make_batch(300));
     script.run_for(200ms);
   }
   script.wait_until_converged();
   LEMARK_REQUIRE(script.get_status(0).history.evicted_segment_count > 60);
   LEMARK_REQUIRE(script.read_status(0, id) == TransferStatus::committed);
+}
+
+}  // namespace
+
+LEMARK_SCENARIO(full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
+  fill_disks_and_resume(script, guarded_format_version, 0);
+}
+
+// A permanent key takes 14 bytes, in the certified snapshot and in the next one.
+LEMARK_SCENARIO(full_disk_with_archives_down_needs_further_space_only_for_keys, 2) {
+  fill_disks_and_resume(script, format_version_4, 28);
 }
 
 // All replicas crash at the same call, so the final audit cannot rely on an untouched copy.
