@@ -48,6 +48,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [signer-sync](signer-sync.md) | The second sync per checkpoint |
 | [duplicate-window](duplicate-window.md) | Keeping references on disk |
 | [permanent-key-store](permanent-key-store.md) | Keeping every key for good, and its cost at a billion |
+| [execution-of-version-4](execution-of-version-4.md) | Letting execution decide whether a payment is new |
 | [key-import](key-import.md) | Taking an existing ledger to format version 4 |
 | [snapshot-certification](snapshot-certification.md) | How a snapshot is taken and certified |
 | [sealed-segments](sealed-segments.md) | Old receipts from sealed segments |

@@ -90,7 +90,8 @@ int main(int argc, char** argv) {
   app.add_flag("--streams", arguments.has_streams,
                "Check the order of streams, is_replay and abandoned batches")
       ->excludes("--disasters");
-  app.add_flag("--conditions", arguments.has_conditions, "Add clients that pay UUIDs in batches of version 3")
+  app.add_flag("--conditions", arguments.has_conditions,
+               "Add clients that pay UUIDs in batches of versions 3 and 4")
       ->excludes("--disasters", "--streams");
   app.add_flag("--outages", arguments.has_outages,
                "Check the time limit on abandoned batches in a long outage")

@@ -19,12 +19,6 @@ std::string_view parse_owner(std::string_view account_name) {
   return account_name.substr(0, account_name.find('/'));
 }
 
-// Whether the transfer `leaf` states that it is the duplicate of an earlier entry.
-bool is_duplicate(const Leaf& leaf) {
-  const ExecutionResult& result = std::get<TransferBody>(leaf.body).result;
-  return result.outcome == Outcome::duplicate && static_cast<LogIndex>(result.detail) < leaf.id.index;
-}
-
 std::string format_result(const ExecutionResult& result) {
   return fmt::format("{} with debtor_sequence {}, creditor_sequence {} and detail {}",
                      result.outcome == Outcome::settled ? "settled" : get_reason_code(result.outcome),
@@ -32,15 +26,6 @@ std::string format_result(const ExecutionResult& result) {
 }
 
 }  // namespace
-
-KeyedLeaf::KeyedLeaf(const Leaf& leaf) : Leaf(leaf) {
-  const auto* transfer = std::get_if<TransferBody>(&body);
-  if (transfer == nullptr) return;
-  const TransferFields& fields = transfer->fields;
-  reference_key = compute_name_key(fields.member, fields.reference);
-  debtor_key = compute_name_key(fields.currency, fields.debtor_account);
-  creditor_key = compute_name_key(fields.currency, fields.creditor_account);
-}
 
 ExecutionModel::ExecutionModel(Configuration configuration, TimeModel time) : time_(time) {
   activate_configuration(std::move(configuration));
@@ -50,14 +35,38 @@ void ExecutionModel::restore_account(std::string_view name, std::string_view cur
   open_account(name, currency) = account;
 }
 
-ReferenceUse ExecutionModel::describe_use(const KeyedLeaf& leaf) const {
-  const auto& body = std::get<TransferBody>(leaf.body);
-  return {.key = leaf.reference_key,
-          .index = leaf.id.index,
-          .original_index = is_duplicate(leaf) ? static_cast<LogIndex>(body.result.detail) : leaf.id.index,
-          .created_at =
-              std::max(body.fields.created_at, leaf.is_checked && !is_duplicate(leaf) ? leaf.ledger_time : 0),
-          .retention_horizon = compute_horizon(leaf.ledger_time)};
+void ExecutionModel::append_uses(const KeyedLeaf& leaf, std::vector<ReferenceUse>& uses) const {
+  const auto* body = std::get_if<TransferBody>(&leaf.body);
+  if (body == nullptr) return;
+  const TransferCondition& condition = leaf.get_condition();
+  const bool is_duplicate = is_stated_duplicate(leaf);
+  ReferenceUse use{
+      .key = leaf.reference_key,
+      .index = leaf.id.index,
+      .original_index = is_duplicate ? static_cast<LogIndex>(body->result.detail) : leaf.id.index,
+      .created_at = body->fields.created_at,
+      .retention_horizon = compute_horizon(leaf.ledger_time),
+      .final_horizon = time_.get_final_horizon(),
+      .is_in_version_4_frame = leaf.frame_version >= format_version_4};
+  if (condition.is_checked && leaf.get_batch_version() == guarded_format_version && !is_duplicate)
+    use.created_at = std::max(use.created_at, leaf.ledger_time);
+  // A batch of version 4 executes only after the keys of all earlier frames have been imported.
+  const bool has_all_keys = leaf.get_batch_version() >= format_version_4;
+  if (condition.duplicate_of) {
+    if (!is_duplicate)
+      throw ModelViolation(use.index, "has duplicate_of, but is not rejected as a duplicate");
+    if (use.original_index == condition.duplicate_of) use.kind = UseKind::declared_duplicate;
+  } else if (use.is_in_version_4_frame && (leaf.has_uuid || (condition.is_checked && !leaf.is_marker))) {
+    use.forbidden_scope = has_all_keys ? KeyScope::all_frames : KeyScope::version_4_frames;
+    use.forbids_retained_use = has_all_keys && condition.is_checked;
+  }
+  if (leaf.spelling_key == leaf.reference_key) return uses.push_back(use);
+  if (is_duplicate && use.kind == UseKind::entry) use.kind = UseKind::duplicate_spelling;
+  uses.push_back(use);
+  use.key = leaf.spelling_key;
+  use.kind = is_duplicate ? UseKind::duplicate_spelling : UseKind::absent_spelling;
+  use.is_in_version_4_frame = false;
+  uses.push_back(use);
 }
 
 void ExecutionModel::prefetch_accounts(const KeyedLeaf& leaf) const {
@@ -85,7 +94,7 @@ void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
         index, fmt::format("has created_at {}, expected {} to {}", created_at, time_.retention_horizon,
                            time_.ledger_time + max_created_at_lead));
   }
-  const ExecutionResult expected = is_duplicate(leaf)
+  const ExecutionResult expected = is_stated_duplicate(leaf)
                                        ? ExecutionResult{Outcome::duplicate, 0, 0, body->result.detail}
                                        : execute_operation(leaf);
   if (const ExecutionResult stated = remove_salt(*body); stated != expected) {
@@ -144,8 +153,7 @@ uint64_t ExecutionModel::get_debit_cap(std::string_view name, std::string_view c
 
 ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf) {
   const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
-  // A leaf lacks the deadline, so only the execution of its frame confirms this outcome.
-  if (std::get<TransferBody>(leaf.body).result.outcome == Outcome::deadline_passed)
+  if (leaf.ledger_time > leaf.get_condition().deadline.value_or(leaf.ledger_time))
     return {Outcome::deadline_passed};
   if (parse_owner(fields.debtor_account) != fields.member) return {Outcome::forbidden};
   if (configuration_.find_currency(fields.currency) == nullptr) return {Outcome::invalid_currency};

@@ -7,23 +7,12 @@
 
 #include <optional>
 
-#include "execution_model/reference_model.h"
+#include "execution_model/keyed_leaf.h"
 #include "execution_model/time_model.h"
 #include "receipt/configuration.h"
 #include "receipt/leaf.h"
 
 namespace lemark {
-
-// A leaf with the keys of its names, which any thread can compute. They are zero unless it is a transfer.
-struct KeyedLeaf : Leaf {
-  explicit KeyedLeaf(const Leaf& leaf);
-
-  NameKey reference_key{};
-  NameKey debtor_key{};
-  NameKey creditor_key{};
-  uint32_t frame_version = 1;
-  bool is_checked = false;  // From the BatchCondition, which a leaf does not show.
-};
 
 class ExecutionModel {
  public:
@@ -36,8 +25,8 @@ class ExecutionModel {
   explicit ExecutionModel(Configuration configuration, TimeModel time = {});
   void restore_account(std::string_view name, std::string_view currency, Account account);
 
-  // Returns the use of its reference by `leaf`, which is the next leaf and a transfer.
-  ReferenceUse describe_use(const KeyedLeaf& leaf) const;
+  // Appends the input of ReferenceModel for `leaf`, which is the next leaf.
+  void append_uses(const KeyedLeaf& leaf, std::vector<ReferenceUse>& uses) const;
   // Takes the leaves in ledger order, and throws ModelViolation if a transfer has a wrong result. Whether
   // it is a duplicate is left to ReferenceModel.
   void check_leaf(const KeyedLeaf& leaf);

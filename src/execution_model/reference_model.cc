@@ -12,11 +12,24 @@ NameKey compute_name_key(std::string_view scope, std::string_view name) {
 }
 
 void ReferenceModel::check_use(const ReferenceUse& use) {
+  if (use.kind >= UseKind::absent_spelling && !references_.contains(use.key)) return;
   const auto [entry, is_new] = references_.try_emplace(use.key);
-  Reference& reference = entry->second;
-  const bool is_retained = !is_new && reference.latest_created_at >= use.retention_horizon;
-  const LogIndex expected_index = is_retained ? reference.original_index : use.index;
-  if (use.index != 0 && use.original_index != expected_index) {
+  auto& [record, may_lack_record, is_in_version_4_frame] = entry->second;
+  const bool names_record = record.original_index == use.original_index;
+  if (use.kind == UseKind::duplicate_spelling && !names_record) return;
+  const bool is_retained =
+      !is_new && record.latest_created_at >= use.retention_horizon && (!may_lack_record || names_record);
+  const bool is_declared = use.kind == UseKind::declared_duplicate;
+  const bool has_key = !is_new && use.forbidden_scope >= (is_in_version_4_frame ? KeyScope::version_4_frames
+                                                                                : KeyScope::all_frames);
+  if (has_key && (!is_retained || use.forbids_retained_use))
+    throw ModelViolation(
+        use.index, fmt::format("uses the permanent reference of entry {} again", record.original_index));
+  is_in_version_4_frame |= use.is_in_version_4_frame;
+  if ((is_declared || use.kind == UseKind::duplicate_spelling) && !is_retained && !is_new) return;
+
+  const LogIndex expected_index = is_retained ? record.original_index : use.index;
+  if (use.index != 0 && use.original_index != expected_index && !(is_declared && is_new)) {
     throw ModelViolation(
         use.index, use.original_index == use.index
                        ? fmt::format("executes the retained reference of entry {} again", expected_index)
@@ -24,14 +37,22 @@ void ReferenceModel::check_use(const ReferenceUse& use) {
                                      use.original_index,
                                      is_retained ? fmt::format("that of entry {}", expected_index) : "new"));
   }
-  reference = std::max(reference, {use.created_at, use.original_index});
+  if (use.kind == UseKind::absent_spelling) return;
+  if (!is_retained) may_lack_record = is_declared;
+  record = std::max(record, {use.created_at, use.index == 0 ? use.original_index : expected_index});
 }
 
-std::vector<ReferenceUse> ReferenceModel::summarize_uses(Timestamp retention_horizon) const {
+std::vector<ReferenceUse> ReferenceModel::summarize_uses(const ReferenceUse& last_use) const {
   std::vector<ReferenceUse> summaries;
   for (const auto& [key, reference] : references_) {
-    if (reference.latest_created_at >= retention_horizon)
-      summaries.push_back({key, 0, reference.original_index, reference.latest_created_at});
+    const auto& [created_at, original_index] = reference.record;
+    if (created_at < last_use.final_horizon && original_index + remembered_entry_count <= last_use.index)
+      continue;
+    summaries.push_back({.key = key,
+                         .original_index = original_index,
+                         .created_at = created_at,
+                         .kind = reference.may_lack_record ? UseKind::declared_duplicate : UseKind::entry,
+                         .is_in_version_4_frame = reference.is_in_version_4_frame});
   }
   return summaries;
 }

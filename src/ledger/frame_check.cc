@@ -44,22 +44,17 @@ std::optional<ElectionCertificate> parse_term_start(const Frame& frame, const Ch
   return election;
 }
 
-std::vector<uint32_t> list_checked_offsets(const Frame& frame, std::span<const SharedBatch> batches) {
-  std::vector<uint32_t> offsets;
-  if (std::ranges::none_of(batches, [](const SharedBatch& batch) { return batch->check_time.has_value(); }))
-    return offsets;
-  const std::vector<TransferResult> results = decode_results(frame.results.get_view());
+std::vector<SignedItem> list_signed_items(size_t control_entry_count, std::span<const SharedBatch> batches,
+                                          std::span<const TransferResult> results) {
+  std::vector<SignedItem> items(control_entry_count);
   auto result = results.begin();
-  auto offset = static_cast<uint32_t>(frame.control_entries.size());
   for (const SharedBatch& batch : batches) {
-    for (auto item = batch->items.begin(); item != batch->items.end() && result != results.end();
-         ++item, ++result) {
-      if (result->disposition != Disposition::appended) continue;
-      if (batch->check_time && item->condition.is_checked) offsets.push_back(offset);
-      ++offset;
+    for (const BatchItem& item : batch->items) {
+      if (result != results.end() && (result++)->disposition == Disposition::appended)
+        items.push_back({batch.get(), &item});
     }
   }
-  return offsets;
+  return items;
 }
 
 SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const FramePreparation& preparation) {

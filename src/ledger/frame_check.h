@@ -4,6 +4,7 @@
 
 #include "ledger/hashed_leaves.h"
 #include "ledger/ledger.h"
+#include "receipt/signed_item.h"
 #include "wire/block.h"
 #include "wire/election.h"
 
@@ -30,8 +31,8 @@ struct FramePreparation {
 // changes nothing, if the frame states other results or another root.
 SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const FramePreparation& preparation);
 
-// Returns the offsets, among the entries of `frame`, of its checked transfers. `batches` are those of
-// `frame`.
-std::vector<uint32_t> list_checked_offsets(const Frame& frame, std::span<const SharedBatch> batches);
+// Returns one item for each entry of a frame through its last transfer. `results` are those of `batches`.
+std::vector<SignedItem> list_signed_items(size_t control_entry_count, std::span<const SharedBatch> batches,
+                                          std::span<const TransferResult> results);
 
 }  // namespace lemark

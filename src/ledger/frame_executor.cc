@@ -205,18 +205,17 @@ std::optional<Disposition> FrameExecutor::admit_transfer(const PreparedTransfer&
                                                          const TransferKeys& keys, bool is_duplicate) {
   PaymentGuard guard = get_guard();
   if (guard.is_marker_refused(keys)) return Disposition::marker_refused;
-  std::optional<StreamSlot> slot;
-  if (const auto& stream = transfer.batch->stream; stream && transfer.batch != ordered_batch_) {
-    slot = find_stream_slot(state_.tables.streams, state_.tables.limits, keys.member_key.high,
-                            stream->stream_id);
-    if (!slot->precedes_batch(*stream)) return Disposition::out_of_order;
-    slot->sequence = stream->sequence;
-    slot->index = get_next_index();
-  }
+  // Before the order, since a batch without entries makes each of its successors out of order.
   if (guard.is_search_required(keys, transfer.item->condition, get_next_index()))
     return Disposition::search_required;
-
-  if (slot) state_.tables.streams.store_record(*slot);
+  if (const auto& stream = transfer.batch->stream; stream && transfer.batch != ordered_batch_) {
+    StreamSlot slot = find_stream_slot(state_.tables.streams, state_.tables.limits, keys.member_key.high,
+                                       stream->stream_id);
+    if (!slot.precedes_batch(*stream)) return Disposition::out_of_order;
+    slot.sequence = stream->sequence;
+    slot.index = get_next_index();
+    state_.tables.streams.store_record(slot);
+  }
   ordered_batch_ = transfer.batch;
   guard.record_entry(keys, *transfer.item, get_next_index(), is_duplicate);
   return std::nullopt;

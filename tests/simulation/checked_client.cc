@@ -82,7 +82,7 @@ void CheckedClient::send_unchecked_attempt(Payment& payment) {
     payment.is_unchecked = false;
     payment.has_receipt = !update.receipts.empty();
     payment.retry_time = context_.get_time() + max_barrier_age;
-    ++payment.transfer.created_at;  // No transfer is sent both checked and unchecked.
+    ++payment.transfer.created_at;
   };
   cluster_.submit_batch(random_.draw_replica(cluster_.get_replicas()),
                         make_test_batch(member_, {payment.transfer}), handle_update, /*may_forward=*/true);
@@ -94,6 +94,7 @@ void CheckedClient::start_attempt(const std::vector<Payment*>& payments) {
     if (random_.draw_percent(60)) payment->transfer.created_at = draw_created_at();
     attempt->transfers.push_back(payment->transfer);
   }
+  if (random_.draw_percent(30)) return send_version_4_attempt(*attempt);
   const SharedBatch batch = make_test_batch(member_, attempt->transfers);
   for (size_t offset = 0; offset < payments.size(); ++offset) {
     attempt->query.items.push_back({payments[offset]->transfer.reference,
@@ -145,7 +146,20 @@ void CheckedClient::send_attempt(const Attempt& attempt) {
     condition.is_checked.push_back(false);
     checks.push_back(ReferenceCheck::spellings);
   }
-  const SharedBatch batch = make_test_batch(member_, transfers, condition);
+  send_batch(make_test_batch(member_, transfers, condition), payments, lookup_index, checks);
+}
+
+void CheckedClient::send_version_4_attempt(Attempt attempt) {
+  for (TestTransfer& transfer : attempt.transfers) {
+    const ShortDigest key = get_content_tag(compute_sha256({to_byte_view(transfer.reference)})) | 1;
+    transfer.condition = {true, PaymentIdentity{key, key, false, false, {{FingerprintKind::values, key}}}};
+  }
+  send_batch(make_test_batch(member_, attempt.transfers), attempt.payments, std::nullopt, {});
+}
+
+void CheckedClient::send_batch(const SharedBatch& batch, const std::vector<Payment*>& payments,
+                               std::optional<LogIndex> lookup_index,
+                               const std::vector<ReferenceCheck>& checks) {
   const SubmitCallback handle_update = [this, payments](const SubmitUpdate& update) {
     if (update.is_lookup_stale) context_.increment_counter("condition.lookup_stale");
     // A lookup_index can be too old for the leader.
@@ -154,6 +168,10 @@ void CheckedClient::send_attempt(const Attempt& attempt) {
     }
     for (const UsedReference& used : update.used_references) {
       if (used.offset < payments.size()) look_up_payment(*payments[used.offset]);
+    }
+    for (const auto& skipped : update.skipped_transfers) {
+      context_.increment_counter("condition.reference_used");
+      look_up_payment(*payments.at(skipped.offset));
     }
     for (const ReceiptRun& run : update.receipts) {
       context_.increment_counter("condition.receipt", run.receipts.leaves.size());

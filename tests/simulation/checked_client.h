@@ -7,9 +7,10 @@
 
 namespace lemark::simulation {
 
-// One member's client that pays UUIDs as the libraries do: two replicas confirm each reference before a batch
-// of version 3 is signed. It retries with any created_at, also after a receipt. Some of its batches arrive up
-// to two windows late and without their unsigned checks, as through a bad origin.
+// One member's client that pays UUIDs in batches of version 4, or as the libraries of release 1.2.0 do: two
+// replicas confirm each reference before a batch of version 3 is signed. It retries with any created_at, also
+// after a receipt. Some of its batches arrive up to two windows late and without their unsigned checks, as
+// through a bad origin.
 class CheckedClient {
  public:
   CheckedClient(SimulatedCluster& cluster, size_t member_index);
@@ -47,6 +48,9 @@ class CheckedClient {
   void send_unchecked_attempt(Payment& payment);
   void start_attempt(const std::vector<Payment*>& payments);
   void send_attempt(const Attempt& attempt);
+  void send_version_4_attempt(Attempt attempt);
+  void send_batch(const SharedBatch& batch, const std::vector<Payment*>& payments,
+                  std::optional<LogIndex> lookup_index, const std::vector<ReferenceCheck>& checks);
   void look_up_payment(Payment& payment);
 
   SimulatedCluster& cluster_;

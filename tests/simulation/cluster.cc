@@ -113,7 +113,7 @@ void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch,
                                     bool may_forward, std::optional<LogIndex> lookup_index,
                                     const std::shared_ptr<const std::atomic<bool>>& is_cancelled,
                                     const std::vector<ReferenceCheck>& reference_checks) {
-  checker_.record_condition(*batch);
+  checker_.record_condition(batch);
   const SubmitCallback handle_update = [=, this, callback = std::move(callback)](SubmitUpdate update) {
     context_.log_line("r{} answers the batch of {}: {} pending, {} receipt runs, {} expired, error: {}",
                       replica, batch->items.front().fields.reference, update.pending.size(),

@@ -1,21 +1,20 @@
 #include "simulation/ledger_model.h"
 
 #include "common/codec.h"
-#include "execution_model/execution_model.h"
+#include "execution_model/memory_model.h"
 #include "receipt/proposal.h"
 #include "simulation/context.h"
 
 namespace lemark::simulation {
 
 struct LedgerModel::Checkers {
-  ExecutionModel execution;
-  ReferenceModel references{0};
+  MemoryModel execution;
 };
 
 LedgerModel::~LedgerModel() = default;
 
 LedgerModel::LedgerModel(const Configuration& genesis)
-    : genesis_(genesis), checkers_(new Checkers{ExecutionModel(genesis)}) {
+    : genesis_(genesis), checkers_(new Checkers{MemoryModel(genesis)}) {
   const Digest digest = compute_configuration_digest(genesis);
   Bytes encoded;
   lemark::append_leaf({.kind = EntryKind::genesis, .body = ByteView(digest)}, encoded);
@@ -23,7 +22,7 @@ LedgerModel::LedgerModel(const Configuration& genesis)
   leaves_.emplace_back();
 }
 
-void LedgerModel::append_leaf(ByteView encoded, bool is_checked, FormatVersion frame_version) {
+void LedgerModel::append_leaf(ByteView encoded, SignedItem item, FormatVersion frame_version) {
   const Leaf leaf = parse_leaf(encoded);
   const Leaf& previous = leaves_.back();
   require_condition(leaf.id.index == leaves_.size() && leaf.id.term >= previous.id.term,
@@ -36,21 +35,16 @@ void LedgerModel::append_leaf(ByteView encoded, bool is_checked, FormatVersion f
                     leaf.id.index, static_cast<int>(leaf.kind));
   leaves_.push_back(leaf);
   tree_.append_leaf_hash(hash_leaf(encoded));
-  check_execution(leaf, is_checked, frame_version);
+  check_execution(leaf, item, frame_version);
   times_.push_back(checkers_->execution.get_time());
   if (const auto* body = std::get_if<TransferBody>(&leaf.body)) apply_transfer(leaf, *body);
 }
 
-void LedgerModel::check_execution(const Leaf& leaf, bool is_checked, FormatVersion frame_version) {
-  KeyedLeaf keyed_leaf(leaf);
-  keyed_leaf.is_checked = is_checked;
-  keyed_leaf.frame_version = frame_version;
-  if (leaf.kind == EntryKind::transfer) {
-    const ReferenceUse use = checkers_->execution.describe_use(keyed_leaf);
-    const std::string violation = describe_failure([&] { checkers_->references.check_use(use); });
-    require_condition(violation.empty(), "P7: {}", violation);
-  }
-  const std::string violation = describe_failure([&] { checkers_->execution.check_leaf(keyed_leaf); });
+void LedgerModel::check_execution(const Leaf& leaf, SignedItem item, FormatVersion frame_version) {
+  const KeyedLeaf keyed_leaf(leaf, frame_version, item);
+  const std::string repetition = describe_failure([&] { checkers_->execution.check_repetition(keyed_leaf); });
+  require_condition(repetition.empty(), "P7: {}", repetition);
+  const std::string violation = describe_failure([&] { checkers_->execution.check_result(keyed_leaf); });
   require_condition(violation.empty(), "{}", violation);
 }
 

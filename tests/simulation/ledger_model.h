@@ -7,6 +7,7 @@
 #include "receipt/configuration.h"
 #include "receipt/leaf.h"
 #include "receipt/merkle.h"
+#include "receipt/signed_item.h"
 
 namespace lemark::simulation {
 
@@ -23,9 +24,8 @@ class LedgerModel {
   ~LedgerModel();
 
   // `encoded` must outlive the model. Throws SimulationFailure if the leaf is out of order, or
-  // ExecutionModel or ReferenceModel gives another result.
-  void append_leaf(ByteView encoded, bool is_checked = false,
-                   FormatVersion frame_version = max_format_version);
+  // MemoryModel gives another result.
+  void append_leaf(ByteView encoded, SignedItem item = {}, FormatVersion frame_version = max_format_version);
 
   LogIndex get_last_index() const { return leaves_.size() - 1; }
   const Leaf& get_leaf(LogIndex index) const { return leaves_.at(index); }
@@ -45,7 +45,7 @@ class LedgerModel {
 
   struct Checkers;
 
-  void check_execution(const Leaf& leaf, bool is_checked, FormatVersion frame_version);
+  void check_execution(const Leaf& leaf, SignedItem item, FormatVersion frame_version);
   void apply_transfer(const Leaf& leaf, const TransferBody& body);
   void update_balance(NamePair account, int64_t change_minor, uint64_t sequence, LogIndex index);
 

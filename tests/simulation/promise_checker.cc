@@ -96,18 +96,19 @@ void PromiseChecker::record_configuration(const Configuration& configuration) {
   configurations_.insert_or_assign(configuration.number, configuration);
 }
 
-void PromiseChecker::record_condition(const SignedBatch& batch) {
-  for (const BatchItem& item : batch.items) {
-    if (item.condition.is_checked)
-      checked_transfers_.emplace(batch.member, item.fields.reference, item.fields.created_at);
-  }
+void PromiseChecker::record_condition(const SharedBatch& batch) {
+  if (batch->get_version() >= guarded_format_version)
+    conditional_batches_.emplace(batch->signature_commitment, batch);
 }
 
-bool PromiseChecker::is_checked(const Leaf& leaf) const {
+SignedItem PromiseChecker::find_signed_item(const Leaf& leaf) const {
   const auto* body = std::get_if<TransferBody>(&leaf.body);
-  return body != nullptr &&
-         checked_transfers_.contains({std::string(body->fields.member), std::string(body->fields.reference),
-                                      body->fields.created_at});
+  if (body == nullptr || !conditional_batches_.contains(body->signature_commitment)) return {};
+  const SignedBatch& batch = *conditional_batches_.at(body->signature_commitment);
+  const auto item = std::ranges::find(batch.items, body->fields, &BatchItem::fields);
+  require_condition(item != batch.items.end(), "P2: entry {} is not in the batch that it names",
+                    leaf.id.index);
+  return {&batch, &*item};
 }
 
 void PromiseChecker::record_submit_update(const SharedBatch& batch, const SubmitUpdate& update) {
@@ -215,7 +216,7 @@ void PromiseChecker::check_history(LogIndex last_index) const {
   LedgerModel model(configurations_.at(0));
   for (LogIndex index = 1; index <= last_index; ++index) {
     require_condition(leaves_.contains(index), "P1: no receipt exists for the committed index {}", index);
-    model.append_leaf(leaves_.at(index), is_checked(parse_leaf(leaves_.at(index))));
+    model.append_leaf(leaves_.at(index), find_signed_item(parse_leaf(leaves_.at(index))));
   }
   for (const auto& [index, checkpoint] : checkpoints_) {
     if (index > last_index) break;

@@ -20,8 +20,8 @@ class PromiseChecker {
   void record_configuration(const Configuration& configuration);
   // For an entry that no receipt shows. check_history compares it with the certified roots.
   void record_leaf(const Bytes& leaf) { leaves_.emplace(parse_leaf(leaf).id.index, leaf); }
-  // Call it for each batch with a condition. No transfer may be sent both checked and unchecked.
-  void record_condition(const SignedBatch& batch);
+  // Call it for each batch with a condition.
+  void record_condition(const SharedBatch& batch);
   void record_submit_update(const SharedBatch& batch, const SubmitUpdate& update);
   // `required_index` is get_known_commit_index() at the time when the query was sent.
   void record_balance(const BalanceQuery& query, LogIndex required_index, const BalanceAnswer& answer);
@@ -59,7 +59,7 @@ class PromiseChecker {
     std::vector<LogIndex> indexes;
   };
 
-  bool is_checked(const Leaf& leaf) const;
+  SignedItem find_signed_item(const Leaf& leaf) const;
   void record_receipts(const ReceiptRange& range);
   void record_certificate(const CommitCertificate& certificate);
   void record_read_index(LogIndex required_index, LogIndex commit_index);
@@ -76,8 +76,7 @@ class PromiseChecker {
   std::vector<std::pair<BalanceQuery, BalanceAnswer>> balance_reads_;
   std::vector<std::pair<StatusQuery, StatusAnswer>> status_reads_;
   std::vector<FeedPage> feed_pages_;
-  // By member, reference and created_at.
-  std::set<std::tuple<std::string, std::string, Timestamp>> checked_transfers_;
+  std::map<Digest, SharedBatch> conditional_batches_;  // By signature commitment.
 };
 
 }  // namespace lemark::simulation

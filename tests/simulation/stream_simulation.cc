@@ -45,6 +45,7 @@ class StreamWorkload {
     std::shared_ptr<std::atomic<bool>> is_cancelled = std::make_shared<std::atomic<bool>>();
     std::map<StreamCall*, Term> open_calls;  // With the origin's term at the submission.
     std::deque<StreamCall*> unread_calls;
+    uint64_t last_sequence = 0;
   };
 
   size_t open_stream(size_t member_index) {
@@ -80,6 +81,7 @@ class StreamWorkload {
     Stream& stream = streams_[stream_index];
     if (!is_open(stream)) return;
     StreamCall& call = calls_.emplace_back(StreamCall{batch, stream_index});
+    cluster_.get_checker().record_condition(batch);
     SimulatedHost& host = cluster_.get_host(stream.origin);
     stream.open_calls[&call] = host.get_status().term;
     context_.log_line("stream {} sends {} to r{}", stream_index, batch->items.front().fields.reference,
@@ -121,11 +123,15 @@ class StreamWorkload {
                             [this, stream_index] { send_next_batch(stream_index); });
     if (streams_[stream_index].open_calls.size() >= max_open_call_count) return;
     const std::string member = format_member_name(member_index);
-    const SharedBatch batch =
-        make_test_batch(member, {{.reference = fmt::format("stream-{}", transfer_count_++),
-                                  .created_at = context_.get_wall_time(),
-                                  .debtor_account = member,
-                                  .amount_minor = 1}});
+    const std::vector<TestTransfer> transfers{{.reference = fmt::format("stream-{}", transfer_count_++),
+                                               .created_at = context_.get_wall_time(),
+                                               .debtor_account = member,
+                                               .amount_minor = 1}};
+    // Every second stream signs its order, which the execution model checks. The others rely on the replicas.
+    Stream& stream = streams_[stream_index];
+    const StreamPosition position{stream_index, ++stream.last_sequence, !stream.open_calls.empty()};
+    const SharedBatch batch = stream_index % 2 == 0 ? make_test_batch(member, transfers)
+                                                    : make_stream_batch(member, transfers, position);
     submit_batch(stream_index, batch);
     if (!random_.draw_percent(15)) return;
     context_.schedule_event(random_.draw_log_duration(100us, 1s), [this, member_index, batch] {

@@ -19,24 +19,34 @@ using KeyedFrame = std::vector<KeyedLeaf>;
 
 std::vector<KeyedFrame> parse_frame_leaves(const std::vector<ModelFrame>& frames) {
   std::vector<KeyedFrame> keyed_frames;
-  for (const auto& [frame, checked_offsets, version] : frames) {
+  for (const ModelFrame& frame : frames) {
+    const LeafList& encoded = frame.leaves->leaves;
+    std::vector<SignedItem> items =
+        list_signed_items(frame.control_entry_count, frame.batches, decode_results(frame.results.get_view()));
+    items.resize(encoded.size());
     KeyedFrame& leaves = keyed_frames.emplace_back();
-    leaves.reserve(frame->leaves.size());
-    for (size_t offset = 0; offset < frame->leaves.size(); ++offset)
-      leaves.emplace_back(parse_leaf(frame->leaves.get_leaf(offset))).frame_version = version;
-    for (const uint32_t offset : checked_offsets) leaves.at(offset).is_checked = true;
+    leaves.reserve(encoded.size());
+    for (size_t offset = 0; offset < encoded.size(); ++offset)
+      leaves.emplace_back(parse_leaf(encoded.get_leaf(offset)), frame.version, items[offset]);
   }
   return keyed_frames;
 }
 
-std::vector<ReferenceUse> check_frames(ExecutionModel& model, const std::vector<KeyedFrame>& frames) {
-  std::vector<ReferenceUse> uses;
-  uses.reserve(2 * group_leaf_count);
+struct ModelUses {
+  std::vector<ReferenceUse> references;
+  std::vector<IdentityUse> identities;
+};
+
+ModelUses check_frames(ExecutionModel& model, ConditionModel& conditions,
+                       const std::vector<KeyedFrame>& frames) {
+  ModelUses uses;
+  uses.references.reserve(2 * group_leaf_count);
   for (const KeyedFrame& leaves : frames) {
     for (size_t offset = 0; offset < leaves.size(); ++offset) {
       if (offset + prefetch_distance < leaves.size())
         model.prefetch_accounts(leaves[offset + prefetch_distance]);
-      if (leaves[offset].kind == EntryKind::transfer) uses.push_back(model.describe_use(leaves[offset]));
+      model.append_uses(leaves[offset], uses.references);
+      conditions.check_leaf(leaves[offset], uses.identities);
       model.check_leaf(leaves[offset]);
     }
     model.finish_frame();
@@ -88,7 +98,11 @@ void ModelCheck::restore_references(const StoredSnapshot& snapshot) {
 void ModelCheck::add_frame(const Frame& frame, std::span<const SharedBatch> batches,
                            SharedHashedLeaves leaves) {
   leaf_count_ += leaves->leaves.size();
-  frames_.push_back({std::move(leaves), list_checked_offsets(frame, batches), frame.version});
+  frames_.push_back({std::move(leaves),
+                     frame.version,
+                     frame.control_entries.size(),
+                     {batches.begin(), batches.end()},
+                     frame.results});
   if (leaf_count_ >= group_leaf_count) start_group();
   while (tasks_.size() > max_task_count) finish_oldest_task();
 }
@@ -99,10 +113,12 @@ void ModelCheck::start_group() {
   // The parsed leaves point into `frames`.
   auto uses = run_on_pool(account_thread_,
                           [this, frames = std::exchange(frames_, {}), leaves = std::move(leaves)]() mutable {
-                            return check_frames(model_, leaves.get());
+                            return check_frames(model_, conditions_, leaves.get());
                           });
   tasks_.push_back(run_on_pool(reference_thread_, [this, uses = std::move(uses)]() mutable {
-    for (const ReferenceUse& use : uses.get()) references_.add_use(use);
+    const ModelUses group_uses = uses.get();
+    for (const ReferenceUse& use : group_uses.references) references_.add_use(use);
+    for (const IdentityUse& use : group_uses.identities) identities_.add_use(use);
   }));
 }
 
@@ -115,7 +131,7 @@ void ModelCheck::finish_oldest_task() {
 void ModelCheck::finish_check() {
   start_group();
   while (!tasks_.empty()) finish_oldest_task();
-  std::array<size_t, ReferencePartitions::partition_count> numbers{};
+  std::array<size_t, ModelPartitions<ReferenceModel>::partition_count> numbers{};
   std::iota(numbers.begin(), numbers.end(), 0);
   std::mutex mutex;
   std::optional<ModelViolation> first_violation;
@@ -123,6 +139,7 @@ void ModelCheck::finish_check() {
   visit_on_pool(pool, numbers, [&](size_t number) {
     try {
       references_.check_partition(number);
+      identities_.check_partition(number);
     } catch (const ModelViolation& violation) {
       const std::lock_guard lock(mutex);
       if (!first_violation || violation.get_index() < first_violation->get_index())

@@ -2,8 +2,9 @@
 
 #include <deque>
 
+#include "execution_model/condition_model.h"
 #include "execution_model/execution_model.h"
-#include "execution_model/reference_partitions.h"
+#include "execution_model/model_partitions.h"
 #include "ledger/hashed_leaves.h"
 #include "tools/audit/stored_snapshot.h"
 #include "wire/frame.h"
@@ -12,8 +13,10 @@ namespace lemark {
 
 struct ModelFrame {
   SharedHashedLeaves leaves;
-  std::vector<uint32_t> checked_offsets;  // In `leaves`.
   FormatVersion version = initial_format_version;
+  size_t control_entry_count = 0;
+  std::vector<SharedBatch> batches;
+  SharedBytes results;
 };
 
 // Runs the execution model behind a replay, on one thread for the accounts and one for the references.
@@ -34,7 +37,9 @@ class ModelCheck {
 
   WorkerPool& pool_;  // Parses the leaves.
   ExecutionModel model_;
-  ReferencePartitions references_;
+  ConditionModel conditions_;
+  ModelPartitions<ReferenceModel> references_;
+  ModelPartitions<IdentityModel> identities_;
   std::vector<ModelFrame> frames_;  // The next group.
   size_t leaf_count_ = 0;           // Of frames_.
   std::deque<std::future<void>> tasks_;

@@ -64,6 +64,7 @@ class ExecutionModelTest : public testing::Test {
           {make_transfer("twice", "bank01/a", "bank02"), make_transfer(reference, "bank01/a", "bank02")});
     }
     reuse_backdated_references();
+    violate_conditions();
     TestTransfer expired = make_transfer("expired", "bank01/a", "bank02");
     expired.created_at = old_time;
     commit_transfers({make_transfer("last", "bank01/a", "bank02"), expired});
@@ -111,6 +112,43 @@ class ExecutionModelTest : public testing::Test {
     cluster_.get_context().run_for(2s);
     for (TestTransfer& transfer : transfers) transfer.created_at = get_time();
     commit_transfers(transfers);
+  }
+
+  // Execution must skip or reject all but the first three transfers and "funding".
+  void violate_conditions() {
+    const EntryId searched_id = cluster_.get_checker().get_checkpoints().rbegin()->second.id;
+    const auto make_payment = [](const char* reference, ShortDigest message, ShortDigest fingerprint,
+                                 bool is_flagged, std::optional<EntryId> id = {},
+                                 std::optional<LogIndex> duplicate_of = {}) {
+      TestTransfer transfer = make_transfer(reference, "bank01/a", "bank02");
+      const PaymentIdentity identity{
+          message / 10, message, is_flagged, false, {{FingerprintKind::values, fingerprint}}};
+      transfer.condition = {true, identity, id, duplicate_of};
+      return transfer;
+    };
+    TestTransfer late = make_transfer("late", "bank01/a", "bank02");
+    late.condition = {.is_checked = true, .deadline = 1};
+    commit_transfers({late});
+    commit_transfers({make_payment("first", 10, 1, false), make_payment("flagged", 20, 2, true, searched_id),
+                      make_transfer("spelling", "bank01/a", "bank02"), make_payment("first", 30, 3, false),
+                      make_payment("same-message-key", 11, 4, false),
+                      make_payment("late-original", 40, 2, false), make_payment("unsearched", 50, 5, true),
+                      make_payment("stale-search", 60, 1, false, searched_id),
+                      make_payment("foreign-search", 70, 7, false, EntryId{searched_id.term + 9, 1}),
+                      make_payment("recorded", 80, 8, false, searched_id, 1),
+                      make_transfer(" spelling", "bank01/a", "bank02", 2)});
+    TestTransfer transfer = make_transfer("funding", "bank01/a", "bank02");
+    transfer.created_at = get_time();
+    commit_batch(cluster_, make_stream_batch("bank01", {transfer}, StreamPosition{1, 1}),
+                 cluster_.get_replicas());
+    transfer.reference = "overtaking";
+    TestTransfer marker =
+        make_account_operation(Operation::open_account, "lemark-message/00000000000000ff/0", "bank01");
+    marker.created_at = get_time();
+    cluster_.submit_batch(cluster_.find_leader(), make_test_batch("bank01", {marker}),
+                          [](const SubmitUpdate&) {});
+    commit_batch(cluster_, make_stream_batch("bank01", {transfer}, StreamPosition{1, 3, true}),
+                 cluster_.get_replicas());
   }
 
   void change_members() {

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <random>
 
-#include "execution_model/reference_partitions.h"
+#include "execution_model/model_partitions.h"
 #include "tools/audit/file_backed_vector.h"
 #include "tools/audit/segment_files.h"
 
@@ -38,7 +38,7 @@ TEST(FileBackedVectorTest, AgreesWithAVector) {
 void check_reuse(LogIndex reused_index) {
   constexpr LogIndex last_index = 400'000;
   constexpr Timestamp window = 250'000;
-  ReferencePartitions partitions;
+  ModelPartitions<ReferenceModel> partitions;
   for (LogIndex index = 1; index <= last_index; ++index) {
     partitions.add_use({{0, index == last_index ? reused_index : index},
                         index,

@@ -46,9 +46,12 @@ TEST(FrameTest, ResultsRoundTripAtTheirLimits) {
   const std::vector<TransferResult> results = {
       {Disposition::appended, {Outcome::forbidden, UINT64_MAX, 128, INT64_MIN}},
       {Disposition::appended, {Outcome::account_limit_reached}},
+      {Disposition::reference_used},
+      {Disposition::search_required},
+      {max_disposition},
       {Disposition::unauthorized, {Outcome::settled, 127, 0, INT64_MAX}}};
   EXPECT_EQ(decode_results(encode_results(results)), results);
-  EXPECT_THROW(decode_results(Bytes{7, 0, 0}), Error);
+  EXPECT_THROW(decode_results(Bytes{7 | 3 << 3, 0, 0}), Error);
   EXPECT_THROW(decode_results(Bytes{0, 255, 255, 255, 255, 255, 255, 255, 255, 255, 2, 0}), Error);
 }
 

@@ -1,4 +1,4 @@
-#include "execution_model/reference_partitions.h"
+#include "execution_model/model_partitions.h"
 
 #include <cstring>
 
@@ -12,11 +12,13 @@ constexpr uint64_t min_unchecked_count = 1 << 16;
 
 }  // namespace
 
-std::filesystem::path ReferencePartitions::get_path(size_t number) const {
+template <typename Model>
+std::filesystem::path ModelPartitions<Model>::get_path(size_t number) const {
   return directory_.get_path() / std::to_string(number);
 }
 
-void ReferencePartitions::add_use(const ReferenceUse& use) {
+template <typename Model>
+void ModelPartitions<Model>::add_use(const Use& use) {
   const size_t number = use.key[0] % partition_count;
   Partition& partition = partitions_[number];
   partition.buffer.push_back(use);
@@ -25,7 +27,7 @@ void ReferencePartitions::add_use(const ReferenceUse& use) {
     store_uses(number, partition.buffer);
     if (use.index == 0) partition.summary_count = partition.stored_count;
   } else {
-    const std::vector<ReferenceUse> summaries = check_partition(number).summarize_uses(use.retention_horizon);
+    const std::vector<Use> summaries = check_partition(number).summarize_uses(use);
     partition.stored_count = 0;
     partition.summary_count = summaries.size();
     store_uses(number, summaries);
@@ -33,30 +35,34 @@ void ReferencePartitions::add_use(const ReferenceUse& use) {
   partition.buffer.clear();
 }
 
-void ReferencePartitions::store_uses(size_t number, const std::vector<ReferenceUse>& uses) {
+template <typename Model>
+void ModelPartitions<Model>::store_uses(size_t number, const std::vector<Use>& uses) {
   uint64_t& stored_count = partitions_[number].stored_count;
   get_posix_file_system()
       .open_file(get_path(number), stored_count == 0 ? OpenMode::create_or_truncate : OpenMode::read_write)
-      ->write_at(stored_count * sizeof(ReferenceUse), get_object_bytes(std::span(uses)));
+      ->write_at(stored_count * sizeof(Use), get_object_bytes(std::span(uses)));
   stored_count += uses.size();
 }
 
-ReferenceModel ReferencePartitions::check_partition(size_t number) const {
+template <typename Model>
+Model ModelPartitions<Model>::check_partition(size_t number) const {
   const Partition& partition = partitions_[number];
-  ReferenceModel model(partition.stored_count + partition.buffer.size());
+  Model model(partition.stored_count + partition.buffer.size());
   if (partition.stored_count > 0) {
     const auto file = get_posix_file_system().open_file(get_path(number), OpenMode::read_only);
-    std::vector<ReferenceUse> uses;
+    std::vector<Use> uses;
     for (uint64_t position = 0; position < partition.stored_count; position += uses.size()) {
       uses.resize(std::min<uint64_t>(max_buffered_count, partition.stored_count - position));
-      const Bytes content =
-          read_file_range(*file, position * sizeof(ReferenceUse), uses.size() * sizeof(ReferenceUse));
+      const Bytes content = read_file_range(*file, position * sizeof(Use), uses.size() * sizeof(Use));
       std::memcpy(uses.data(), content.data(), content.size());
-      for (const ReferenceUse& use : uses) model.check_use(use);
+      for (const Use& use : uses) model.check_use(use);
     }
   }
-  for (const ReferenceUse& use : partition.buffer) model.check_use(use);
+  for (const Use& use : partition.buffer) model.check_use(use);
   return model;
 }
+
+template class ModelPartitions<ReferenceModel>;
+template class ModelPartitions<IdentityModel>;
 
 }  // namespace lemark

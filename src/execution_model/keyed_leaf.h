@@ -1,0 +1,35 @@
+#pragma once
+
+#include "execution_model/reference_model.h"
+#include "receipt/leaf.h"
+#include "receipt/signed_item.h"
+
+namespace lemark {
+
+// A leaf with the keys of its names, which any thread can compute. They are zero unless it is a transfer.
+struct KeyedLeaf : Leaf {
+  // `signed_item` may be empty for a batch of version 1 or 2. Otherwise it must outlive the leaf.
+  KeyedLeaf(const Leaf& leaf, FormatVersion frame_version, SignedItem signed_item);
+
+  const TransferCondition& get_condition() const;
+  FormatVersion get_batch_version() const {
+    return batch != nullptr ? batch->get_version() : initial_format_version;
+  }
+
+  FormatVersion frame_version;
+  const SignedBatch* batch;
+  const BatchItem* item;
+  NameKey reference_key{};  // From frame version 4 on, of the normalised reference.
+  NameKey spelling_key{};   // Of the reference as it is spelled.
+  NameKey debtor_key{};
+  NameKey creditor_key{};
+  bool has_uuid = false;
+  bool is_marker = false;
+  std::optional<NameKey> message_key;
+  std::array<NameKey, max_fingerprint_count> fingerprint_keys{};  // As in IdentityUse.
+};
+
+// Whether the transfer `leaf` states that it is the duplicate of an earlier entry.
+bool is_stated_duplicate(const Leaf& leaf);
+
+}  // namespace lemark

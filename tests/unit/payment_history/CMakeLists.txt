@@ -1,0 +1,1 @@
+lemark_add_test(payment_history lemark_payments lemark_client lemark_snapshot lemark_execution_model lemark_testing)
