@@ -9,6 +9,8 @@ constexpr Duration refusal_duration = 500ms;
 // Moving a replica's clients costs handshakes and resends, and doubles the load of its neighbour. A burst or
 // the stall of one link ends sooner than this.
 constexpr Duration min_slowness_duration = 300ms;
+// A replica also reports itself unhealthy for moments, in an election or a burst.
+constexpr Duration min_degradation_duration = 2s;
 // A suspension doubles if the replica is slow again within its duration.
 constexpr Duration min_suspension_duration = 4s;
 constexpr Duration max_suspension_duration = 32s;
@@ -51,7 +53,6 @@ void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, 
                                 TimePoint now) {
   ReplicaState& state = replicas_[replica];
   const TimePoint poll_time = std::exchange(state.poll_time, std::nullopt).value_or(now);
-  state.is_reported_healthy = status != nullptr ? std::optional(status->is_healthy) : std::nullopt;
   if (status == nullptr) {
     state.is_unhealthy = true;
     return;
@@ -63,6 +64,7 @@ void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, 
   state.round_trip = std::min(state.round_trip, std::chrono::ceil<Duration>(now - poll_time));
   state.answered_poll_time = poll_time;
   state.commit_index = status->commit_index;
+  state.degradation_time = status->is_healthy ? TimePoint::max() : std::min(state.degradation_time, now);
 
   const LogIndex commit_index = compute_majority_value(&ReplicaState::commit_index);
   if (std::exchange(commit_index_, commit_index) < commit_index &&
@@ -137,8 +139,10 @@ ReplicaSet ReplicaHealth::get_failing_voters(TimePoint now) const {
     const ReplicaState& state = replicas_[replica];
     if (state.is_unhealthy || now < std::max(state.refusal_expiry_time, state.suspension_expiry_time)) {
       failing_voters |= to_replica_set(replica);
-    } else if (state.is_reported_healthy) {
-      (*state.is_reported_healthy ? healthy_voters : degraded_voters) |= to_replica_set(replica);
+    } else if (state.degradation_time <= now - min_degradation_duration) {
+      degraded_voters |= to_replica_set(replica);
+    } else if (state.degradation_time == TimePoint::max() && state.round_trip != Duration::max()) {
+      healthy_voters |= to_replica_set(replica);
     }
   });
   return failing_voters | (contains_majority(healthy_voters, voters_) ? degraded_voters : 0);

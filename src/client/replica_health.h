@@ -53,7 +53,7 @@ class ReplicaHealth {
     TimePoint delay_start_time;
     TimePoint last_delay_time;
     bool is_unhealthy = false;
-    std::optional<bool> is_reported_healthy;  // In its own answer to the latest poll.
+    TimePoint degradation_time = TimePoint::max();  // Since then each answer has had is_healthy false.
     TimePoint refusal_expiry_time;
     TimePoint suspension_expiry_time;
     Duration suspension_duration{};

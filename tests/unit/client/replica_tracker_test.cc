@@ -54,10 +54,13 @@ TEST_F(ReplicaTrackerTest, OneReplicaCannotDivertClientsFromTheMajoritysLeader) 
 }
 
 TEST_F(ReplicaTrackerTest, ReplicaThatReportsItselfUnhealthyIsNoOrigin) {
-  run_polls(1s, [](ReplicaStatus& status) {
+  const auto report_health = [](ReplicaStatus& status) {
     status.is_healthy = status.id != 0;
     return true;
-  });
+  };
+  run_polls(1s, report_health);
+  EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));
+  run_polls(1500ms, report_health);
   EXPECT_THAT(list_origins(), ElementsAre(1, 1, 1, 1));
 }
 
