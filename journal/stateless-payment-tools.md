@@ -50,7 +50,7 @@ When messages could lack that mandatory element, 32 chains differed. 1.2.0 docum
 |---|---|
 | `upgrade/test_{state_directory_of_release,resends_of_earlier_releases,resend_of_unsent_record_of_release}` | They ran 1.0.0 and 1.1.0. `test_resends_of_release` replaces them |
 | `support/resend_scenarios` | Unflagged messages keep their `CreDtTm` while a flagged resend can have overtaken them, which avoids the first case above |
-| `test_random_resends` | A resend without an identifier may get AM05, and its unpaid original is then paid as a new payment |
+| `test_random_resends` | A transaction without a unique identifier may get AM05. If it is unpaid, as when a copy interrupts its message, it is paid as a new payment |
 | Resends that are ambiguous, lack an identifier or match a refused one | They expect AM05 instead of a replay or a payment |
 | The flagged rerun of an unpaid message that equals a later payment | It is a replay of that payment, instead of AM05 |
 | A resend beside its original | It keeps its replay, instead of changing to AM05 |

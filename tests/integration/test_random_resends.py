@@ -29,6 +29,7 @@ class Payment:
     instruction_id: str
     end_to_end_id: str
     creditor_member: str = "bank02"
+    is_reissued: bool = False  # Every copy was refused, so it has settled as a new payment.
 
     def has_identifier(self):
         has_transaction_id = self.transaction_id.startswith("T")
@@ -105,15 +106,15 @@ def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp
     workload = Workload(sender, seed)
     choose = workload.random.choice
     gateways = [Gateway(cluster, "bank01", tmp_path / "token") for _ in range(2)]
-    all_payments, transaction_ids = [], {}
+    all_payments, transaction_ids, refused_texts = [], {}, set()
 
     def check_statuses(transmission, statuses):
         for payment, status in zip(transmission.payments, statuses, strict=True):
             # A DUPL can precede every transmission that may pay.
             if status.code == "AG09" and transmission.has_copy:
                 continue
-            # Without an identifier, a resend under another UETR is refused.
-            if status.code == "AM05" and not payment.has_identifier():
+            if status.code == "AM05":
+                refused_texts.add(payment.text)
                 continue
             assert status.code == "ACSC", payment
             assert transaction_ids.setdefault(payment.text, status.transaction_id) == status.transaction_id
@@ -147,10 +148,21 @@ def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp
                 cluster.kill_replicas(cluster.wait_for_leader())
         for transmission, future in zip(transmissions, futures, strict=True):
             check_statuses(transmission, future.result() or sender.send_text(transmission.text, gateways[0]))
+        for payment in payments:
+            if payment.text in transaction_ids:
+                continue
+            # A copy has paid part of the message, and the unpaid payment has the identifiers of a paid one.
+            assert payment.text in refused_texts and payment.end_to_end_id in ("SALARY", "NOTPROVIDED")
+            assert not payment.instruction_id
+            payment.uetr, payment.is_reissued = str(uuid.uuid4()), True
+            transaction = sender.format_transaction(payment.uetr, amount=payment.amount, text=payment.text)
+            (status,) = sender.send_text(format_message(payment.text, [transaction]), gateways[0])
+            transaction_ids[payment.text] = status.transaction_id
         all_payments += payments
 
     assert sender.get_paid_minor() == sum(100 * int(payment.amount) for payment in all_payments)
     for payment in all_payments:
+        assert payment.text not in refused_texts or payment.is_reissued or not payment.has_identifier()
         payload = gateways[0].send_request(
             "GET", f"/v1/transactions/{transaction_ids[payment.text]}/payload"
         )[1]
