@@ -69,6 +69,8 @@ The retry then paid twice, only in a cluster mixed with 1.2.0. The spelling test
 | `test_spellings_of_release.py` | Deleted: 1.2.0's command line normalises references, so it stored no spelling. The stage `upgraded` has its cases |
 | `test_reference_indexes_of_release.py`, the last test of `test_stale_lookups.py` | Deleted: they ran release 1.1.0 |
 | `StepThatIndexesSegmentsAlsoUploadsTheBacklog` | A scan of spellings triggers the step, since the filter is gone |
+| Two scenarios of `reference_scenarios.cc` | `CheckReferences` reports version 4 on a new ledger |
+| `forged_tail_that_repeats_a_stored_reference_stops_replica` | Its forged frame has version 4, since one of version 1 is now rejected before execution |
 | `test_member_isolation.py` | Also covers `FindPayments` |
 
 ## Frozen keys

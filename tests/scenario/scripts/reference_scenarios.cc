@@ -94,7 +94,7 @@ LEMARK_SCENARIO(paused_replica_does_not_confirm_used_reference, 3) {
   script.commit_batch(script.make_batch());
   script.run_for(1s);
   const ReferenceAnswer answer = check_reference(script, 2, "invoice");
-  LEMARK_REQUIRE(answer.format_version == guarded_format_version && answer.used_references.empty());
+  LEMARK_REQUIRE(answer.format_version == max_format_version && answer.used_references.empty());
   script.get_network().isolate_group(make_set({2}));
   script.get_host(2).set_paused(true);
   script.run_for(100ms);
@@ -146,7 +146,7 @@ LEMARK_SCENARIO(checked_attempts_pay_once_whenever_they_arrive, 10) {
   script.commit_batch(script.make_batch());
   SimulationContext& context = script.get_cluster().get_context();
   const ReferenceAnswer answer = check_reference(script, 1, "invoice");
-  LEMARK_REQUIRE(answer.format_version == guarded_format_version && answer.used_references.empty());
+  LEMARK_REQUIRE(answer.format_version == max_format_version && answer.used_references.empty());
   const auto sign_attempt = [&](Duration age) {
     return make_test_batch("bank01",
                            {{.reference = "invoice", .created_at = context.get_wall_time() - age.count()}},

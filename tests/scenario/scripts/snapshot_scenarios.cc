@@ -576,7 +576,9 @@ LEMARK_SCENARIO(forged_tail_that_repeats_a_stored_reference_stops_replica, 3) {
     log.append_record(
         encode_frame({.header = {last.term, last.term, last.get_last_id().index + 1, 1, last.ledger_time},
                       .results = SharedBytes(encode_results(results)),
-                      .batches = compress_batches(batches)}));
+                      .batches = compress_batches(batches),
+                      .salt_key = SaltKey{},
+                      .version = max_format_version}));
     log.sync_records();
   }
   // The validator also rejects the acceptance of a frame that no leader has appended.
