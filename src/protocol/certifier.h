@@ -3,6 +3,7 @@
 #include <map>
 
 #include "consensus/consensus.h"
+#include "protocol/checkpoint_survey.h"
 #include "protocol/durable_signer.h"
 #include "protocol/leadership.h"
 #include "protocol/local_conditions.h"
@@ -20,7 +21,7 @@ class Certifier : public Component {
  public:
   Certifier(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus, Messenger& messenger,
             const SignatureChecks& signatures, DurableSigner& signer, ProtocolLog& log,
-            Leadership& leadership)
+            const CheckpointSurvey& survey, Leadership& leadership)
       : Component(runtime),
         conditions_(conditions),
         consensus_(consensus),
@@ -28,6 +29,7 @@ class Certifier : public Component {
         signatures_(signatures),
         signer_(signer),
         log_(log),
+        survey_(survey),
         leadership_(leadership) {}
 
   void handle_message(const Cause& cause, const CoSignature& message) {
@@ -46,6 +48,8 @@ class Certifier : public Component {
   void observe_leader_commit(ReplicaId leader, EntryId commit_id);
   // Commits on the highest verified certificate whose checkpoint is in the log.
   void apply_certificates();
+  // True if the log has passed a certified checkpoint without holding it, so that its commit would be a fork.
+  bool has_conflicting_certificate() const;
 
   void handle_tick() override;
   void make_progress() override;
@@ -91,6 +95,7 @@ class Certifier : public Component {
   const SignatureChecks& signatures_;
   DurableSigner& signer_;
   ProtocolLog& log_;
+  const CheckpointSurvey& survey_;
   Leadership& leadership_;
 
   std::map<EntryId, VerifiedCertificate> early_certificates_;  // For checkpoints not yet in the log.

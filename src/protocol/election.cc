@@ -64,6 +64,11 @@ void Election::observe_claimed_term(Term term, const Cause& cause, unsigned max_
   consensus_.observe_term(std::min(term, consensus_.get_term() + max_step), cause);
 }
 
+bool Election::can_stand() const {
+  return consensus_.can_start_election() && survey_.can_support_own_log() &&
+         !certifier_.has_conflicting_certificate();
+}
+
 bool Election::is_open_to_candidate(ReplicaId candidate) const {
   // The candidate need not be a voter here: its log may hold a promotion that this one lacks.
   return leader_monitor_.get_leader() == no_replica && !leader_monitor_.is_distrusted_candidate(candidate);
@@ -110,7 +115,7 @@ void Election::handle_tick() {
 
 void Election::start_pre_vote() {
   postpone_election();
-  if (!consensus_.can_start_election()) return;
+  if (!can_stand()) return;
   recovery_.skip_discarded_terms();
   pre_vote_term_ = consensus_.get_term() + 1;
   claim_resume_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval / 2;
@@ -150,8 +155,9 @@ void Election::handle_message(const Cause& cause, const PreVoteRequest& message)
   const bool is_open = is_open_to_candidate(cause.sender);
   if (is_open) yield_learner_log(message.checkpoint);
   const EntryId own_checkpoint = consensus_.get_last_checkpoint().id;
-  const bool is_granted =
-      is_open && message.term > consensus_.get_term() && consensus_.can_support_candidate(message.checkpoint);
+  const bool is_granted = is_open && message.term > consensus_.get_term() &&
+                          consensus_.can_support_candidate(message.checkpoint) &&
+                          survey_.can_support_candidate(message.checkpoint);
   // Of two simultaneous pre-votes one yields, which avoids most split votes.
   if (is_granted && (message.checkpoint > own_checkpoint || cause.sender < runtime_.get_self()))
     pre_vote_term_ = 0;
@@ -187,7 +193,7 @@ void Election::handle_pre_vote(const Cause& cause, const PreVoteReply& message, 
 }
 
 void Election::start_election() {
-  if (!consensus_.can_start_election()) return;
+  if (!can_stand()) return;
   consensus_.start_election();
   spdlog::info("standing for election in term {}", consensus_.get_term());
   ++failed_election_count_;
@@ -221,7 +227,8 @@ void Election::handle_request(const ReceivedRequest& request) {
   observe_claimed_term(ballot.term, cause, max_voter_term_step);
   // A correct candidate that is far ahead needs several steps, which observe_claimed_term limits.
   const bool has_moved_term = consensus_.get_term() != previous_term && consensus_.get_term() == ballot.term;
-  const bool is_eligible = is_supported && ballot.term == consensus_.get_term();
+  const bool is_eligible = is_supported && ballot.term == consensus_.get_term() &&
+                           survey_.can_support_candidate(ballot.checkpoint.id);
   const bool is_granting = is_eligible && consensus_.can_grant_vote(ballot.candidate, ballot.checkpoint.id);
   if ((has_moved_term || is_granting) &&
       ++unused_vote_counts_.at(ballot.candidate) % max_unused_vote_count == 0) {

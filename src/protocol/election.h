@@ -29,8 +29,8 @@ class Election : public Component {
   Election(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
            Messenger& messenger, const SignatureChecks& signatures, DisasterRecovery& recovery,
            LeaderMonitor& leader_monitor, const CandidateRanking& ranking, DurableSigner& signer,
-           ProtocolLog& log, const VoteProofs& vote_proofs, Leadership& leadership, Certifier& certifier,
-           ClockReadings& clock_readings)
+           ProtocolLog& log, CheckpointSurvey& survey, const VoteProofs& vote_proofs, Leadership& leadership,
+           Certifier& certifier, ClockReadings& clock_readings)
       : Component(runtime),
         consensus_(consensus),
         configurations_(configurations),
@@ -41,6 +41,7 @@ class Election : public Component {
         ranking_(ranking),
         signer_(signer),
         log_(log),
+        survey_(survey),
         vote_proofs_(vote_proofs),
         leadership_(leadership),
         certifier_(certifier),
@@ -48,6 +49,7 @@ class Election : public Component {
 
   void handle_message(const Cause& cause, const PreVoteRequest& message);
   void handle_message(const Cause& cause, const PreVoteReply& message) {
+    if (message.requested_term == 0) return survey_.handle_pre_vote_reply(cause, message);
     handle_pre_vote(cause, message, /*is_unconfirmed=*/false);
   }
   void handle_message(const Cause& cause, const UnconfirmedPreVote& message) {
@@ -96,6 +98,7 @@ class Election : public Component {
   ReplicaSet get_self_if_unconfirmed() const {
     return consensus_.is_signer_unconfirmed() ? to_replica_set(runtime_.get_self()) : 0;
   }
+  bool can_stand() const;
   void expedite_election(Duration delay);
   bool is_open_to_candidate(ReplicaId candidate) const;
   void yield_learner_log(EntryId candidate_checkpoint);
@@ -117,6 +120,7 @@ class Election : public Component {
   const CandidateRanking& ranking_;
   DurableSigner& signer_;
   ProtocolLog& log_;
+  CheckpointSurvey& survey_;
   const VoteProofs& vote_proofs_;
   Leadership& leadership_;
   Certifier& certifier_;

@@ -23,6 +23,9 @@ class LocalConditions {
   virtual Duration get_log_stall_duration() const = 0;
   // True if received frames have waited to be appended for a while, without a break.
   virtual bool is_backlogged() const = 0;
+  // See CheckpointSurvey.
+  virtual bool is_connection_verified(ReplicaId peer) const = 0;
+  virtual bool can_support_own_log() const = 0;
   // See BacklogMonitor.
   virtual bool is_commit_waiting_for_links() const = 0;
   virtual bool has_slow_origin_link() const = 0;

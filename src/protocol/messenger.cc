@@ -12,9 +12,12 @@ bool holds_any(const PeerMessage& message) {
   return (std::holds_alternative<Messages>(message) || ...);
 }
 
+// The pre-votes of term 0 belong to CheckpointSurvey.
 bool is_election_message(const PeerMessage& message) {
-  return holds_any<PreVoteRequest, PreVoteReply, UnconfirmedPreVote, VoteRequest, UnconfirmedVoteRequest,
-                   VoteReply, QualifiedVote>(message);
+  if (const auto* request = std::get_if<PreVoteRequest>(&message)) return request->term != 0;
+  if (const auto* reply = std::get_if<PreVoteReply>(&message)) return reply->requested_term != 0;
+  return holds_any<UnconfirmedPreVote, VoteRequest, UnconfirmedVoteRequest, VoteReply, QualifiedVote>(
+      message);
 }
 
 }  // namespace
@@ -43,7 +46,15 @@ FormatVersion Messenger::get_message_version(const PeerMessage& message) const {
       message);
 }
 
+bool Messenger::is_blocked_by_survey(ReplicaId peer, const PeerMessage& message) const {
+  if (holds_any<CoSignature, UnconfirmedCoSignature, BarrierReply>(message))
+    return !conditions_.is_connection_verified(peer) || !conditions_.can_support_own_log();
+  return (is_election_message(message) || holds_any<BranchReply>(message)) &&
+         !conditions_.is_connection_verified(peer);
+}
+
 void Messenger::send_message(ReplicaId peer, PeerMessage message, Duration max_delay) {
+  if (is_blocked_by_survey(peer, message)) return;
   const Channel channel = select_channel(message);
   const FormatVersion version = get_message_version(message);
   EncodedEnvelope encoded = encode_envelope({consensus_.get_stamp(), std::move(message)});
@@ -70,6 +81,7 @@ void Messenger::receive_message(ReplicaId sender, const SharedBytes& encoded, co
     consensus_.observe_stamp(envelope.stamp);
     if (!configurations_.has_replica(sender))
       return runtime_.environment.increment_counter("message_from_removed_replica");
+    if (is_blocked_by_survey(sender, envelope.message)) return;
     // As the leader, the previous release could continue such a log under rules that this one lacks.
     if (is_election_message(envelope.message) && conditions_.has_outdated_log() &&
         runtime_.environment.get_announced_version(sender) < max_format_version) {

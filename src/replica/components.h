@@ -32,6 +32,7 @@
 #include "protocol/answer_steps.h"
 #include "protocol/branch_resolver.h"
 #include "protocol/certifier.h"
+#include "protocol/checkpoint_survey.h"
 #include "protocol/commit_lag.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/disaster_recovery.h"
@@ -78,6 +79,8 @@ struct ReplicaComponents final : LocalConditions {
   bool has_space_for_writes() const override { return log_writer.has_space_for_writes(); }
   Duration get_log_stall_duration() const override { return log_writer.get_stall_duration(); }
   bool is_backlogged() const override { return frame_receiver.is_backlogged(); }
+  bool is_connection_verified(ReplicaId peer) const override { return survey.is_connection_verified(peer); }
+  bool can_support_own_log() const override { return survey.can_support_own_log(); }
   bool is_commit_waiting_for_links() const override { return backlog_monitor.is_commit_waiting_for_links(); }
   bool has_slow_origin_link() const override { return backlog_monitor.has_slow_origin_link(); }
   bool had_slow_output() const override { return backlog_monitor.had_slow_output(); }
@@ -114,6 +117,7 @@ struct ReplicaComponents final : LocalConditions {
   ConfirmationPacer pacer{runtime.environment.get_monotonic_time()};
   FrameTimeGate time_gate{runtime, ledger, ledger_clock, pacer, clock_readings};
   ProtocolLog log{ledger, consensus, configurations, signatures, recovery, leader_monitor, signer};
+  CheckpointSurvey survey{runtime, consensus, configurations, messenger, leader_monitor, log};
   VoteProofs vote_proofs{ledger, consensus, signatures, log};
   CommitLag commit_lag{runtime, consensus, log};
   LinkMonitor link_monitor{runtime, *this, consensus, configurations, messenger, leader_monitor, signer};
@@ -126,10 +130,10 @@ struct ReplicaComponents final : LocalConditions {
                         messenger, leader_monitor, ranking, log,       pacer};
   LeaderPlacement placement{runtime,        *this,        consensus, messenger,
                             leader_monitor, link_monitor, ranking,   leadership};
-  Certifier certifier{runtime, *this, consensus, messenger, signatures, signer, log, leadership};
-  Election election{runtime,     consensus,      configurations, messenger,     signatures,
-                    recovery,    leader_monitor, ranking,        signer,        log,
-                    vote_proofs, leadership,     certifier,      clock_readings};
+  Certifier certifier{runtime, *this, consensus, messenger, signatures, signer, log, survey, leadership};
+  Election election{runtime,  consensus,      configurations, messenger, signatures,
+                    recovery, leader_monitor, ranking,        signer,    log,
+                    survey,   vote_proofs,    leadership,     certifier, clock_readings};
   HeartbeatHandler heartbeat_handler{runtime,    *this,          consensus, configurations, messenger,
                                      signatures, leader_monitor, certifier, election,       clock_readings};
   BranchResolver branch_resolver{runtime, consensus, messenger, leader_monitor,

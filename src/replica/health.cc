@@ -79,6 +79,8 @@ static std::string describe_replication_problem(const ReplicaComponents& compone
   if (!consensus.can_answer() || consensus.get_commit_id().term < consensus.get_term()) {
     return fmt::format("no checkpoint of term {} has committed here yet", consensus.get_term());
   }
+  if (!components.survey.can_support_leader())
+    return "waiting for the voters to report their last checkpoints, or for the log to reach them";
   // A replica that has just started has not known of its lag for long, but needs long to catch up.
   const uint64_t lag_entry_count = components.commit_lag.get_entry_count();
   if (components.commit_lag.get_duration() > components.runtime.options.read_timeout ||

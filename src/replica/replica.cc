@@ -49,16 +49,17 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
   components.messenger.receive_message(sender, message, [&](const Cause& cause, const PeerMessage& decoded) {
     std::visit(
         [&](const auto& body) {
-          dispatch_message(
-              cause, body, components.leader_monitor, components.link_monitor, components.backlog_monitor,
-              components.bandwidth_monitor, components.placement, components.certifier, components.election,
-              components.heartbeat_handler, components.clock_readings, components.branch_resolver,
-              components.read_barrier, components.frame_sender, components.frame_receiver,
-              components.block_router, components.frame_assembler, components.proposer,
-              components.group_inbox, components.configuration_exchange, components.snapshotter,
-              components.snapshot_sender, components.snapshot_fetcher, components.key_importer,
-              components.history_exchange, components.catalog_adopter, components.catalog_certifier,
-              components.intake, components.forwarding_inbox, components.proposal_forwarder);
+          dispatch_message(cause, body, components.leader_monitor, components.link_monitor,
+                           components.backlog_monitor, components.bandwidth_monitor, components.placement,
+                           components.survey, components.certifier, components.election,
+                           components.heartbeat_handler, components.clock_readings,
+                           components.branch_resolver, components.read_barrier, components.frame_sender,
+                           components.frame_receiver, components.block_router, components.frame_assembler,
+                           components.proposer, components.group_inbox, components.configuration_exchange,
+                           components.snapshotter, components.snapshot_sender, components.snapshot_fetcher,
+                           components.key_importer, components.history_exchange, components.catalog_adopter,
+                           components.catalog_certifier, components.intake, components.forwarding_inbox,
+                           components.proposal_forwarder);
         },
         decoded);
   });

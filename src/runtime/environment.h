@@ -72,6 +72,8 @@ class Environment {
   virtual void register_keys(const Configuration& /*configuration*/) {}
   // The latest version that `replica` reads, as of its last connection, or 0 if it has not connected.
   virtual FormatVersion get_announced_version(ReplicaId replica) = 0;
+  // Changes whenever a connection to or from `peer` opens or closes, before any message of a new one arrives.
+  virtual uint64_t get_connection_generation(ReplicaId peer) = 0;
   virtual PartialMessage get_partial_message(ReplicaId peer, Channel channel) = 0;
 
   virtual Duration get_monotonic_time() = 0;

@@ -57,6 +57,9 @@ class ReplicaHost : private Environment {
   FormatVersion get_announced_version(ReplicaId replica) override {
     return transport_.get_announced_version(replica);
   }
+  uint64_t get_connection_generation(ReplicaId peer) override {
+    return transport_.get_counters().connection_generations.at(peer);
+  }
   PartialMessage get_partial_message(ReplicaId peer, Channel channel) override {
     return transport_.get_partial_message(peer, channel);
   }

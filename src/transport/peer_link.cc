@@ -100,6 +100,7 @@ size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
     throw_error(ErrorCode::permission_denied, "the address belongs to r{}", hello.sender);
   }
   endpoints_.confirm_endpoint();
+  ++counters_.connection_generations.at(target_.peer);
   connection_->set_peer_version(hello.max_version);
   set_established_connection(connection_);
   handle_hello_(hello, encoded);
@@ -118,7 +119,10 @@ void PeerLink::handle_close(const Connection& connection, const std::string& rea
       logged_close_reasons_.insert(reason).second) {
     spdlog::info("no connection to r{} at {}: {}", target_.peer, target_.address, reason);
   }
-  if (connection.is_established()) ++counters_.lost_connection_count;
+  if (connection.is_established()) {
+    ++counters_.lost_connection_count;
+    ++counters_.connection_generations.at(target_.peer);
+  }
   const bool was_refused = connection.has_started_handshake() && !connection.is_established();
   schedule_connection(was_refused && reason != "timeout" ? handshake_retry_delay : connect_retry_delay);
 }

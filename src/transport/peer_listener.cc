@@ -106,6 +106,7 @@ PeerListener::ChannelKey PeerListener::register_session(Connection& connection, 
   const std::scoped_lock lock(mutex_);
   const Hello hello = verify_hello(*configuration_, peer_key, encoded_hello);
   record_announced_version(hello);
+  ++counters_.connection_generations.at(hello.sender);
   const ChannelKey key{hello.sender, hello.channel};
   Session& session = sessions_[key];
   if (session.connection) session.connection->post_close("the peer opened a newer connection");
@@ -125,6 +126,7 @@ void PeerListener::remove_session(const ChannelKey& key, const Connection& conne
     const auto found = sessions_.find(key);
     if (found == sessions_.end() || found->second.connection.get() != &connection) return;
     sessions_.erase(found);
+    ++counters_.connection_generations.at(key.first);
   }
   if (key.second == Channel::control) handlers_.handle_disconnect(key.first);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <memory>
@@ -45,6 +46,8 @@ struct TransportCounters {
   std::atomic<uint64_t> dropped_message_count = 0;
   std::atomic<uint64_t> lost_connection_count = 0;
   std::atomic<uint64_t> refused_connection_count = 0;
+  // See Environment::get_connection_generation. The alignment separates them from the busy counters.
+  alignas(64) std::array<std::atomic<uint64_t>, max_replica_count> connection_generations{};
 };
 
 // Authenticated messages between replicas. Each replica opens one TLS connection per peer and channel,

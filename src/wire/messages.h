@@ -450,6 +450,28 @@ struct ForwardedProposal {
   static auto tie_fields(auto& self) { return std::tie(self.tail); }
 };
 
+// Asks for the peer's last checkpoint. See protocol/checkpoint_survey.h.
+struct CheckpointRequest {
+  static constexpr std::string_view name = "checkpoint_request";
+  static constexpr FormatVersion min_version = std::min(format_version_4, max_format_version);
+  uint64_t round = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.round); }
+};
+
+struct CheckpointReply {
+  static constexpr std::string_view name = "checkpoint_reply";
+  static constexpr FormatVersion min_version = CheckpointRequest::min_version;
+  uint64_t round = 0;
+  Checkpoint checkpoint;
+  EntryId mark;                        // Ahead of `checkpoint` while the sender replays or fetches its log.
+  bool is_requester_verified = false;  // By a quorum that has stayed connected to the sender.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.round, self.checkpoint, self.mark, self.is_requester_verified);
+  }
+};
+
 // Reserves the type tag of a message that no supported release sends.
 template <size_t Tag>
 struct RetiredMessage {
@@ -483,7 +505,7 @@ using PeerMessage =
                  CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
                  AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
                  UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal,
-                 KeyImportRequest, KeyImportSignature, ClockReport>;
+                 KeyImportRequest, KeyImportSignature, ClockReport, CheckpointRequest, CheckpointReply>;
 
 struct Envelope {
   Stamp stamp;

@@ -99,10 +99,16 @@ class SimulatedCluster final : private HostObserver {
   PartialMessage get_partial_message(ReplicaId sender, ReplicaId receiver, Channel channel) const override {
     return network_.get_partial_message(sender, receiver, channel);
   }
+  uint64_t get_connection_generation(ReplicaId replica, ReplicaId peer) const override {
+    return network_.get_connection_generation(replica, peer);
+  }
   void handle_trace_event(ReplicaId replica, const TraceEvent& event) override;
   void handle_finished_task(ReplicaId replica) override;
   // lemarkd syncs its predecessor's trace before it replaces the signer's state file.
-  void handle_process_start(ReplicaId replica) override { trace_monitor_.flush_events(replica); }
+  void handle_process_start(ReplicaId replica) override {
+    network_.reset_connections(replica);
+    trace_monitor_.flush_events(replica);
+  }
   void handle_process_end(ReplicaId replica, CrashKind kind) override;
   void handle_halt(ReplicaId replica, const Error& error) override;
 

@@ -169,7 +169,8 @@ void SimulatedHost::remove_signer_state() {
 }
 
 DiskSnapshot SimulatedHost::take_disk_snapshot() const {
-  return {disk_.copy_directory(options_.data_directory), disk_.copy_directory(options_.signer_directory)};
+  return {disk_.copy_directory(options_.data_directory), disk_.copy_directory(options_.signer_directory),
+          memory_.copy_directory("/")};
 }
 
 void SimulatedHost::revert_disk(const DiskSnapshot& snapshot) {
@@ -179,6 +180,11 @@ void SimulatedHost::revert_disk(const DiskSnapshot& snapshot) {
   is_signer_stale_ = true;
   disk_.revert_directory(options_.data_directory, snapshot.data);
   disk_.revert_directory(options_.signer_directory, snapshot.signer);
+}
+
+void SimulatedHost::revert_disk_and_memory(const DiskSnapshot& snapshot) {
+  revert_disk(snapshot);
+  memory_.restore_directory("/", snapshot.memory);
 }
 
 void SimulatedHost::erase_volatile_record() {

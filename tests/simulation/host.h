@@ -13,6 +13,7 @@ enum class CrashKind : uint8_t { kill, power_loss };
 struct DiskSnapshot {
   DirectoryImage data;
   DirectoryImage signer;
+  DirectoryImage memory;  // The volatile record.
 };
 
 // Receives everything that leaves a host.
@@ -22,6 +23,7 @@ class HostObserver {
   virtual void handle_sent_message(ReplicaId sender, ReplicaId receiver, Channel channel,
                                    SharedBytes bytes) = 0;
   virtual PartialMessage get_partial_message(ReplicaId sender, ReplicaId receiver, Channel channel) const = 0;
+  virtual uint64_t get_connection_generation(ReplicaId replica, ReplicaId peer) const = 0;
   virtual void handle_trace_event(ReplicaId replica, const TraceEvent& event) = 0;
   virtual void handle_finished_task(ReplicaId replica) = 0;
   virtual void handle_process_start(ReplicaId replica) = 0;
@@ -95,6 +97,8 @@ class SimulatedHost final : private Environment, private TraceSink {
   DiskSnapshot take_disk_snapshot() const;
   // Reverts the machine: it loses power, and its files get their earlier contents and identities.
   void revert_disk(const DiskSnapshot& snapshot);
+  // The same, but the volatile record is restored too, so the next process starts confirmed.
+  void revert_disk_and_memory(const DiskSnapshot& snapshot);
   // True from revert_disk until the signer state is confirmed, or found lost at a start.
   bool is_signer_stale() const { return is_signer_stale_; }
   // The operator's statement that no disk was restored. Does nothing if that would be false.
@@ -120,6 +124,9 @@ class SimulatedHost final : private Environment, private TraceSink {
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   FormatVersion get_announced_version(ReplicaId replica) override {
     return contains_replica(outdated_peers_, replica) ? outdated_version_ : max_format_version;
+  }
+  uint64_t get_connection_generation(ReplicaId peer) override {
+    return observer_.get_connection_generation(options_.id, peer);
   }
   PartialMessage get_partial_message(ReplicaId peer, Channel channel) override {
     return observer_.get_partial_message(peer, options_.id, channel);

@@ -90,7 +90,11 @@ void SimulatedNetwork::schedule_arrival(const Packet& packet, Duration delay) {
 
 void SimulatedNetwork::block_links(ReplicaSet senders, ReplicaSet receivers) {
   context_.log_line("links from {:b} to {:b} are blocked", senders & 0x3ff, receivers & 0x3ff);
-  for (const ReplicaId sender : list_replica_ids(senders)) blocked_receivers_.at(sender) |= receivers;
+  for (const ReplicaId sender : list_replica_ids(senders)) {
+    for (const ReplicaId receiver : list_replica_ids(receivers & ~blocked_receivers_.at(sender)))
+      block_times_[sender][receiver] = context_.get_time();
+    blocked_receivers_[sender] |= receivers;
+  }
 }
 
 void SimulatedNetwork::isolate_group(ReplicaSet group) {
@@ -100,12 +104,22 @@ void SimulatedNetwork::isolate_group(ReplicaSet group) {
 
 void SimulatedNetwork::unblock_links(ReplicaSet senders, ReplicaSet receivers) {
   context_.log_line("links from {:b} to {:b} are unblocked", senders & 0x3ff, receivers & 0x3ff);
-  for (const ReplicaId sender : list_replica_ids(senders)) blocked_receivers_.at(sender) &= ~receivers;
+  for (const ReplicaId sender : list_replica_ids(senders)) {
+    for (const ReplicaId receiver : list_replica_ids(receivers & blocked_receivers_.at(sender))) {
+      if (context_.get_time() - block_times_[sender][receiver] >= connection_timeout)
+        ++reset_counts_[sender][receiver];
+    }
+    blocked_receivers_[sender] &= ~receivers;
+  }
+}
+
+void SimulatedNetwork::reset_connections(ReplicaId replica) {
+  for (uint64_t& reset_count : reset_counts_.at(replica)) ++reset_count;
 }
 
 void SimulatedNetwork::heal_network() {
   context_.log_line("the network is healed");
-  blocked_receivers_ = {};
+  unblock_links(~ReplicaSet{0}, ~ReplicaSet{0});
   filter_ = nullptr;
 }
 

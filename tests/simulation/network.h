@@ -51,6 +51,12 @@ class SimulatedNetwork {
     return contains_replica(blocked_receivers_.at(sender), receiver);
   }
 
+  // A new process of `replica` opens new connections. So does a link that was blocked for connection_timeout.
+  void reset_connections(ReplicaId replica);
+  uint64_t get_connection_generation(ReplicaId replica, ReplicaId peer) const {
+    return reset_counts_.at(replica).at(peer) + reset_counts_.at(peer).at(replica);
+  }
+
   const std::vector<Packet>& get_sent_packets() const { return sent_packets_; }
 
   void set_filter(PacketFilter filter) { filter_ = std::move(filter); }
@@ -60,6 +66,8 @@ class SimulatedNetwork {
   void heal_network();
 
  private:
+  static constexpr Duration connection_timeout = 800ms;
+
   struct Uplink {
     uint64_t bytes_per_second = 0;
     Duration idle_time{};  // When its queue will be empty.
@@ -81,6 +89,9 @@ class SimulatedNetwork {
   NetworkConditions conditions_;
   std::function<void(const Packet&)> deliver_packet_;
   std::array<ReplicaSet, max_replica_count> blocked_receivers_{};
+  // Both by sender and receiver.
+  std::array<std::array<Duration, max_replica_count>, max_replica_count> block_times_{};
+  std::array<std::array<uint64_t, max_replica_count>, max_replica_count> reset_counts_{};
   std::map<std::tuple<ReplicaId, ReplicaId, Channel>, Duration> last_arrival_times_;
   std::map<ReplicaId, Uplink> uplinks_;
   std::deque<Bottleneck> bottlenecks_;

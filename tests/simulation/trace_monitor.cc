@@ -19,6 +19,7 @@ void TraceMonitor::record_event(ReplicaId replica, const TraceEvent& event) {
   // A trace that starts without a signer state may have lost its beginning.
   has_unbounded_tail_ |= last_stamps_.at(replica).sequence == 0 && event.step == Step::lose_signer;
   last_stamps_.at(replica) = event.stamp;
+  if (is_stopped_) return;
   recording_.push_back({replica, event});
   if (loses_trace_tails_) {
     unsynced_events_[replica].push_back(event);
@@ -68,6 +69,7 @@ void TraceMonitor::discard_trace(ReplicaId replica) {
 }
 
 void TraceMonitor::finish_validation() {
+  if (is_stopped_) return;
   for (const auto& [replica, events] : unsynced_events_) flush_events(replica);
   validator_.finish_validation();
   report_violations();

@@ -31,6 +31,8 @@ class TraceMonitor {
   // A violation that the validator charges to `replica` is then no failure.
   void excuse_replica(ReplicaId replica) { excused_replica_ = replica; }
   ReplicaId get_excused_replica() const { return excused_replica_; }
+  // For faults that the specification excludes. Each replica still checks its own steps.
+  void stop_validation() { is_stopped_ = true; }
   // Throws SimulationFailure unless all traces are valid.
   void finish_validation();
 
@@ -45,6 +47,7 @@ class TraceMonitor {
   SimulationContext& context_;
   bool loses_trace_tails_;
   bool has_unbounded_tail_ = false;
+  bool is_stopped_ = false;
   ReplicaId excused_replica_ = no_replica;
   Validator validator_{{.accepts_rollbacks = true}};
   std::vector<RecordedEvent> recording_;

@@ -210,6 +210,7 @@ LEMARK_SCENARIO(only_member_resumes_ledger_with_two_slow_voters, 2) {
   set_clock_offsets(script, all_replicas, -month);
   script.start_processes(all_replicas);
   require_settlement_at(script, -month);
+  script.wait_until_converged();
   script.crash_replicas(all_replicas);
   set_clock_offsets(script, make_set({0, 1, 2}), {});
   script.start_processes(all_replicas);

@@ -76,6 +76,8 @@ LEMARK_SCENARIO(reverted_leader_does_not_lead_its_term_again, 5) {
       .drop_messages<Heartbeat, HeartbeatReply, PreVoteReply, PreVoteRequest, VoteRequest, CertificateNotice>(
           all_replicas);
   script.start_processes(make_set({1}));
+  // r1 stands only once the later checkpoints that its peers report no longer hold it back.
+  script.run_for(5s);
   for (int round = 0; round < 200; ++round) {
     for (const Packet& reply : replies) script.get_network().inject_packet(reply);
     script.run_for(10ms);

@@ -652,6 +652,8 @@ LEMARK_SCENARIO(candidate_with_only_a_snapshot_sends_valid_evidence, 3) {
   script.wait_for_step(4, Step::install_snapshot);
   script.get_network().isolate_group(make_set({3, 4}));
   script.hold_messages<VoteRequest, VoteReply>(make_set({3}));
+  // r4 stands only once the later checkpoints that its peers have reported no longer hold it back.
+  script.run_for(5s);
   // A pre-vote binds nobody, so the grant of r0 stands for one that was delayed.
   for (int count = 0; count < 100 && script.get_status(4).role != "candidate"; ++count) {
     script.run_for(10ms);

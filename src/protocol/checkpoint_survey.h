@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "consensus/consensus.h"
+#include "protocol/configuration_chain.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/messenger.h"
+#include "protocol/protocol_log.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// Reverted machines have forgotten their co-signatures. Together with lagging replicas, they could elect a
+// leader that lacks receipted transfers, although a running peer holds them.
+//
+// A reverted process needs new connections, even if its memory was restored, because its TLS state is stale.
+// So a new connection carries no message that counts toward a quorum until it is verified. For that, the
+// replica asks its peers for their last checkpoints, and waits for one of:
+//   - a quorum of replies over connections that are still verified, which shows that nothing was reverted;
+//   - replies of all voters;
+//   - replies of a quorum of other voters, each of which has verified this replica in the first way; or
+//   - a timeout, because a majority must resume without the others.
+// In the last three cases, each reply becomes a claim: for one more timeout, the replica supports no log that
+// is behind it. A claim has no proof, so it must expire.
+//
+// All of this only delays legal steps, so the specification has no rule for it.
+class CheckpointSurvey : public Component {
+ public:
+  CheckpointSurvey(Runtime& runtime, const Consensus& consensus, const ConfigurationChain& configurations,
+                   Messenger& messenger, const LeaderMonitor& leader_monitor, const ProtocolLog& log)
+      : Component(runtime),
+        consensus_(consensus),
+        configurations_(configurations),
+        messenger_(messenger),
+        leader_monitor_(leader_monitor),
+        log_(log) {}
+
+  void handle_message(const Cause& cause, const CheckpointRequest& message);
+  void handle_message(const Cause& cause, const CheckpointReply& message);
+  // Release 1.2.0 reads no CheckpointRequest, so it gets a PreVoteRequest for term 0, which it refuses.
+  void handle_pre_vote_reply(const Cause& cause, const PreVoteReply& message);
+
+  bool is_connection_verified(ReplicaId peer) const;
+  // False while a claim is ahead of `checkpoint`, the last one of a candidate.
+  bool can_support_candidate(EntryId checkpoint) const;
+  // False while a claim is ahead of this replica's log, or conflicts with it.
+  bool can_support_own_log() const;
+  // The same, and false while the connection to the proposer of the last checkpoint is unverified.
+  bool can_support_leader() const;
+
+  void handle_tick() override;
+
+ private:
+  struct Claim {
+    Checkpoint checkpoint;
+    EntryId min_id;  // At least checkpoint.id.
+    Duration deadline{};
+  };
+  struct Peer {
+    std::optional<uint64_t> connection_generation;  // Empty while it is not in the configuration.
+    uint64_t first_round = 0;  // The first that started after its connections changed. At most round_.
+    bool is_verified = false;
+    bool is_verified_by_quorum = false;  // Implies is_verified.
+    std::optional<Duration> deadline;  // Of the verification. Set by its first reply while it is unverified.
+    CheckpointReply reply;             // The latest.
+    std::optional<EntryId> pre_vote_checkpoint;  // Of its latest PreVoteReply.
+    Duration next_request_time{};
+    bool has_claimed = false;
+  };
+
+  void observe_connections();
+  void verify_connections();
+  void send_requests();
+  void record_claim(ReplicaId id);
+  bool is_voter(ReplicaId id) const;
+  // The peers that have replied in `first_round` or later.
+  ReplicaSet get_responders(uint64_t first_round) const;
+  // Whether this replica and the verified ones of `peers` are a quorum.
+  bool has_verified_quorum(ReplicaSet peers = ~ReplicaSet{0}) const;
+  template <typename Predicate>
+  ReplicaSet select_peers(Predicate matches) const;
+
+  const Consensus& consensus_;
+  const ConfigurationChain& configurations_;
+  Messenger& messenger_;
+  const LeaderMonitor& leader_monitor_;
+  const ProtocolLog& log_;
+
+  // Starts at a random number, so that no reply to an earlier process counts.
+  uint64_t round_ = consensus_.get_stamp().incarnation >> 1;
+  std::array<Peer, max_replica_count> peers_;
+  std::map<ReplicaId, Claim> claims_;  // Until their deadlines.
+};
+
+}  // namespace lemark
