@@ -70,12 +70,12 @@ class Workload {
       client->set_transfers_per_second(3 * peak_rate / (member_count - 1));
     clients_.back()->set_transfers_per_second(small_rate);
     script_.run_for(duration);
-    const int64_t goodput = (count_receipts() - initial_count) * Duration(1s) / duration;
-    require_condition(goodput >= peak_rate * 9 / 10, "the goodput is {} a second", goodput);
     const Duration latency = clients_.back()->get_max_latency();
     require_condition(
         latency < max_small_member_latency && clients_.back()->get_unresolved_count() <= max_steady_backlog,
         "the small member has waited {} ms", latency / 1ms);
+    const int64_t goodput = (count_receipts() - initial_count) * Duration(1s) / duration;
+    require_condition(goodput >= peak_rate * 9 / 10, "the goodput is {} a second", goodput);
     LEMARK_REQUIRE(script_.get_status(0).term == term);
   }
 

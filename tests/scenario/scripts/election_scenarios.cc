@@ -81,10 +81,12 @@ LEMARK_SCENARIO(vote_survives_power_loss, 5) {
   script.drop_messages<Heartbeat>(all_replicas);
   deliver_packets(script, requests, 1, make_set({3, 4}));
   LEMARK_REQUIRE(script.get_status(1).role == "leader");
+  script.drop_messages<CheckpointReply>(all_replicas);
   script.crash_replicas(make_set({3, 4}));
   script.start_processes(make_set({3, 4}));
   script.vouch_for_signers(make_set({3, 4}));
   script.wait_until([&] { return script.get_counter("signer_vouched_for") == 2; });
+  script.forge_empty_checkpoint_replies(make_set({3, 4}));
   deliver_packets(script, requests, 2, make_set({3, 4}));
   LEMARK_REQUIRE(script.get_status(2).role == "candidate");
 }

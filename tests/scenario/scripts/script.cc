@@ -116,6 +116,16 @@ void Script::forge_message(ReplicaId sender, ReplicaId receiver, PeerMessage mes
   run_for(0us);
 }
 
+// The reply of the previous release has no round, and counts once it is repeated.
+void Script::forge_empty_checkpoint_replies(ReplicaSet receivers) {
+  run_for(options_.replica.heartbeat_interval);
+  for (const ReplicaId receiver : list_replica_ids(receivers)) {
+    for (const ReplicaId sender : list_replica_ids(get_cluster().get_replicas())) {
+      for (int count = 0; count < 2; ++count) forge_message(sender, receiver, PreVoteReply{});
+    }
+  }
+}
+
 SharedBatch Script::make_batch(size_t transfer_count) {
   return make_transfer_batch(get_cluster(), fmt::format("batch{}", batch_count_++), transfer_count);
 }

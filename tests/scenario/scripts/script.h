@@ -94,6 +94,8 @@ class Script {
   void heal_network();
   // Delivers `message` as if from `sender`, a bad replica that uses its own key.
   void forge_message(ReplicaId sender, ReplicaId receiver, PeerMessage message);
+  // Every peer reports an empty log to `receivers`, so that CheckpointSurvey delays none of their steps.
+  void forge_empty_checkpoint_replies(ReplicaSet receivers);
 
   SharedBatch make_batch(size_t transfer_count = 1);
   // Sends one request, and does not wait.
