@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: The validator found a step that the specification does not allow.
           runbook: operations.md#lemarkviolation
+      - alert: LemarkFork
+        expr: sum(lemark_events_total{event="fork_detected"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Two certificates conflict. The replicas that have the proof issue no receipts.
+          runbook: operations.md#lemarkfork
       - alert: LemarkLeaderEquivocated
         expr: sum(lemark_events_total{event="leader_equivocated"}) > 0
         labels: {severity: critical}

@@ -1,5 +1,6 @@
 #include "client/connections.h"
 
+#include "client/fork_detector.h"
 #include "client/replica_tracker.h"
 
 namespace lemark {
@@ -181,7 +182,22 @@ void Connections::poll_replicas() {
       }
     });
   }
+  exchange_fork_reports(now);
   executor_.schedule_task(now + poll_check_interval, [this] { poll_replicas(); });
+}
+
+void Connections::exchange_fork_reports(TimePoint now) {
+  const auto detector = context_.get_fork_detector();
+  const auto [report, receivers] = detector->take_report(*context_.get_configuration(), now);
+  for (const ReplicaId replica : receivers) {
+    start_call<ForkReport, v1::ForkReport>(
+        replica, "Ledger/ExchangeForkReport", to_proto(report), now + poll_timeout,
+        [this, detector](const Result<ForkReport>& result) {
+          const auto* answer = std::get_if<ForkReport>(&result);
+          if (answer != nullptr && answer->proof)
+            detector->add_proof(*context_.get_configurations(), *answer->proof);
+        });
+  }
 }
 
 void Connections::refresh_configurations(ReplicaId replica) {

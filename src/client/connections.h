@@ -8,6 +8,7 @@
 #include "client/types.h"
 #include "http2/client_connection.h"
 #include "rpc/conversions.h"
+#include "rpc/fork_conversions.h"
 #include "rpc/member_conversions.h"
 
 namespace lemark {
@@ -95,6 +96,7 @@ class Connections {
   void schedule_idle_check(TimePoint time, ReplicaId replica, const std::shared_ptr<http2::Stream>& stream,
                            const http2::ClientConnection& connection);
   void poll_replicas();
+  void exchange_fork_reports(TimePoint now);
   void advance_refusal_check(ReplicaId replica, const Result<ReplicaStatus>& result);
 
   ClientContext& context_;

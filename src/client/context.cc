@@ -1,6 +1,7 @@
 #include "client/context.h"
 
 #include "client/certificate_cache.h"
+#include "client/fork_detector.h"
 #include "client/replica_tracker.h"
 #include "common/atomic.h"
 #include "http2/event_loop.h"
@@ -41,7 +42,7 @@ bool has_new_recovery(const ConfigurationHistory& history, const ConfigurationHi
 
 ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count, SharedIndex commit_index)
     : view_{std::make_shared<const ConfigurationHistory>(std::move(history)), std::move(commit_index),
-            std::make_shared<CertificateCache>()},
+            std::make_shared<CertificateCache>(), std::make_shared<ForkDetector>()},
       tracker_(std::make_unique<ReplicaTracker>(group_voters_by_site(view_.history->get_latest()))) {
   if (thread_count == 0) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
   while (event_loops_.size() < thread_count)
@@ -73,6 +74,7 @@ void ClientContext::adopt_configurations(ConfigurationHistory history) {
   if (has_new_recovery(history, *view_.history)) {
     view_.commit_index = create_index_ ? create_index_(history) : std::make_shared<std::atomic<LogIndex>>(0);
     view_.certificates = std::make_shared<CertificateCache>();
+    view_.fork_detector = std::make_shared<ForkDetector>();
   }
   tracker_->set_sites(group_voters_by_site(history.get_latest()));
   view_.history = std::make_shared<const ConfigurationHistory>(std::move(history));
@@ -114,13 +116,16 @@ ClientContext::LedgerView ClientContext::get_view() const {
 
 std::shared_ptr<const CommitCertificate> ClientContext::verify_certificate(
     const CommitCertificate& certificate) {
-  const auto [history, commit_index, certificates] = get_view();
+  const auto [history, commit_index, certificates, fork_detector] = get_view();
   auto verified =
       certificates->verify_certificate(history->get_certifying_configuration(certificate.checkpoint),
                                        std::make_shared<const CommitCertificate>(certificate));
+  fork_detector->check_certificate(*history, verified);
   store_max(*commit_index, verified->checkpoint.id.index);
   return verified;
 }
+
+std::optional<ForkProof> ClientContext::get_fork_proof() const { return get_fork_detector()->get_proof(); }
 
 LogIndex ClientContext::get_commit_index() const {
   const std::lock_guard lock(configurations_mutex_);
@@ -130,10 +135,11 @@ LogIndex ClientContext::get_commit_index() const {
 void ClientContext::raise_commit_index(LogIndex index) { store_max(*get_view().commit_index, index); }
 
 std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange range) {
-  const auto [history, commit_index, certificates] = get_view();
+  const auto [history, commit_index, certificates, fork_detector] = get_view();
   std::shared_ptr<const Configuration> configuration(
       history, &history->get_certifying_configuration(range.certificate->checkpoint));
   range.certificate = certificates->verify_certificate(*configuration, range.certificate);
+  fork_detector->check_certificate(*history, range.certificate);
   verify_receipt_range(range);
   store_max(*commit_index, range.certificate->checkpoint.id.index);
   return std::make_shared<const VerifiedRange>(VerifiedRange{std::move(range), std::move(configuration)});

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/receipt.h"
+#include "receipt/fork_proof.h"
 
 namespace lemark {
 
@@ -16,6 +17,7 @@ class EventLoop;
 }
 
 class CertificateCache;
+class ForkDetector;
 class ReplicaTracker;
 
 // What the clients of one ledger share within a process: threads, verified certificates, the newest
@@ -50,7 +52,11 @@ class ClientContext {
   // Takes the index of a receipt that this context has not seen, such as one from an earlier process.
   void raise_commit_index(LogIndex index);
 
+  // A verified proof that the ledger has forked. With one, no further receipt verifies.
+  std::optional<ForkProof> get_fork_proof() const;
+
   // For the library's own use.
+  std::shared_ptr<ForkDetector> get_fork_detector() const { return get_view().fork_detector; }
   http2::EventLoop& assign_event_loop();
   // Reads the followed file if it has changed. Most calls return at once.
   void reload_configurations();
@@ -62,6 +68,7 @@ class ClientContext {
     std::shared_ptr<const ConfigurationHistory> history;
     SharedIndex commit_index;
     std::shared_ptr<CertificateCache> certificates;
+    std::shared_ptr<ForkDetector> fork_detector;
   };
 
   LedgerView get_view() const;

@@ -93,6 +93,8 @@ void Certifier::add_cosignature(const Checkpoint& checkpoint, const ReplicaSigna
 }
 
 void Certifier::learn_certificate(const CommitCertificate& certificate, const Cause& cause) {
+  if (cause.sender != no_replica && certificate.checkpoint != consensus_.get_checkpoints().front())
+    peer_certificates_[cause.sender] = certificate;
   const EntryId id = certificate.checkpoint.id;
   if (id <= consensus_.get_commit_id() || early_certificates_.contains(id)) return;
   if (id <= log_.get_highest_certified_id() && consensus_.find_checkpoint(id) == nullptr) return;
@@ -128,7 +130,8 @@ void Certifier::apply_certificates() {
 
 bool Certifier::has_conflicting_certificate() const {
   const EntryId last_id = consensus_.get_last_checkpoint().id;
-  return std::any_of(early_certificates_.lower_bound({last_id.term, 0}),
+  return conditions_.has_fork_proof() ||
+         std::any_of(early_certificates_.lower_bound({last_id.term, 0}),
                      early_certificates_.upper_bound(last_id), [this](const auto& entry) {
                        return consensus_.lacks_checkpoint(entry.second.certificate->checkpoint);
                      });

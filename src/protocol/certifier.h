@@ -48,7 +48,12 @@ class Certifier : public Component {
   void observe_leader_commit(ReplicaId leader, EntryId commit_id);
   // Commits on the highest verified certificate whose checkpoint is in the log.
   void apply_certificates();
-  // True if the log has passed a certified checkpoint without holding it, so that its commit would be a fork.
+  // The latest certificate that each peer has sent since the previous call, verified or not.
+  std::map<ReplicaId, CommitCertificate> take_peer_certificates() {
+    return std::exchange(peer_certificates_, {});
+  }
+  // True if the log has passed a certified checkpoint without holding it, so that its commit is or would be a
+  // fork.
   bool has_conflicting_certificate() const;
 
   void handle_tick() override;
@@ -101,6 +106,7 @@ class Certifier : public Component {
   std::map<EntryId, VerifiedCertificate> early_certificates_;  // For checkpoints not yet in the log.
   std::map<EntryId, SignatureSet> cosignatures_;
   std::map<ReplicaId, PeerSignatures> peers_;
+  std::map<ReplicaId, CommitCertificate> peer_certificates_;
   std::optional<EntryId> stale_leader_commit_id_;
   CoSignature last_cosignature_;
   bool is_cosignature_unconfirmed_ = false;

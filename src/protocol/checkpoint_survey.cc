@@ -149,7 +149,8 @@ void CheckpointSurvey::send_requests() {
     Peer& peer = peers_[id];
     if (!peer.connection_generation || runtime_.get_time() < peer.next_request_time) continue;
     peer.next_request_time = runtime_.get_time() + runtime_.options.heartbeat_interval;
-    const FormatVersion version = runtime_.environment.get_announced_version(id);
+    const FormatVersion version = std::min(runtime_.environment.get_announced_version(id),
+                                           runtime_.environment.get_announced_version(runtime_.get_self()));
     if (version != 0 && version < CheckpointRequest::min_version) {
       messenger_.send_message(id, PreVoteRequest{});
     } else {

@@ -207,6 +207,7 @@ void Leadership::send_heartbeats() {
 void Leadership::handle_tick() {
   update_ledger_clock(runtime_.environment.get_monotonic_time());
   if (!consensus_.is_leader()) return;
+  if (conditions_.has_fork_proof()) return resign_leadership(no_replica);
   if (runtime_.get_time() >= next_heartbeat_time_ || successor_ != no_replica) send_heartbeats();
   check_health();
 }

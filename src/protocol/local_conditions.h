@@ -23,6 +23,8 @@ class LocalConditions {
   virtual Duration get_log_stall_duration() const = 0;
   // True if received frames have waited to be appended for a while, without a break.
   virtual bool is_backlogged() const = 0;
+  // See ForkMonitor.
+  virtual bool has_fork_proof() const = 0;
   // See CheckpointSurvey.
   virtual bool is_connection_verified(ReplicaId peer) const = 0;
   virtual bool can_support_own_log() const = 0;

@@ -46,7 +46,10 @@ FormatVersion Messenger::get_message_version(const PeerMessage& message) const {
       message);
 }
 
-bool Messenger::is_blocked_by_survey(ReplicaId peer, const PeerMessage& message) const {
+bool Messenger::is_message_blocked(ReplicaId peer, const PeerMessage& message) const {
+  // A peer may need configurations in order to verify the proof.
+  if (conditions_.has_fork_proof())
+    return !holds_any<ForkNotice, ConfigurationRequest, ConfigurationReply>(message);
   if (holds_any<CoSignature, UnconfirmedCoSignature, BarrierReply>(message))
     return !conditions_.is_connection_verified(peer) || !conditions_.can_support_own_log();
   return (is_election_message(message) || holds_any<BranchReply>(message)) &&
@@ -54,7 +57,7 @@ bool Messenger::is_blocked_by_survey(ReplicaId peer, const PeerMessage& message)
 }
 
 void Messenger::send_message(ReplicaId peer, PeerMessage message, Duration max_delay) {
-  if (is_blocked_by_survey(peer, message)) return;
+  if (is_message_blocked(peer, message)) return;
   const Channel channel = select_channel(message);
   const FormatVersion version = get_message_version(message);
   EncodedEnvelope encoded = encode_envelope({consensus_.get_stamp(), std::move(message)});
@@ -81,7 +84,7 @@ void Messenger::receive_message(ReplicaId sender, const SharedBytes& encoded, co
     consensus_.observe_stamp(envelope.stamp);
     if (!configurations_.has_replica(sender))
       return runtime_.environment.increment_counter("message_from_removed_replica");
-    if (is_blocked_by_survey(sender, envelope.message)) return;
+    if (is_message_blocked(sender, envelope.message)) return;
     // As the leader, the previous release could continue such a log under rules that this one lacks.
     if (is_election_message(envelope.message) && conditions_.has_outdated_log() &&
         runtime_.environment.get_announced_version(sender) < max_format_version) {

@@ -36,8 +36,8 @@ class Messenger {
   void reject_message(const Cause& cause, std::string_view message_name, const Error& error);
 
  private:
-  // Whether `message` counts toward a quorum, and CheckpointSurvey does not yet allow that with `peer`.
-  bool is_blocked_by_survey(ReplicaId peer, const PeerMessage& message) const;
+  // Whether a fork or CheckpointSurvey forbids exchanging `message` with `peer`.
+  bool is_message_blocked(ReplicaId peer, const PeerMessage& message) const;
   // The version that a peer needs to read `message`.
   FormatVersion get_message_version(const PeerMessage& message) const;
   // Asks `peer` for later configurations, at a limited rate.

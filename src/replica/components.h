@@ -5,6 +5,7 @@
 #include "ledger/ledger.h"
 #include "maintenance/catalog_certifier.h"
 #include "maintenance/configuration_exchange.h"
+#include "maintenance/fork_monitor.h"
 #include "maintenance/history_backfill.h"
 #include "maintenance/history_exchange.h"
 #include "maintenance/history_indexer.h"
@@ -79,6 +80,7 @@ struct ReplicaComponents final : LocalConditions {
   bool has_space_for_writes() const override { return log_writer.has_space_for_writes(); }
   Duration get_log_stall_duration() const override { return log_writer.get_stall_duration(); }
   bool is_backlogged() const override { return frame_receiver.is_backlogged(); }
+  bool has_fork_proof() const override { return fork_monitor.get_proof().has_value(); }
   bool is_connection_verified(ReplicaId peer) const override { return survey.is_connection_verified(peer); }
   bool can_support_own_log() const override { return survey.can_support_own_log(); }
   bool is_commit_waiting_for_links() const override { return backlog_monitor.is_commit_waiting_for_links(); }
@@ -184,6 +186,7 @@ struct ReplicaComponents final : LocalConditions {
                                  log_writer, history, frame_log, snapshotter};
   HistoryVerifier history_verifier{runtime, consensus, history};
   HistoryQueries history_queries{runtime, history, history_indexer};
+  ForkMonitor fork_monitor{runtime, ledger, configurations, messenger, log, certifier, history_queries};
   HistoryExchange history_exchange{runtime,       consensus,       messenger,
                                    input_monitor, history_queries, bandwidth_monitor};
   SharedCatalog shared_catalog{history, history_indexer.get_archive_verifier()};
@@ -196,7 +199,8 @@ struct ReplicaComponents final : LocalConditions {
                        log,          certifier,   election,        log_writer, frame_log,
                        replay_check, snapshotter, snapshot_fetcher};
 
-  AnswerGate answer_gate{runtime, ledger, consensus, configurations, answer_steps, log, frame_log};
+  AnswerGate answer_gate{runtime,        fork_monitor, ledger, consensus,
+                         configurations, answer_steps, log,    frame_log};
   ReceiptLookup receipt_lookup{runtime, *this,        ledger,    consensus,      answer_steps,
                                log,     read_barrier, frame_log, history_queries};
   ExpiryGuard expiry_guard{runtime, ledger};

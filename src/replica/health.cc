@@ -24,7 +24,8 @@ std::string describe_write_problem(const ReplicaComponents& components) {
 
 static std::string describe_replication_problem(const ReplicaComponents& components) {
   const Consensus& consensus = components.consensus;
-  // This comes first, since a hung read also causes several of the problems below.
+  if (const auto& proof = components.fork_monitor.get_proof()) return describe_fork(*proof);
+  // This comes early, since a hung read also causes several of the problems below.
   if (components.history_queries.is_blocked_by_hung_read() ||
       components.runtime.environment.get_read_stall_duration() > max_healthy_read_duration) {
     return "a read of the local disk has not returned";

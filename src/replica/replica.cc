@@ -51,8 +51,8 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
         [&](const auto& body) {
           dispatch_message(cause, body, components.leader_monitor, components.link_monitor,
                            components.backlog_monitor, components.bandwidth_monitor, components.placement,
-                           components.survey, components.certifier, components.election,
-                           components.heartbeat_handler, components.clock_readings,
+                           components.survey, components.fork_monitor, components.certifier,
+                           components.election, components.heartbeat_handler, components.clock_readings,
                            components.branch_resolver, components.read_barrier, components.frame_sender,
                            components.frame_receiver, components.block_router, components.frame_assembler,
                            components.proposer, components.group_inbox, components.configuration_exchange,
@@ -159,6 +159,12 @@ void Replica::read_consistency(const ConsistencyQuery& query, Callback<Consisten
   callback = components_->answer_gate.guard_callback(query, std::move(callback));
   components_->receipt_lookup.read_consistency(query, std::move(callback));
   components_->runtime.make_progress();
+}
+
+ForkReport Replica::exchange_fork_report(const std::string& party, const ForkReport& report) {
+  if (report.certificate) components_->fork_monitor.report_certificate(party, *report.certificate);
+  if (report.proof) components_->fork_monitor.report_proof(party, *report.proof);
+  return {.proof = components_->fork_monitor.get_proof()};
 }
 
 void Replica::wait_for_barrier(LogIndex min_commit_index,

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "api/fork_report.h"
 #include "api/payment_search.h"
 #include "api/requests.h"
 #include "api/signed_transfer.h"
@@ -52,6 +53,8 @@ class Replica {
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
   void find_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
+  // Checks the report of `party` in the background, and returns the proof that the replica has, if any.
+  ForkReport exchange_fork_report(const std::string& party, const ForkReport& report);
   // `callback` gets no error if get_configurations has every configuration that had committed before this
   // call.
   void wait_for_barrier(LogIndex min_commit_index, std::function<void(const std::optional<Error>&)> callback);

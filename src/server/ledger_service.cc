@@ -1,3 +1,4 @@
+#include "rpc/fork_conversions.h"
 #include "server/member_reads.h"
 #include "server/point_reads.h"
 #include "server/proposal_call.h"
@@ -17,6 +18,15 @@ void handle_get_consistency_proof(
       [](const ConsistencyAnswer& answer) { return to_proto(answer); });
   call.post_request([query, callback = std::move(callback)](Replica& replica) mutable {
     replica.read_consistency(query, std::move(callback));
+  });
+}
+
+void handle_exchange_fork_report(ServiceContext& /*context*/,
+                                 UnaryCall<v1::ForkReport, v1::ForkReport>& call) {
+  auto callback = call.create_callback<ForkReport>([](const ForkReport& report) { return to_proto(report); });
+  call.post_request([party = call.get_caller().name, report = from_proto(call.get_request()),
+                     callback = std::move(callback)](Replica& replica) {
+    callback(replica.exchange_fork_report(party, report));
   });
 }
 
@@ -54,6 +64,7 @@ void add_ledger_service(RpcServer& server) {
   add_point_read_methods(server);
   add_member_read_methods(server);
   server.add_unary_method("/lemark.v1.Ledger/GetConsistencyProof", handle_get_consistency_proof);
+  server.add_unary_method("/lemark.v1.Ledger/ExchangeForkReport", handle_exchange_fork_report);
   server.add_unary_method("/lemark.v1.Ledger/GetReplicaStatus", handle_get_replica_status);
   server.add_unary_method("/lemark.v1.Ledger/GetHistory", handle_get_history);
   add_proposal_method(server);

@@ -49,6 +49,8 @@ ReceiptToken AnswerGate::record_summary(ReceiptSummary summary) {
 }
 
 std::optional<Error> AnswerGate::record_receipts(const ReceiptSummaries& summaries) {
+  if (const auto& proof = fork_monitor_.get_proof())
+    return Error(ErrorCode::unavailable, describe_fork(*proof));
   // After a restart, the history can be ahead of the commit index.
   const auto is_ahead = [this](const ReceiptSummary& summary) {
     return summary.certificate->checkpoint.id.index > consensus_.get_commit_id().index;
@@ -247,14 +249,16 @@ void AnswerGate::record_misencoded_answer() {
 }
 
 AnswerGate::ReceiptGroup AnswerGate::open_receipt_group() {
+  if (fork_monitor_.get_proof()) return {*this, std::nullopt};
   return {*this, record_summary(summarize_certificate(log_.get_certificate()))};
 }
 
 void AnswerGate::ReceiptGroup::send_update(const Submission& submission, SubmitUpdate update) {
-  const auto is_covered = [&recorded = token_.get_statement()](const ReceiptSummary& summary) {
+  const auto is_covered = [this](const ReceiptSummary& summary) {
+    const ReceiptSummary& recorded = token_->get_statement();
     return can_merge_summaries(summary, recorded) && summary.last_index <= recorded.last_index;
   };
-  if (update.pending.empty() && update.expired_offsets.empty() &&
+  if (token_ && update.pending.empty() && update.expired_offsets.empty() &&
       std::ranges::all_of(summarize_receipts(*submission.batch, update), is_covered)) {
     return submission.callback.send_update_(std::move(update));
   }

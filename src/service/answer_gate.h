@@ -2,6 +2,7 @@
 
 #include "api/payment_search.h"
 #include "common/sampler.h"
+#include "maintenance/fork_monitor.h"
 #include "protocol/answer_steps.h"
 #include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
@@ -12,7 +13,8 @@ namespace lemark {
 
 // The only caller of the clients' callbacks. It derives steps from each finished answer and takes them before
 // the answer leaves, so an answer that the specification forbids halts the replica instead. The client gets
-// Error(unavailable) if the replica has started to recover, or has not committed a certificate of the answer.
+// Error(unavailable) if the replica has started to recover, has a proof of a fork, or has not committed a
+// certificate of the answer.
 class AnswerGate {
   struct AddressedUpdate {
     Submission submission;
@@ -31,10 +33,10 @@ class AnswerGate {
    private:
     friend class AnswerGate;
 
-    ReceiptGroup(AnswerGate& gate, const ReceiptToken& token) : gate_(gate), token_(token) {}
+    ReceiptGroup(AnswerGate& gate, const std::optional<ReceiptToken>& token) : gate_(gate), token_(token) {}
 
     AnswerGate& gate_;
-    ReceiptToken token_;
+    std::optional<ReceiptToken> token_;  // Empty after a fork.
     std::vector<AddressedUpdate> withheld_updates_;
   };
 
@@ -43,10 +45,11 @@ class AnswerGate {
     std::vector<PendingRun> runs;
   };
 
-  AnswerGate(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
-             const ConfigurationChain& configurations, AnswerSteps& answer_steps, const ProtocolLog& log,
-             const FrameLog& frame_log)
+  AnswerGate(Runtime& runtime, const ForkMonitor& fork_monitor, const Ledger& ledger,
+             const Consensus& consensus, const ConfigurationChain& configurations, AnswerSteps& answer_steps,
+             const ProtocolLog& log, const FrameLog& frame_log)
       : runtime_(runtime),
+        fork_monitor_(fork_monitor),
         consensus_(consensus),
         configurations_(configurations),
         answer_steps_(answer_steps),
@@ -90,6 +93,7 @@ class AnswerGate {
   void run_inspection(size_t range_count, size_t leaf_count, Job job);
 
   Runtime& runtime_;
+  const ForkMonitor& fork_monitor_;
   const Consensus& consensus_;
   const ConfigurationChain& configurations_;
   AnswerSteps& answer_steps_;

@@ -56,6 +56,7 @@ bool is_cancelled(const OpenBatch& open) { return !open.submissions.empty() && i
 
 // A follower that lags would set its clients' latency, which the quorum otherwise hides.
 bool Intake::accepts_submissions(bool may_forward) const {
+  if (conditions_.has_fork_proof()) return false;
   if (proposer_.accepts_batches()) return true;
   const bool is_lagging = log_.get_highest_certified_id() > consensus_.get_commit_id() &&
                           commit_lag_.get_duration() > runtime_.options.election_timeout / 2;

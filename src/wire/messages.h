@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "receipt/configuration_history.h"
+#include "receipt/fork_proof.h"
 #include "receipt/merkle.h"
 #include "trace/event.h"
 #include "wire/block.h"
@@ -453,7 +454,7 @@ struct ForwardedProposal {
 // Asks for the peer's last checkpoint. See protocol/checkpoint_survey.h.
 struct CheckpointRequest {
   static constexpr std::string_view name = "checkpoint_request";
-  static constexpr FormatVersion min_version = std::min(format_version_4, max_format_version);
+  static constexpr FormatVersion min_version = format_version_4;
   uint64_t round = 0;
 
   static auto tie_fields(auto& self) { return std::tie(self.round); }
@@ -461,7 +462,7 @@ struct CheckpointRequest {
 
 struct CheckpointReply {
   static constexpr std::string_view name = "checkpoint_reply";
-  static constexpr FormatVersion min_version = CheckpointRequest::min_version;
+  static constexpr FormatVersion min_version = format_version_4;
   uint64_t round = 0;
   Checkpoint checkpoint;
   EntryId mark;                        // Ahead of `checkpoint` while the sender replays or fetches its log.
@@ -470,6 +471,15 @@ struct CheckpointReply {
   static auto tie_fields(auto& self) {
     return std::tie(self.round, self.checkpoint, self.mark, self.is_requester_verified);
   }
+};
+
+// See maintenance/fork_monitor.h.
+struct ForkNotice {
+  static constexpr std::string_view name = "fork_notice";
+  static constexpr FormatVersion min_version = format_version_4;
+  ForkProof proof;
+
+  static auto tie_fields(auto& self) { return std::tie(self.proof); }
 };
 
 // Reserves the type tag of a message that no supported release sends.
@@ -494,18 +504,17 @@ struct ClockReport {
 // The position of an alternative is its type tag on the wire, so new ones go last. One that the previous
 // release cannot read declares `static constexpr FormatVersion min_version`, and is then never delivered to
 // it.
-using PeerMessage =
-    std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
-                 Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
-                 CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
-                 SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
-                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, RetiredMessage<28>,
-                 Complaint, BranchRequest, BranchReply, RetiredMessage<32>, BatchGroup, GroupRequest,
-                 BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
-                 CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
-                 AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
-                 UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal,
-                 KeyImportRequest, KeyImportSignature, ClockReport, CheckpointRequest, CheckpointReply>;
+using PeerMessage = std::variant<
+    Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply, Subscribe,
+    Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature, CertificateNotice,
+    BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature, SnapshotAnnouncement, SnapshotRequest,
+    SnapshotOffer, ChunkRequest, SnapshotChunk, HistoryRequest, HistoryReply, ConfigurationRequest,
+    ConfigurationReply, RetiredMessage<28>, Complaint, BranchRequest, BranchReply, RetiredMessage<32>,
+    BatchGroup, GroupRequest, BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply,
+    HandoverNotice, CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
+    AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
+    UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal, KeyImportRequest,
+    KeyImportSignature, ClockReport, CheckpointRequest, CheckpointReply, ForkNotice>;
 
 struct Envelope {
   Stamp stamp;

@@ -261,12 +261,9 @@ def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three
 
         def has_forked():
             transfer_leadership(cluster, "r3")
-            return count_events(cluster, ["r3"], "forged_checkpoint_certified") > 10
+            return count_events(cluster, CORRECT_NAMES, "fork_detected") == len(CORRECT_NAMES)
 
         wait_until(has_forked, "both halves have committed")
-        load.wait_for_batches()
-        term = get_status(cluster, "r3").term
-    wait_until(lambda: get_status(cluster, "r0").term > term, "the correct replicas hold an election")
     assert count_events(cluster, CORRECT_NAMES, "branch_abandoned") == 0
     cluster.stop_all()
 
@@ -292,7 +289,7 @@ def test_the_diagram_and_a_bundle_of_running_replicas_show_the_step_of_a_leader_
 
         def has_forked():
             transfer_leadership(cluster, "r3")
-            return count_events(cluster, ["r3"], "forged_checkpoint_certified") > 10
+            return count_events(cluster, CORRECT_NAMES, "fork_detected") == len(CORRECT_NAMES)
 
         wait_until(has_forked, "both halves have committed")
         cluster.run_command("incident", "collect", "--output", tmp_path / "bundle")
@@ -316,21 +313,26 @@ def test_recovery_stops_at_a_fork_on_a_disk_that_ends_before_the_snapshot(start_
 
             def has_forked():
                 transfer_leadership(cluster, "r3")
-                return count_events(cluster, ["r3"], "forged_checkpoint_certified") > 10
+                return count_events(cluster, CORRECT_NAMES, "fork_detected") == len(CORRECT_NAMES)
 
             wait_until(has_forked, "both halves have committed")
-        cluster.kill_replicas("r4", "r5", "r6")
-        client = cluster.connect_client("bank01")
-        submit_history(client, "later", batch_count=30)
-        proof_path = data / "r0/snapshots/certified"
-        wait_until(proof_path.exists, "r0 has a snapshot")
-        earlier_proof = proof_path.read_bytes()
+    # An operator overrides the stop, so that one half continues.
+    cluster.stop_all()
+    for path in cluster.directory.glob("signers/*/fork-proof"):
+        path.unlink()
+    for name in ("r0", "r1", "r2", "r3"):
+        cluster.start_replica(name)
+    client = cluster.connect_client("bank01")
+    submit_history(client, "later", batch_count=30)
+    proof_path = data / "r0/snapshots/certified"
+    wait_until(proof_path.exists, "r0 has a snapshot")
+    earlier_proof = proof_path.read_bytes()
 
-        def has_later_snapshot():
-            submit_history(client, str(uuid4()), batch_count=4)
-            return proof_path.read_bytes() != earlier_proof
+    def has_later_snapshot():
+        submit_history(client, str(uuid4()), batch_count=4)
+        return proof_path.read_bytes() != earlier_proof
 
-        wait_until(has_later_snapshot, "r0 has a snapshot after the end of r4")
+    wait_until(has_later_snapshot, "r0 has a snapshot after the end of r4")
     cluster.stop_all()
 
     result = prepare_recovery(cluster, [data / "r0", data / "r4"], ["r7", "r8", "r9"])

@@ -10,7 +10,7 @@ def list_marks_after_fork(cluster, diagram_path):
     def has_forked():
         transfer_leadership(cluster, "r1")
         run_transfer(cluster, "bank01", "bank02", "--timeout=2")
-        return count_events(cluster, ["r1"], "forged_checkpoint_certified") > 10
+        return count_events(cluster, ["r0", "r2"], "fork_detected") > 0
 
     cluster.stop_replica("r1")
     cluster.expect_violation = True

@@ -21,6 +21,7 @@ OUTSIDERS = ["bank03", "operator", "governor1", "validator"]
 TESTED_CALLS = {"Submit", "GetBalance", "GetStatus", "Read", "Watch", "GetSignedTransfer"}
 TESTED_CALLS |= {"CheckReferences", "FindPayments"}
 PUBLIC_CALLS = {"GetConsistencyProof", "GetReplicaStatus", "GetHistory", "SubmitProposal"}
+PUBLIC_CALLS |= {"ExchangeForkReport"}
 OPERATOR_CALLS = re.findall(r"rpc (\w+)\(", (SOURCE_DIRECTORY / "proto/lemark/v1/operator.proto").read_text())
 
 

@@ -73,7 +73,8 @@ TEST_P(ProtocolMutantTest, IsDetected) {
   ASSERT_THAT(original.get_failures(), testing::IsEmpty());
   ScenarioRun mutated(mutant.scenario, mutant.name);
   if (mutant.detector == "scenario") {
-    EXPECT_THAT(mutated.get_failures(), ElementsAre(HasSubstr(mutant.rule)));
+    EXPECT_THAT(mutated.get_failures(),
+                testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(HasSubstr(mutant.rule))));
     return;
   }
   SimulatedCluster& cluster = mutated.get_script().get_cluster();

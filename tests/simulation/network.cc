@@ -1,5 +1,7 @@
 #include "simulation/network.h"
 
+#include "simulation/messages.h"
+
 namespace lemark::simulation {
 
 void SimulatedNetwork::send_packet(const Packet& packet) {
@@ -27,8 +29,15 @@ PartialMessage SimulatedNetwork::get_partial_message(ReplicaId sender, ReplicaId
   return {};
 }
 
+// Every start has a survey. With its own source, it leaves the other draws of a seed unchanged.
+RandomSource& SimulatedNetwork::select_random_source(const Packet& packet) {
+  return packet.channel == Channel::control && is_message<CheckpointRequest, CheckpointReply>(packet)
+             ? survey_random_
+             : context_.get_random();
+}
+
 void SimulatedNetwork::propagate_packet(const Packet& packet) {
-  RandomSource& random = context_.get_random();
+  RandomSource& random = select_random_source(packet);
   if (random.draw_percent(conditions_.loss_percent)) return context_.increment_counter("fault.packet_lost");
 
   const Duration latency = enqueue_on_uplink(packet) + draw_link_latency(packet);
@@ -56,7 +65,7 @@ void SimulatedNetwork::set_round_trip(ReplicaSet first, ReplicaSet second, Durat
 }
 
 Duration SimulatedNetwork::draw_link_latency(const Packet& packet) {
-  RandomSource& random = context_.get_random();
+  RandomSource& random = select_random_source(packet);
   Duration latency = random.draw_duration(conditions_.min_latency, conditions_.max_latency);
   const auto round_trip = round_trips_.find(std::minmax(packet.sender, packet.receiver));
   if (round_trip != round_trips_.end()) latency += round_trip->second / 2;

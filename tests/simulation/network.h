@@ -79,6 +79,7 @@ class SimulatedNetwork {
     Duration delay{};
   };
 
+  RandomSource& select_random_source(const Packet& packet);
   void propagate_packet(const Packet& packet);
   Duration draw_link_latency(const Packet& packet);
   // Returns how long `packet` takes to leave its sender.
@@ -86,6 +87,7 @@ class SimulatedNetwork {
   void schedule_arrival(const Packet& packet, Duration delay);
 
   SimulationContext& context_;
+  RandomSource survey_random_{RandomSource(context_.get_random()).draw_number()};
   NetworkConditions conditions_;
   std::function<void(const Packet&)> deliver_packet_;
   std::array<ReplicaSet, max_replica_count> blocked_receivers_{};

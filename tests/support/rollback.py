@@ -64,12 +64,14 @@ def read_balance(cluster, name, timeout_seconds=6):
     return json.loads(result.stdout)["balance_minor"] if result.returncode == 0 else None
 
 
-def roll_back_after_transfers(cluster, should_reboot, should_move=False, includes_memory=False, program=None):
+def roll_back_after_transfers(
+    cluster, should_reboot, should_move=False, includes_memory=False, client=None, before_kill=lambda: None
+):
     """r0 and r1 commit transfers without r2. Then r0 is rolled back, and runs with r2 alone.
 
-    r0 starts with `program`, or this build. Returns the history of those transfers."""
+    `client`, or a new one, submits them. Returns the history of those transfers."""
     cluster.expect_violation = True
-    client = cluster.connect_client("bank01")
+    client = client or cluster.connect_client("bank01")
     submit_history(client, "before", batch_count=1)
     cluster.wait_until_healthy()
     volatile_paths = find_volatile_record(cluster, "r0")
@@ -80,6 +82,7 @@ def roll_back_after_transfers(cluster, should_reboot, should_move=False, include
     contents = {path: path.read_bytes() for path in paths}
     cluster.resume_replica("r0")
     history = submit_history(client, "receipted", batch_count=1)
+    before_kill()
     cluster.kill_replicas("r0", "r1")
 
     for path in set(list_replica_files(cluster, "r0")) - contents.keys():
@@ -92,7 +95,7 @@ def roll_back_after_transfers(cluster, should_reboot, should_move=False, include
     if should_move:
         signer_directory = cluster.directory / "signers/r0"
         signer_directory.symlink_to(signer_directory.rename(cluster.directory.absolute() / "signers/moved"))
-    cluster.start_replica("r0", program=program)
+    cluster.start_replica("r0")
     cluster.start_replica("r2")
     return history
 

@@ -132,6 +132,12 @@ class Client:
         """The highest index that a verified certificate covers. Every read is at least this fresh."""
         return self._connections.commit_index
 
+    @property
+    def fork_proof(self) -> bytes | None:
+        """A verified, serialized lemark.v1.ForkProof. With one, the client accepts no further receipt."""
+        proof = self._connections.fork_detector.proof
+        return None if proof is None else bytes(proof.SerializeToString())
+
     def raise_commit_index(self, index: int) -> None:
         """Takes the index of a receipt that this client has not seen, such as one from an earlier process."""
         self._connections.raise_commit_index(index)

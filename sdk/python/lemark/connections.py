@@ -25,6 +25,7 @@ from .errors import (
     UnavailableError,
     VerificationError,
 )
+from .fork_detector import ForkDetector, verify_certificate_message
 from .keys import create_party_certificate, create_trust_anchor, format_signing_key
 from .merkle import RangeTree, hash_leaves
 from .receipt import Receipt
@@ -120,6 +121,7 @@ class Connections:
         self.is_closed = threading.Event()
         # The highest index that a verified certificate covers. Every read is at least this fresh.
         self.commit_index = 0
+        self.fork_detector = ForkDetector()
         self.tracker = ReplicaTracker(self._poll_statuses)
         self._identity = (format_signing_key(key), create_party_certificate(key))
         self._lock = threading.Lock()
@@ -130,6 +132,7 @@ class Connections:
         self._secondary_responders: set[Replica] = set()
         self._queued_polls: dict[Replica, tuple[Any, float]] = {}  # With their start times.
         self._certificates: dict[Checkpoint, Certificate] = {}
+        self._fork_calls: dict[Replica, Any] = {}
         self._history_path = history_path
         self._history_file_version = (0, 0)
         self._status_timeout = _MIN_STATUS_TIMEOUT_SECONDS
@@ -160,6 +163,7 @@ class Connections:
             self._history_file_version = version
             if verifier.has_new_recovery(self.verifier):
                 self.verifier, self.commit_index, self._certificates = verifier, 0, {}
+                self.fork_detector = ForkDetector()
             elif verifier.configuration.number > self.verifier.configuration.number:
                 if not self.verifier.has_new_recovery(verifier):
                     self.verifier = verifier
@@ -366,6 +370,8 @@ class Connections:
         """Verifies the receipts that the replica `source` returned."""
         cursor_codec = self.verifier.cursor_codec
         certificate = self._verify_certificate(source, message.certificate)
+        self._exchange_fork_reports()
+        self.fork_detector.require_no_fork()
         checkpoint = certificate.checkpoint
         leaves, proof = list(message.leaves), message.range_proof
         tree = RangeTree(
@@ -388,19 +394,11 @@ class Connections:
         checkpoint = Checkpoint(message.tree_size, message.root, message.term, message.configuration_number)
         self._update_history(source, checkpoint.configuration_number)
         verifier = self.verifier
-        configuration = verifier.get_signing_configuration(checkpoint)
+        verifier.get_signing_configuration(checkpoint)
         if certificate := self._certificates.get(checkpoint):
             return certificate
-        replicas = {replica.id: replica for replica in configuration.replicas}
-        certificate = Certificate(
-            configuration,
-            checkpoint,
-            {
-                replicas[entry.replica_id]: entry.signature
-                for entry in message.signatures
-                if entry.replica_id in replicas
-            },
-        )
+        certificate = verify_certificate_message(verifier, message)
+        self.fork_detector.add_certificate(verifier, message)
         with self._lock:
             if verifier is not self.verifier:
                 raise UnavailableError("a disaster recovery has replaced the history")
@@ -409,6 +407,19 @@ class Connections:
                 self._certificates.clear()
             self._certificates[checkpoint] = certificate
         return certificate
+
+    def _exchange_fork_reports(self) -> None:
+        def add_proof(call: Any) -> None:
+            if call.code() == grpc.StatusCode.OK and call.result().HasField("proof"):
+                self.fork_detector.add_proof(self.verifier, call.result().proof)
+
+        for replica, report in self.fork_detector.take_reports(self.verifier.configuration.replicas).items():
+            method = self.get_method(replica, "unary_unary", "ExchangeForkReport", ledger_pb2.ForkReport)
+            # As with a poll, a call that expires behind an upload could fail the whole connection.
+            if replica not in self._fork_calls or self._fork_calls[replica].done():
+                call = self.start_call(method.future, report, _QUEUED_POLL_TIMEOUT_SECONDS)
+                call.add_done_callback(add_proof)
+                self._fork_calls[replica] = call
 
     def _update_history(self, source: Replica, configuration_number: int) -> None:
         """Fetches the links up to `configuration_number`. If that fails, the history stays as it is."""

@@ -82,6 +82,26 @@ class FindPaymentsResponse(_message.Message):
     searched_id: TransactionId
     def __init__(self, candidates: _Optional[_Iterable[_Union[FindPaymentsResponse.Candidate, _Mapping]]] = ..., searched_id: _Optional[_Union[TransactionId, _Mapping]] = ..., commit_index: _Optional[int] = ...) -> None: ...
 
+class ForkProof(_message.Message):
+    __slots__ = ["consistency_proof", "longer", "prefix_root", "shorter"]
+    CONSISTENCY_PROOF_FIELD_NUMBER: _ClassVar[int]
+    LONGER_FIELD_NUMBER: _ClassVar[int]
+    PREFIX_ROOT_FIELD_NUMBER: _ClassVar[int]
+    SHORTER_FIELD_NUMBER: _ClassVar[int]
+    consistency_proof: _containers.RepeatedScalarFieldContainer[bytes]
+    longer: Certificate
+    prefix_root: bytes
+    shorter: Certificate
+    def __init__(self, shorter: _Optional[_Union[Certificate, _Mapping]] = ..., longer: _Optional[_Union[Certificate, _Mapping]] = ..., prefix_root: _Optional[bytes] = ..., consistency_proof: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class ForkReport(_message.Message):
+    __slots__ = ["certificate", "proof"]
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
+    PROOF_FIELD_NUMBER: _ClassVar[int]
+    certificate: Certificate
+    proof: ForkProof
+    def __init__(self, certificate: _Optional[_Union[Certificate, _Mapping]] = ..., proof: _Optional[_Union[ForkProof, _Mapping]] = ...) -> None: ...
+
 class GetBalanceRequest(_message.Message):
     __slots__ = ["account", "currency", "min_commit_index"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]

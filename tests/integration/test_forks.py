@@ -1,0 +1,68 @@
+"""r0 co-signs one log with r1, is reverted with its memory, and co-signs another log with r2."""
+
+import subprocess
+from contextlib import suppress
+
+import pytest
+
+from lemark import UnavailableError
+from support.governance import run_transfer
+from support.history import submit_history
+from support.payments import create_transfers
+from support.programs import BIN_DIRECTORY, wait_until
+from support.rollback import read_balance, roll_back_after_transfers
+
+NAMES = ("r0", "r1", "r2")
+
+
+def has_fork_proof(cluster, name):
+    return cluster.get_metric(name, "lemark_events_total", event="fork_detected") == 1
+
+
+def require_permanent_stop(cluster):
+    for name in NAMES:
+        wait_until(lambda: (cluster.directory / "signers" / name / "fork-proof").exists(), f"{name} saves it")
+    cluster.kill_replicas(*NAMES)
+    for name in NAMES:
+        cluster.start_replica(name)
+        assert has_fork_proof(cluster, name)
+    assert run_transfer(cluster, "bank01", "bank02", "--timeout=3").returncode != 0
+    assert read_balance(cluster, "r2", timeout_seconds=1) is None
+    assert "r0 has co-signed both sides" in cluster.read_log("r2")
+
+
+def test_replicas_stop_once_the_two_sides_connect(cluster):
+    roll_back_after_transfers(cluster, should_reboot=False, includes_memory=True)
+    submit_history(cluster.connect_client("bank01"), "other side", batch_count=2)
+    cluster.start_replica("r1")
+    require_permanent_stop(cluster)
+
+
+def test_python_client_that_has_seen_the_other_side_stops_the_replicas(cluster):
+    witness = cluster.connect_client("bank01", timeout=15)
+    roll_back_after_transfers(cluster, should_reboot=False, includes_memory=True, client=witness)
+    submit_history(cluster.connect_client("bank01"), "other side", batch_count=2)
+    with pytest.raises(UnavailableError):
+        for transfer in create_transfers("witnessed", 5000):
+            witness.submit_transfer(transfer)
+    assert has_fork_proof(cluster, "r0") and has_fork_proof(cluster, "r2")
+    cluster.start_replica("r1")
+    require_permanent_stop(cluster)
+
+
+def test_cpp_client_that_has_seen_the_other_side_stops_the_replicas(cluster):
+    command = [BIN_DIRECTORY / "lemark", "watch", "--member=bank02", "--directory", cluster.directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as witness:
+
+        def wait_for_witness():
+            assert any("receipted" in line for line in witness.stdout)
+
+        try:
+            roll_back_after_transfers(cluster, False, includes_memory=True, before_kill=wait_for_witness)
+            for batch_index in range(2):
+                with suppress(UnavailableError):
+                    client = cluster.connect_client("bank01", timeout=15)
+                    submit_history(client, f"other side {batch_index}", batch_count=1)
+            wait_until(lambda: has_fork_proof(cluster, "r2"), "r2 has the proof")
+        finally:
+            witness.kill()
