@@ -65,11 +65,17 @@ def read_balance(cluster, name, timeout_seconds=6):
 
 
 def roll_back_after_transfers(
-    cluster, should_reboot, should_move=False, includes_memory=False, client=None, before_kill=lambda: None
+    cluster,
+    should_reboot,
+    should_move=False,
+    includes_memory=False,
+    client=None,
+    before_kill=lambda: None,
+    program=None,
 ):
     """r0 and r1 commit transfers without r2. Then r0 is rolled back, and runs with r2 alone.
 
-    `client`, or a new one, submits them. Returns the history of those transfers."""
+    `client`, or a new one, submits them. r2 starts with `program`. Returns their history."""
     cluster.expect_violation = True
     client = client or cluster.connect_client("bank01")
     submit_history(client, "before", batch_count=1)
@@ -96,7 +102,7 @@ def roll_back_after_transfers(
         signer_directory = cluster.directory / "signers/r0"
         signer_directory.symlink_to(signer_directory.rename(cluster.directory.absolute() / "signers/moved"))
     cluster.start_replica("r0")
-    cluster.start_replica("r2")
+    cluster.start_replica("r2", program=program)
     return history
 
 

@@ -19,7 +19,7 @@ def block_connections_to(name):
 
 def test_rollback_before_the_activation_charges_nobody(tmp_path, archives):
     option = format_directories_option(archives)
-    with start_release_cluster(tmp_path / "cluster", 1, option, settings=SMALL_HISTORY) as cluster:
+    with start_release_cluster(tmp_path / "cluster", option, settings=SMALL_HISTORY) as cluster:
         release_config = cluster.get_config_path("r0").read_text()
         restart_processes(cluster, "r0", "r1")
         submit_history(cluster.connect_client("bank01"), "archived")
@@ -28,14 +28,14 @@ def test_rollback_before_the_activation_charges_nobody(tmp_path, archives):
         # The connection of r1 to r0 opens before that of r0 to r1.
         cluster.get_config_path("r0").write_text(release_config)
         PreviousReleaseCluster(cluster.directory).start_replica("r0", block_connections_to("r1"))
-        # r1 announces its catalog once per election timeout, and r0 would record a rejection of each.
+        # r0 would record a rejection of each message of version 4.
         assert not is_true_within(60, lambda: fetch_status(cluster)["violations"])
 
 
 def test_rollback_charges_nobody_if_only_an_incoming_connection_announced_the_upgrade(tmp_path, archives):
     option = format_directories_option(archives)
     settings = SMALL_HISTORY | {"peer_timeout_ms": 10000}
-    with start_release_cluster(tmp_path / "cluster", 1, option, settings=settings) as cluster:
+    with start_release_cluster(tmp_path / "cluster", option, settings=settings) as cluster:
         release_config = cluster.get_config_path("r0").read_text()
         restart_processes(cluster, "r0", "r1")
         submit_history(cluster.connect_client("bank01"), "archived")
@@ -52,7 +52,7 @@ def test_rollback_charges_nobody_if_only_an_incoming_connection_announced_the_up
         PreviousReleaseCluster(cluster.directory).start_replica("r0", block_connections_to("r1"))
         cluster.pause_replica("r0")
         cluster.resume_replica("r1")
-        # r1 queues its announcements during the handshake with r0.
+        # r1 queues its requests for checkpoints during the handshake with r0.
         time.sleep(3)
         cluster.resume_replica("r0")
         assert not is_true_within(5, lambda: fetch_status(cluster)["violations"])
@@ -60,12 +60,12 @@ def test_rollback_charges_nobody_if_only_an_incoming_connection_announced_the_up
 
 def test_batch_is_ordered_although_the_last_upgraded_replica_cannot_connect_to_the_leader(tmp_path):
     settings = {"election_timeout_ms": 3000, "peer_timeout_ms": 10000}
-    with start_release_cluster(tmp_path / "cluster", 1, settings=settings) as cluster:
+    with start_release_cluster(tmp_path / "cluster", settings=settings) as cluster:
         restart_processes(cluster, "r0", "r1")
         select_leader(cluster, "r0")
         cluster.stop_replica("r2")
         cluster.start_replica("r2", block_connections_to("r0"))
-        wait_until(lambda: cluster.get_metric("r1", "lemark_format_version") > 1, "r1 activates")
+        wait_until(lambda: cluster.get_metric("r1", "lemark_format_version") > 3, "r1 activates")
         client = RawClient(cluster, "r1", "bank01")
         with client.channel:
             batch = client.sign_transfer("forwarded", format_version=2)
@@ -75,17 +75,3 @@ def test_batch_is_ordered_although_the_last_upgraded_replica_cannot_connect_to_t
             )
             responses.cancel()
         assert is_paid and cluster.get_metric("r0", "lemark_is_leader")
-
-
-def test_follower_keeps_version_1_while_its_leader_cannot_reach_the_last_upgraded_replica(tmp_path):
-    settings = {"election_timeout_ms": 3000, "peer_timeout_ms": 10000}
-    with start_release_cluster(tmp_path / "cluster", 1, settings=settings) as cluster:
-        restart_processes(cluster, "r0", "r1")
-        select_leader(cluster, "r1")
-        cluster.stop_replica("r0")
-        cluster.start_replica("r0", block_connections_to("r2"))
-        select_leader(cluster, "r0")
-        cluster.stop_replica("r2")
-        cluster.start_replica("r2", block_connections_to("r0"))
-        assert not is_true_within(5, lambda: cluster.get_metric("r1", "lemark_format_version") > 1)
-        assert cluster.get_metric("r0", "lemark_is_leader")
