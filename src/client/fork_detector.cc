@@ -19,8 +19,10 @@ void ForkDetector::check_certificate(const ConfigurationHistory& history,
     lock.lock();
   }
   if (proof_) throw Error(ErrorCode::unavailable, describe_fork(*proof_));
-  if (!latest_certificate_ || certificate->checkpoint.id > latest_certificate_->checkpoint.id)
-    latest_certificate_ = certificate;
+  if (!latest_certificate_) latest_certificate_ = sampled_certificate_ = certificate;
+  if (certificate->checkpoint.id.term > latest_certificate_->checkpoint.id.term)
+    term_end_certificate_ = latest_certificate_;
+  if (certificate->checkpoint.id > latest_certificate_->checkpoint.id) latest_certificate_ = certificate;
 }
 
 void ForkDetector::add_proof(const ConfigurationHistory& history, const ForkProof& proof) {
@@ -41,10 +43,11 @@ ForkDetector::AddressedReport ForkDetector::take_report(const Configuration& con
   if (!next_report_time_) next_report_time_ = now + fork_report_interval;
   if (!latest_certificate_ || now < *next_report_time_) return {};
   next_report_time_ = now + fork_report_interval;
-  if (!proof_)
-    return {{*latest_certificate_},
-            {configuration.replicas[report_count_++ % configuration.replicas.size()].id}};
+  const auto sample = std::exchange(sampled_certificate_, latest_certificate_);
+  if (!proof_ && !term_end_certificate_)
+    return {{*sample}, {configuration.replicas[report_count_++ % configuration.replicas.size()].id}};
   AddressedReport result{{.proof = proof_}};
+  if (term_end_certificate_) result.report.certificate = *std::exchange(term_end_certificate_, nullptr);
   for (const ReplicaRecord& replica : configuration.replicas) result.receivers.push_back(replica.id);
   return result;
 }

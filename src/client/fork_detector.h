@@ -30,6 +30,10 @@ class ForkDetector {
  private:
   mutable std::mutex mutex_;
   std::shared_ptr<const CommitCertificate> latest_certificate_;  // That of the highest checkpoint.
+  // A client that has moved to the other side must show a certificate from before that move.
+  std::shared_ptr<const CommitCertificate> sampled_certificate_;  // The latest one at the previous report.
+  std::shared_ptr<const CommitCertificate>
+      term_end_certificate_;  // The last of an earlier term, until reported.
   std::optional<ForkProof> proof_;
   std::optional<std::chrono::steady_clock::time_point> next_report_time_;
   size_t report_count_ = 0;

@@ -66,8 +66,9 @@ def check_client_history(cluster):
 class Load:
     """Pays one minor unit from bank01 to bank02 in a loop. The client library verifies every receipt."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, expects_fork=False):
         self.cluster = cluster
+        self._expects_fork = expects_fork
         self.client = cluster.connect_client("bank01")
         self.receipts = []
         self._failure = None
@@ -80,7 +81,11 @@ class Load:
 
     def __exit__(self, exception_type, *details):
         self._is_stopped.set()
-        if exception_type is None:
+        if self._expects_fork:
+            # No replica answers the last batch.
+            self.client.close()
+            self._thread.join(TIMEOUT_SECONDS)
+        elif exception_type is None:
             self._thread.join(TIMEOUT_SECONDS)
             assert self._failure is None and not self._thread.is_alive(), self._failure
 

@@ -256,7 +256,7 @@ def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three
     cluster = start_cluster(replicas=7, settings={"election_timeout_ms": 2000})
     # The forged certificates would hide the fork if they stopped the audit.
     with replace_by_adversary(cluster, ["forge_embedded_certificate", "split_in_half"]), Load(
-        cluster
+        cluster, expects_fork=True
     ) as load:
 
         def has_forked():
@@ -285,7 +285,7 @@ def test_the_diagram_and_a_bundle_of_running_replicas_show_the_step_of_a_leader_
     start_cluster, tmp_path
 ):
     cluster = start_cluster(replicas=7, settings={"election_timeout_ms": 2000})
-    with replace_by_adversary(cluster, ["split_in_half"]), Load(cluster):
+    with replace_by_adversary(cluster, ["split_in_half"]), Load(cluster, expects_fork=True):
 
         def has_forked():
             transfer_leadership(cluster, "r3")
@@ -309,7 +309,7 @@ def test_recovery_stops_at_a_fork_on_a_disk_that_ends_before_the_snapshot(start_
     cluster = start_cluster(replicas=7, settings=settings)
     data = cluster.directory / "data"
     with replace_by_adversary(cluster, ["split_in_half"]):
-        with Load(cluster):
+        with Load(cluster, expects_fork=True):
 
             def has_forked():
                 transfer_leadership(cluster, "r3")

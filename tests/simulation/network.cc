@@ -31,9 +31,11 @@ PartialMessage SimulatedNetwork::get_partial_message(ReplicaId sender, ReplicaId
 
 // Every start has a survey. With its own source, it leaves the other draws of a seed unchanged.
 RandomSource& SimulatedNetwork::select_random_source(const Packet& packet) {
-  return packet.channel == Channel::control && is_message<CheckpointRequest, CheckpointReply>(packet)
-             ? survey_random_
-             : context_.get_random();
+  const Result<bool> is_survey = capture_error([&] {
+    return packet.channel == Channel::control && is_message<CheckpointRequest, CheckpointReply>(packet);
+  });
+  return std::holds_alternative<bool>(is_survey) && std::get<bool>(is_survey) ? survey_random_
+                                                                              : context_.get_random();
 }
 
 void SimulatedNetwork::propagate_packet(const Packet& packet) {

@@ -62,6 +62,9 @@ class ForkDetector:
         self.proof: ledger_pb2.ForkProof | None = None
         self._lock = threading.RLock()
         self._latest: ledger_pb2.Certificate | None = None
+        # A client that has moved to the other side must show a certificate from before that move.
+        self._sample: ledger_pb2.Certificate | None = None  # The latest one at the previous report.
+        self._term_end: ledger_pb2.Certificate | None = None  # The last of an earlier term, until reported.
         self._next_report_time = time.monotonic() + _REPORT_INTERVAL_SECONDS
         self._report_count = 0
 
@@ -71,9 +74,12 @@ class ForkDetector:
             latest = self._latest or message
             if proof := _find_fork(latest, message):
                 self.add_proof(verifier, proof)
+            if message.term > latest.term:
+                self._term_end = latest
             if (message.term, message.tree_size) >= (latest.term, latest.tree_size):
                 # A reference to `message` would keep its whole response in memory.
                 self._latest = ledger_pb2.Certificate.FromString(message.SerializeToString())
+            self._sample = self._sample or self._latest
 
     def add_proof(self, verifier: Verifier, proof: ledger_pb2.ForkProof) -> None:
         """Ignores a proof that does not verify."""
@@ -99,8 +105,10 @@ class ForkDetector:
             if self._latest is None or time.monotonic() < self._next_report_time:
                 return {}
             self._next_report_time = time.monotonic() + _REPORT_INTERVAL_SECONDS
-            if self.proof is not None:
-                return dict.fromkeys(replicas, ledger_pb2.ForkReport(proof=self.proof))
+            sample, self._sample = self._sample, self._latest
+            term_end, self._term_end = self._term_end, None
+            if self.proof or term_end:
+                return dict.fromkeys(replicas, ledger_pb2.ForkReport(certificate=term_end, proof=self.proof))
             self._report_count += 1
             receiver = replicas[self._report_count % len(replicas)]
-            return {receiver: ledger_pb2.ForkReport(certificate=self._latest)}
+            return {receiver: ledger_pb2.ForkReport(certificate=sample)}
