@@ -32,6 +32,10 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [leads-on-outages](leads-on-outages.md) | Suspected outages and limits, and what became of each |
 | [overload-elections](overload-elections.md) | Timeouts under overload |
 | [truncation-and-votes](truncation-and-votes.md) | Proving that a truncation or a vote is safe |
+| [checkpoint-survey](checkpoint-survey.md) | Asking every voter before a new connection counts |
+| [fork-proofs](fork-proofs.md) | Stopping the ledger when two certificates conflict |
+| [one-protocol-version](one-protocol-version.md) | Running only beside the previous release |
+| [limits-review](limits-review.md) | Attempts to refute the arguments that a known issue has no fix |
 | [equivocation-recovery](equivocation-recovery.md) | Recovering from a leader that sends several logs |
 | [read-freshness](read-freshness.md) | Reads while a replica misstates its log |
 | [ledger-time](ledger-time.md) | Ledger time when a majority's clocks step |

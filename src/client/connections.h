@@ -67,6 +67,8 @@ class Connections {
   void request_replica_status(ReplicaId replica, TimePoint deadline, Callback<ReplicaStatus> callback);
   // Call it while requests wait. One client of the context then polls the status of every voter.
   void track_replicas(TimePoint now);
+  // Sends the report of ForkDetector, if one is due. Each round of polls calls it.
+  void exchange_fork_reports(TimePoint now);
   bool is_polling() const { return is_polling_; }
   // Asks `replica` for configurations that the context lacks, unless a request to it is in progress or
   // recent.
@@ -96,7 +98,6 @@ class Connections {
   void schedule_idle_check(TimePoint time, ReplicaId replica, const std::shared_ptr<http2::Stream>& stream,
                            const http2::ClientConnection& connection);
   void poll_replicas();
-  void exchange_fork_reports(TimePoint now);
   void advance_refusal_check(ReplicaId replica, const Result<ReplicaStatus>& result);
 
   ClientContext& context_;

@@ -261,6 +261,7 @@ void Reader::start_call(std::shared_ptr<ReadType> read) {
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
   const TimePoint now = Clock::now();
   if (read->options.replica == no_replica) connections_.track_replicas(now);
+  connections_.exchange_fork_reports(now);
   // The nearest replicas take turns, so that they scan the parts of a backlog at once.
   const ReplicaId replica = read->options.replica != no_replica
                                 ? read->options.replica

@@ -32,7 +32,11 @@ def require_permanent_stop(cluster):
 
 
 def test_replicas_stop_once_the_two_sides_connect(cluster):
-    roll_back_after_transfers(cluster, should_reboot=False, includes_memory=True)
+    def store_certificate():
+        """A kill can lose the latest certificate, unless a later frame holds it."""
+        run_transfer(cluster, "bank01", "bank02", check=True)
+
+    roll_back_after_transfers(cluster, False, includes_memory=True, before_kill=store_certificate)
     submit_history(cluster.connect_client("bank01"), "other side", batch_count=2)
     cluster.start_replica("r1")
     require_permanent_stop(cluster)
