@@ -49,6 +49,24 @@ A batch that is wholly outside the duplicate window by the client's clock signs 
 - **One deadline per call.** In Python, the time for other transfers' lookups does not count, or a long list of archived references could never be repeated. Its one retry after `expired` has a new timeout.
 - **Unhealthy origins** are avoided only while a majority reports itself healthy, since an archive outage makes all replicas unhealthy.
 
+## Measurements
+
+**`bank` traffic has no figure from a quiet host yet.** These are single runs of 6 to 8 s at 5,000/s over 400 connections, on 32 cores with a load average of 75 to 185. Each is p50 and p99 in seconds.
+
+| Build and traffic | Runs |
+|---|---|
+| 1.2.0 without UUIDs | 0.03, 0.16; 0.08, 0.43; 1.4, 5.5 |
+| 1.2.0 with UUIDs | 5.9, 13; 3.5, 10 |
+| This design, with UUIDs, identities and confirmed reads | 6.1, 16; 1.4, 9.7; 4.8, 12 |
+| The same without confirmed reads | 2.6, 8.5 |
+| The same without resubmission | 0.23, 0.92 |
+
+So on a starved host, resubmission collapses this design more readily than 1.2.0 without UUIDs. The likely cause, which was not isolated: a resubmission goes to another connection, makes no entry there,
+and so makes the batches behind it `out_of_order`. Their added round trips cause more resubmissions. A fix needs a stream that advances without an entry, or one signature for all skipped batches.
+
+**Python on a slow link.** `test_large_list_settles_at_1_mbit_per_second` failed at times, and a cancelled upload was the suspect. In six traced runs none was cancelled, but the list took 12.5 to 13.7 s of its 14, for an upload of 9 s.
+With compact receipts, and slower polls while a link is busy, it takes 10.0 to 10.8 s; the two were not measured apart. An observation of a busy link also counts for up to 1 s now, so that one late poll cancels no upload.
+
 ## Changed fault tests
 
 | Test | Change and reason |

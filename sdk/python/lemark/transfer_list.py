@@ -80,9 +80,10 @@ def submit_list(
         for index, (transfer, result) in enumerate(zip(transfers, results))
         if transfer.created_at is None and isinstance(result, Answer) and result.status == Status.EXPIRED
     ]
-    retry_results = _send_transfers([transfers[index] for index in indexes], start_transfers)
-    for index, result in zip(indexes, retry_results):
-        results[index] = result
+    if indexes:
+        retry_results = _send_transfers([transfers[index] for index in indexes], start_transfers)
+        for index, result in zip(indexes, retry_results):
+            results[index] = result
     if connections.verifier is not first_verifier:
         _replace_revoked_receipts(connections.verifier, results)
     answers = [result for result in results if isinstance(result, Answer)]

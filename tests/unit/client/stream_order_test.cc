@@ -129,6 +129,14 @@ TEST_F(SignedStreamTest, ReplaysBetweenNewPaymentsCostAtMostOneMoreAttemptEach) 
   EXPECT_LE(cluster_.list_batches().size(), 30 + 60 + 30);
 }
 
+// tests/known_issues/test_client_limits.py runs it.
+TEST_F(SignedStreamTest, DISABLED_BatchesAfterAReplayTakeOneAttempt) {
+  const auto transfers = make_payments(20);
+  cluster_.create_client()->submit_transfer(transfers.front());
+  expect_ordered_entries(transfers, 19);
+  EXPECT_EQ(cluster_.list_batches().size(), 1 + 20) << "known issue";
+}
+
 TEST_F(SignedStreamTest, OriginCannotRemoveTheOrderByReportingAnOldFormatVersion) {
   cluster_.set_behavior(0, {.reported_format_version = guarded_format_version});
   expect_ordered_entries({make_transfer("a"), make_transfer("b")}, 2);
