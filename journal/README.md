@@ -39,6 +39,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [equivocation-recovery](equivocation-recovery.md) | Recovering from a leader that sends several logs |
 | [read-freshness](read-freshness.md) | Reads while a replica misstates its log |
 | [ledger-time](ledger-time.md) | Ledger time when a majority's clocks step |
+| [confirmed-time](confirmed-time.md) | Final answers under clock steps and resets |
 | [reconfiguration](reconfiguration.md) | Changing the voters, and the configuration history |
 | [governance-over-years](governance-over-years.md) | Small evidence, links outside the manifest, and reused replica IDs |
 | [tls-identity](tls-identity.md) | TLS identity without a CA |
@@ -126,6 +127,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [trace-anchor](trace-anchor.md) | Anchoring traces in the signer directory |
 | [lost-trace-tails](lost-trace-tails.md) | Checking traces whose tails were lost to power |
 | [lost-trace-verdict](lost-trace-verdict.md) | The verdict after a lost tail |
+| [inferred-rollbacks](inferred-rollbacks.md) | Verdicts after a restore, an unreadable trace or a reused ID |
 | [bounded-tails](bounded-tails.md) | A power loss that keeps the verdict |
 | [violation-attribution](violation-attribution.md) | Which replica a violation is charged to |
 | [overlapping-faults](overlapping-faults.md) | Overlapping faults, a power loss of real processes, and ThreadSanitizer's suppressions |

@@ -1180,7 +1180,7 @@ ruleset self: Replica; term: Term; vote: OptionalReplica; mark_term: Term; mark_
 end;
 
 -- A process starts with any signer state, and without a volatile record. This replaces `restart` while the state is
--- stale. No replica can tell the two apart, so only the simulator and the searches take this step.
+-- stale. No replica can tell the two apart, so the validator infers this step from the signer state.
 ruleset self: Replica; term: Term; vote: OptionalReplica; mark_term: Term; mark_index: Index;
         signed_term: Term; signed_index: Index do
   rule "roll_back_signer"
@@ -1912,8 +1912,8 @@ ruleset self: Replica; term: Term; index: Index; status: Status do
   end;
 end;
 
--- A search of the committed history has not found a transfer that was created before `horizon`, the start of
--- the duplicate window in committed ledger time. Such a transfer can no longer execute.
+-- A search of the committed history has not found a transfer that was created before `horizon`, the committed
+-- final horizon, which no reset of ledger time lowers. Such a transfer can no longer execute.
 ruleset self: Replica; reference: Reference; created_at: Time; horizon: Time do
   rule "confirm_absence"
     reference != 0

@@ -58,7 +58,8 @@ class TraceOutput:
 
     def compute_layout_digest(self) -> str:
         """A validator checkpoint names its state version by this digest."""
-        return hashlib.sha256("".join(self.emit_state_types(self.emitter)).encode()).hexdigest()[:16]
+        layout = f"{STATE_VERSION}:" + "".join(self.emit_state_types(self.emitter))
+        return hashlib.sha256(layout.encode()).hexdigest()[:16]
 
     def emit_header(self) -> list[str]:
         lines = self.emit_state_types(replace(self.emitter, field_versions=FIELD_VERSIONS))

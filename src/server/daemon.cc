@@ -225,6 +225,10 @@ void run_daemon(const ServerConfig& config) {
         {config.replica.signer_directory, config.replica.data_directory, config.trace_directory});
     write_directory_identities(config, key.get_public_key());
     restrict_replica_directories(config);
+    if (const auto error = rename_unreadable_trace_files(config.trace_directory,
+                                                         get_anchor_path(config.replica.signer_directory)))
+      spdlog::error("{}; the trace continues without that file, so its verdict becomes partial",
+                    error->what());
     Daemon daemon(config, key);
     // Threads use the daemon from here on, so the process must end without unwinding.
     run_or_exit([&] {

@@ -185,8 +185,8 @@ void verify_directory_identities(const ServerConfig& config, const PublicKey& pu
         "trace_directory", config.trace_directory,
         fmt::format("holds the trace of another replica, named {}", format_replica_name(header->replica)));
   }
-  if (load_trace_anchor(get_anchor_path(options.signer_directory)) &&
-      (!exists(config.trace_directory) || list_trace_files(config.trace_directory).empty())) {
+  if ((!exists(config.trace_directory) || list_trace_files(config.trace_directory).empty()) &&
+      load_trace_anchor(get_anchor_path(options.signer_directory))) {
     refuse_directory("trace_directory", config.trace_directory,
                      "has no trace, but signer_directory records one; mount its disk, or remove the files "
                      "`trace-anchor` and `state` there to declare the loss");

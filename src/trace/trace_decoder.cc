@@ -111,18 +111,14 @@ void TraceDecoder::start_file(uint64_t file_number, ByteView record) {
 }
 
 void TraceDecoder::check_continuity(const TraceFileHeader& header) const {
-  // A trace that replaces a destroyed one takes its number from the clock, which may have been set back.
-  const bool is_new_trace = is_resumed_ && header.previous_end == TraceFileEnd::none;
-  if (header.file_number <= position_.file_number && !is_new_trace) {
-    throw_error(ErrorCode::corrupt_data, "the segment is replayed after segment {}", position_.file_number);
-  }
   if (header.replica != header_.replica || header.public_key != header_.public_key) {
     throw_error(ErrorCode::corrupt_data, "the replica or the key differs from that of the previous segment");
   }
-  const bool is_after_loss = header.previous_end == TraceFileEnd::lost ||
-                             header.previous_end == TraceFileEnd::bounded ||
-                             header.previous_end == TraceFileEnd::none;
-  if (is_resumed_ && is_after_loss && header.previous_position < position_) return;
+  // After a restore of the machine, or in a trace that replaces a destroyed one, the numbers can repeat.
+  if (is_resumed_ && header.previous_position < position_) return;
+  if (header.file_number <= position_.file_number) {
+    throw_error(ErrorCode::corrupt_data, "the segment is replayed after segment {}", position_.file_number);
+  }
   if (header.previous_position != position_) {
     throw_error(ErrorCode::corrupt_data,
                 "the segment continues offset {} of segment {}, but the trace before it ends at offset {} of "

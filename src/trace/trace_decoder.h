@@ -33,7 +33,7 @@ class TraceDecoder {
   // Throws Error(corrupt_data). The decoder then stands after the last intact record.
   void decode_chunk(const TraceChunk& chunk, TraceConsumer& consumer, SealCheck check = SealCheck::immediate);
   // Declares that the next chunk comes from a new reader. Only then may a header declare lost what this
-  // decoder has already seen, which it saw before that power loss.
+  // decoder has already seen, which it saw before that power loss or restore.
   void mark_resumed() { is_resumed_ = true; }
   bool is_resumed() const { return is_resumed_; }
 
@@ -41,6 +41,10 @@ class TraceDecoder {
   bool is_last_seal_valid() const;
 
   TracePosition get_position() const { return position_; }
+  // That of the current file's events, or 0 before the first.
+  uint64_t get_incarnation() const {
+    return context_.common_values[TraceFileContext::incarnation_value_index];
+  }
   const TraceFileHeader& get_header() const { return header_; }
   // The kind of the last seal of the current file.
   TraceFileEnd get_end() const { return end_; }

@@ -79,6 +79,7 @@ struct TraceFileContext {
   static constexpr size_t common_value_count = 10;
   static constexpr size_t cause_value_count = 3;
   static constexpr size_t value_count = max_event_argument_count + common_value_count + cause_value_count;
+  static constexpr size_t incarnation_value_index = 5;
   // The last common value is the sender of the cause, or max_replica_count for none.
   static constexpr size_t sender_value_index = common_value_count - 1;
 

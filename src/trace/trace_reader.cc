@@ -123,4 +123,32 @@ void TraceReader::check_end(const TraceDecoder& decoder) {
   }
 }
 
+TracePosition find_resume_position(const std::filesystem::path& directory, uint64_t last_file_number,
+                                   TracePosition position, uint64_t incarnation) {
+  // The header, the first seal and the first event.
+  const auto decode_start = [&](uint64_t file_number) {
+    TraceDecoder decoder;
+    TraceConsumer consumer;
+    decoder.decode_chunk(TraceReader(directory, {file_number, 0}).read_chunk(3 * max_trace_record_bytes),
+                         consumer);
+    return decoder;
+  };
+  uint64_t file_number = std::min(position.file_number, last_file_number);
+  if (!is_trace_file_started(directory, file_number)) return position;
+  try {
+    TraceDecoder decoder = decode_start(file_number);
+    const auto is_rotated = [&] { return decoder.get_header().previous_end == TraceFileEnd::rotated; };
+    // A power loss can take all events of a segment, but not the first of a process.
+    const bool is_same_process = incarnation == 0 || decoder.get_incarnation() == incarnation ||
+                                 (decoder.get_incarnation() == 0 && is_rotated());
+    if (file_number == position.file_number && is_same_process) return position;
+    while (is_rotated() && is_trace_file_started(directory, file_number - 1))
+      decoder = decode_start(--file_number);
+    return {file_number, 0};
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corrupt_data) throw;
+    return position;  // The check against the anchor or the next seal reports the damage.
+  }
+}
+
 }  // namespace lemark

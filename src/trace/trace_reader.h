@@ -37,4 +37,10 @@ class TraceReader {
   std::shared_ptr<File> file_;
 };
 
+// Returns where a reader continues that has stopped at `position`, after an event of `incarnation`, which is
+// 0 if unknown. That is `position`, unless a restore or a new trace has replaced its segment. Then it is the
+// start of a process that the reader has not seen.
+TracePosition find_resume_position(const std::filesystem::path& directory, uint64_t last_file_number,
+                                   TracePosition position, uint64_t incarnation);
+
 }  // namespace lemark

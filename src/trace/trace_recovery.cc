@@ -173,7 +173,65 @@ uint64_t choose_file_number(const std::vector<uint64_t>& numbers, const std::opt
   return anchor ? std::max(number, anchor->written_position.file_number + 1) : number;
 }
 
+constexpr std::string_view unreadable_suffix = ".unreadable";
+
+std::optional<Error> find_read_error(const std::filesystem::path& path) {
+  const auto result = capture_error([&] { return read_file(get_posix_file_system(), path); });
+  const auto* error = std::get_if<Error>(&result);
+  // Other failures, such as a wrong owner, are the operator's to repair.
+  const bool is_unreadable =
+      error != nullptr && error->get_code() == ErrorCode::io_failure &&
+      describe_failure([&] { get_posix_file_system().open_file(path, OpenMode::read_only); }).empty();
+  return is_unreadable ? std::optional(*error) : std::nullopt;
+}
+
+void rename_unreadable_file(const std::filesystem::path& path) {
+  if (exists(path)) publish_file(get_posix_file_system(), path, path.string().append(unreadable_suffix));
+}
+
+// Returns 0 if no segment was renamed.
+uint64_t find_last_unreadable_number(const std::filesystem::path& directory) {
+  uint64_t number = 0;
+  for (const std::string& name : get_posix_file_system().list_directory(directory)) {
+    if (name.ends_with(unreadable_suffix))
+      number = std::max<uint64_t>(number, std::strtoull(name.c_str(), nullptr, 10));
+  }
+  return number;
+}
+
+// Describes the last of the remaining segments, which were synced before the unreadable ones began.
+TraceFileHeader continue_after_unreadable_files(const std::filesystem::path& directory,
+                                                const std::vector<uint64_t>& numbers, uint64_t file_number) {
+  if (numbers.empty()) return {.file_number = file_number};
+  const TraceFileScan scan = scan_file(directory, {numbers.back(), UINT64_MAX});
+  return {.file_number = file_number,
+          .previous_end = TraceFileEnd::lost,
+          .previous_position = scan.decoder.get_position(),
+          .previous_digest = scan.decoder.get_context().compute_digest()};
+}
+
 }  // namespace
+
+std::optional<Error> rename_unreadable_trace_files(const std::filesystem::path& directory,
+                                                   const std::filesystem::path& anchor_path) {
+  // recover_trace reads two segments, and a preallocated one follows them.
+  constexpr size_t checked_file_count = 3;
+  const std::vector<uint64_t> numbers = list_trace_files(directory);
+  std::span<const uint64_t> lost_numbers =
+      std::span(numbers).last(std::min(numbers.size(), checked_file_count));
+  std::optional<Error> error;
+  for (; !lost_numbers.empty(); lost_numbers = lost_numbers.subspan(1)) {
+    error = find_read_error(get_trace_file_path(directory, lost_numbers.front()));
+    if (error) break;
+  }
+  if (!error) error = find_read_error(anchor_path);
+  if (!error) return std::nullopt;
+  // The unreadable segment is the last to go, so that the next start finishes an interrupted call.
+  rename_unreadable_file(anchor_path);
+  for (auto number = lost_numbers.rbegin(); number != lost_numbers.rend(); ++number)
+    rename_unreadable_file(get_trace_file_path(directory, *number));
+  return error;
+}
 
 VolatilePosition::VolatilePosition(const std::filesystem::path& directory, const PublicKey& public_key)
     : file_(get_volatile_path(directory, public_key), sizeof(uint64_t)) {}
@@ -209,6 +267,9 @@ TraceFileHeader recover_trace(const std::filesystem::path& directory,
   TraceFileHeader header{.file_number =
                              std::max(choose_file_number(numbers, anchor), required_file_number + 1)};
   std::erase_if(numbers, [&](uint64_t number) { return !is_trace_file_started(directory, number); });
+  if (const uint64_t lost_number = find_last_unreadable_number(directory);
+      !anchor && lost_number > (numbers.empty() ? 0 : numbers.back()) && lost_number >= required_file_number)
+    return continue_after_unreadable_files(directory, numbers, std::max(header.file_number, lost_number + 1));
   if (numbers.empty()) {
     // The operator has probably lost the trace disk, and a start would charge the replica for good.
     if (anchor || required_file_number != 0) {

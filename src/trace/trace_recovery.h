@@ -29,6 +29,11 @@ struct SavedVote {
 // Whether the synced part of the trace has the steps that led to `vote`, which then needs no backup.
 bool has_synced_vote(const std::filesystem::path& directory, const TraceAnchor& anchor, SavedVote vote);
 
+// If the anchor or one of the newest segments has an unreadable block, appends `.unreadable` to the names of
+// the anchor, that segment and the later ones, and returns the error. recover_trace then reports the loss.
+std::optional<Error> rename_unreadable_trace_files(const std::filesystem::path& directory,
+                                                   const std::filesystem::path& anchor_path);
+
 // Returns a header for the next file of `directory`, with its number and its previous_* fields set.
 // After a lost tail, it first restores `backups`, and removes what follows the last authenticated record.
 TraceFileHeader recover_trace(const std::filesystem::path& directory,

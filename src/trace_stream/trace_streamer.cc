@@ -130,11 +130,12 @@ class TraceStreamer::State {
     return get_validator_key(options_.get_configurations()->get_latest());
   }
 
-  // A position beyond the last segment belongs to a destroyed trace, so the validator gets all of this one.
   TracePosition find_start_position(const v1::TracePoll& poll) const {
     const std::optional<TraceAnchor> anchor = load_trace_anchor(options_.anchor_path);
-    if (anchor && anchor->written_position.file_number < poll.segment_number()) return {};
-    return {poll.segment_number(), poll.offset()};
+    const TracePosition position{poll.segment_number(), poll.offset()};
+    if (!anchor) return position;
+    return find_resume_position(options_.directory, anchor->written_position.file_number, position,
+                                poll.incarnation());
   }
 
   v1::TraceAnswer read_answer(const v1::TracePoll& poll, std::optional<AnchoredTraceReader>& reader) const {

@@ -46,6 +46,11 @@ void append_new_key(std::vector<PublicKey>& keys, const PublicKey& key) {
   if (keys.empty() || keys.back() != key) keys.push_back(key);
 }
 
+ValidatorOptions enable_rollback_inference(ValidatorOptions options) {
+  options.infers_rollbacks = true;
+  return options;
+}
+
 }  // namespace
 
 class ChunkValidator::Consumer : public TraceConsumer {
@@ -53,7 +58,8 @@ class ChunkValidator::Consumer : public TraceConsumer {
   Consumer(ChunkValidator& owner, ReplicaId replica)
       : owner_(owner),
         replica_(replica),
-        is_first_file_(owner.get_decoder(replica).get_position().file_number == 0) {}
+        previous_position_(owner.get_decoder(replica).get_position()),
+        is_first_file_(previous_position_.file_number == 0) {}
 
   void consume_header(const TraceFileHeader& header) override {
     const auto& keys = owner_.keys_.replica_keys;
@@ -78,10 +84,14 @@ class ChunkValidator::Consumer : public TraceConsumer {
           "segment {} before it is missing, and no validator checkpoint covers it; see --accept-pruned",
           header.previous_position.file_number);
     }
-    if (header.previous_end == TraceFileEnd::lost ||
-        (header.previous_end == TraceFileEnd::none && !is_first_file_)) {
-      owner_.validator_.report_lost_tail(replica_);
-    }
+    // Only a power loss, which says so, and a restore of the machine remove records that were streamed.
+    const bool is_restored = header.previous_position < previous_position_ &&
+                             (header.previous_end != TraceFileEnd::bounded ||
+                              header.file_number <= previous_position_.file_number);
+    if (is_restored && header.previous_end == TraceFileEnd::rotated)
+      return owner_.validator_.report_pruned_events(replica_);
+    if (is_restored) return owner_.validator_.report_lost_tail(replica_);
+    if (header.previous_end == TraceFileEnd::lost) owner_.validator_.report_lost_tail(replica_);
     if (header.previous_end == TraceFileEnd::bounded) owner_.validator_.report_bounded_tail(replica_);
     if (header.previous_end == TraceFileEnd::unconfirmed) owner_.validator_.report_unconfirmed_tail(replica_);
   }
@@ -91,6 +101,7 @@ class ChunkValidator::Consumer : public TraceConsumer {
  private:
   ChunkValidator& owner_;
   ReplicaId replica_;
+  TracePosition previous_position_;
   bool is_first_file_;
 };
 
@@ -110,7 +121,7 @@ TrustedKeys collect_trusted_keys(const ConfigurationHistory& history) {
 }
 
 ChunkValidator::ChunkValidator(TrustedKeys keys, ValidatorOptions options)
-    : keys_(std::move(keys)), validator_(std::move(options)) {
+    : keys_(std::move(keys)), validator_(enable_rollback_inference(std::move(options))) {
   validator_.set_removed_replicas(keys_.removed_replicas);
 }
 

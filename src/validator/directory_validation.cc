@@ -150,8 +150,16 @@ class DirectoryValidator {
 
   TraceSource open_source(ReplicaId replica) {
     chunks_.add_pruning_permit(replica, load_pruning_permit(get_trace_directory(replica)));
-    return {replica, TraceReader(get_trace_directory(replica), chunks_.get_decoder(replica).get_position()),
-            find_interrupted_append(replica)};
+    const std::filesystem::path directory = get_trace_directory(replica);
+    const TraceDecoder& decoder = chunks_.get_decoder(replica);
+    uint64_t last_file_number = 0;
+    for (const uint64_t number :
+         decoder.is_resumed() ? list_trace_files(directory) : std::vector<uint64_t>()) {
+      if (is_trace_file_started(directory, number)) last_file_number = number;
+    }
+    const TracePosition position =
+        find_resume_position(directory, last_file_number, decoder.get_position(), decoder.get_incarnation());
+    return {replica, TraceReader(directory, position), find_interrupted_append(replica)};
   }
 
   // Skips the holders of the ID whose traces the checkpoint covers, or are absent.

@@ -43,7 +43,7 @@ void Validator::check_owed_cosignatures(ReplicaTrace& signer) {
   const OwedCosignature* missing = signer.owed_cosignatures.find_missing();
   if (std::exchange(signer.has_inherited_cosignatures, false)) {
     signer.has_unconfirmed_tail |= missing != nullptr;
-  } else if (missing != nullptr && !has_violation()) {
+  } else if (missing != nullptr && !has_violation() && !signer.try_assume_rollback(missing->checkpoint)) {
     add_violation(missing->counting_step.replica, missing->charged_replica, missing->counting_step.record,
                   {"the signer's trace has the co-signature that was counted while it was silent",
                    "",

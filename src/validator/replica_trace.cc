@@ -40,6 +40,11 @@ void ReplicaTrace::add_unconfirmed_tail() {
 }
 
 bool ReplicaTrace::is_after_unbounded_tail() const {
+  const auto is_unbounded = [this](const PossibleRollback& rollback) {
+    return rollback.is_assumed && !rollback.confirmed_signer &&
+           rollback.start_event_number <= queue.get_replayed_count();
+  };
+  if (std::ranges::any_of(possible_rollbacks, is_unbounded)) return true;
   return !lost_tails.empty() && !lost_tails.back().next_signer &&
          lost_tails.back().next_event_number <= queue.get_replayed_count();
 }

@@ -47,6 +47,19 @@ struct LostTail {
   }
 };
 
+// A process that has started with an unconfirmed or lost signer state, as it does after a restore.
+struct PossibleRollback {
+  uint64_t start_event_number = 0;
+  // The state once its nonce has committed, which bounds what the abandoned events can have sent.
+  std::optional<model::SignerState> confirmed_signer;
+  bool is_assumed = false;  // Another trace needs an abandoned event.
+
+  void add_to_model(model::GlobalState& state, ReplicaId replica) const;
+  static auto tie_fields(auto& self) {
+    return std::tie(self.start_event_number, self.confirmed_signer, self.is_assumed);
+  }
+};
+
 enum class CitationStatus : uint8_t {
   replayed,  // The cited event has been replayed.
   pending,   // It, or the events before a lost tail, await replay.
@@ -95,6 +108,15 @@ struct ReplicaTrace {
   // For each process, the cited events that have not arrived.
   std::vector<LostWindow> list_awaited_windows() const;
 
+  // These are in rollbacks.cc. The first replays a restart with an earlier signer state as roll_back_signer.
+  void check_restart(TraceEvent event);
+  // Call it after the local check of each event, and before enqueue_record.
+  void track_possible_rollbacks(const TraceEvent& event);
+  void assume_rollback(PossibleRollback& rollback);
+  // Both return false unless a possible rollback can have abandoned that event.
+  bool try_assume_rollback(const Stamp& cited_stamp);
+  bool try_assume_rollback(EntryId cosigned_id);
+
   ReplicaId id = 0;
   ReplicaChecker checker;
   EventQueue queue;
@@ -120,14 +142,17 @@ struct ReplicaTrace {
   std::vector<BoundedTail> bounded_tails;   // Those that the history does not have yet.
   // Since its last complete poll, a message was rebuilt although each silent replica had stopped cleanly.
   bool has_assumed_restart = false;
+  std::vector<PossibleRollback> possible_rollbacks;
 
-  static uint32_t get_field_version(size_t index) { return index < 15 ? 1 : index < 18 ? 2 : 3; }
+  static uint32_t get_field_version(size_t index) {
+    return index < 15 ? 1 : index < 18 ? 2 : index < 19 ? 3 : 4;
+  }
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.checker, self.queue, self.incarnations, self.open_citations,
                     self.event_count, self.last_order_time, self.late_end_number, self.late_end_poll,
                     self.complete_poll, self.has_lost_tail, self.has_unconfirmed_tail, self.lost_tails,
                     self.is_charged, self.is_rejected, self.gap_end_number, self.owed_cosignatures,
-                    self.bounded_tails, self.has_assumed_restart);
+                    self.bounded_tails, self.has_assumed_restart, self.possible_rollbacks);
   }
 };
 

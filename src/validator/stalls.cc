@@ -30,6 +30,10 @@ ReplicaId get_sender(const TraceEvent& event) {
 }
 
 void end_replayed_gaps(model::GlobalState& state, ReplicaTrace& trace) {
+  for (const PossibleRollback& rollback : trace.possible_rollbacks) {
+    if (rollback.is_assumed && rollback.start_event_number <= trace.queue.get_replayed_count())
+      rollback.add_to_model(state, trace.id);
+  }
   std::erase_if(trace.bounded_tails, [&](const BoundedTail& tail) {
     if (tail.get_next_event_number() > trace.queue.get_replayed_count()) return false;
     tail.add_to_model(state, trace.id);
@@ -88,6 +92,9 @@ void Validator::judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_t
         get_trace(cause.sender).try_add_lost_incarnation(cause.stamp.incarnation)) {
       return;
     }
+  }
+  for (const ReplicaTrace* trace : stalled_traces) {
+    if (try_assume_rollbacks(*trace)) return;
   }
   for (ReplicaTrace* trace : stalled_traces) {
     if (can_judge_next_event(*trace)) return reject_next_event(*trace);
@@ -216,6 +223,7 @@ bool Validator::assume_messages(model::GlobalState& state, std::optional<Replica
       !traces_by_id_[sender]->is_charged) {
     *open_gaps &= ~to_replica_set(sender);
   }
+  if (open_gaps) *open_gaps |= earlier_peers_[trace.id];
   model::set_gaps(state, open_gaps.value_or(0), is_cause_lost ? to_replica_set(sender) : 0, !open_gaps);
   return model::assume_global_guard(state, event.step, trace.id, event.arguments.data());
 }
@@ -281,6 +289,11 @@ bool Validator::try_accept_cause(ReplicaTrace& trace) {
   if (status != CitationStatus::missing)
     return status == CitationStatus::replayed || status == CitationStatus::lost;
   ReplicaTrace& sender = get_trace(event.cause.sender);
+  if (contains_replica(earlier_peers_[trace.id], sender.id) &&
+      !sender.find_incarnation(event.cause.stamp.incarnation)) {
+    sender.add_unread_incarnation(event.cause.stamp.incarnation);
+    return true;
+  }
   if (sender.is_silent) {
     sender.add_open_citation(trace.id, trace.queue.get_next_event());
     return true;

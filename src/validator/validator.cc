@@ -62,9 +62,7 @@ void Validator::finish_validation() {
 }
 
 void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
-  if (event.step == Step::roll_back_signer && !options_.accepts_rollbacks)
-    throw model::ConditionFailure("a replica starts with its latest signer state", "", {});
-  trace.checker.check_event(event);
+  check_step_or_rollback(trace, event);
   const model::ReplicaState& state = trace.checker.get_state();
   if (event.stamp.sequence == 1) {
     const Incarnation* incarnation = trace.find_incarnation(event.stamp.incarnation);
@@ -97,6 +95,7 @@ void Validator::mark_complete(ReplicaId replica, uint64_t poll) {
   std::erase_if(trace.open_citations, [&](const OpenCitation& citation) {
     const Stamp& stamp = citation.event.record.event.cause.stamp;
     if (citation.event.arrival_poll >= poll) return false;
+    if (!trace.can_add_lost_incarnation(stamp.incarnation)) trace.try_assume_rollback(stamp);
     trace.try_add_lost_incarnation(stamp.incarnation);
     const CitationStatus status = trace.match_citation(stamp);
     if (status == CitationStatus::missing || status == CitationStatus::altered) {

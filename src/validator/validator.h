@@ -24,6 +24,8 @@ struct ValidatorOptions {
   std::function<void(Timestamp)> observe_replay;
   // For the simulator, which knows when it has rolled a replica back. No replica records that step.
   bool accepts_rollbacks = false;
+  // Otherwise, whether a start without a confirmed signer state may follow a restore of the machine.
+  bool infers_rollbacks = false;
 };
 
 class Validator {
@@ -47,6 +49,9 @@ class Validator {
   void report_stopped_copy(ReplicaId replica) { stopped_copies_ |= to_replica_set(replica); }
   // Sets the replicas that an earlier configuration has, and the latest one lacks.
   void set_removed_replicas(ReplicaSet replicas) { removed_replicas_ = replicas; }
+  // Declares that `replica` was removed before the IDs in `peers` passed to their latest holders. Its events
+  // then prove nothing about those.
+  void set_earlier_peers(ReplicaId replica, ReplicaSet peers) { earlier_peers_.at(replica) = peers; }
   // As report_lost_tail, but every event before the last save of the signer state has been added.
   void report_bounded_tail(ReplicaId replica) { get_trace(replica).add_bounded_tail(); }
   // Declares that no anchor confirms the end of one of the replica's processes, so that the host may have
@@ -151,6 +156,16 @@ class Validator {
   ReplicaId find_sender_to_charge(const ReplicaTrace& trace) const;
   ReplicaSet get_open_gaps() const;
 
+  // These are in rollbacks.cc.
+  struct TraceRollback {
+    ReplicaTrace* trace = nullptr;
+    PossibleRollback* rollback = nullptr;
+  };
+  void check_step_or_rollback(ReplicaTrace& trace, const TraceEvent& event) const;
+  // Returns false unless events that rollbacks may have abandoned explain the next event.
+  bool try_assume_rollbacks(const ReplicaTrace& trace);
+  bool can_rollbacks_explain(const ReplicaTrace& trace, std::span<const TraceRollback> rollbacks) const;
+
   // These are in owed_cosignatures.cc.
   void record_owed_cosignatures(const ReplicaTrace& trace);
   void check_owed_cosignatures(ReplicaTrace& signer);
@@ -170,6 +185,7 @@ class Validator {
   // The replicas whose unread events were cited at an unattributed violation. A charge of one explains it.
   ReplicaSet unread_senders_ = 0;
   ReplicaSet removed_replicas_ = 0;
+  std::array<ReplicaSet, max_replica_count> earlier_peers_{};
   ReplicaSet stopped_replicas_ = 0;
   ReplicaSet copied_tails_ = 0;
   ReplicaSet stopped_copies_ = 0;

@@ -44,7 +44,7 @@ def test_retry_after_a_reset_gets_its_receipt(start_cluster, tmp_path, is_checke
     clock.set_offset("+0")
     reset_ledger_time(cluster)
     assert client.submit_transfer(payment).is_replay
-    assert client.get_balance("bank02", "EUR").balance_minor == payment.amount_minor
+    assert client.get_balance("bank01", "EUR").balance_minor == -payment.amount_minor
 
 
 def test_backfill_from_one_peer_accepts_a_check_time_in_the_future(start_cluster):

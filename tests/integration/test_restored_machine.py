@@ -1,11 +1,58 @@
-"""The steps of docs/operations.md after a restore from a snapshot of a machine's disks."""
+"""A restore from a snapshot of a machine's disks removes trace events that its peers have cited."""
 
 import shutil
 
-from support.governance import run_transfer
+import pytest
+
+from support.governance import run_transfer, select_leader
+from support.history import submit_history
 from support.programs import wait_until
-from support.rollback import restore_machine
+from support.rollback import reboot_replicas, restore_machine, revert_to_snapshot, take_snapshot
 from support.traces import fetch_final_status
+
+
+@pytest.mark.parametrize("is_validator_running", [False, True])
+@pytest.mark.parametrize("leader", ["r0", "r1"])
+@pytest.mark.parametrize("snapshot_state", ["stopped", "running", "running_before_restarts"])
+def test_restored_replica_is_not_charged(cluster, snapshot_state, leader, is_validator_running):
+    """`leader` leads while r0 records the events that the restore abandons."""
+    cluster.allow_lost_events = True
+    if snapshot_state == "stopped":
+        cluster.stop_replica("r0")
+        snapshot = take_snapshot(cluster, "r0")
+        cluster.start_replica("r0")
+    else:
+        cluster.pause_replica("r0")
+        snapshot = take_snapshot(cluster, "r0")
+        cluster.resume_replica("r0")
+    if not is_validator_running:
+        cluster.stop_replica("validator")
+    for _ in range(3 if snapshot_state == "running_before_restarts" else 0):
+        cluster.stop_replica("r0")
+        cluster.start_replica("r0")
+    cluster.wait_until_healthy()
+    select_leader(cluster, leader)
+    cluster.stop_replica("r2")  # Each commit then needs a co-signature of r0.
+    submit_history(cluster.connect_client("bank01"), "abandoned", batch_count=1)
+    cluster.start_replica("r2")
+    reboot_replicas(cluster, "r0")
+    revert_to_snapshot(cluster, "r0", snapshot)
+    cluster.start_replica("r0")
+    cluster.wait_until_healthy()
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    if not is_validator_running:
+        cluster.start_replica("validator")
+
+    def is_loss_reported():
+        report = fetch_final_status(cluster)
+        assert report["violations"] == []
+        verdicts = [(replica["silent"], replica["verdict"]) for replica in report["replicas"]]
+        return verdicts == [(False, "partial"), (False, "valid"), (False, "valid")]
+
+    wait_until(is_loss_reported, "the validator reports the abandoned events of r0")
+    cluster.stop_all()
+    report = cluster.validate_traces()
+    assert [replica["verdict"] for replica in report["replicas"]] == ["partial", "valid", "valid"], report
 
 
 def test_restored_replica_is_not_charged_after_its_trace_is_declared_lost(cluster, tmp_path):

@@ -1,6 +1,6 @@
 """Governance commands on a local cluster."""
 
-from datetime import datetime, timedelta, timezone
+from datetime import datetime, timezone
 
 from support.programs import TIMEOUT_SECONDS, run_lemark, wait_until
 

@@ -53,6 +53,7 @@ void LiveValidator::update_membership(const ConfigurationHistory& history) {
   for (const ReplicaRecord& replica : history.get_latest().replicas) get_stream(replica.id);
   replica_keys_ = keys.replica_keys;
   update_removals(history);
+  update_earlier_peers(history);
   for (auto& [replica, stream] : streams_) {
     if (stream.replica_key == PublicKey{} || is_latest_holder(replica, stream.replica_key)) continue;
     // The complete polls of the earlier holder would show that the events of the new one do not exist.
@@ -81,6 +82,22 @@ void LiveValidator::update_removals(const ConfigurationHistory& history) {
       removal = {configuration->number, validator_.start_poll(), peers & ~to_replica_set(replica)};
     removal.unread_peers &= peers;
   }
+}
+
+void LiveValidator::update_earlier_peers(const ConfigurationHistory& history) {
+  std::array<ReplicaSet, max_replica_count> earlier_peers{};
+  for (const Configuration* configuration : history.list_configurations()) {
+    ReplicaSet earlier_holders = 0;
+    for (const ReplicaRecord& record : configuration->replicas) {
+      if (!is_latest_holder(record.id, record.public_key)) earlier_holders |= to_replica_set(record.id);
+    }
+    for (const ReplicaRecord& record : configuration->replicas) {
+      if (contains_replica(removed_replicas_ & ~earlier_holders, record.id))
+        earlier_peers.at(record.id) |= earlier_holders;
+    }
+  }
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica)
+    validator_.set_earlier_peers(replica, earlier_peers[replica]);
 }
 
 bool LiveValidator::is_earlier_holder_checked(ReplicaId replica) {
@@ -135,7 +152,8 @@ std::optional<PollRequest> LiveValidator::wait_for_poll(ReplicaId replica, uint6
   }
   if (is_ended()) return std::nullopt;
   PollRequest request{stream_number, validator_.start_poll(), get_current_timestamp(),
-                      chunks_.get_decoder(replica).get_position()};
+                      chunks_.get_decoder(replica).get_position(),
+                      chunks_.get_decoder(replica).get_incarnation()};
   if (stream.permit.replica_key == stream.replica_key) {
     // After a violation, the traces are evidence.
     if (!validator_.has_violation()) request.checkpoint_file_number = stream.permit.file_number;

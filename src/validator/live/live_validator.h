@@ -21,6 +21,7 @@ struct PollRequest {
   uint64_t poll = 0;
   Timestamp start_time = 0;
   TracePosition position;
+  uint64_t incarnation = 0;
   uint64_t checkpoint_file_number = 0;
   Bytes pruning_permit;
   bool has_violation = false;  // Whether the checkpoint holds one.
@@ -91,6 +92,7 @@ class LiveValidator {
   };
 
   void update_removals(const ConfigurationHistory& history);
+  void update_earlier_peers(const ConfigurationHistory& history);
   bool is_earlier_holder_checked(ReplicaId replica);
   Stream& get_stream(ReplicaId replica);
   bool is_silent(const Stream& stream) const { return stream.unanswered_time >= options_.silence_timeout; }

@@ -212,6 +212,7 @@ class ValidatorServer::State {
       v1::TracePoll poll;
       poll.set_segment_number(request->position.file_number);
       poll.set_offset(request->position.offset);
+      poll.set_incarnation(request->incarnation);
       poll.set_checkpoint_segment_number(request->checkpoint_file_number);
       poll.set_has_violation(request->has_violation);
       poll.set_pruning_permit(std::string(to_string_view(request->pruning_permit)));

@@ -52,7 +52,7 @@ bool submit_reset_to_followers(Script& script, Duration offset) {
   return is_applied();
 }
 
-SubmitUpdate wait_for_answer(Script& script, ReplicaId replica, const SharedBatch& batch) {
+SubmitUpdate wait_for_final_update(Script& script, ReplicaId replica, const SharedBatch& batch) {
   const auto record = script.submit_batch(replica, batch, /*may_forward=*/true);
   script.wait_until([&] { return record->final_update.has_value(); });
   return *record->final_update;
@@ -73,7 +73,7 @@ struct AnsweredBatch {
     const std::optional<TransferStatus> status = script.read_status(replica, get_reference_key(batch));
     LEMARK_REQUIRE(!status || !is_status_expired || status == TransferStatus::expired);
     is_status_expired |= status == TransferStatus::expired;
-    const SubmitUpdate update = wait_for_answer(script, replica, batch);
+    const SubmitUpdate update = wait_for_final_update(script, replica, batch);
     is_expired |= is_status_expired || !update.expired_offsets.empty();
     if (!update.receipts.empty()) {
       const LogIndex receipt_index = get_first_leaf(update).id.index;
@@ -94,7 +94,7 @@ LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
   const SharedBatch future = step_all_clocks(script, one_year);
   const SharedBatch expired = script.make_batch();
   for (int count = 0; count < 10; ++count) {
-    LEMARK_REQUIRE(is_undecided(wait_for_answer(script, 0, expired)));
+    LEMARK_REQUIRE(is_undecided(wait_for_final_update(script, 0, expired)));
     script.run_for(1s);
   }
   LEMARK_REQUIRE(!script.get_status(0).is_healthy && script.get_counter("snapshot_certified") > 0);
@@ -152,7 +152,7 @@ LEMARK_SCENARIO(time_reset_below_an_executed_transfer_repeats_nothing, 2) {
   script.start_cluster(3);
   const SharedBatch batch = step_all_clocks(script, 90s);
   step_all_clocks(script, one_year);
-  while (script.get_counter("snapshot_certified") < 6) wait_for_answer(script, 0, script.make_batch());
+  while (script.get_counter("snapshot_certified") < 6) wait_for_final_update(script, 0, script.make_batch());
   LEMARK_REQUIRE(std::holds_alternative<std::string>(reset_time(script, 0s)));
   script.run_for(90s);
   script.crash_replicas(all_replicas);

@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from support.change_submitter import ChangeSubmitter
 from support.governance import apply_change, replace_replica, run_transfer, select_leader
 from support.known_issues import is_true_within
@@ -11,8 +9,6 @@ from support.programs import wait_until
 from support.traces import fetch_final_status, fetch_status, run_validator
 
 
-@pytest.mark.own_assertion
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the citation arrives after the ID's reuse")
 def test_new_holder_is_not_charged_when_a_removed_peer_starts_later(cluster, tmp_path):
     fetch_final_status(cluster)
     cluster.stop_replica("r0")
