@@ -72,6 +72,13 @@ Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times
   idle_checkpoint_time_ = runtime_.get_time() + idle_checkpoint_interval;
   // WindowHistory reads the result of a reset from the frame that follows it.
   if (is_reset_pending()) return 0;
+  // confirmed_time starts at a ledger's first time, and needs as long to catch up as that was behind. In a
+  // bare majority, one slow clock would decide it, so only a transfer makes the leader use such a time.
+  if (ledger_.get_time() == 0 && member_times.empty() && voters.spare_time == 0) {
+    const Timestamp peer_time = std::ranges::max_element(followers_, {}, &Follower::wall_time)->wall_time;
+    if (time + max_confirmed_advance.count() < std::max(peer_time, runtime_.environment.get_wall_time()))
+      return 0;
+  }
   // Without tokens, the advance grows until there are enough, or until it is a jump, which needs none.
   return pacer_.try_take_tokens(ledger_.get_time_state(), time, now, ConfirmationPacer::leader_reserve) ? time
                                                                                                         : 0;
