@@ -71,6 +71,7 @@ The retry then paid twice, only in a cluster mixed with 1.2.0. The spelling test
 | `StepThatIndexesSegmentsAlsoUploadsTheBacklog` | A scan of spellings triggers the step, since the filter is gone |
 | Two scenarios of `reference_scenarios.cc` | `CheckReferences` reports version 4 on a new ledger |
 | `forged_tail_that_repeats_a_stored_reference_stops_replica` | Its forged frame has version 4, since one of version 1 is now rejected before execution |
+| `retry_from_lagging_origin_is_refused_after_variant_left_memory` | Runs at version 3, since execution normalises references from version 4 on |
 | `test_member_isolation.py` | Also covers `FindPayments` |
 
 ## Frozen keys

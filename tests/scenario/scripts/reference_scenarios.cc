@@ -8,12 +8,15 @@ namespace {
 
 constexpr Duration duplicate_window = 10s;
 
-void start_reference_cluster(Script& script) {
+void start_reference_cluster(Script& script, ReplicaSet outdated_replicas = 0) {
   script.get_options().replica.genesis.duplicate_window_seconds = duplicate_window / 1s;
   script.get_options().replica.frame_cache_bytes = 1;
   script.get_options().replica.log.segment_bytes = 4 << 10;
   script.get_options().replica.history.segment_entry_count = 32;
-  script.start_cluster(3);
+  if (outdated_replicas == 0) return script.start_cluster(3);
+  script.start_replicas(3);
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_outdated_peers(outdated_replicas);
+  script.elect_leader(0);
 }
 
 SharedBatch make_batch(Script& script, std::string reference, uint64_t amount_minor = 1) {
@@ -172,7 +175,7 @@ LEMARK_SCENARIO(checked_attempts_pay_once_whenever_they_arrive, 10) {
 // leader's memory.
 LEMARK_SCENARIO(retry_from_lagging_origin_is_refused_after_variant_left_memory, 2) {
   script.get_options().replica.snapshots.interval_entry_count = 200;
-  start_reference_cluster(script);
+  start_reference_cluster(script, make_set({2}));  // Frames of version 4 have no variants.
   const LogIndex lookup_index = script.get_status(0).commit_index | variants_only_flag;
   const SharedBatch retry = make_batch(script, "invoice");
   script.commit_batch(make_batch(script, "invoice "));
