@@ -166,8 +166,8 @@ TEST(LeafTest, ParsesWhatWasAppended) {
 
   encoded[encoded.size() - 25] = 11;
   EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 11");
-  encoded[15] = 8;
-  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown entry kind 8");
+  encoded[15] = 9;
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown entry kind 9");
   encoded[14] = '2';
   EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "lemark/leaf/v2");
 }
