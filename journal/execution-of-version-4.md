@@ -55,3 +55,13 @@ and snapshot digests must agree. It generates only resends that keep a link to t
 
 Its first run showed a limit of the design. A paid transaction is resent, unflagged, under a new `MsgId`, and that message is resent under a new UETR.
 If the second resend executes before the first is recorded, the ledger has no link to the payment except an unflagged `TxId`, and it pays. The generator now flags a resend of an unrecorded resend.
+3,000 histories then passed. Throughput and the start with a full horizon were not measured.
+
+## Changed fault tests
+
+| Test | Change and reason |
+|---|---|
+| `lemark-sim --conditions` | 30% of the attempts are batches of version 4 with an identity. The new random draws change what each seed does |
+| `lemark-sim --streams` | Every second stream signs its order |
+| `PromiseChecker`, `LedgerModel` | They find a leaf's condition by its signature commitment, and apply the new models |
+| `extend_unsigned_tail`, `extend_relayed_tail`, `withhold_checkpoints` | Their frames must be valid, so they have version 4 instead of 1 |

@@ -25,7 +25,9 @@ SharedFrame make_padded_frame(const Interception& interception, const FrameHeade
       {.header = header,
        .control_entries = {{EntryKind::nonce, encode_nonce_entry(components.runtime.get_self(), 0)}},
        .results = SharedBytes(encode_results({&result, 1})),
-       .batches = compress_batches({&batch, 1})});
+       .batches = compress_batches({&batch, 1}),
+       .salt_key = SaltKey{},
+       .version = max_format_version});
 }
 
 // Replaces each subscriber's stream by valid frames that no checkpoint ever follows.

@@ -103,7 +103,9 @@ bool withhold_checkpoints(Interception& interception) {
     return false;
   const SharedFrame frame = encode_frame(
       {.header = {last_id.term, last_id.term, progress->last_index + 1, 1, components.ledger.get_time()},
-       .control_entries = {{EntryKind::nonce, encode_nonce_entry(components.runtime.get_self(), 0)}}});
+       .control_entries = {{EntryKind::nonce, encode_nonce_entry(components.runtime.get_self(), 0)}},
+       .salt_key = SaltKey{},
+       .version = max_format_version});
   interception.send_message(interception.peer, FrameDelivery{progress->subscription_id, frame->encoded});
   return true;
 }
