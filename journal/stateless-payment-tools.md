@@ -34,7 +34,7 @@ On three replicas of a loaded host, a file of 100,000 new payments took 5.3 s, a
 - The fourth deviation also covered messages from before the flagged payment. A random scenario then paid twice, once. The likely cause is that an expired attempt under a third `MsgId` counted as the one original.
 - A duplicate of a used reference took that entry's ID as `searched_id`, to save a search. Execution knows only recent terms, so the import of a 1.2.0 payment was refused.
 - A resend read its original twice, and its own entry once. 5,000 resends took 29 s, and 14 s with a cache, on a loaded host.
-- A file of 5,000 with a used `MsgId` took 8.9 s, against 0.3 s with a new one and 0.7 s with a flag. A batch without entries put every later one out of order.
+- A file of 5,000 with a used `MsgId` took 8.9 s, against 0.3 s with a new one and 0.7 s with a flag. A batch without entries put every later one out of order. Execution now answers `search_required` first, and it takes 2.1 s.
 
 ## Comparison with 1.2.0
 
@@ -45,6 +45,8 @@ When messages could lack that mandatory element, 32 chains differed. 1.2.0 docum
 `tests/known_issues/test_resends_of_unrecorded_attempts.py` pay twice, although 1.2.0 stopped them. Each last message equals a new payment, given the ledger's entries.
 
 ## Tests that changed
+
+Seed 106 of `test_random_resends_from_several_hosts`, which CI does not run, leaves a payment unpaid with AM05, probably because it shares its amount and `EndToEndId` with others of its message.
 
 | Tests | Change |
 |---|---|

@@ -24,6 +24,7 @@ class MessageSummary {
   void finish_message();
 
   PaymentIdentity create_identity(const TransactionKeys& keys, bool is_flagged) const;
+  size_t get_transaction_count() const { return transaction_digests_.size(); }
   // True if each fingerprint of `keys` occurs twice in the message.
   bool is_ambiguous(const TransactionKeys& keys) const;
   // True if a transaction of the message has `reference` and the fingerprints of `keys`.

@@ -142,7 +142,10 @@ void PaymentSearch::visit_candidates(const std::vector<Query>& queries,
     Candidates candidates;
     for (const PaymentProbe& probe : probe_lists[index]) {
       const Candidates& payments = candidates_by_probe.at(probe);
-      if (payments.empty()) continue;
+      if (payments.empty() || instruction.message->get_transaction_count() == 1) {
+        candidates.insert(candidates.end(), payments.begin(), payments.end());
+        continue;
+      }
       const auto [entry, is_new] = partitions.try_emplace(probe);
       auto& [foreign_payments, own_payments] = entry->second;
       for (const RecordedPayment* payment : std::span(payments).first(is_new ? payments.size() : 0)) {

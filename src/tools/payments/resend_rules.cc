@@ -150,9 +150,12 @@ const RecordedPayment* find_original(const PaymentTransaction& transaction, Cand
                       candidate.is_rejected, candidate.index);
   };
   const RecordedPayment* original = nullptr;
+  std::tuple<bool, bool, bool, LogIndex> best_rank;
   for (const RecordedPayment* candidate : candidates) {
-    if ((original == nullptr || compute_rank(*candidate) < compute_rank(*original)) && is_match(*candidate))
-      original = candidate;
+    const auto rank = compute_rank(*candidate);
+    if ((original != nullptr && rank >= best_rank) || !is_match(*candidate)) continue;
+    original = candidate;
+    best_rank = rank;
   }
   return original;
 }
