@@ -58,7 +58,8 @@ run_ctest() { ctest --preset "$1" -j "$(get_job_count)" "${@:2}"; }
 
 # Usage: run_pytest PRESET WORKER_COUNT [PYTEST_ARGUMENT...]
 run_pytest() {
-  LEMARK_BIN_DIRECTORY="$PWD/build/$1/bin" /usr/bin/python3 -m pytest -n "$2" --junitxml "$log_directory/$1.xml" "${@:3}"
+  LEMARK_BIN_DIRECTORY="$PWD/build/$1/bin" /usr/bin/python3 -m pytest -v -n "$2" \
+    --junitxml "$log_directory/$1.xml" "${@:3}"
 }
 
 # The tests of real processes mostly wait, so these steps get the processor time that they leave.
@@ -69,13 +70,9 @@ run_idle_steps() {
   ! has_stage fuzz || run_step fuzz-build build_preset fuzz lemark-fuzz lemark-fuzz-signature
 }
 
-run_linters() {
-  run_step lint chrt --idle 0 scripts/lint.sh
-}
-
 # A test runs up to eight instrumented server processes, so each worker gets several cores.
 test_sanitizer() {
-  run_step "$1-ctest" run_ctest "$1"
+  run_step "$1-ctest" run_ctest "$1" || true
   run_step "$1-pytest" run_pytest "$1" $(((core_count + 5) / 6)) -m sanitizer
 }
 
@@ -116,13 +113,11 @@ if has_stage release; then
   run_step release-pytest run_pytest release $(((3 * core_count + 1) / 4)) || true
 fi
 wait
-if [[ ! -e $log_directory/failures ]]; then
-  ! has_stage lint || start_steps run_linters
-  ! has_stage fuzz || start_steps run_step fuzz scripts/fuzz.sh
-  ! has_stage asan || start_steps test_sanitizer asan
-  ! has_stage tsan || start_steps test_sanitizer tsan
-  wait
-fi
+! has_stage lint || start_steps run_step lint chrt --idle 0 scripts/lint.sh
+! has_stage fuzz || start_steps run_step fuzz scripts/fuzz.sh
+! has_stage asan || start_steps test_sanitizer asan
+! has_stage tsan || start_steps test_sanitizer tsan
+wait
 if [[ -e $log_directory/failures ]]; then
   cat "$log_directory/failures"
   exit 1

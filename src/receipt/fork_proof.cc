@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "receipt/leaf.h"
 
 namespace lemark {
 namespace {

@@ -1,4 +1,4 @@
-"""No history is evicted to a bucket whose lifecycle rules may delete it, even if no response announces that."""
+"""No history is evicted to a bucket whose lifecycle rules may delete it, even if no response says so."""
 
 import pytest
 
@@ -14,6 +14,8 @@ from support.s3_mock import start_s3_cluster
 from support.s3_server import ACCESS_KEY_ID, SECRET_ACCESS_KEY, run_s3_server
 
 EXPIRATION = "<Expiration><Days>30</Days></Expiration>"
+NONCURRENT = "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>"
+DATED_EXPIRATION = "<Expiration><Date>2100-01-01</Date></Expiration>"
 TAG = "<Tag><Key>class</Key><Value>temporary</Value></Tag>"
 
 
@@ -34,12 +36,12 @@ HARMLESS_RULES = (
     format_rule("<Filter><Prefix>logs/</Prefix></Filter>"),
     format_rule(f"<Filter><And><Prefix>ab</Prefix>{TAG}</And></Filter>"),
     format_rule("", "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"),
-    format_rule("", "<NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration>"),
+    format_rule("", NONCURRENT),
 )
 UNSAFE_RESPONSES = {
     "prefix": (build_response(*HARMLESS_RULES, format_rule("<Prefix>a/0</Prefix>")), "may delete"),
     "tag": (build_response(format_rule(f"<Filter>{TAG}</Filter>")), "may delete"),
-    "date": (build_response(format_rule("", "<Expiration><Date>2100-01-01</Date></Expiration>")), "may delete"),
+    "date": (build_response(format_rule("", DATED_EXPIRATION)), "may delete"),
     "denied": ((403, "AccessDenied"), "s3:GetLifecycleConfiguration"),
     "truncated": ((200, b"<LifecycleConfiguration><Rule>"), "no LifecycleConfiguration"),
 }
