@@ -26,7 +26,8 @@ void ConditionModel::check_leaf(const KeyedLeaf& leaf, std::vector<IdentityUse>&
   if (identity) {
     if (identity->is_flagged && !searched_id) throw ModelViolation(index, "is flagged, but has no search");
     check_search(leaf, duplicate_of ? 0 : std::max(horizon_index, member.last_marker_index));
-    member.has_ended_markers |= !is_duplicate || identity->message_digest != 0;
+    const bool is_import = is_duplicate && identity->message_digest == 0;
+    member.has_ended_markers |= !is_import;
     LogIndex searched_index = no_search;
     if (searched_id) searched_index = duplicate_of ? index : searched_id->index;
     if (leaf.message_key)
@@ -34,7 +35,7 @@ void ConditionModel::check_leaf(const KeyedLeaf& leaf, std::vector<IdentityUse>&
           {*leaf.message_key, index, identity->message_digest, searched_index, horizon_index, true, true});
     for (const NameKey& key : std::span(leaf.fingerprint_keys).first(identity->fingerprints.size()))
       uses.push_back({key, index, identity->message_digest, searched_index, horizon_index, false,
-                      identity->is_flagged && !is_duplicate});
+                      identity->is_flagged && (!is_duplicate || is_import)});
   }
   if (!leaf.is_marker || is_duplicate) return;
   member.last_marker_index = index;

@@ -104,7 +104,7 @@ void PaymentGuard::record_identity(const TransferKeys& keys, LogIndex index, boo
   }
   for (const PermanentKey& flag_key : keys.get_flag_keys()) {
     horizon_.record_use(get_fingerprint_key(flag_key), keys.message_digest, index);
-    if (keys.is_flagged && !is_duplicate) tables_.store_key(KeySet::flags, flag_key, index);
+    if (keys.is_flagged && (!is_duplicate || is_import)) tables_.store_key(KeySet::flags, flag_key, index);
   }
 }
 

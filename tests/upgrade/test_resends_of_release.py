@@ -14,7 +14,7 @@ from support.previous_release import (
     restart_processes,
     start_release_cluster,
 )
-from support.programs import wait_until
+from support.programs import run_lemark_json, wait_until
 
 
 @pytest.fixture
@@ -128,3 +128,36 @@ def test_recorded_message_without_entries_stops_its_resends_and_pays_once(cluste
     for expected_code in ("ACSC", "ACSC replay"):
         assert list_codes(new_sender.send_text(format_message("M", salaries))) == [expected_code] * 3
     assert new_sender.get_paid_minor() == 300
+
+
+def test_import_reserves_the_uetr_of_a_payment_with_another_reference(cluster, old_sender, new_sender):
+    uetr = generate_uetr()
+    path = old_sender.write_file(format_payment(old_sender, "M", "T", uetr.upper()))
+    options = ("--reference", "T", "--payload-file", path)
+    run_transfer(old_sender.cluster, "bank01", "bank02", *options, check=True)
+
+    upgrade_replicas(new_sender)
+    assert [import_payments(cluster) for _ in range(2)] == [1, 0]
+    assert [send_payment(new_sender, message_id, "T", uetr) for message_id in "NM"] == ["AM05"] * 2
+    assert run_transfer(cluster, "bank01", "bank02", "--reference", uetr).returncode != 0
+    assert new_sender.get_paid_minor() == 100
+
+
+def test_imported_flagged_payments_stop_their_late_originals(cluster, old_sender, new_sender):
+    originals = [format_payment(old_sender, name, name) for name in ("no MsgId", "flagged", "unflagged")]
+    assert send_payment(old_sender, "", "no MsgId", header=POSSIBLE_DUPLICATE) == "ACSC"
+    headers = {"flagged": POSSIBLE_DUPLICATE, "unflagged": POSSIBLE_DUPLICATE.replace("true", "false")}
+    for name, header in headers.items():
+        uetr = generate_uetr()
+        text = format_payment(old_sender, f"resend {name}", name, uetr, header=header)
+        path = old_sender.write_file(f"<Envelope>{text}</Envelope>")
+        options = ("--reference", uetr, "--payload-file", path)
+        run_transfer(old_sender.cluster, "bank01", "bank02", *options, check=True)
+
+    upgrade_replicas(new_sender)
+    assert import_payments(cluster) == 3
+    assert list_codes(new_sender.send_text("".join(originals))) == ["AM05", "AM05", "ACSC"]
+    assert send_payment(new_sender, "next", "next") == "ACSC" and new_sender.get_paid_minor() == 500
+    cluster.stop_all()
+    report = run_lemark_json("audit", "--genesis", cluster.genesis_path, cluster.directory / "data/r0")
+    assert report["valid"], report

@@ -2,7 +2,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "api/reference.h"
 #include "tools/payments/blocking_calls.h"
+#include "tools/payments/payment_payload.h"
 #include "tools/payments/resend_resolver.h"
 
 namespace lemark {
@@ -66,9 +68,13 @@ std::optional<TransferRequest> create_import_record(const SignedTransfer& transf
   if (transfer.condition && transfer.condition->identity) return std::nullopt;
   const std::optional<PaymentTransaction> transaction = parse_payment_transaction(transfer);
   if (!transaction) return std::nullopt;
+  // Release 1.2.0 stored the flag only in a marker, which a payment without a MsgId lacks.
+  const bool is_flagged = transaction->keys.message_key == 0 ||
+                          PaymentPayload(to_string_view(transfer.payload)).has_resend_flag();
   // Without a message_digest, the entry does not end the member's markers.
   const PaymentIdentity identity{.message_key = static_cast<ShortDigest>(transaction->keys.message_key),
-                                 .fingerprints = list_fingerprints(transaction->keys, false)};
+                                 .is_flagged = is_flagged,
+                                 .fingerprints = list_fingerprints(transaction->keys, is_flagged)};
   const TransferFields fields = transfer.receipt.get_transfer().fields;
   const LogIndex index = transfer.receipt.get_index();
   return TransferRequest{.reference = format_import_reference(index),
@@ -88,6 +94,28 @@ void assign_searched_id(Client& client, std::vector<TransferRequest>& records) {
                                                      .payments = {{condition.identity.value(), true}},
                                                      .first_index = condition.duplicate_of.value()});
   for (TransferRequest& record : records) record.condition.searched_id = answer.searched_id;
+}
+
+// A program can have paid under another reference than the UETR of its payload. Returns one copy of a record
+// per unused UETR, with that UETR as its reference, so that no later transfer can pay under it.
+std::vector<TransferRequest> create_uetr_reservations(Client& client,
+                                                      const std::vector<TransferRequest>& records) {
+  absl::flat_hash_set<std::string> distinct_uetrs;
+  std::vector<std::string> uetrs;
+  std::vector<const TransferRequest*> uetr_records;
+  for (const TransferRequest& record : records) {
+    std::string uetr =
+        normalize_reference(PaymentPayload(record.payload).get_transaction().get_text("PmtId/UETR"));
+    if (!is_uuid(uetr) || !distinct_uetrs.insert(uetr).second) continue;
+    uetrs.push_back(std::move(uetr));
+    uetr_records.push_back(&record);
+  }
+  const std::vector<std::optional<Receipt>> first_uses = find_first_uses(client, uetrs);
+  std::vector<TransferRequest> reservations;
+  for (size_t index = 0; index < uetrs.size(); ++index) {
+    if (!first_uses[index]) reservations.emplace_back(*uetr_records[index]).reference = uetrs[index];
+  }
+  return reservations;
 }
 
 // The account exists, or else the currency is ISO 4217's code for none, so the entry changes nothing.
@@ -136,6 +164,9 @@ ImportProgress import_payments(Client& client, LogIndex first_index,
                           });
     progress.imported_count += records.size();
     assign_searched_id(client, records);
+    // The reservations execute first, because a repeated import skips each payment that has a record.
+    std::vector<TransferRequest> reservations = create_uetr_reservations(client, records);
+    if (get_recovery_salt(client) == recovery_salt) submit_import_records(client, std::move(reservations));
     if (get_recovery_salt(client) == recovery_salt) submit_import_records(client, std::move(records));
     // A disaster recovery can have revoked the records so far, and kept their payments.
     if (get_recovery_salt(client) != recovery_salt)

@@ -160,6 +160,15 @@ PaymentPayload::PaymentPayload(std::string_view payload) {
   if (transaction_ == nullptr) throw_error(ErrorCode::invalid_argument, "the payload is not one transaction");
 }
 
+bool PaymentPayload::has_resend_flag() const {
+  static const NameSet flag_names =
+      split_names("PssblDplct PssblDplctFlg IsPossibleDuplicate CpyDplct PDE PDM");
+  return std::ranges::any_of(tree_.get_root().get_descendants(), [](const XmlNode& element) {
+    return flag_names.contains(element.name) && element.text != "0" &&
+           !absl::EqualsIgnoreCase(element.text, "false");
+  });
+}
+
 TransactionKeys compute_transaction_keys(const TransferRequest& transfer) {
   return compute_keys(transfer, PaymentPayload(transfer.payload));
 }

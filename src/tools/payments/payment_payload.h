@@ -19,6 +19,8 @@ class PaymentPayload {
 
   const XmlNode& get_message() const { return *message_; }
   const XmlNode& get_transaction() const { return *transaction_; }
+  // True if the payload includes a header or an envelope that marks the message as a possible duplicate.
+  bool has_resend_flag() const;
 
  private:
   XmlTree tree_;

@@ -58,7 +58,9 @@ class LateOriginalRule {
 
   bool applies_to_payment(const RecordedPayment& payment) const {
     const PaymentTransaction& flagged = payment.transaction;
-    if (!flagged.is_flagged || payment.original_index != 0 ||
+    // An import entry is a duplicate that has the identity of its original.
+    const bool is_import = payment.ledger_reference.starts_with(marker_reference_prefix);
+    if (!flagged.is_flagged || (payment.original_index != 0 && !is_import) ||
         (payment.is_marker_record && flagged.reference != payment.ledger_reference))
       return false;
     if (transaction_.created_at <= flagged.created_at) return true;
