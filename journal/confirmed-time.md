@@ -40,6 +40,6 @@ Execution derives a confirmed time that no jump raises and no reset lowers. Ever
 | `time_reset_is_refused_below_forgotten_transfer`, `followers_pass_on_only_a_safe_time_reset` | Replaced: the reset now executes, and the retry must be a replay |
 | `leader_that_refuses_a_late_time_reset_stays`, two tests of the deadline in `test_late_time_reset.py`, `test_frames_without_a_transfer_do_not_prevent_a_reset`, `ledger_clock_test.cc` | Deleted with their mechanism |
 | `tests/upgrade/test_time_reset.py` | The reset runs under 1.2.0, after this release has refused it |
-| Mutants `expiry_uses_uncommitted_time`, `status_expires_by_executed_time` | Both must also remove the check of the final horizon, and are caught at `answer_expired` |
+| Mutant `status_expires_by_executed_time` | It must also remove the check of the final horizon |
 
 The simulator's checker now requires each `expired` to precede the final horizon. `random_clock_steps_and_resets_change_no_final_answer` mixes steps, resets, restarts, reused references and withheld batches.

@@ -336,7 +336,8 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
   ReferenceSearch search{key.member, key.reference, get_created_at_range(key)};
   // The caller has found no committed use inside the window.
   if (!has_time(key)) search.created_at.max_time = read->horizon - 1;
-  if (search.created_at.max_time < read->horizon) {
+  // A reset may have lowered the horizon during the read.
+  if (search.created_at.max_time < std::min(read->horizon, ledger_.get_committed_retention_horizon())) {
     receipt_lookup_.search_history(read->query.caller_name, std::move(search), std::move(handle_result));
   } else {
     receipt_lookup_.find_reference(read->query.caller_name, std::move(search), std::move(handle_result));

@@ -109,13 +109,15 @@ void ReceiptLookup::search_history(std::string_view party, ReferenceSearch searc
                                    Callback<std::optional<ReceiptRange>> callback) {
   const Timestamp created_at = search.created_at.max_time;
   const Timestamp horizon = ledger_.report_committed_horizon();
+  // A reset of ledger time can end an absence between the two horizons, so it is not confirmed.
+  const bool is_reversible =
+      created_at >= horizon && created_at < ledger_.get_committed_time_state().retention_horizon;
   const uint64_t reference = compute_trace_reference(search.member, search.reference, created_at);
   const auto absence = std::make_shared<std::atomic<Absence>>(Absence::none);
   find_reference(
       party, std::move(search),
       [=, this, callback = std::move(callback)](Result<std::optional<ReceiptRange>> result) {
-        // A reset of ledger time can end an absence from the final horizon on.
-        if (*absence != Absence::none && created_at < horizon)
+        if (*absence != Absence::none && !is_reversible)
           answer_steps_.confirm_absence(reference, created_at, *absence == Absence::complete ? horizon : 0);
         callback(std::move(result));
       },
