@@ -7,10 +7,10 @@
 | Replicas parse and refuse it | Not built. XML parsing would become part of consensus, on seven replicas per payment, and stored payloads would stay unchecked |
 | Only the sender checks | A sender can skip it. The tools do check, to catch mistakes |
 | Reuse the file reader | It depends on the sender's options (`--bic`, `--ignore-element`) and on the date, and Python and the browser lack it |
-| One small rule, in each verifier | Chosen. `docs/formats.md` defines it, and one test gives 24 payloads to C++, Python and the browser |
+| One small rule, in each verifier | Chosen. `docs/formats.md` defines it, and one test gives 26 payloads to C++, Python and the browser |
 
 Whether a payload is a payment message is decided from its bytes, and not by the parser. Otherwise a sender could make ours fail, and so get `unchecked`, for a message that a bank's more lenient parser reads.
 
-Only the agent nearest to the ledger is compared, since a member may act for any bank. The configuration is that of the receipt's certificate, which can be a little later than the entry. So a payment can be reported as a mismatch if its BIC has just passed to another member. That errs on the safe side.
+Only the agent nearest to the ledger is compared, since a member may act for any bank. The configuration is that of the receipt's certificate, which we assumed to be close to the entry's. A tester (a model) showed that it is not: once a BIC has passed to another member, newly exported evidence of a correct payment fails. That is a known issue; a fix needs the configuration at the entry's index, also in evidence files. The same tester found that libxml2 stops at a zero byte, so a second message after one was a `match`. That is fixed.
 
 `get_signed_transfer` in C++ stays raw, because the search for originals reads any payload with it. Python's `get_payload` is what a bank books from, so it raises.

@@ -107,11 +107,15 @@ void compare_message(const Configuration& configuration, const Transfer& transfe
   static std::once_flag is_initialized;
   std::call_once(is_initialized, xmlInitParser);
   const std::string_view text = to_string_view(transfer.payload);
+  const std::unique_ptr<xmlParserCtxt, decltype(&xmlFreeParserCtxt)> parser(xmlNewParserCtxt(),
+                                                                            xmlFreeParserCtxt);
   const std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> document(
-      xmlReadMemory(text.data(), static_cast<int>(text.size()), nullptr, nullptr,
-                    XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING),
+      xmlCtxtReadMemory(parser.get(), text.data(), static_cast<int>(text.size()), nullptr, nullptr,
+                        XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING),
       xmlFreeDoc);
-  if (!document) throw_error(ErrorCode::invalid_argument, "it is not one well-formed XML document");
+  // libxml2 takes a zero byte for the end of the input.
+  if (!document || parser->nsWellFormed == 0 || parser->input->cur != parser->input->end)
+    throw_error(ErrorCode::invalid_argument, "it is not one well-formed XML document");
   xmlNode* transaction = find_only_element(xmlDocGetRootElement(document.get()), "CdtTrfTxInf", true);
   compare_amount(configuration, transfer, transaction);
   compare_agent(configuration, transfer.debtor_account, debtor_agents, transaction);

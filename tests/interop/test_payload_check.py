@@ -49,6 +49,8 @@ MISMATCHES = {
     "two-amounts": MESSAGE.replace(AMOUNT, AMOUNT * 2),
     "two-transactions": MESSAGE.replace(TRANSACTION, TRANSACTION * 2),
     "two-documents": MESSAGE * 2,
+    "zero-byte": MESSAGE + "\0" + MESSAGE.replace("10.50", "1000000.00"),
+    "undeclared-prefix": PREFIXED_MESSAGE.replace("xmlns:p", "xmlns:q"),
     "truncated": MESSAGE[:-5],
     "entity": '<!DOCTYPE d [<!ENTITY m "&#60;&#70;ICdtTrf/>">]><d>&m;</d>',
 }
