@@ -43,3 +43,5 @@ Execution derives a confirmed time that no jump raises and no reset lowers. Ever
 | Mutant `status_expires_by_executed_time` | It must also remove the check of the final horizon |
 
 The simulator's checker now requires each `expired` to precede the final horizon. `random_clock_steps_and_resets_change_no_final_answer` mixes steps, resets, restarts, reused references and withheld batches.
+
+The random scenario found one more bug. After a reset, the retention horizon can be after ledger time, but the backfill refused `too_old` for any later `created_at`. So after a restart, no replica could rebuild that segment from its own log.

@@ -45,7 +45,7 @@ void visit_batches(
 
 // True if some state of the ledger gives `stated` for the transfer at `offset` in `batch`.
 bool is_possible_result(const FrameHeader& header, const SignedBatch& batch, size_t offset,
-                        const TransferResult& stated) {
+                        const TransferResult& stated, bool may_follow_reset) {
   const Timestamp created_at = batch.items[offset].fields.created_at;
   const bool is_in_future = created_at > header.ledger_time &&
                             created_at - header.ledger_time > static_cast<Timestamp>(max_clock_skew.count());
@@ -57,7 +57,8 @@ bool is_possible_result(const FrameHeader& header, const SignedBatch& batch, siz
       return stated.result == ExecutionResult{.detail = detail} && !is_in_future && detail > 0 &&
              std::cmp_less_equal(detail, header.get_last_id().index);
     case Disposition::too_old:
-      return stated.result == ExecutionResult{} && created_at < header.ledger_time;
+      // From version 4 on, a reset can leave the retention horizon after ledger time.
+      return stated.result == ExecutionResult{} && (created_at < header.ledger_time || may_follow_reset);
     case Disposition::in_future:
       return stated.result == ExecutionResult{} && is_in_future;
     case Disposition::check_expired:
@@ -73,12 +74,13 @@ bool is_possible_result(const FrameHeader& header, const SignedBatch& batch, siz
 }
 
 // The signature commitment in any leaf covers its whole batch.
-void verify_skipped_transfers(std::string_view origin, const Frame& frame) {
+void verify_skipped_transfers(std::string_view origin, const Frame& frame, bool may_follow_reset) {
   std::vector<SharedBatch> skipped_batches;
   visit_batches(frame, [&](const SharedBatch& batch, std::span<const TransferResult> results) {
     if (std::ranges::none_of(results, is_appended)) skipped_batches.push_back(batch);
     for (size_t offset = 0; offset < results.size(); ++offset) {
-      if (!is_possible_result(frame.header, *batch, offset, results[offset])) throw_impossible_result(frame);
+      if (!is_possible_result(frame.header, *batch, offset, results[offset], may_follow_reset))
+        throw_impossible_result(frame);
     }
   });
   verify_batch_signatures(origin, skipped_batches, run_serial_loop);
@@ -113,7 +115,10 @@ void HistoryFrameVerifier::verify_frame(const SharedFrame& frame) {
     current_configuration_ =
         configurations_->find_configuration(frame->proposal->checkpoint.configuration_number);
   if (has_skipped_transfer(*frame)) {
-    verify_skipped_transfers(configurations_->get_origin(frame->header.first_index), *frame);
+    const bool may_follow_reset =
+        frame->version >= format_version_4 && configurations_->get_latest().number > 0;
+    verify_skipped_transfers(configurations_->get_origin(frame->header.first_index), *frame,
+                             may_follow_reset);
     pending_frames_.push_back(frame);
   }
   if (current_configuration_ == nullptr) return;

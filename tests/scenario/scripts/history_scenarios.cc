@@ -19,7 +19,7 @@ void start_history_cluster(Script& script, bool has_archives, FormatVersion vers
   if (version == max_format_version) return script.start_cluster(3);
   script.start_replicas(3);
   for (const ReplicaId replica : {0, 1, 2})
-    script.get_host(replica).set_outdated_peers(all_replicas, version);
+    script.get_host(replica).set_outdated_peers(make_set({2}), version);
   script.elect_leader(0);
   script.commit_transfer();
   script.wait_until_converged();
