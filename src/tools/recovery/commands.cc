@@ -3,6 +3,8 @@
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/text.h"
+#include "ledger/configuration_state.h"
+#include "receipt/frozen_keys.h"
 #include "tools/audit/snapshot_directory.h"
 #include "tools/audit/source_directories.h"
 #include "tools/common/formats.h"
@@ -58,6 +60,33 @@ void print_copy_summary(const SalvagedLedger& ledger, Timestamp resume_time) {
   fmt::print("Ledger time resumes at {} or later\n", format_timestamp(resume_time));
 }
 
+// Throws Error(invalid_argument) if `next`, which is ledger.proposal after the governance options, is unsafe.
+void validate_recovery_actions(const SalvagedLedger& ledger, const Configuration& next) {
+  const Configuration& derived = ledger.proposal.configuration;
+  if (next.rules_version > max_rules_version) {
+    throw_error(ErrorCode::invalid_argument,
+                "the recovery needs rules_version {}, but this program implements up to {}",
+                next.rules_version, max_rules_version);
+  }
+  for (const MemberRecord& member : next.members) {
+    const MemberRecord* previous = derived.find_member(member.name);
+    const bool was_active =
+        previous != nullptr && !previous->is_suspended && previous->public_key == member.public_key;
+    if (!member.is_suspended && !was_active && ledger.frozen_keys.contains(member.public_key))
+      throw create_frozen_key_error(member);
+  }
+  // Execution keeps transfers expired only under the windows that the salvaged ledger has had.
+  const uint64_t max_seconds = derived.duplicate_window_seconds;
+  if (max_seconds < ledger.history.get_latest().duplicate_window_seconds &&
+      next.duplicate_window_seconds > max_seconds) {
+    throw_error(
+        ErrorCode::invalid_argument,
+        "--duplicate-window {} would revive the transfers that expired under the lost window of {} s; "
+        "raise it with `lemark governance propose` after the recovery",
+        next.duplicate_window_seconds, max_seconds);
+  }
+}
+
 void run_prepare_command(const RecoveryOptions& options) {
   for (const std::filesystem::path& path : {options.data_directory, options.output_path}) {
     if (std::filesystem::exists(path))
@@ -81,6 +110,7 @@ void run_prepare_command(const RecoveryOptions& options) {
   proposal.configuration = apply_actions(options.actions, std::move(proposal.configuration));
   if (proposal.configuration.replicas != replicas)
     throw_error(ErrorCode::invalid_argument, "only --replica can name the replicas of a recovery");
+  validate_recovery_actions(ledger, proposal.configuration);
   make_proposal_file(ledger.history, {proposal});
   if (!options.allow_site_majority) reject_site_majority(proposal.configuration);
 

@@ -221,4 +221,21 @@ Proposal propose_recovered_configuration(const ConfigurationHistory& salvaged, c
   return proposal;
 }
 
+std::set<PublicKey> collect_frozen_keys(const ConfigurationHistory& salvaged,
+                                        const GovernanceInputs& inputs) {
+  std::set<PublicKey> keys;
+  const auto add_suspended_keys = [&](const Configuration* configuration) {
+    for (const MemberRecord& member : configuration->members) {
+      if (member.is_suspended) keys.insert(member.public_key);
+    }
+  };
+  for (const Epoch* epoch : inputs.epochs)
+    std::ranges::for_each(list_branch(inputs, *epoch), add_suspended_keys);
+  std::erase_if(keys, [&](const PublicKey& key) {
+    return !is_key_frozen(salvaged, key) && !is_freeze_lost(salvaged, inputs, key);
+  });
+  keys.insert(inputs.salvaged_frozen_keys.begin(), inputs.salvaged_frozen_keys.end());
+  return keys;
+}
+
 }  // namespace lemark

@@ -22,4 +22,7 @@ struct GovernanceInputs {
 Proposal propose_recovered_configuration(const ConfigurationHistory& salvaged, const GovernanceInputs& inputs,
                                          std::vector<std::string>& losses);
 
+// The member keys whose freeze some input shows.
+std::set<PublicKey> collect_frozen_keys(const ConfigurationHistory& salvaged, const GovernanceInputs& inputs);
+
 }  // namespace lemark

@@ -166,6 +166,7 @@ void derive_proposal(const AuditContext& context, const ReplayedSources& replaye
                       std::back_inserter(inputs.other_frozen_keys));
   }
   salvaged.proposal = propose_recovered_configuration(salvaged.history, inputs, salvaged.losses);
+  salvaged.frozen_keys = collect_frozen_keys(salvaged.history, inputs);
 }
 
 // Appends frames to a new log, and tracks the root.

@@ -29,6 +29,7 @@ struct SalvagedLedger {
   // Of every input, also of other branches.
   Term highest_term;
   std::set<PublicKey> used_replica_keys;
+  std::set<PublicKey> frozen_keys;
 
   // The earlier entries stay in the archives.
   LogIndex get_first_copied_index() const {
