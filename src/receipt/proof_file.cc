@@ -5,6 +5,7 @@
 #include "common/text.h"
 #include "receipt/receipt.h"
 #include "receipt/recovery.h"
+#include "receipt/revoked_governors.h"
 #include "receipt/shortcut.h"
 
 namespace lemark {
@@ -136,7 +137,8 @@ ConfigurationHistory apply_proved_recoveries(const std::filesystem::path& path,
   if (proved_recoveries.empty()) return known;
   const std::vector<Recovery> known_recoveries = list_recoveries(known);
   if (proved.get_latest().origin != known.get_latest().origin ||
-      !std::is_gt(compare_epochs(proved_recoveries, known_recoveries)))
+      !std::is_gt(compare_epochs(proved_recoveries, known_recoveries)) ||
+      depends_on_revoked_governors(proved, known))
     return known;
   const size_t common_count = count_common_recoveries(proved_recoveries, known_recoveries);
   uint64_t end_number = proved_recoveries[common_count].configuration_number;

@@ -1,7 +1,7 @@
 """Signed proposals, each of which replaces one configuration by the next."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from hashlib import sha256
 
 from .certificate import Checkpoint
@@ -21,6 +21,9 @@ class Proposal:
     first_term: int = 0  # Of the epoch that a disaster recovery starts. Releases before 1.3.0 signed none.
     lost_ranges: tuple[range, ...] = ()  # The indexes of which no source of that recovery had a copy.
     is_drill: bool = False
+    # The keys of the governors who have signed, and how many had to. A member's freeze needs none.
+    signer_keys: tuple[bytes, ...] = field(default=(), compare=False)
+    required_signer_count: int = field(default=0, compare=False)
 
 
 def format_drill_origin(base_origin: str, first_term: int) -> str:
@@ -127,4 +130,7 @@ def verify_proposal(
             f"the proposal has {len(signatures)} governor signatures, "
             f"the threshold is {base.governor_threshold}"
         )
-    return proposal
+    if is_freeze:
+        return proposal
+    signer_keys = tuple(keys[name] for name in signer_names)
+    return replace(proposal, signer_keys=signer_keys, required_signer_count=base.governor_threshold)

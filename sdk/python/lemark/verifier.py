@@ -95,12 +95,28 @@ class Verifier:
         known_recoveries = known.list_recoveries()
         return [recovery for recovery in self.list_recoveries() if recovery not in known_recoveries]
 
+    def _depends_on_revoked_governors(self, known: "Verifier") -> bool:
+        """Whether a link that `known` lacks reaches its threshold only with keys that `known` has revoked."""
+        revoked_keys = {party.public_key for earlier in known.configurations for party in earlier.governors}
+        revoked_keys -= {party.public_key for party in known.configuration.governors}
+        recoveries = self.list_unknown_recoveries(known)
+        for proposal in self._proposals:
+            number = proposal.configuration.number
+            existing = known.find_configuration(number)
+            is_new = existing != proposal.configuration if existing else number > known.configuration.number
+            signer_count = sum(key not in revoked_keys for key in proposal.signer_keys)
+            if signer_count < proposal.required_signer_count and (is_new or proposal in recoveries):
+                return True
+        return False
+
     def select_later_epoch(self, proved: "Verifier") -> "Verifier":
         """Returns this verifier, or if `proved` has a later epoch, that with the configurations of both."""
         own_tail, proved_tail = self.list_unknown_recoveries(proved), proved.list_unknown_recoveries(self)
         if not proved_tail or proved.configuration.origin != self.configuration.origin:
             return self
         if own_tail and proved_tail[-1].first_term <= own_tail[-1].first_term:
+            return self
+        if proved._depends_on_revoked_governors(self):
             return self
         end_number = min(recovery.configuration.number for recovery in own_tail + proved_tail)
         merged = proved.copy_history()

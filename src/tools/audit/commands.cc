@@ -1,5 +1,6 @@
 #include "tools/audit/commands.h"
 
+#include "receipt/revoked_governors.h"
 #include "tools/audit/audit_scope.h"
 #include "tools/audit/derived_files.h"
 #include "tools/audit/discarded_entries.h"
@@ -83,6 +84,7 @@ AuditedSources audit_sources(WorkerPool& pool, const AuditOptions& options, cons
   if (ranges.start) survey->get_tree().add_history(ranges.start->get_configurations());
   survey->add_sources(surveyed_directories, ranges.get_indexes().first_index);
   const Epoch& current = survey->find_current_epoch();
+  reject_revoked_governors(current.history, history);
   sources.current_history = current.history;
   const AuditContext directory_context{
       history.get_genesis(), suppliers, pool, audited_bytes, {survey, current}};

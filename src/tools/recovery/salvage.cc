@@ -8,6 +8,7 @@
 #include "history/ledger_match.h"
 #include "history/segment_store.h"
 #include "receipt/merkle.h"
+#include "receipt/revoked_governors.h"
 #include "receipt/shortcut.h"
 #include "tools/audit/discarded_entries.h"
 #include "tools/audit/snapshot_directory.h"
@@ -86,7 +87,13 @@ LogIndex find_survey_start(const std::vector<std::filesystem::path>& snapshot_di
 }
 
 const Epoch& select_target_epoch(const SourceSurvey& survey, std::optional<uint64_t> first_term) {
-  if (!first_term) return survey.find_highest_stored_epoch();
+  if (!first_term) {
+    const Epoch& known = survey.get_tree().get_known_epoch();
+    for (const Epoch* epoch : survey.get_tree().list_eligible_epochs()) {
+      if (!std::is_lt(compare_epochs(*epoch, known))) reject_revoked_governors(epoch->history, known.history);
+    }
+    return survey.find_highest_stored_epoch();
+  }
   for (const Epoch* epoch : survey.get_tree().list_eligible_epochs()) {
     if (epoch->get_first_term() == Term(*first_term)) return *epoch;
   }

@@ -167,5 +167,9 @@ export async function verifyProposal(history, encoded, isBaseExact) {
       `the proposal has ${signatures.length} governor signatures, the threshold is ${threshold}`,
     );
   }
-  return { ...proposal, resumeCheckpoint };
+  const signerKeys = base.governors
+    .filter((governor) => signatures.some(({ name }) => name === governor.name))
+    .map((governor) => governor.publicKey);
+  const requiredSignerCount = signers === base.governors ? threshold : 0;
+  return { ...proposal, resumeCheckpoint, signerKeys, requiredSignerCount };
 }

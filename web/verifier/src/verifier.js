@@ -1,6 +1,12 @@
 // Offline verification of receipts against genesis.toml and the configuration history.
 
-import { checkpointCodec, computeKeyId, proposalCodec, verifyProposal } from "./configuration.js";
+import {
+  checkpointCodec,
+  computeKeyId,
+  configurationCodec,
+  proposalCodec,
+  verifyProposal,
+} from "./configuration.js";
 import { computeRootFromInclusion, hashLeaf, isSignatureValid } from "./crypto.js";
 import {
   LineReader,
@@ -143,6 +149,25 @@ export class Verifier {
     );
   }
 
+  // True if a link that `known` lacks reaches its threshold only with keys that `known` has revoked.
+  #dependsOnRevokedGovernors(known) {
+    const listKeys = ({ governors }) => governors.map(({ publicKey }) => toHex(publicKey));
+    const latest = known.getLatestConfiguration();
+    const revokedKeys = new Set(known.getConfigurations().flatMap(listKeys));
+    for (const key of listKeys(latest)) revokedKeys.delete(key);
+    const recoveries = this.listUnknownRecoveries(known);
+    return this.#proposals.slice(1).some((proposal) => {
+      const { configuration, signerKeys, requiredSignerCount } = proposal;
+      if (signerKeys.filter((key) => !revokedKeys.has(toHex(key))).length >= requiredSignerCount)
+        return false;
+      const existing = known.findConfiguration(configuration.number);
+      const isNew = existing
+        ? !areBytesEqual(configurationCodec.encode(existing), configurationCodec.encode(configuration))
+        : configuration.number > latest.number;
+      return isNew || recoveries.includes(proposal);
+    });
+  }
+
   // Returns this verifier, or if `proved` has a later epoch, that with the configurations of both.
   selectLaterEpoch(proved) {
     const [ownTail, provedTail] = [this.listUnknownRecoveries(proved), proved.listUnknownRecoveries(this)];
@@ -150,7 +175,8 @@ export class Verifier {
     if (
       provedTail.length === 0 ||
       proved.getLatestConfiguration().origin !== this.getLatestConfiguration().origin ||
-      (ownTail.length > 0 && getFirstTerm(provedTail) <= getFirstTerm(ownTail))
+      (ownTail.length > 0 && getFirstTerm(provedTail) <= getFirstTerm(ownTail)) ||
+      proved.#dependsOnRevokedGovernors(this)
     )
       return this;
     const merged = proved.copyHistory();
