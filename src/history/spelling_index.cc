@@ -68,6 +68,7 @@ SpellingIndex::SpellingIndex(FileSystem& file_system, std::filesystem::path path
       mac_key_(
           compute_sha256({to_byte_view("lemark/spellings"), mac_key, encode_fields(spelling_file_version)})) {
   if (!file_system_.has_path(path_)) return;
+  saved_spelling_version_ = spelling_version_ - 1;  // The next save replaces a damaged file.
   const Bytes content = read_file_around_damage(file_system_, path_);
   if (content.size() < sizeof(Digest)) return;
   const ByteView body = ByteView(content).subspan(sizeof(Digest));

@@ -1,15 +1,15 @@
 """r0 co-signs one log with r1, is reverted with its memory, and co-signs another log with r2."""
 
-import subprocess
 from contextlib import suppress
 
 import pytest
 
 from lemark import UnavailableError
+from support.gateway import Gateway
 from support.governance import run_transfer
 from support.history import submit_history
 from support.payments import create_transfers
-from support.programs import BIN_DIRECTORY, wait_until
+from support.programs import wait_until
 from support.rollback import read_balance, roll_back_after_transfers
 
 NAMES = ("r0", "r1", "r2")
@@ -54,19 +54,21 @@ def test_python_client_that_has_seen_the_other_side_stops_the_replicas(cluster):
     require_permanent_stop(cluster)
 
 
-def test_cpp_client_that_has_seen_the_other_side_stops_the_replicas(cluster):
-    command = [BIN_DIRECTORY / "lemark", "watch", "--member=bank02", "--directory", cluster.directory]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as witness:
+def test_cpp_client_that_has_seen_the_other_side_stops_the_replicas(cluster, tmp_path):
+    witness = Gateway(cluster, "bank01", tmp_path / "token", "--timeout", 3)
 
-        def wait_for_witness():
-            assert any("receipted" in line for line in witness.stdout)
+    def has_receipt(reference):
+        return witness.send_request("GET", f"/v1/receipts/{reference}")[0] == 200
 
-        try:
-            roll_back_after_transfers(cluster, False, includes_memory=True, before_kill=wait_for_witness)
-            for batch_index in range(2):
-                with suppress(UnavailableError):
-                    client = cluster.connect_client("bank01", timeout=15)
-                    submit_history(client, f"other side {batch_index}", batch_count=1)
-            wait_until(lambda: has_fork_proof(cluster, "r2"), "r2 has the proof")
-        finally:
-            witness.kill()
+    def wait_for_witness():
+        wait_until(lambda: has_receipt("receipted-0-39"), "the witness has a certificate")
+
+    def has_reported_fork():
+        has_receipt("other1-0-39")
+        return has_fork_proof(cluster, "r2")
+
+    roll_back_after_transfers(cluster, False, includes_memory=True, before_kill=wait_for_witness)
+    for batch_index in range(2):
+        with suppress(UnavailableError):
+            submit_history(cluster.connect_client("bank01", timeout=15), f"other{batch_index}", batch_count=1)
+    wait_until(has_reported_fork, "r2 has the proof")

@@ -2,6 +2,8 @@
 
 from contextlib import contextmanager
 
+from contextlib import suppress
+
 import pytest
 
 from adversary.attack_support import count_events, get_status, run_audit, start_adversary, transfer_leadership
@@ -24,11 +26,18 @@ def replace_by_adversary(cluster, name, attack):
         yield
 
 
+def count_fork_proofs(cluster):
+    return len(list(cluster.directory.glob("signers/*/fork-proof")))
+
+
 def split_followers(cluster, name):
     """Returns once `name` has led, and has certified checkpoints of two logs."""
 
     def has_forked():
-        transfer_leadership(cluster, name)
+        if count_fork_proofs(cluster):
+            return True
+        with suppress(AssertionError):  # A fork proof can stop the replicas meanwhile.
+            transfer_leadership(cluster, name)
         run_transfer(cluster, "bank01", "bank02", "--timeout=2")
         return count_events(cluster, [name], "forged_checkpoint_certified") > 10
 
@@ -42,6 +51,7 @@ def test_one_key_holder_cannot_fork_an_odd_number_of_voters(start_cluster):
         split_followers(cluster, "r1")
     cluster.stop_all()
     audit = run_audit(cluster, cluster.directory / "data/r0", cluster.directory / "data/r2")
+    assert count_fork_proofs(cluster) == 0
     assert not any("have committed different entries" in problem["message"] for problem in audit["problems"])
 
 

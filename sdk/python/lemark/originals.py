@@ -13,11 +13,13 @@ from .answers import Answer, Status
 from .connections import Connections, RetrySchedule
 from .errors import InvalidArgumentError, ReusedReferenceError
 from .identity import UNCHECKED_CONDITION
-from .reader import MAX_QUERY_COUNT, read_reference, read_references
+from .reader import read_reference, read_references
 from .receipt import Receipt
 from .submission import Submission
 from .transfer import Transfer, decode_transfer, encode_transfer, is_uuid
 
+# A replica interleaves the archive reads of a group, so a larger one can get no answer within the timeout.
+_GROUP_SIZE = 32
 _get_money_fields = attrgetter("operation", "debtor_account", "creditor_account", "amount_minor", "currency")
 
 
@@ -62,8 +64,8 @@ class OriginalResolver:
         self._worker.start()
 
     def add_submissions(self, submissions: list[Submission]) -> None:
-        for offset in range(0, len(submissions), MAX_QUERY_COUNT):
-            group = submissions[offset : offset + MAX_QUERY_COUNT]
+        for offset in range(0, len(submissions), _GROUP_SIZE):
+            group = submissions[offset : offset + _GROUP_SIZE]
             self._groups.put((group, max(item.deadline for item in group) - time.monotonic()))
 
     def join_worker(self) -> None:
