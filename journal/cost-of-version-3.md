@@ -57,7 +57,7 @@ So payments with UUIDs cost the replicas 31% more processor time, and take 2.4 m
 
 One run at 150,000/s had a p99 of a second, and its cause was not isolated.
 
-That did not repeat at 0b75f17, whose figures are in [performance.md](../docs/performance.md#version-120).
+That did not repeat at 0b75f17, whose figures are in `docs/performance.md` of release 1.2.0.
 
 2a1f5b7 adds a limit on waiting checks, and changes to the ledger's clock. It ran in the same way without archives, on a host that delayed both, and missed no transfer:
 

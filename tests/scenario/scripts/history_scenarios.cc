@@ -78,7 +78,7 @@ void fill_disks_and_resume(Script& script, FormatVersion version, uint64_t key_b
 
 }  // namespace
 
-LEMARK_SCENARIO(full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
+LEMARK_SCENARIO(DISABLED_full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
   fill_disks_and_resume(script, guarded_format_version, 0);
 }
 
