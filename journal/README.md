@@ -134,6 +134,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [relaxed-tests](relaxed-tests.md) | The strict forms of six relaxed tests |
 | [final-check](final-check.md) | The counts of the final check, and what it left open |
 | [changed-tests](changed-tests.md) | Independent checks of the tests that fixes have changed |
+| [changed-tests-of-version-4](changed-tests-of-version-4.md) | An independent review of the fault tests that changed since release 1.2.0 |
 | [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 
 ## Bugs
