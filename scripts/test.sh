@@ -70,12 +70,6 @@ run_idle_steps() {
   ! has_stage fuzz || run_step fuzz-build build_preset fuzz lemark-fuzz lemark-fuzz-signature
 }
 
-# A test runs up to eight instrumented server processes, so each worker gets several cores.
-test_sanitizer() {
-  run_step "$1-ctest" run_ctest "$1" || true
-  run_step "$1-pytest" run_pytest "$1" $(((core_count + 5) / 6)) -m sanitizer
-}
-
 # Without the release in the git history, its tests skip.
 build_previous_release() { scripts/build_previous_release.sh || (($? == 3)); }
 
@@ -115,9 +109,14 @@ fi
 wait
 ! has_stage lint || start_steps run_step lint chrt --idle 0 scripts/lint.sh
 ! has_stage fuzz || start_steps run_step fuzz scripts/fuzz.sh
-! has_stage asan || start_steps test_sanitizer asan
-! has_stage tsan || start_steps test_sanitizer tsan
+for preset in asan tsan; do
+  ! has_stage $preset || start_steps run_step $preset-ctest run_ctest $preset
+done
 wait
+# A test runs up to eight instrumented server processes. Without free cores, their leader hands over.
+for preset in asan tsan; do
+  ! has_stage $preset || run_step $preset-pytest run_pytest $preset $(((core_count + 3) / 4)) -m sanitizer || true
+done
 if [[ -e $log_directory/failures ]]; then
   cat "$log_directory/failures"
   exit 1

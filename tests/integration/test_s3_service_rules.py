@@ -1,6 +1,7 @@
 """Archives on a mock of S3 that applies rules of Amazon's service which the real test server lacks."""
 
 import json
+import time
 from datetime import datetime, timezone
 
 import pytest
@@ -216,7 +217,13 @@ def test_feed_of_a_new_member_starts_at_its_admission(s3_mock, start_cluster, mo
     wait_until_evicted(cluster)
     # The certification of the first segment also reads its index.
     wait_until(lambda: get_history_metric(cluster, "r0", "certified_index") > 0, "it is certified")
-    s3_mock.read_keys.clear()
+
+    def has_idle_archives():
+        s3_mock.read_keys.clear()
+        time.sleep(3)
+        return not any(key.endswith(".index") for key in s3_mock.read_keys)
+
+    wait_until(has_idle_archives, "no background job reads an index")
     output = cluster.run_command("watch", "--member", "newbank", "--no-follow", "--json").stdout
     assert [json.loads(line)["creditor_account"] for line in output.splitlines()] == ["newbank"]
     assert [key for key in s3_mock.read_keys if f"/{1:020}-" in key and key.endswith(".index")] == []

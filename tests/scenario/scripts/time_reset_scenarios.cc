@@ -221,6 +221,10 @@ LEMARK_SCENARIO(random_clock_steps_and_resets_change_no_final_answer, 8) {
   LEMARK_REQUIRE(script.get_status(0).configuration_number > 0);
   LEMARK_REQUIRE(std::ranges::any_of(batches, &AnsweredBatch::is_expired));
   LEMARK_REQUIRE(std::ranges::any_of(batches, [](const auto& batch) { return batch.index.has_value(); }));
+
+  // The final audit needs healthy replicas, which a ledger time that is still ahead precludes.
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_wall_clock_offset({});
+  LEMARK_REQUIRE(submit_reset_to_followers(script, 0s));
 }
 
 }  // namespace lemark::simulation
