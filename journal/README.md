@@ -136,6 +136,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [changed-tests](changed-tests.md) | Independent checks of the tests that fixes have changed |
 | [changed-tests-of-version-4](changed-tests-of-version-4.md) | An independent review of the fault tests that changed since release 1.2.0 |
 | [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
+| [fast-ci](fast-ci.md) | A shorter CI |
 
 ## Bugs
 
