@@ -225,11 +225,11 @@ LEMARK_SCENARIO(random_clock_steps_and_resets_change_no_final_answer, 8) {
   // The final audit needs healthy replicas, which a ledger time that is still ahead precludes.
   for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_wall_clock_offset({});
   LEMARK_REQUIRE(submit_reset_to_followers(script, 0s));
-  // No reset undoes a step that is small enough to be confirmed, so the clocks keep the remainder.
+  // No reset undoes a step that is small enough to be confirmed, so the clocks must catch up.
   script.run_for(1s);
   const Timestamp wall_time = get_time_after(script, 0s);
   const Duration remainder(std::max(script.get_status(1).ledger_time, wall_time) - wall_time);
-  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_wall_clock_offset(remainder);
+  script.run_for(remainder);
 }
 
 }  // namespace lemark::simulation
