@@ -50,3 +50,17 @@ The reasons are the authors'. "None found" is the result of a text search of the
 | Deleted: scenarios and tests of mixtures with versions 1 and 2, of refusals by 1.0.0 and 1.1.0, and of a reset's deadline | Their mechanisms are deleted | As strict for what remains |
 | `spec`: a layout digest and two comments. Test programs run in shards | A new state version, and shorter runs | As strict: no guard, invariant or filter changed |
 | `TraceMonitor::stop_validation` | The specification excludes some rollbacks | As strict: only the new survey scenarios call it |
+
+## Changed after the review
+
+Nobody but their author has checked these.
+
+| Change | Reason |
+|---|---|
+| The full-disk scenario of version 3 is an expected failure | A replica stays nearly full, for an unknown cause |
+| The random resends are an expected failure if a payment stays unpaid with AM05 after a replayed AM04 | That known issue depends on timing |
+| The random clock scenario ends with a reset, and has a snapshot interval of 60 instead of 20 | It could not end healthy, and its snapshots triggered each other. With 20 it found the backfill's bug after a reset, which now has no directed test |
+| The C++ fork test uses the gateway as its witness | `watch` exits before it reports the fork, which is a known issue |
+| The known issue on one key holder also counts a fork proof | Replicas now stop at the proof |
+| The feed of a new member waits for idle archives | Two reads of the first index failed it once. A background job is the assumed cause |
+| A recovery without its first segment does not wait for healthy replicas | They are healthy only until they scrub it |

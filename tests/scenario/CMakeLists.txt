@@ -9,7 +9,7 @@ if(LEMARK_SANITIZERS STREQUAL "thread")
 endif()
 
 if(LEMARK_SANITIZERS)
-  lemark_add_test(scenario lemark_scenarios SHARD_COUNT 6 ENVIRONMENT "GTEST_FILTER=-*long*tail*:*every_burst:*random_clock_steps*")
+  lemark_add_test(scenario lemark_scenarios SHARD_COUNT 6 ENVIRONMENT "GTEST_FILTER=-*long*tail*:*every_burst")
   target_compile_definitions(scenario_test PRIVATE LEMARK_MAX_SEED_COUNT=2)
 else()
   lemark_add_test(scenario lemark_scenarios SHARD_COUNT 6)
