@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "server/server_config.h"
+#include "startup/server_config.h"
 #include "transport/asio.h"
 
 namespace lemark::adversary {

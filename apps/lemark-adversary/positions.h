@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "server/server_config.h"
 #include "simulation/random_source.h"
+#include "startup/server_config.h"
 
 namespace lemark::adversary {
 

@@ -7,8 +7,8 @@
 #include "receipt/weak_keys.h"
 #include "server/certificate_source.h"
 #include "server/daemon.h"
-#include "server/directory_identity.h"
-#include "server/history_config.h"
+#include "startup/directory_identity.h"
+#include "startup/history_config.h"
 
 // jemalloc returns an arena's free pages only when a thread uses that arena again. With many mostly idle
 // threads, the resident size would keep rising without this (journal/duplicate-window.md).

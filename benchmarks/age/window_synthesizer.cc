@@ -10,9 +10,9 @@
 #include "common/codec.h"
 #include "common/text.h"
 #include "crypto/key_file.h"
-#include "io/simulated_file_system.h"
 #include "receipt/leaf.h"
 #include "snapshot/snapshot_store.h"
+#include "testing/simulated_file_system.h"
 
 namespace lemark {
 namespace {

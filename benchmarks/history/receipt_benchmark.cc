@@ -6,9 +6,9 @@
 #include <random>
 #include <thread>
 
+#include "presentation/formats.h"
 #include "tools/bench/histogram.h"
 #include "tools/common/connect.h"
-#include "tools/common/formats.h"
 
 namespace lemark {
 namespace {

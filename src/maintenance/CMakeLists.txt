@@ -1,1 +1,1 @@
-lemark_add_library(maintenance lemark_pipeline lemark_snapshot)
+lemark_add_library(maintenance lemark_history_replication)

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "maintenance/history_queries.h"
+#include "history_replication/history_queries.h"
 #include "protocol/certifier.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"

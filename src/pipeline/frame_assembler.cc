@@ -1,6 +1,6 @@
 #include "pipeline/frame_assembler.h"
 
-#include "replication/frame_window.h"
+#include "pipeline/frame_window.h"
 #include "wire/compact_frame.h"
 
 namespace lemark {

@@ -61,7 +61,7 @@ FormatVersion FrameLog::get_format_version() const {
   return has_all_keys ? std::max(guarded_format_version, get_log_format_version()) : guarded_format_version;
 }
 
-// An existing ledger reaches version 4 only with its first key import (maintenance/key_importer.h).
+// An existing ledger reaches version 4 only with its first key import (snapshot_replication/key_importer.h).
 FormatVersion FrameLog::select_frame_version(std::span<const ControlEntry> entries) const {
   if (std::ranges::count(entries, EntryKind::key_import, &ControlEntry::kind) > 0) return format_version_4;
   if (ledger_.get_tree().get_size() > 1) return std::max(min_peer_protocol_version, get_log_format_version());

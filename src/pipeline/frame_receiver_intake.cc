@@ -1,7 +1,7 @@
 // The frames of a subscription: queueing, verifying on the pool, resolving a divergence, and appending.
 
 #include "pipeline/frame_receiver.h"
-#include "replication/frame_window.h"
+#include "pipeline/frame_window.h"
 
 namespace lemark {
 namespace {

@@ -6,12 +6,12 @@
 #include "history/history.h"
 #include "ledger/ledger.h"
 #include "pipeline/frame_log.h"
+#include "pipeline/frame_window.h"
 #include "pipeline/log_writer.h"
 #include "protocol/backlog_monitor.h"
 #include "protocol/leadership.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"
-#include "replication/frame_window.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
 

@@ -11,7 +11,7 @@
 #include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"
-#include "replication/relay_plan.h"
+#include "protocol/relay_plan.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
 

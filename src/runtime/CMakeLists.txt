@@ -1,1 +1,1 @@
-lemark_add_library(runtime lemark_replication lemark_history lemark_trace)
+lemark_add_library(runtime lemark_history lemark_trace)

@@ -3,12 +3,21 @@
 #include <filesystem>
 
 #include "history/options.h"
+#include "receipt/configuration.h"
 #include "receipt/configuration_history.h"
-#include "replication/relay_plan.h"
 #include "runtime/snapshot_options.h"
 #include "storage/log_store.h"
 
 namespace lemark {
+
+// The routes of frames. With sites of 3, 2 and 2 replicas, a leader in the first sends 6 or 3 copies.
+// Fewer copies raise the throughput that the leader's uplink allows, and each relay on the way to a majority
+// adds latency (journal/replication-topology.md).
+enum class Topology : uint8_t {
+  direct,       // The leader sends to every follower.
+  site_relays,  // One relay in each site sends to the other followers there.
+  adaptive,     // direct while the leader's uplink has room, and otherwise site_relays.
+};
 
 struct ReplicaOptions {
   ReplicaId id = 0;

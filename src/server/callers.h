@@ -9,9 +9,9 @@
 
 #include "api/requests.h"
 #include "http2/quota.h"
-#include "server/server_config.h"
 #include "server/submit_credits.h"
 #include "server/worker_pool.h"
+#include "startup/server_config.h"
 
 namespace lemark {
 

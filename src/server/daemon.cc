@@ -9,14 +9,14 @@
 #include "model/checked_trace_sink.h"
 #include "receipt/weak_keys.h"
 #include "server/certificate_source.h"
-#include "server/directory_identity.h"
 #include "server/directory_sync.h"
 #include "server/monitor.h"
-#include "server/private_directories.h"
 #include "server/process.h"
 #include "server/process_reload.h"
 #include "server/services.h"
 #include "signer/state_file.h"
+#include "startup/directory_identity.h"
+#include "startup/private_directories.h"
 #include "trace_stream/trace_streamer.h"
 
 namespace lemark {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/server_config.h"
+#include "startup/server_config.h"
 
 namespace lemark {
 

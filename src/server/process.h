@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "server/server_config.h"
+#include "startup/server_config.h"
 
 namespace lemark {
 

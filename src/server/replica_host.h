@@ -5,11 +5,11 @@
 #include "io/monitored_file_system.h"
 #include "replica/replica.h"
 #include "server/callers.h"
-#include "server/format_guard.h"
 #include "server/message_coalescer.h"
 #include "server/metrics.h"
 #include "server/scheduling_delay.h"
 #include "server/task_loop.h"
+#include "startup/format_guard.h"
 
 namespace lemark {
 

@@ -5,7 +5,7 @@
 #include "api/signed_transfer.h"
 #include "api/watch.h"
 #include "consensus/consensus.h"
-#include "maintenance/history_queries.h"
+#include "history_replication/history_queries.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
 

@@ -2,8 +2,8 @@
 
 #include "api/requests.h"
 #include "consensus/consensus.h"
+#include "history_replication/history_queries.h"
 #include "ledger/ledger.h"
-#include "maintenance/history_queries.h"
 #include "pipeline/frame_log.h"
 #include "protocol/local_conditions.h"
 #include "protocol/read_barrier.h"

@@ -5,9 +5,9 @@
 
 #include "api/unused_references.h"
 #include "history/history.h"
+#include "history_replication/history_indexer.h"
+#include "history_replication/history_queries.h"
 #include "ledger/ledger.h"
-#include "maintenance/history_indexer.h"
-#include "maintenance/history_queries.h"
 #include "protocol/local_conditions.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"

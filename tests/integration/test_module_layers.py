@@ -6,7 +6,9 @@ from graphlib import TopologicalSorter
 from support.programs import SOURCE_DIRECTORY
 
 SOURCE_ROOT = SOURCE_DIRECTORY / "src"
-COMPONENT_MODULES = {"service", "maintenance", "pipeline", "protocol", "runtime"}
+COMPONENT_MODULES = {
+    "service", "maintenance", "history_replication", "snapshot_replication", "pipeline", "protocol", "runtime",
+}
 
 
 def read_module_layers():
@@ -36,18 +38,24 @@ def test_module_includes_only_lower_layers():
 
 def test_checkers_and_checked_code_are_independent():
     dependencies = read_dependencies(SOURCE_ROOT)
-    replica_modules = {"replica", "consensus", "replication", "ledger", "storage", "snapshot", "history"}
+    replica_modules = {"replica", "consensus", "ledger", "storage", "snapshot", "history"}
     replica_modules |= COMPONENT_MODULES
     assert (dependencies["client"] | dependencies["validator"]) & replica_modules == set()
     assert [name for name in replica_modules if "model" in dependencies[name]] == []
     assert dependencies["execution_model"] & replica_modules == set()
-    assert [name for name in dependencies if "execution_model" in dependencies[name]] == ["tools"]
+    assert [name for name in dependencies if "execution_model" in dependencies[name]] == ["audit"]
 
 
 def test_command_directories_have_no_cycle():
     dependencies = read_dependencies(SOURCE_ROOT / "tools")
     assert dependencies["common"] == set() and "common" in dependencies["transfer"]
     TopologicalSorter(dependencies).prepare()
+
+
+def test_only_commands_parse_arguments():
+    paths = (path for path in SOURCE_ROOT.rglob("*") if path.suffix in (".h", ".cc"))
+    modules = {path.relative_to(SOURCE_ROOT).parts[0] for path in paths if "#include <CLI/" in path.read_text()}
+    assert modules == {"tools"}
 
 
 def test_python_modules_have_no_cycle():
@@ -63,11 +71,13 @@ def list_component_files():
 
 
 def test_components_have_no_cycle():
-    """A source file belongs to the header that it includes first."""
+    """A source file belongs to the first header of its own module that it includes."""
     dependencies = {}
     for path in list_component_files():
         includes = re.findall(r'#include "(\w+/\w+\.h)"', path.read_text())
-        header = includes[0] if path.suffix == ".cc" else str(path.relative_to(SOURCE_ROOT))
+        header = str(path.relative_to(SOURCE_ROOT))
+        if path.suffix == ".cc":
+            header = next(name for name in includes if name.startswith(f"{path.parent.name}/"))
         dependencies.setdefault(header, set()).update(set(includes) - {header})
     assert "protocol/leadership.h" in dependencies["protocol/election.h"]
     TopologicalSorter(dependencies).prepare()

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "io/simulated_file_system.h"
 #include "replica/replica.h"
 #include "simulation/job_queues.h"
 #include "simulation/operation_costs.h"
+#include "testing/simulated_file_system.h"
 
 namespace lemark::simulation {
 

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/error.h"
-#include "io/simulated_file_system.h"
+#include "testing/simulated_file_system.h"
 
 namespace lemark {
 

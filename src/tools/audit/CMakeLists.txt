@@ -1,1 +1,1 @@
-lemark_add_commands(audit lemark_execution_model lemark_history lemark_snapshot Boost::headers)
+lemark_add_commands(audit lemark_audit)

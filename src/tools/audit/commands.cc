@@ -1,13 +1,13 @@
 #include "tools/audit/commands.h"
 
+#include "audit/audit_scope.h"
+#include "audit/derived_files.h"
+#include "audit/discarded_entries.h"
+#include "audit/lost_transfers.h"
+#include "audit/record_source.h"
+#include "audit/source_directories.h"
+#include "presentation/formats.h"
 #include "receipt/revoked_governors.h"
-#include "tools/audit/audit_scope.h"
-#include "tools/audit/derived_files.h"
-#include "tools/audit/discarded_entries.h"
-#include "tools/audit/lost_transfers.h"
-#include "tools/audit/record_source.h"
-#include "tools/audit/source_directories.h"
-#include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/progress_line.h"
 
@@ -250,6 +250,32 @@ void run_audit_command(const AuditOptions& options) {
     save_audited_ledger(pool, options.scope, scope, *comparison.longest_ledger);
   options.use_json ? print_json(report) : print_report(report);
   if (!report["valid"]) throw CLI::RuntimeError(1);
+}
+
+void add_scope_options(CLI::App& command, ScopeOptions& options) {
+  command.add_option("--key", options.key_path, "The key that signs --save-result, and has signed --resume")
+      ->check(CLI::ExistingFile);
+  command
+      .add_option("--save-result", options.result_directory,
+                  "Save a signed result here if the audit is valid")
+      ->type_name("DIR")
+      ->needs("--key");
+  command.add_option("--resume", options.resume_directory, "Audit only what follows this saved result")
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--signer", options.signer_name, "The auditor who signed --resume, instead of --key")
+      ->needs("--resume");
+  command
+      .add_option("--from-snapshot", options.start_directory,
+                  "Trust the certified snapshot in this directory, and audit what follows it")
+      ->check(CLI::ExistingDirectory)
+      ->excludes("--resume");
+  command
+      .add_option("--to-snapshot", options.end_directory, "End at the certified snapshot in this directory")
+      ->check(CLI::ExistingDirectory);
+  command
+      .add_option("--split-at", options.split_directories,
+                  "Directories with certified snapshots, between which ranges are audited in parallel")
+      ->check(CLI::ExistingDirectory);
 }
 
 }  // namespace

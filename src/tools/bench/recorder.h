@@ -5,7 +5,7 @@
 
 #include "client/backoff.h"
 #include "client/types.h"
-#include "tools/common/formats.h"
+#include "presentation/formats.h"
 
 namespace lemark {
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "presentation/formats.h"
 #include "tools/bench/options.h"
-#include "tools/common/formats.h"
 
 namespace lemark {
 

@@ -8,11 +8,11 @@
 #include "common/toml_reader.h"
 #include "crypto/key_file.h"
 #include "crypto/random_text.h"
-#include "server/server_config.h"
+#include "governance/configuration_editor.h"
 #include "signer/signer.h"
 #include "signer/volatile_record.h"
+#include "startup/server_config.h"
 #include "tools/common/local_origin.h"
-#include "tools/governance/configuration_editor.h"
 #include "transport/socket_address.h"
 
 namespace lemark {

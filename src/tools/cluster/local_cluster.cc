@@ -4,7 +4,7 @@
 #include <future>
 
 #include "crypto/key_file.h"
-#include "server/server_config.h"
+#include "startup/server_config.h"
 #include "tools/cluster/background_process.h"
 #include "tools/common/connect.h"
 #include "trace_stream/validator_status.h"

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "client/client.h"
+#include "presentation/formats.h"
 #include "tools/cluster/cluster_directory.h"
-#include "tools/common/formats.h"
 #include "tools/common/wait_until.h"
 
 namespace lemark {

@@ -2,10 +2,10 @@
 
 #include "common/file.h"
 #include "crypto/key_file.h"
+#include "governance/configuration_editor.h"
 #include "signer/signer.h"
 #include "tools/cluster/local_cluster.h"
 #include "tools/common/connect.h"
-#include "tools/governance/configuration_editor.h"
 #include "tools/governance/governance_client.h"
 #include "tools/governance/proposal_file.h"
 

@@ -1,7 +1,7 @@
 #include "tools/common/connect.h"
 
+#include "presentation/formats.h"
 #include "tools/common/commit_index_file.h"
-#include "tools/common/formats.h"
 
 namespace lemark {
 namespace {

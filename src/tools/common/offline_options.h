@@ -2,8 +2,8 @@
 
 // What the commands that verify a file offline share.
 
+#include "presentation/formats.h"
 #include "receipt/recovery.h"
-#include "tools/common/formats.h"
 #include "tools/common/options.h"
 
 namespace lemark {

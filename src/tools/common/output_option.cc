@@ -7,7 +7,7 @@
 #include "common/error.h"
 #include "common/file.h"
 #include "common/text.h"
-#include "tools/common/receipt_files.h"
+#include "presentation/receipt_files.h"
 
 namespace lemark {
 namespace {

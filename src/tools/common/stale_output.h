@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <initializer_list>
 
-#include "tools/common/buffered_file.h"
+#include "io/buffered_file.h"
 
 namespace lemark {
 

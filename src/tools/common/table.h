@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tools/common/formats.h"
+#include "presentation/formats.h"
 
 namespace lemark {
 

@@ -13,11 +13,11 @@
 #include "common/file.h"
 #include "common/text.h"
 #include "crypto/random_text.h"
+#include "gateway/gateway_api.h"
+#include "gateway/http_server.h"
 #include "server/log_sink.h"
 #include "tools/common/connect.h"
-#include "tools/gateway/gateway_api.h"
-#include "tools/gateway/http_server.h"
-#include "tools/payments/file_options.h"
+#include "tools/common/payment_file_options.h"
 
 namespace lemark {
 namespace {

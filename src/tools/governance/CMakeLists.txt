@@ -1,1 +1,1 @@
-lemark_add_commands(governance lemark_signer)
+lemark_add_commands(governance lemark_governance lemark_signer)

@@ -1,7 +1,7 @@
 #include "tools/governance/configuration_actions.h"
 
+#include "governance/configuration_editor.h"
 #include "tools/common/options.h"
-#include "tools/governance/configuration_editor.h"
 #include "tools/governance/currency_digits.h"
 
 namespace lemark {

@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 
+#include "presentation/formats.h"
 #include "receipt/leaf.h"
 #include "receipt/recovery.h"
-#include "tools/common/formats.h"
 
 namespace lemark {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "presentation/formats.h"
 #include "receipt/proposal.h"
-#include "tools/common/formats.h"
 
 namespace lemark {
 

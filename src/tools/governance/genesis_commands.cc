@@ -1,7 +1,7 @@
 #include "common/file.h"
+#include "governance/configuration_editor.h"
 #include "receipt/weak_keys.h"
 #include "tools/governance/commands.h"
-#include "tools/governance/configuration_editor.h"
 #include "tools/governance/configuration_report.h"
 #include "tools/governance/currency_digits.h"
 

@@ -1,9 +1,9 @@
 #include "common/file.h"
 #include "crypto/key_file.h"
+#include "presentation/formats.h"
 #include "receipt/record_toml.h"
 #include "signer/signer.h"
 #include "signer/volatile_record.h"
-#include "tools/common/formats.h"
 #include "tools/governance/commands.h"
 
 namespace lemark {

@@ -1,9 +1,9 @@
 #include "common/file.h"
+#include "governance/configuration_editor.h"
+#include "presentation/formats.h"
 #include "tools/common/connect.h"
-#include "tools/common/formats.h"
 #include "tools/governance/commands.h"
 #include "tools/governance/configuration_actions.h"
-#include "tools/governance/configuration_editor.h"
 #include "tools/governance/governance_client.h"
 #include "tools/governance/proposal_file.h"
 

@@ -1,10 +1,10 @@
 #include <set>
 
 #include "common/file.h"
+#include "presentation/formats.h"
 #include "receipt/configuration_history.h"
-#include "server/server_config.h"
+#include "startup/server_config.h"
 #include "tools/cluster/cluster_directory.h"
-#include "tools/common/formats.h"
 #include "tools/operations/commands.h"
 #include "trace/pruning_permit.h"
 #include "trace/trace_anchor.h"

@@ -2,7 +2,7 @@
 
 #include "client/client.h"
 #include "lemark/v1/operator.pb.h"
-#include "tools/common/formats.h"
+#include "presentation/formats.h"
 #include "tools/common/options.h"
 
 namespace lemark {

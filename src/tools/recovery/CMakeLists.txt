@@ -1,1 +1,1 @@
-lemark_add_commands(recovery lemark_tools_audit lemark_tools_governance)
+lemark_add_commands(recovery lemark_recovery lemark_tools_governance)

@@ -1,19 +1,19 @@
 #include "tools/recovery/commands.h"
 
+#include "audit/snapshot_directory.h"
+#include "audit/source_directories.h"
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/text.h"
+#include "governance/configuration_editor.h"
 #include "ledger/configuration_state.h"
+#include "presentation/formats.h"
 #include "receipt/frozen_keys.h"
-#include "tools/audit/snapshot_directory.h"
-#include "tools/audit/source_directories.h"
-#include "tools/common/formats.h"
+#include "recovery/salvage.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
 #include "tools/governance/configuration_actions.h"
-#include "tools/governance/configuration_editor.h"
 #include "tools/governance/proposal_file.h"
-#include "tools/recovery/salvage.h"
 
 namespace lemark {
 namespace {

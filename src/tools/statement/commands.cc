@@ -6,13 +6,13 @@
 #include <set>
 
 #include "common/file.h"
+#include "payments/field_parsers.h"
+#include "presentation/formats.h"
 #include "receipt/recovery.h"
 #include "tools/common/connect.h"
-#include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
 #include "tools/common/stale_output.h"
-#include "tools/payments/field_parsers.h"
 #include "tools/statement/reference_matcher.h"
 #include "tools/statement/statement_export.h"
 #include "tools/statement/statement_reports.h"

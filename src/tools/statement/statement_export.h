@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "client/client.h"
-#include "tools/common/buffered_file.h"
+#include "io/buffered_file.h"
 
 namespace lemark {
 

@@ -2,10 +2,10 @@
 
 #include "api/reference.h"
 #include "payload/payload_check.h"
-#include "tools/common/formats.h"
-#include "tools/payments/iso20022_schema.h"
-#include "tools/payments/payment_payload.h"
-#include "tools/payments/text_output.h"
+#include "payments/iso20022_schema.h"
+#include "payments/payment_payload.h"
+#include "payments/text_output.h"
+#include "presentation/formats.h"
 
 namespace lemark {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "io/buffered_file.h"
 #include "receipt/statement.h"
-#include "tools/common/buffered_file.h"
 #include "tools/statement/payload_reader.h"
 #include "tools/statement/time_resets.h"
 

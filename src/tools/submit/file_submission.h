@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "client/client.h"
-#include "tools/payments/payment_reader.h"
+#include "payments/payment_reader.h"
 #include "tools/submit/result_directory.h"
 
 namespace lemark {

@@ -2,10 +2,10 @@
 
 #include <CLI/CLI.hpp>
 
+#include "payments/payment_import.h"
+#include "presentation/formats.h"
 #include "tools/common/connect.h"
-#include "tools/common/formats.h"
 #include "tools/common/progress_line.h"
-#include "tools/payments/payment_import.h"
 
 namespace lemark {
 namespace {

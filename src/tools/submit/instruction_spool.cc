@@ -4,7 +4,7 @@
 #include <xxhash.h>
 
 #include "common/codec.h"
-#include "tools/payments/payment_payload.h"
+#include "payments/payment_payload.h"
 
 namespace lemark {
 namespace {

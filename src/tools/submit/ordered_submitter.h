@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "tools/payments/instruction_submitter.h"
+#include "payments/instruction_submitter.h"
 
 namespace lemark {
 

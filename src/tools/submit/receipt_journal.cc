@@ -1,8 +1,8 @@
 #include "tools/submit/receipt_journal.h"
 
 #include "common/error.h"
+#include "presentation/receipt_files.h"
 #include "receipt/recovery.h"
-#include "tools/common/receipt_files.h"
 
 namespace lemark {
 namespace {

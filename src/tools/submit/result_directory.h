@@ -1,7 +1,7 @@
 #pragma once
 
-#include "tools/common/buffered_file.h"
-#include "tools/payments/instruction.h"
+#include "io/buffered_file.h"
+#include "payments/instruction.h"
 
 namespace lemark {
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "model/event_text.h"
-#include "tools/payments/text_output.h"
+#include "payments/text_output.h"
 
 namespace lemark {
 namespace {

@@ -1,5 +1,5 @@
 #include "model/event_text.h"
-#include "tools/common/formats.h"
+#include "presentation/formats.h"
 #include "tools/trace/commands.h"
 #include "tools/trace/merged_reader.h"
 

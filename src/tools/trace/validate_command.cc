@@ -1,5 +1,5 @@
 #include "common/file.h"
-#include "tools/common/formats.h"
+#include "presentation/formats.h"
 #include "tools/common/output_option.h"
 #include "tools/common/progress_line.h"
 #include "tools/trace/commands.h"

@@ -3,9 +3,9 @@
 
 #include "crypto/key_file.h"
 #include "io/file_system.h"
+#include "presentation/formats.h"
 #include "server/log_sink.h"
 #include "server/process.h"
-#include "tools/common/formats.h"
 #include "tools/common/validator_address.h"
 #include "tools/trace/commands.h"
 #include "tools/trace/exit_status.h"

@@ -1,9 +1,9 @@
 #include "tools/transfer/checkpoint_commands.h"
 
 #include "common/file.h"
+#include "presentation/formats.h"
 #include "receipt/line_reader.h"
 #include "tools/common/connect.h"
-#include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
 

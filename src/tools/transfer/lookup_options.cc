@@ -1,8 +1,8 @@
 #include "tools/transfer/lookup_options.h"
 
+#include "payments/resend_status.h"
+#include "presentation/formats.h"
 #include "tools/common/connect.h"
-#include "tools/common/formats.h"
-#include "tools/payments/resend_status.h"
 
 namespace lemark {
 namespace {

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "client/receipt.h"
-#include "tools/common/formats.h"
+#include "presentation/formats.h"
 
 namespace lemark {
 

@@ -2,8 +2,8 @@
 
 #include "common/file.h"
 #include "payload/payload_check.h"
+#include "presentation/receipt_files.h"
 #include "tools/common/offline_options.h"
-#include "tools/common/receipt_files.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {

@@ -5,10 +5,10 @@
 #include "common/file.h"
 #include "crypto/random_text.h"
 #include "payload/payload_check.h"
+#include "payments/instruction_checker.h"
+#include "presentation/created_at.h"
 #include "tools/common/connect.h"
-#include "tools/common/created_at.h"
 #include "tools/common/output_option.h"
-#include "tools/payments/instruction_checker.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {

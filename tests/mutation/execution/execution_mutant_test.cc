@@ -4,11 +4,11 @@
 #include <gtest/gtest.h>
 #include <toml++/toml.h>
 
+#include "audit/ledger_replay.h"
+#include "audit/snapshot_directory.h"
 #include "mutation/mutant_selector.h"
 #include "simulation/cluster_operations.h"
 #include "simulation/recovery/disaster.h"
-#include "tools/audit/ledger_replay.h"
-#include "tools/audit/snapshot_directory.h"
 #include "unit/ledger/test_transfers.h"
 
 namespace lemark::simulation {

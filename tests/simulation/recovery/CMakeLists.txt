@@ -1,5 +1,5 @@
 # Apart from lemark_simulation, because it links the production audit and salvage.
-lemark_add_library(simulation_recovery lemark_simulation lemark_tools_recovery)
+lemark_add_library(simulation_recovery lemark_simulation lemark_recovery lemark_client)
 
 if(NOT LEMARK_SANITIZERS)
   add_test(NAME recovery_seeds COMMAND lemark-sim --disasters --count 150 --jobs 4)

@@ -3,16 +3,16 @@
 #include <regex>
 #include <set>
 
+#include "audit/comparison.h"
+#include "audit/ledger_ranges.h"
+#include "audit/segment_objects.h"
+#include "audit/snapshot_directory.h"
 #include "client/cursor_codec.h"
 #include "common/codec.h"
+#include "recovery/salvage.h"
 #include "simulation/cluster_operations.h"
 #include "testing/test_genesis.h"
 #include "testing/test_history.h"
-#include "tools/audit/comparison.h"
-#include "tools/audit/ledger_ranges.h"
-#include "tools/audit/segment_objects.h"
-#include "tools/audit/snapshot_directory.h"
-#include "tools/recovery/salvage.h"
 
 namespace lemark::simulation {
 namespace {

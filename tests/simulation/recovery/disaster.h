@@ -2,8 +2,8 @@
 
 #include "common/temporary_directory.h"
 #include "receipt/recovery.h"
+#include "recovery/source_replay.h"
 #include "simulation/cluster.h"
-#include "tools/recovery/source_replay.h"
 
 namespace lemark::simulation {
 

@@ -1,1 +1,1 @@
-lemark_add_test(audit lemark_tools_audit lemark_testing)
+lemark_add_test(audit lemark_audit lemark_testing)

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tools/audit/comparison.h"
+#include "audit/comparison.h"
 
 namespace lemark {
 namespace {

@@ -6,9 +6,9 @@
 #include <fstream>
 #include <random>
 
+#include "audit/file_backed_vector.h"
+#include "audit/segment_files.h"
 #include "execution_model/model_partitions.h"
-#include "tools/audit/file_backed_vector.h"
-#include "tools/audit/segment_files.h"
 
 namespace lemark {
 namespace {

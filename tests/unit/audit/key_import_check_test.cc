@@ -1,4 +1,4 @@
-#include "tools/audit/key_import_check.h"
+#include "audit/key_import_check.h"
 
 #include <gtest/gtest.h>
 

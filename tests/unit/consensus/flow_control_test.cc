@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "pipeline/fair_queue.h"
-#include "replication/frame_window.h"
-#include "replication/relay_plan.h"
+#include "pipeline/frame_window.h"
+#include "protocol/relay_plan.h"
 
 namespace lemark {
 namespace {

@@ -1,1 +1,1 @@
-lemark_add_test(history lemark_history lemark_ledger lemark_testing lemark_tools_audit SHARD_COUNT 3)
+lemark_add_test(history lemark_history lemark_ledger lemark_testing lemark_audit SHARD_COUNT 3)

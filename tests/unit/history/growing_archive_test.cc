@@ -1,6 +1,6 @@
+#include "audit/record_source.h"
 #include "common/temporary_directory.h"
 #include "testing/error_matchers.h"
-#include "tools/audit/record_source.h"
 #include "unit/history/history_fixture.h"
 
 namespace lemark {

@@ -3,8 +3,8 @@
 #include "archive/forwarding_archive.h"
 #include "history/maintenance.h"
 #include "history/rebuild.h"
-#include "io/simulated_file_system.h"
 #include "ledger/ledger.h"
+#include "testing/simulated_file_system.h"
 
 namespace lemark {
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/error.h"
-#include "io/simulated_file_system.h"
+#include "testing/simulated_file_system.h"
 
 namespace lemark {
 namespace {

@@ -1,4 +1,4 @@
-#include "io/simulated_file_system.h"
+#include "testing/simulated_file_system.h"
 
 #include <set>
 

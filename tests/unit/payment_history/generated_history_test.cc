@@ -5,7 +5,7 @@
 
 #include "execution_model/memory_model.h"
 #include "ledger/frame_check.h"
-#include "tools/payments/resend_rules.h"
+#include "payments/resend_rules.h"
 #include "unit/payment_history/ledger_pair.h"
 
 namespace lemark {

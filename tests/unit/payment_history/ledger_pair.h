@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "io/simulated_file_system.h"
 #include "snapshot/snapshot_store.h"
+#include "testing/simulated_file_system.h"
 #include "unit/ledger/test_transfers.h"
 
 namespace lemark {

@@ -1,4 +1,4 @@
-#include "tools/payments/field_parsers.h"
+#include "payments/field_parsers.h"
 
 #include "common/text.h"
 #include "testing/error_matchers.h"

@@ -2,8 +2,8 @@
 
 #include <absl/strings/str_replace.h>
 
-#include "tools/payments/payment_payload.h"
-#include "tools/payments/resend_rules.h"
+#include "payments/payment_payload.h"
+#include "payments/resend_rules.h"
 #include "unit/payments/payment_file_test.h"
 
 namespace lemark {

@@ -5,9 +5,9 @@
 #include <sstream>
 
 #include "common/text.h"
+#include "payments/payment_reader.h"
 #include "testing/error_matchers.h"
 #include "testing/test_genesis.h"
-#include "tools/payments/payment_reader.h"
 
 namespace lemark {
 

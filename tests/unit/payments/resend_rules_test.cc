@@ -1,4 +1,4 @@
-#include "tools/payments/resend_rules.h"
+#include "payments/resend_rules.h"
 
 #include <gtest/gtest.h>
 

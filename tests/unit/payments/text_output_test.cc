@@ -1,4 +1,4 @@
-#include "tools/payments/text_output.h"
+#include "payments/text_output.h"
 
 #include <gtest/gtest.h>
 

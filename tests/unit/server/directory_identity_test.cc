@@ -1,4 +1,4 @@
-#include "server/directory_identity.h"
+#include "startup/directory_identity.h"
 
 #include "common/temporary_directory.h"
 #include "testing/error_matchers.h"

@@ -1,4 +1,4 @@
-#include "server/mount_guard.h"
+#include "startup/mount_guard.h"
 
 #include "archive/forwarding_archive.h"
 #include "history/archive_registry.h"

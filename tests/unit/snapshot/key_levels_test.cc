@@ -3,10 +3,10 @@
 #include <random>
 
 #include "common/text.h"
-#include "io/simulated_file_system.h"
 #include "snapshot/key_directory.h"
 #include "snapshot/key_page.h"
 #include "testing/error_matchers.h"
+#include "testing/simulated_file_system.h"
 
 namespace lemark {
 namespace {

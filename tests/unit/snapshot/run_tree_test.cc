@@ -5,8 +5,8 @@
 #include <random>
 
 #include "common/text.h"
-#include "io/simulated_file_system.h"
 #include "testing/error_matchers.h"
+#include "testing/simulated_file_system.h"
 
 namespace lemark {
 namespace {

@@ -1,0 +1,1 @@
+lemark_add_library(audit lemark_presentation lemark_execution_model lemark_history lemark_snapshot Boost::headers)

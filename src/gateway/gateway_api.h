@@ -1,0 +1,56 @@
+#pragma once
+
+#include <mutex>
+
+#include "gateway/gateway_monitor.h"
+#include "payments/instruction_submitter.h"
+
+namespace lemark {
+
+// The routes of docs/openapi.yaml, for the member of `client`. Thread-safe.
+class GatewayApi {
+ public:
+  // `client` and `monitor` must outlive the API. A payment file that has waited `timeout`
+  // for `run_task` is not sent.
+  GatewayApi(Client& client, const GatewayMonitor& monitor, TaskRunner run_task, Duration timeout,
+             PaymentFileOptions file_options);
+
+  void handle_request(HttpRequest request, const HttpResponder& respond) const;
+
+ private:
+  struct Call;
+  using CallHandler = void (GatewayApi::*)(const Call&) const;
+
+  // Repeats a refused call if the ledger has a later configuration, which may have its member or currency.
+  void run_with_latest_configuration(CallHandler handle_call, Call call) const;
+
+  void post_transfers(const Call& call) const;
+  void post_json_transfers(const Call& call) const;
+  void post_payment_file(const Call& call) const;
+  void submit_payment_file(const Call& call) const;
+  void check_ledger_support() const;
+  void get_transfer(const Call& call) const;
+  void get_transaction(const Call& call) const;
+  void get_receipt(const Call& call) const;
+  void get_balance(const Call& call) const;
+  void get_health(const Call& call) const;
+  void get_metrics(const Call& call) const;
+  void get_payload(const Call& call) const;
+  void get_incoming_payments(const Call& call) const;
+
+  ReferenceKey parse_reference_key(const Call& call) const;
+  // Also finds the payment of a resend that has another reference.
+  void read_status(const StatusQuery& query, Callback<TransferAnswer> callback) const;
+  void answer_status_query(const Call& call, StatusQuery query) const;
+
+  Client& client_;
+  const GatewayMonitor& monitor_;
+  TaskRunner run_task_;
+  Duration timeout_;
+  PaymentFileOptions file_options_;
+  // The history with which check_iso20022_support has passed. A disaster recovery can revoke an import.
+  mutable std::mutex mutex_;
+  mutable std::shared_ptr<const ConfigurationHistory> checked_history_;
+};
+
+}  // namespace lemark

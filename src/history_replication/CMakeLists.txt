@@ -1,0 +1,1 @@
+lemark_add_library(history_replication lemark_snapshot_replication)

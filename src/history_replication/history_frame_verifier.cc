@@ -1,0 +1,158 @@
+#include "history_replication/history_frame_verifier.h"
+
+#include <set>
+
+#include "common/codec.h"
+#include "ledger/configuration_state.h"
+#include "ledger/frame_check.h"
+#include "receipt/batch_signatures.h"
+
+namespace lemark {
+namespace {
+
+// The leaf of a term start has the ballot, which names the previous entry.
+void verify_previous_term(const Frame& frame) {
+  Checkpoint previous_checkpoint;
+  if (!frame.control_entries.empty() && frame.control_entries.front().kind == EntryKind::term_start)
+    previous_checkpoint =
+        decode_value<ElectionCertificate>(frame.control_entries.front().body).ballot.checkpoint;
+  parse_term_start(frame, previous_checkpoint);
+}
+
+bool is_appended(const TransferResult& result) { return result.disposition == Disposition::appended; }
+
+bool has_skipped_transfer(const Frame& frame) {
+  return !std::ranges::all_of(decode_results(frame.results.get_view()), is_appended);
+}
+
+void visit_batches(
+    const Frame& frame,
+    const std::function<void(const SharedBatch&, std::span<const TransferResult>)>& visit_batch) {
+  const std::vector<TransferResult> results = decode_results(frame.results.get_view());
+  std::span<const TransferResult> remaining_results = results;
+  for (const SharedBatch& batch : decompress_batches(frame.batches)) {
+    const size_t result_count = std::min(batch->items.size(), remaining_results.size());
+    visit_batch(batch, remaining_results.first(result_count));
+    remaining_results = remaining_results.subspan(result_count);
+  }
+}
+
+[[noreturn]] void throw_impossible_result(const Frame& frame) {
+  throw_error(ErrorCode::bad_signature,
+              "the frame at index {} states an impossible result of a skipped transfer",
+              frame.header.first_index);
+}
+
+// True if some state of the ledger gives `stated` for the transfer at `offset` in `batch`.
+bool is_possible_result(const FrameHeader& header, const SignedBatch& batch, size_t offset,
+                        const TransferResult& stated, bool may_follow_reset) {
+  const Timestamp created_at = batch.items[offset].fields.created_at;
+  const bool is_in_future = created_at > header.ledger_time &&
+                            created_at - header.ledger_time > static_cast<Timestamp>(max_clock_skew.count());
+  const int64_t detail = stated.result.detail;
+  switch (stated.disposition) {
+    case Disposition::appended:
+      return true;
+    case Disposition::retry:
+      return stated.result == ExecutionResult{.detail = detail} && !is_in_future && detail > 0 &&
+             std::cmp_less_equal(detail, header.get_last_id().index);
+    case Disposition::too_old:
+      // From version 4 on, a reset can leave the retention horizon after ledger time.
+      return stated.result == ExecutionResult{} && (created_at < header.ledger_time || may_follow_reset);
+    case Disposition::in_future:
+      return stated.result == ExecutionResult{} && is_in_future;
+    case Disposition::check_expired:
+      return stated.result == ExecutionResult{} && !is_in_future &&
+             (batch.check_time || batch.has_conditions);
+    case Disposition::search_required:
+      return stated.result == ExecutionResult{} && batch.items[offset].condition.identity;
+    case Disposition::out_of_order:
+      return stated.result == ExecutionResult{} && batch.stream;
+    default:
+      return stated.result == ExecutionResult{};
+  }
+}
+
+// The signature commitment in any leaf covers its whole batch.
+void verify_skipped_transfers(std::string_view origin, const Frame& frame, bool may_follow_reset) {
+  std::vector<SharedBatch> skipped_batches;
+  visit_batches(frame, [&](const SharedBatch& batch, std::span<const TransferResult> results) {
+    if (std::ranges::none_of(results, is_appended)) skipped_batches.push_back(batch);
+    for (size_t offset = 0; offset < results.size(); ++offset) {
+      if (!is_possible_result(frame.header, *batch, offset, results[offset], may_follow_reset))
+        throw_impossible_result(frame);
+    }
+  });
+  verify_batch_signatures(origin, skipped_batches, run_serial_loop);
+}
+
+void verify_authorization(const Configuration& configuration, const Frame& frame) {
+  visit_batches(frame, [&](const SharedBatch& batch, std::span<const TransferResult> results) {
+    const size_t expected_count = is_batch_authorized(configuration, *batch) ? 0 : results.size();
+    if (std::cmp_not_equal(
+            std::ranges::count(results, Disposition::unauthorized, &TransferResult::disposition),
+            expected_count))
+      throw_impossible_result(frame);
+  });
+}
+
+bool may_change_configuration(const Frame& frame) {
+  return std::ranges::any_of(frame.control_entries, [](const ControlEntry& entry) {
+    return entry.kind == EntryKind::governance || entry.kind == EntryKind::configuration;
+  });
+}
+
+}  // namespace
+
+void HistoryFrameVerifier::verify_frame(const SharedFrame& frame) {
+  verify_previous_term(*frame);
+  if (frame->proposal) verify_proposal(*frame->proposal);
+  if (may_change_configuration(*frame)) {
+    current_configuration_ = nullptr;
+    pending_frames_.clear();
+  }
+  if (frame->proposal)
+    current_configuration_ =
+        configurations_->find_configuration(frame->proposal->checkpoint.configuration_number);
+  if (has_skipped_transfer(*frame)) {
+    const bool may_follow_reset =
+        frame->version >= format_version_4 && configurations_->get_latest().number > 0;
+    verify_skipped_transfers(configurations_->get_origin(frame->header.first_index), *frame,
+                             may_follow_reset);
+    pending_frames_.push_back(frame);
+  }
+  if (current_configuration_ == nullptr) return;
+  for (const SharedFrame& pending_frame : std::exchange(pending_frames_, {}))
+    verify_authorization(*current_configuration_, *pending_frame);
+}
+
+// Segments are rebuilt from the newest to the oldest, so the term's election is not known yet. Any replica's
+// signature suffices, because a signer signs a proposal only for a term that it leads.
+void HistoryFrameVerifier::verify_proposal(const CheckpointProposal& proposal) {
+  const Checkpoint& checkpoint = proposal.checkpoint;
+  if (proposal.signature == Signature{} && configurations_->is_resume_checkpoint(checkpoint)) return;
+  const Bytes statement =
+      encode_proposal_statement(configurations_->get_origin(checkpoint.id.index), checkpoint);
+  const auto is_signer = [&](const Configuration& configuration, ReplicaId replica) {
+    return describe_failure([&] {
+             verify_replica_signatures(configuration, statement, {{replica, proposal.signature}});
+           })
+        .empty();
+  };
+  if (leader_configuration_ != nullptr && is_signer(*leader_configuration_, leader_)) return;
+  std::set<PublicKey> tried_keys;
+  const std::vector<const Configuration*> configurations = configurations_->list_configurations();
+  for (auto configuration = configurations.rbegin(); configuration != configurations.rend();
+       ++configuration) {
+    for (const ReplicaRecord& replica : (*configuration)->replicas) {
+      if (!tried_keys.insert(replica.public_key).second || !is_signer(**configuration, replica.id)) continue;
+      leader_configuration_ = *configuration;
+      leader_ = replica.id;
+      return;
+    }
+  }
+  throw_error(ErrorCode::bad_signature, "the leader's signature of checkpoint {} does not verify",
+              format_transaction_id(checkpoint.id));
+}
+
+}  // namespace lemark

@@ -1,0 +1,58 @@
+#include "payments/branch_admissions.h"
+
+#include "api/reference.h"
+#include "common/text.h"
+#include "payments/instruction_checker.h"
+#include "receipt/receipt.h"
+
+namespace lemark {
+namespace {
+
+// It exceeds the time by which a created_at can be ahead of its entry.
+constexpr Duration max_created_at_lead = std::chrono::minutes(1);
+
+}  // namespace
+
+void BranchAdmissions::read_admissions() {
+  admissions_.clear();
+  std::set<std::string> institutions;  // Those that have had a branch as a member.
+  for (const Configuration* configuration : history_->list_configurations()) {
+    for (const MemberRecord& member : configuration->members) {
+      const std::string bic = normalize_bic(member.bic);
+      const std::string institution = bic.substr(0, institution_bic_size);
+      if (bic == institution || !institutions.insert(institution).second || configuration->number == 0 ||
+          history_->find_resume_checkpoint(configuration->number) != nullptr)
+        continue;
+      const VerifiedReceipt receipt = verify_receipt(*history_, history_->get_link(configuration->number));
+      const Leaf leaf = parse_leaf(receipt.leaf);
+      admissions_[institution] = {leaf.id.index, leaf.ledger_time};
+    }
+  }
+}
+
+bool BranchAdmissions::precedes_admission(std::string_view institution_bic, const TransferRequest& transfer) {
+  if (auto history = client_.get_context().get_configurations(); history != history_) {
+    history_ = std::move(history);
+    read_admissions();
+  }
+  const auto admission = admissions_.find(institution_bic);
+  if (admission == admissions_.end() ||
+      transfer.created_at > admission->second.ledger_time + max_created_at_lead.count())
+    return false;
+  const std::string reference = normalize_reference(transfer.reference);
+  if (reference.size() > max_reference_bytes || !is_printable_ascii(reference)) return false;
+  try {
+    const std::optional<Receipt> original =
+        client_
+            .get_status({.key = ReferenceKey{client_.get_name(), transfer.reference, transfer.created_at},
+                         .include_receipt = true})
+            .receipt;
+    // With another created_at, the reference can be that of a new payment.
+    return original && original->get_index() < admission->second.index &&
+           (is_uuid(reference) || original->get_transfer().fields.created_at == transfer.created_at);
+  } catch (const Error& error) {
+    throw_error(ErrorCode::unavailable, "cannot look up the reference {}: {}", reference, error.what());
+  }
+}
+
+}  // namespace lemark

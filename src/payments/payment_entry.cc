@@ -1,0 +1,60 @@
+#include "payments/payment_entry.h"
+
+#include "api/reference.h"
+#include "payments/blocking_calls.h"
+
+namespace lemark {
+
+PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
+    : receipt(transfer.receipt), alias(parse_alias_entry(transfer)) {
+  const TransferBody body = receipt.get_transfer();
+  const Timestamp ledger_time = receipt.get_leaf().ledger_time;
+  if (is_marker(body.fields.operation, body.fields.reference)) {
+    if (body.result.outcome == Outcome::duplicate) return;
+    for (const MarkerRecord& record : decode_marker_records(transfer.payload))
+      marker_records.push_back(describe_marker_record(record, receipt.get_index(), ledger_time));
+    return;
+  }
+  std::optional<PaymentTransaction> transaction = parse_payment_transaction(transfer);
+  if (!transaction) return;
+  const std::optional<PaymentIdentity> identity =
+      transfer.condition ? transfer.condition->identity : std::nullopt;
+  transaction->is_flagged = identity && identity->is_flagged;
+  transaction->created_at = std::max(body.fields.created_at, ledger_time);
+  payment = RecordedPayment{.transaction = std::move(*transaction),
+                            .ledger_reference = normalize_reference(body.fields.reference),
+                            .index = receipt.get_index(),
+                            .original_index = get_original_index(receipt),
+                            .is_rejected = body.result.outcome != Outcome::settled,
+                            .is_identified = identity && !identity->is_ambiguous};
+}
+
+LogIndex get_original_index(const Receipt& receipt) {
+  const ExecutionResult result = receipt.get_transfer().result;
+  return result.outcome == Outcome::duplicate ? result.detail : 0;
+}
+
+void PaymentEntryReader::read_entries(const std::set<LogIndex>& indexes,
+                                      const std::function<void(const PaymentEntry&)>& handle_entry) {
+  std::vector<LogIndex> uncached_indexes;
+  for (const LogIndex index : indexes) {
+    const auto entry = entries_.find(index);
+    entry == entries_.end() ? uncached_indexes.push_back(index) : handle_entry(entry->second);
+  }
+  read_signed_transfers(client_, uncached_indexes,
+                        [&](const SignedTransfer& transfer) { handle_entry(cache_entry(transfer)); });
+}
+
+const PaymentEntry& PaymentEntryReader::cache_entry(const SignedTransfer& transfer) {
+  // It holds the originals and the duplicates of two rounds.
+  constexpr size_t max_entry_count = 16'384;
+  if (entries_.size() == max_entry_count) {
+    entries_.erase(insertion_order_.front());
+    insertion_order_.pop_front();
+  }
+  const auto [entry, is_new] = entries_.try_emplace(transfer.receipt.get_index(), transfer);
+  if (is_new) insertion_order_.push_back(entry->first);
+  return entry->second;
+}
+
+}  // namespace lemark

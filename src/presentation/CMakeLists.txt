@@ -1,0 +1,1 @@
+lemark_add_library(presentation lemark_rpc lemark_io nlohmann_json::nlohmann_json)

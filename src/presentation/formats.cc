@@ -1,0 +1,96 @@
+#include "presentation/formats.h"
+
+#include "receipt/leaf_salt.h"
+
+namespace lemark {
+namespace {
+
+void describe_transfer(const Configuration& configuration, const TransferBody& transfer, Json& output) {
+  const TransferFields& fields = transfer.fields;
+  const ExecutionResult result = remove_salt(transfer);
+  output["outcome"] = result.outcome == Outcome::settled ? "settled" : "rejected";
+  if (result.outcome != Outcome::settled) {
+    output["reason_code"] = get_reason_code(result.outcome);
+    output["reason"] = describe_outcome(result.outcome);
+  }
+  if (result.outcome == Outcome::duplicate) output["original_index"] = result.detail;
+  output["operation"] = format_operation(fields.operation);
+  output["member"] = fields.member;
+  output["reference"] = fields.reference;
+  output["created_at"] = format_timestamp(fields.created_at);
+  output["debtor_account"] = fields.debtor_account;
+  output["creditor_account"] = fields.creditor_account;
+  if (const CurrencyRecord* currency = configuration.find_currency(fields.currency)) {
+    output["amount"] = format_amount(fields.amount_minor, currency->minor_digits);
+  }
+  output["amount_minor"] = fields.amount_minor;
+  output["currency"] = fields.currency;
+  output["debtor_sequence"] = result.debtor_sequence;
+  output["creditor_sequence"] = result.creditor_sequence;
+  if (fields.operation == Operation::close_statement && result.outcome == Outcome::settled) {
+    output["balance_minor"] = result.detail;
+  }
+  output["payload_sha256"] = to_hex(fields.payload_digest);
+}
+
+}  // namespace
+
+uint8_t get_minor_digits(const Configuration& configuration, std::string_view code) {
+  if (const CurrencyRecord* currency = configuration.find_currency(code)) return currency->minor_digits;
+  std::vector<std::string_view> codes;
+  codes.reserve(configuration.currencies.size());
+  for (const CurrencyRecord& currency : configuration.currencies) codes.push_back(currency.code);
+  throw_error(ErrorCode::invalid_argument, "currency '{}' is not one of the ledger's: {}", code,
+              fmt::join(codes, ", "));
+}
+
+uint64_t parse_amount_option(std::string_view text, uint8_t minor_digits) {
+  const uint64_t amount_minor = parse_amount(text, minor_digits);
+  if (const size_t point_offset = text.find('.');
+      point_offset != std::string_view::npos && text.size() - point_offset - 1 > minor_digits) {
+    throw_error(
+        ErrorCode::invalid_argument,
+        "amount {} has more than the currency's {} decimal places; a thousands separator is not accepted",
+        quote_text(text), minor_digits);
+  }
+  return amount_minor;
+}
+
+std::string_view format_status(TransferStatus status) {
+  constexpr std::array names = {"unknown", "pending", "committed", "invalid", "expired"};
+  return names.at(static_cast<size_t>(status));
+}
+
+std::string_view format_operation(Operation operation) {
+  constexpr std::array names = {"transfer", "open_account", "close_statement"};
+  return names.at(static_cast<size_t>(operation) - 1);
+}
+
+Json describe_leaf(const Configuration& configuration, const Leaf& leaf) {
+  constexpr std::array kind_names = {"genesis",  "transfer",   "checkpoint",    "term_start", "nonce",
+                                     "snapshot", "governance", "configuration", "key_import"};
+  Json output = {{"transaction_id", format_transaction_id(leaf.id)},
+                 {"index", leaf.id.index},
+                 {"kind", kind_names.at(static_cast<size_t>(leaf.kind))},
+                 {"ledger_time", format_timestamp(leaf.ledger_time)}};
+  if (const auto* transfer = std::get_if<TransferBody>(&leaf.body)) {
+    describe_transfer(configuration, *transfer, output);
+  }
+  return output;
+}
+
+Json describe_balance(const BalanceQuery& query, const BalanceAnswer& answer, uint8_t minor_digits) {
+  return {{"account", query.account},
+          {"currency", query.currency},
+          {"balance", format_amount(answer.balance_minor, minor_digits)},
+          {"balance_minor", answer.balance_minor},
+          {"debit_cap_minor", answer.debit_cap_minor},
+          {"sequence", answer.sequence},
+          {"commit_index", answer.commit_index}};
+}
+
+void print_json(const Json& value) {
+  fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
+}  // namespace lemark

@@ -1,0 +1,1 @@
+lemark_add_library(recovery lemark_audit lemark_governance)

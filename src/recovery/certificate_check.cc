@@ -1,0 +1,158 @@
+#include "recovery/certificate_check.h"
+
+#include "audit/segment_objects.h"
+#include "common/error.h"
+
+namespace lemark {
+namespace {
+
+// Appends the intact frames of `directory` that hold an entry with `id`.
+void find_frames(const std::filesystem::path& directory, EntryId id, std::vector<SharedFrame>& frames) {
+  const auto add_frame = [&](const SharedFrame& frame) {
+    const FrameHeader& header = frame->header;
+    const bool is_resume_frame = frame->proposal && frame->proposal->signature == Signature{};
+    if (header.term == id.term && header.first_index <= id.index && id.index <= header.get_last_id().index &&
+        !is_resume_frame)
+      frames.push_back(frame);
+  };
+  for (const SegmentFile& file : SegmentFiles(directory, ObjectKind::frames).find_files(id.index)) {
+    if (const FramesObject object = read_frames_object(file); object.error.empty())
+      std::ranges::for_each(object.frames, add_frame);
+  }
+  const std::vector<StoredLogFile> files = list_stored_log_files(directory);
+  const auto successor = std::ranges::upper_bound(files, id.index, {}, &StoredLogFile::first_index);
+  if (successor == files.begin()) return;
+  scan_stored_log_file(*std::prev(successor), [&](const LogRecord& record) {
+    if (const auto* frame = std::get_if<SharedFrame>(&record)) add_frame(*frame);
+    return true;
+  });
+}
+
+// A replay from a snapshot has only the terms of the earlier entries. So a log that ends there is compared
+// with the frames of the other sources.
+void compare_early_log(const AuditContext& context, const AuditedLedger& selected, const CertifiedTip& tip,
+                       const WarningHandler& report_warning) {
+  std::vector<SharedFrame> frames;
+  for (const std::filesystem::path& source : context.archives) {
+    if (source != tip.directory) describe_failure([&] { find_frames(source, tip.checkpoint.id, frames); });
+  }
+  const auto is_confirming = [&](const SharedFrame& frame) {
+    return frame->proposal && frame->proposal->checkpoint == tip.checkpoint;
+  };
+  if (frames.empty()) {
+    report_warning(fmt::format("{} ends at checkpoint {}, with which no other source can be compared",
+                               tip.directory.string(), format_transaction_id(tip.checkpoint.id)));
+  }
+  // The branches of a recovery by release 1.0.0 have equal IDs, so only a frame of the same epoch
+  // contradicts.
+  const auto is_contradicting = [&](const SharedFrame& frame) {
+    if (is_confirming(frame)) return false;
+    if (!frame->certificate) return !selected.branch.has_other_branches();
+    const Epoch* signer = selected.branch.find_signing_epoch(*frame->certificate);
+    return signer == nullptr || signer == tip.epoch;
+  };
+  if (!frames.empty() &&
+      (std::ranges::none_of(frames, is_confirming) || std::ranges::any_of(frames, is_contradicting)))
+    throw_fork_error(selected, tip.checkpoint, tip.directory);
+}
+
+std::string describe_file(const CertifiedTip& tip) {
+  constexpr std::array names{"the log",      "a segment",    "a manifest",
+                             "the snapshot", "the snapshot", "the certified catalog"};
+  return fmt::format("{} of {}", names.at(static_cast<size_t>(tip.kind)), tip.directory.string());
+}
+
+// `tip` is on the branch of `selected`, so that should have it.
+void check_own_tip(const AuditContext& context, const AuditedLedger& selected, const CertifiedTip& tip,
+                   const WarningHandler& report_warning, Losses& losses) {
+  using Kind = CertifiedTip::Kind;
+  const EntryId id = tip.checkpoint.id;
+  if (selected.contains_checkpoint(tip.checkpoint)) {
+    if (tip.kind == Kind::log && id.index < selected.start_index)
+      compare_early_log(context, selected, tip, report_warning);
+    return;
+  }
+  // A later term can have replaced the uncommitted tail. Any other difference is a fork.
+  const Term last_term = selected.get_last_checkpoint().id.term;
+  if (tip.is_verified() &&
+      (id.index <= selected.commit_index || id < EntryId{last_term, selected.last_index}))
+    throw_fork_error(selected, tip.checkpoint, tip.directory);
+  const bool is_tail_replaced = id.index <= selected.last_index;
+  if (tip.last_index <= selected.last_index && !is_tail_replaced) return;
+  const LogIndex first_index = (is_tail_replaced ? selected.commit_index : selected.last_index) + 1;
+  const LogIndex last_index = is_tail_replaced ? id.index : tip.last_index;
+  // A replica stores these two before the entries, or without them, so their absence is no damage.
+  if (!is_tail_replaced &&
+      (tip.kind == Kind::manifest_without_frames || tip.kind == Kind::snapshot_certificate)) {
+    return losses.by_disaster.push_back(fmt::format(
+        "entries {} to {} committed, but {} has only their {}", first_index, last_index,
+        tip.directory.string(), tip.kind == Kind::snapshot_certificate ? "certificate" : "manifest"));
+  }
+  losses.by_damage.push_back(fmt::format("{} shows that entries {} to {} committed, but no source holds them",
+                                         describe_file(tip), first_index, last_index));
+}
+
+// `tip` is the highest of an epoch, and is not on the branch of `selected_epoch`.
+void check_other_epoch(const CertifiedTip& tip, const Epoch& selected_epoch, const Epoch& target_epoch,
+                       bool is_epoch_chosen, Losses& losses) {
+  const Epoch& epoch = *tip.epoch;
+  const std::string subject = fmt::format("{} shows entries through {}", describe_file(tip),
+                                          format_transaction_id(tip.checkpoint.id));
+  // Even the replicas that a recovery replaced can have committed after its own, as if that was a rehearsal.
+  const bool is_later = std::is_gt(compare_ledger_times(epoch, selected_epoch)) ||
+                        (!is_epoch_chosen && !std::is_lt(compare_epochs(epoch, selected_epoch)));
+  if (&epoch == &target_epoch) {
+    losses.by_damage.push_back(subject + " of a later epoch, but no source holds them");
+  } else if (is_later) {
+    losses.by_damage.push_back(
+        fmt::format("{} of an epoch that may be later than the salvaged one; --epoch {} selects it", subject,
+                    epoch.get_first_term()));
+  } else if (!epoch.is_ancestor_of(selected_epoch)) {
+    losses.by_disaster.push_back(
+        fmt::format("{} of the epoch {}, which are discarded", subject, epoch.get_first_term()));
+  }
+}
+
+}  // namespace
+
+void throw_fork_error(const AuditedLedger& selected, const Checkpoint& checkpoint,
+                      const std::filesystem::path& directory) {
+  throw_error(ErrorCode::corrupt_data,
+              "{} lacks the certified checkpoint {} of {}; `lemark audit` explains the difference",
+              selected.directory.string(), format_transaction_id(checkpoint.id), directory.string());
+}
+
+void check_certificates(const AuditContext& context, const SourceSurvey& survey,
+                        const AuditedLedger& selected, const Epoch& selected_epoch, bool is_epoch_chosen,
+                        const WarningHandler& report_warning, Losses& losses) {
+  // The replay can end at the resume checkpoint of a later epoch. If that has run, it has discarded the rest.
+  const Epoch& target_epoch = *context.branch.get_epoch();
+  const bool has_target_run = std::ranges::count(survey.get_tips(), &target_epoch, &CertifiedTip::epoch) > 0;
+  const Epoch& last_epoch =
+      has_target_run && selected_epoch.is_ancestor_of(target_epoch) ? target_epoch : selected_epoch;
+  std::vector<CertifiedTip> tips = survey.get_tips();
+  std::ranges::stable_sort(tips, std::greater(), [](const CertifiedTip& tip) { return tip.checkpoint.id; });
+  std::set<const Epoch*> checked_epochs;
+  for (const CertifiedTip& tip : tips) {
+    const EntryId id = tip.checkpoint.id;
+    if (tip.epoch == nullptr) {
+      if (selected.contains_checkpoint(tip.checkpoint)) continue;
+      losses.by_damage.push_back(fmt::format(
+          "{} shows entries through {} of a configuration or of a recovery that --history lacks; if "
+          "they are the later ones, they are lost",
+          describe_file(tip), format_transaction_id(id)));
+    } else if (selected_epoch.keeps_entry(*tip.epoch, id)) {
+      if (last_epoch.keeps_entry(*tip.epoch, id))
+        check_own_tip(context, selected, tip, report_warning, losses);
+    } else if (!checked_epochs.insert(tip.epoch).second) {
+      continue;
+    } else if (survey.get_tree().is_eligible(*tip.epoch)) {
+      check_other_epoch(tip, selected_epoch, target_epoch, is_epoch_chosen, losses);
+    } else {
+      report_warning(fmt::format("{} is left out at {}, since a drill and production share no later entry",
+                                 describe_file(tip), format_transaction_id(id)));
+    }
+  }
+}
+
+}  // namespace lemark

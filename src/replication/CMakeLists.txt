@@ -1,1 +1,0 @@
-lemark_add_library(replication lemark_receipt)

@@ -1,0 +1,1 @@
+lemark_add_library(snapshot_replication lemark_pipeline lemark_snapshot)

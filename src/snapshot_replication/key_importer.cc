@@ -1,0 +1,182 @@
+#include "snapshot_replication/key_importer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace lemark {
+namespace {
+
+// They keep an import near 256 KiB, so that it delays no transfer by more than a frame does.
+constexpr uint64_t max_import_entry_count = 16'384;
+constexpr size_t max_import_payment_count = 2048;
+// In election timeouts.
+constexpr int import_handover_timeout = 20;
+// With a shorter delay, the leader would take the signatures of a small ledger for a flood (PeerThrottle).
+constexpr Duration import_request_delay = std::chrono::milliseconds(5);
+constexpr Duration import_warning_interval = std::chrono::minutes(1);
+
+KeyImportContent read_import_content(const History& history, const KeyImportRequest& request) {
+  KeyImportContent content{request.first_index};
+  while (true) {
+    for (const SharedFrame& frame : history.read_frames(content.last_index + 1)) {
+      content.add_frame(*frame, decompress_batches(frame->batches));
+      if (content.last_index >= request.limit_index || content.keys.names.size() >= max_import_entry_count ||
+          content.payments.size() >= max_import_payment_count) {
+        return content;
+      }
+    }
+  }
+}
+
+}  // namespace
+
+// confirmed_time starts at the ledger time before the first frame of version 4, and never falls. Each signer
+// checks its clock here, so that time is not ahead of a majority's clocks.
+bool KeyImporter::is_import_allowed() const {
+  if (ledger_.get_key_import().is_complete()) return false;
+  if (frame_log_.get_log_format_version() >= format_version_4) return true;
+  Environment& environment = runtime_.environment;
+  const auto is_upgraded = [&](const ReplicaRecord& replica) {
+    return environment.get_announced_version(replica.id) >= format_version_4;
+  };
+  return ledger_.get_time() <= environment.get_wall_time() + max_clock_skew.count() &&
+         (!consensus_.is_leader() ||
+          std::ranges::all_of(configurations_.get_latest()->replicas, is_upgraded));
+}
+
+void KeyImporter::select_request(const KeyImportRequest& request) {
+  if (std::exchange(request_, request) == request) return;
+  content_.reset();
+  read_start_time_ = runtime_.get_time();
+}
+
+void KeyImporter::handle_message(const Cause& cause, const KeyImportRequest& message) {
+  if (message.first_index == 0 || message.first_index > message.limit_index ||
+      message.limit_index - message.first_index >= max_import_entry_count) {
+    throw_error(ErrorCode::invalid_argument, "the entries {} to {} are not the range of a key import",
+                message.first_index, message.limit_index);
+  }
+  if (cause.sender != leader_monitor_.get_leader() || !is_import_allowed() ||
+      message.limit_index > consensus_.get_commit_id().index) {
+    return;
+  }
+  select_request(message);
+  read_content();
+  send_signature();
+}
+
+void KeyImporter::read_content() {
+  if (content_ || std::exchange(is_reading_, true)) return;
+  const auto read_range = std::bind_front(read_import_content, std::cref(history_), request_);
+  runtime_.submit_job(JobQueue::history, [this, request = request_, read_range]() -> Completion {
+    return [this, request, result = capture_error(read_range)]() mutable {
+      is_reading_ = false;
+      finish_read(request, std::move(result));
+    };
+  });
+}
+
+void KeyImporter::finish_read(const KeyImportRequest& request, Result<KeyImportContent> result) {
+  if (request != request_) return read_content();
+  if (const auto* error = std::get_if<Error>(&result)) {
+    // History indexes an entry shortly after its commit, so the first failures are no cause for a warning.
+    const Duration now = runtime_.get_time();
+    if (now < std::max(next_warning_time_, read_start_time_ + runtime_.options.election_timeout)) return;
+    next_warning_time_ = now + import_warning_interval;
+    return spdlog::warn(
+        "format version 4 needs the keys of the entries from index {} on, which this replica cannot read: {}",
+        request.first_index, error->what());
+  }
+  content_ = std::move(std::get<KeyImportContent>(result));
+  own_signature_ = signer_.attest_key_import(content_->compute_digest());
+  send_signature();
+}
+
+void KeyImporter::send_signature() {
+  const ReplicaId leader = leader_monitor_.get_leader();
+  if (content_ && leader != no_replica && leader != runtime_.get_self())
+    messenger_.send_message(leader, own_signature_);
+}
+
+void KeyImporter::handle_message(const Cause& cause, const KeyImportSignature& message) {
+  const auto configuration = ledger_.get_configuration();
+  if (!consensus_.is_leader() || ledger_.get_key_import().is_complete() ||
+      configuration->number != configuration_number_ ||
+      configuration->find_replica(cause.sender) == nullptr) {
+    return;
+  }
+  verify_replica_signatures(*configuration,
+                            encode_key_import_statement(runtime_.get_origin(), message.content_digest),
+                            {{cause.sender, message.signature}});
+  signatures_[cause.sender] = message;
+}
+
+std::vector<ReplicaSignature> KeyImporter::collect_majority(const Digest& content_digest) const {
+  const ReplicaSet voters = ledger_.get_configuration()->get_voters();
+  std::vector<ReplicaSignature> signatures;
+  for (const auto& [replica, message] : signatures_) {
+    if (message.content_digest == content_digest && contains_replica(voters, replica))
+      signatures.push_back({replica, message.signature});
+  }
+  if (!contains_majority(collect_replicas(signatures), voters)) signatures.clear();
+  return signatures;
+}
+
+// Imports wait for commits and snapshots, so that they fill neither the log's pipeline nor the memory.
+void KeyImporter::append_import() {
+  if (!content_ || !log_writer_.has_capacity() || !log_writer_.has_space_for_writes() ||
+      snapshotter_.count_overdue_snapshots() > 1 ||
+      ledger_.get_committed_key_import().imported_index + 1 != content_->first_index) {
+    return;
+  }
+  signatures_[runtime_.get_self()] = own_signature_;
+  std::vector<ReplicaSignature> signatures = collect_majority(own_signature_.content_digest);
+  if (signatures.empty()) return;
+  const KeyImport key_import{std::move(*content_), std::move(signatures)};
+  select_request({});
+  proposer_.append_control_entry({EntryKind::key_import, encode_fields(key_import)});
+  runtime_.environment.increment_counter("key_import_appended");
+  if (ledger_.get_key_import().is_complete())
+    spdlog::info("imported the keys of all {} entries before format version 4",
+                 key_import.content.last_index);
+}
+
+void KeyImporter::hand_over_if_unable_to_read() {
+  if (content_ ||
+      runtime_.get_time() - read_start_time_ < runtime_.options.election_timeout * import_handover_timeout) {
+    return;
+  }
+  read_start_time_ = runtime_.get_time();
+  if (std::ranges::any_of(signatures_, [&](const auto& entry) {
+        return !collect_majority(entry.second.content_digest).empty();
+      }))
+    leadership_.hand_over_leadership(no_replica, [](const Result<ReplicaId>& /*result*/) {});
+}
+
+void KeyImporter::make_progress() {
+  if (!snapshotter_.can_append_entry() || !is_import_allowed()) return;
+  const auto [imported_index, target_index] = ledger_.get_key_import();
+  const uint64_t entry_count =
+      std::clamp<uint64_t>(runtime_.options.snapshots.interval_entry_count, 1, max_import_entry_count);
+  const LogIndex limit_index =
+      std::min({imported_index + entry_count, target_index, consensus_.get_commit_id().index});
+  if (limit_index <= imported_index) return;
+  const uint64_t configuration_number = ledger_.get_configuration()->number;
+  if (request_.first_index != imported_index + 1 || request_term_ != consensus_.get_term() ||
+      configuration_number_ != configuration_number) {
+    select_request({imported_index + 1, limit_index});
+    request_term_ = consensus_.get_term();
+    configuration_number_ = configuration_number;
+    signatures_.clear();
+    next_request_time_ = runtime_.get_time() + import_request_delay;
+    timer_.schedule_wakeup(runtime_, next_request_time_);
+  }
+  if (runtime_.get_time() >= next_request_time_) {
+    next_request_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
+    messenger_.broadcast_message(request_);
+    read_content();
+  }
+  append_import();
+  hand_over_if_unable_to_read();
+}
+
+}  // namespace lemark

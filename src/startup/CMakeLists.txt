@@ -1,0 +1,1 @@
+lemark_add_library(startup lemark_maintenance lemark_transport)
