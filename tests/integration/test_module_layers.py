@@ -6,9 +6,8 @@ from graphlib import TopologicalSorter
 from support.programs import SOURCE_DIRECTORY
 
 SOURCE_ROOT = SOURCE_DIRECTORY / "src"
-COMPONENT_MODULES = {
-    "service", "maintenance", "history_replication", "snapshot_replication", "pipeline", "protocol", "runtime",
-}
+COMPONENT_MODULES = {"service", "maintenance", "pipeline", "protocol", "runtime"}
+COMPONENT_MODULES |= {"history_replication", "snapshot_replication"}
 
 
 def read_module_layers():
@@ -54,7 +53,7 @@ def test_command_directories_have_no_cycle():
 
 def test_only_commands_parse_arguments():
     paths = (path for path in SOURCE_ROOT.rglob("*") if path.suffix in (".h", ".cc"))
-    modules = {path.relative_to(SOURCE_ROOT).parts[0] for path in paths if "#include <CLI/" in path.read_text()}
+    modules = {path.relative_to(SOURCE_ROOT).parts[0] for path in paths if "<CLI/" in path.read_text()}
     assert modules == {"tools"}
 
 
