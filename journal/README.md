@@ -312,6 +312,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [slow-site-holds-reads](bug-slow-site-holds-reads.md) | A slow site held a client's reads |
 | [slow-link-to-one-site](bug-slow-link-to-one-site.md) | A client on a slow link discarded every answer while it reached only one site |
 | [two-slow-sites](bug-two-slow-sites.md) | Two slow sites hold a client's reads |
+| [lookup-group-size](bug-lookup-group-size.md) | A fixed group size hid a slow link |
 | [cancelled-pages-on-slow-link](bug-cancelled-pages-on-slow-link.md) | A feed's page times out on a slow link that could carry it |
 | [client-slow-link](bug-client-slow-link.md) | A client took its own upload for a replica's silence |
 | [command-contracts](bug-command-contracts.md) | A command's status or answer disagreed with what it had done |

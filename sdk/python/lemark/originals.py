@@ -13,13 +13,15 @@ from .answers import Answer, Status
 from .connections import Connections, RetrySchedule
 from .errors import InvalidArgumentError, ReusedReferenceError
 from .identity import UNCHECKED_CONDITION
-from .reader import read_reference, read_references
+from .reader import MAX_QUERY_COUNT, read_reference, read_references
 from .receipt import Receipt
 from .submission import Submission
 from .transfer import Transfer, decode_transfer, encode_transfer, is_uuid
 
-# A replica interleaves the archive reads of a group, so a larger one can get no answer within the timeout.
-_GROUP_SIZE = 32
+# A replica interleaves the archive reads of a group, so a large one can get no answer within the timeout. A
+# small one ends before it reveals a slow link. So a group has what the last rate permits in this share of it.
+_GROUP_TIMEOUT_SHARE = 0.25
+_MIN_GROUP_SIZE = 32
 _get_money_fields = attrgetter("operation", "debtor_account", "creditor_account", "amount_minor", "currency")
 
 
@@ -59,26 +61,34 @@ class OriginalResolver:
         self._connections = connections
         self._member = member
         self._resubmit = resubmit
-        self._groups: SimpleQueue[tuple[list[Submission], float] | None] = SimpleQueue()
+        self._lists: SimpleQueue[tuple[list[Submission], float] | None] = SimpleQueue()
         self._worker = threading.Thread(target=self._run_worker, name="lemark-lookup", daemon=True)
         self._worker.start()
 
     def add_submissions(self, submissions: list[Submission]) -> None:
-        for offset in range(0, len(submissions), _GROUP_SIZE):
-            group = submissions[offset : offset + _GROUP_SIZE]
-            self._groups.put((group, max(item.deadline for item in group) - time.monotonic()))
+        if submissions:
+            self._lists.put((submissions, max(item.deadline for item in submissions) - time.monotonic()))
 
     def join_worker(self) -> None:
-        self._groups.put(None)
+        self._lists.put(None)
         self._worker.join()
 
     def _run_worker(self) -> None:
-        for group, remaining_seconds in iter(self._groups.get, None):
+        for submissions, remaining_seconds in iter(self._lists.get, None):
+            self._resolve_list(submissions, remaining_seconds)
+
+    def _resolve_list(self, submissions: list[Submission], remaining_seconds: float) -> None:
+        group_size = _MIN_GROUP_SIZE
+        while group := submissions[:group_size]:
+            submissions, start_time = submissions[group_size:], time.monotonic()
             try:
                 self._resolve_group(group, remaining_seconds)
             except Exception as error:  # A caller waits for each result, so no error may end the thread.
                 for submission in group:
                     submission.set_result(error)
+            rate = len(group) / (time.monotonic() - start_time)
+            group_size = int(rate * remaining_seconds * _GROUP_TIMEOUT_SHARE)
+            group_size = min(max(group_size, _MIN_GROUP_SIZE), MAX_QUERY_COUNT)
 
     def _resolve_group(self, group: list[Submission], remaining_seconds: float) -> None:
         """The time for other transfers' lookups does not count, or a long list could never be repeated."""
