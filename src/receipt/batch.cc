@@ -292,7 +292,7 @@ SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& 
                                      const std::optional<SaltSeed>& salt_seed) && {
   BatchTrailer trailer{std::clamp(format_version, initial_format_version, salted_format_version),
                        salt_seed ? *salt_seed : generate_salt_seed()};
-  if (format_version >= format_version_4 && (stream || has_conditions_)) {
+  if (format_version >= format_version_4) {
     trailer.version = format_version_4;
     trailer.conditions = encode_fields(stream);
     ByteWriter(trailer.conditions).write_raw(encoded_conditions_);

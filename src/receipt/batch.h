@@ -152,8 +152,8 @@ class BatchBuilder {
 
   // Copies `transfer`, which must have passed validate_transfer.
   void add_transfer(const Transfer& transfer, const TransferCondition& condition = {});
-  // `format_version` is the latest that the ledger accepts. From 4 on, the batch has version 4 if it has
-  // `stream` or a condition. Below 4, `stream` is omitted, and a condition throws Error(invalid_argument).
+  // `format_version` is the latest that the ledger accepts. From 4 on, the batch has version 4.
+  // Below 4, `stream` is omitted, and a condition throws Error(invalid_argument).
   // `salt_seed` replaces the random one, for repeatable simulations.
   SharedBatch sign_batch(std::string_view origin, const SigningKey& key, FormatVersion format_version,
                          const std::optional<StreamPosition>& stream = {},

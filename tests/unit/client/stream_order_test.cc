@@ -143,6 +143,16 @@ TEST_F(SignedStreamTest, OriginCannotRemoveTheOrderByReportingAnOldFormatVersion
   for (const SharedBatch& batch : cluster_.list_batches()) EXPECT_TRUE(batch->stream);
 }
 
+// In version 2, the origin would refuse it for as long as its reference has a use in another spelling.
+TEST_F(SignedStreamTest, UncheckedBatchOutsideTheStreamHasVersion4) {
+  TransferRequest transfer = make_transfer("old");
+  transfer.created_at = 1;
+  cluster_.create_client()->submit_transfer(transfer);
+  const SharedBatch batch = cluster_.list_batches().at(0);
+  EXPECT_FALSE(batch->stream);
+  EXPECT_EQ(batch->get_version(), format_version_4);
+}
+
 TEST_F(SignedStreamTest, CheckedTransferWaitsForFormatVersion4) {
   cluster_.set_format_version(guarded_format_version);
   const auto client = cluster_.create_client();
