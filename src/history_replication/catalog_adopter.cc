@@ -5,12 +5,11 @@
 #include <algorithm>
 
 #include "history/archive_refill.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
 namespace {
 
-// In election timeouts.
-constexpr int retry_interval = 4;
 constexpr int segment_scrubs_per_page = 4;
 
 }  // namespace
@@ -143,7 +142,8 @@ void CatalogAdopter::verify_candidate() {
       if (candidate_ == catalog) candidate_ = nullptr;
       return runtime_.environment.increment_counter("catalog_saved");
     }
-    next_verification_time_ = runtime_.get_time() + runtime_.options.election_timeout * retry_interval;
+    next_verification_time_ =
+        runtime_.get_time() + runtime_.options.election_timeout * timeouts::catalog_retry_interval;
     if (!std::exchange(has_candidate_failed_, true)) {
       spdlog::warn("cannot use the certified catalog through index {}: {}", catalog->version.last_index,
                    error->what());
@@ -158,7 +158,8 @@ void CatalogAdopter::adopt_entries() {
   };
   run_job([=, this, root = get_root()] { return shared_catalog_.adopt_root(*root, is_being_filled); },
           [this](const Result<uint64_t>& result) {
-            next_adoption_time_ = runtime_.get_time() + runtime_.options.election_timeout * retry_interval;
+            next_adoption_time_ =
+                runtime_.get_time() + runtime_.options.election_timeout * timeouts::catalog_retry_interval;
             if (const auto* error = std::get_if<Error>(&result)) {
               if (has_untried_range())
                 spdlog::warn("cannot adopt the archived history, so it is read: {}", error->what());

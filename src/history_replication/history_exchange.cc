@@ -1,6 +1,7 @@
 #include "history_replication/history_exchange.h"
 
 #include "common/codec.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
 namespace {
@@ -102,9 +103,9 @@ void HistoryExchange::handle_message(const Cause& cause, const HistoryReply& rep
 }
 
 Duration HistoryExchange::get_silence_duration(const PendingRequest& request) const {
-  const Duration progress_time =
-      std::clamp(input_monitor_.get_progress_time(request.peer, Channel::bulk), request.wait_start_time,
-                 request.wait_start_time + runtime_.options.election_timeout * max_bulk_message_duration);
+  const Duration progress_time = std::clamp(
+      input_monitor_.get_progress_time(request.peer, Channel::bulk), request.wait_start_time,
+      request.wait_start_time + runtime_.options.election_timeout * timeouts::max_bulk_message_duration);
   return runtime_.get_time() - progress_time;
 }
 

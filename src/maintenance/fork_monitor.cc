@@ -3,19 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
-namespace {
 
-// In election timeouts.
-constexpr int stalled_commit_timeout = 4;
-
-}  // namespace
-
-ForkMonitor::ForkMonitor(Runtime& runtime, const Ledger& ledger, const ConfigurationChain& configurations,
-                         Messenger& messenger, const ProtocolLog& log, Certifier& certifier,
-                         HistoryQueries& history_queries)
+ForkMonitor::ForkMonitor(Runtime& runtime, ForkStatus& status, const Ledger& ledger,
+                         const ConfigurationChain& configurations, Messenger& messenger,
+                         const ProtocolLog& log, Certifier& certifier, HistoryQueries& history_queries)
     : Component(runtime),
+      status_(status),
       ledger_(ledger),
       configurations_(configurations),
       messenger_(messenger),
@@ -32,6 +28,7 @@ ForkMonitor::ForkMonitor(Runtime& runtime, const Ledger& ledger, const Configura
 void ForkMonitor::set_proof(const ForkProof& proof) {
   const ReplicaSet common_signers = verify_fork_proof(*configurations_.get_configurations(), proof);
   proof_ = proof;
+  status_.has_proof = true;
   runtime_.environment.increment_counter("fork_detected");
   spdlog::error("{}; this replica issues no further receipt", describe_fork(proof));
   for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
@@ -84,7 +81,8 @@ void ForkMonitor::announce_stalled_commit() {
     if (runtime_.get_time() < next_announcement_time_) return;
     messenger_.broadcast_message(CertificateNotice{*certificate});
   }
-  next_announcement_time_ = runtime_.get_time() + runtime_.options.election_timeout * stalled_commit_timeout;
+  next_announcement_time_ =
+      runtime_.get_time() + runtime_.options.election_timeout * timeouts::certificate_announcement_interval;
 }
 
 void ForkMonitor::handle_tick() {

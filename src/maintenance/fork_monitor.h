@@ -16,14 +16,14 @@ namespace lemark {
 //
 // This class compares the certificates that peers and clients have seen with the committed log. Once it has a
 // verified ForkProof, it saves it beside the key, and repeats it to all peers.
-// LocalConditions::has_fork_proof then stops the replica's votes, co-signatures and answers, for the lifetime
+// ForkStatus::has_proof then stops the replica's votes, co-signatures and answers, for the lifetime
 // of its key.
 class ForkMonitor : public Component {
  public:
   // Loads a saved proof.
-  ForkMonitor(Runtime& runtime, const Ledger& ledger, const ConfigurationChain& configurations,
-              Messenger& messenger, const ProtocolLog& log, Certifier& certifier,
-              HistoryQueries& history_queries);
+  ForkMonitor(Runtime& runtime, ForkStatus& status, const Ledger& ledger,
+              const ConfigurationChain& configurations, Messenger& messenger, const ProtocolLog& log,
+              Certifier& certifier, HistoryQueries& history_queries);
 
   // Both check their argument at a later tick, unless another from `source` replaces it. `source` names a
   // party or a peer.
@@ -55,6 +55,7 @@ class ForkMonitor : public Component {
   // Ignores a proof that does not verify: its certificate may be forged, or from a discarded branch.
   void try_adopt_proof(const std::optional<ForkProof>& proof);
 
+  ForkStatus& status_;
   const Ledger& ledger_;
   const ConfigurationChain& configurations_;
   Messenger& messenger_;

@@ -1,12 +1,12 @@
 #include "maintenance/removal_notifier.h"
 
+#include "runtime/timeouts.h"
 #include "wire/messages.h"
 
 namespace lemark {
 namespace {
 
-// In election timeouts. With each notice to one replica, its duration and the pause after it double.
-constexpr int first_notice_duration = 3;
+// With each notice to one replica, its duration and the pause after it double.
 constexpr unsigned max_duration_doubling_count = 3;
 constexpr unsigned max_pause_doubling_count = 8;
 constexpr size_t notice_target_bytes = size_t{64} << 10;
@@ -26,7 +26,7 @@ void RemovalNotifier::start_notice(KnownReplica& replica) {
   const ReplicaId id = replica.record.id;
   if (id == runtime_.get_self() || configurations_.has_replica(id) || receivers_.contains(id)) return;
   replica.deadline =
-      runtime_.get_time() + runtime_.options.election_timeout * first_notice_duration *
+      runtime_.get_time() + runtime_.options.election_timeout * timeouts::first_removal_notice_duration *
                                 (1 << std::min(replica.notice_count++, max_duration_doubling_count));
   receivers_[id] = &replica;
   announce_receivers();

@@ -1,1 +1,1 @@
-lemark_add_library(pipeline lemark_protocol)
+lemark_add_library(pipeline lemark_liveness)

@@ -1,5 +1,7 @@
 #include "pipeline/block_cache.h"
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
 
@@ -10,8 +12,6 @@ constexpr size_t max_unverified_bytes = size_t{12} << 20;
 constexpr size_t max_started_count = 4;
 // Each block and each batch counts this besides its bytes.
 constexpr size_t overhead_bytes = 512;
-// In election timeouts.
-constexpr int block_lifetime = 2;
 
 SharedBlock verify_block(SignatureCache& signatures, const SharedBytes& compressed) {
   std::vector<SharedBatch> batches = decompress_block(compressed.get_view());
@@ -49,7 +49,7 @@ bool BlockCache::accept_block(const Cause& cause, ReplicaId origin, const Shared
   Route& route = routes_.at(origin)[cause.sender];
   // A backlogged replica gets whole frames, and would verify every batch twice.
   if (is_suspended(route) || route.unverified_bytes >= max_unverified_bytes ||
-      (has_unused_blocks(origin) && conditions_.is_backlogged() &&
+      (has_unused_blocks(origin) && runtime_.status.receiver.is_backlogged &&
        runtime_.get_time() >= route.reply_deadline)) {
     runtime_.environment.increment_counter("block_dropped");
     return false;
@@ -94,8 +94,8 @@ void BlockCache::add_block(Route& route, const SharedBlock& block) {
   if (expected_duplicates_.erase(block->digest) > 0) return;
   if (!blocks_.try_emplace(block->digest, CachedBlock{&route, block}).second) return;
   route.memory_bytes += block->memory_bytes;
-  route.expiry_queue.emplace_back(runtime_.get_time() + runtime_.options.election_timeout * block_lifetime,
-                                  block->digest);
+  route.expiry_queue.emplace_back(
+      runtime_.get_time() + runtime_.options.election_timeout * timeouts::block_lifetime, block->digest);
 }
 
 SharedBlock BlockCache::remove_block(const Digest& digest) {
@@ -110,7 +110,8 @@ SharedBlock BlockCache::take_block(const Digest& digest, bool is_requested) {
   if (entry == blocks_.end()) return nullptr;
   entry->second.route->last_use_time = runtime_.get_time();
   if (is_requested)
-    expected_duplicates_[digest] = runtime_.get_time() + runtime_.options.election_timeout * block_lifetime;
+    expected_duplicates_[digest] =
+        runtime_.get_time() + runtime_.options.election_timeout * timeouts::block_lifetime;
   return remove_block(digest);
 }
 

@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 
-#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 
 namespace lemark {
@@ -23,8 +22,7 @@ SharedBlock make_verified_block(SharedBytes compressed, std::vector<SharedBatch>
 // may be dropped, and the frame's source then supplies it.
 class BlockCache : public Component {
  public:
-  BlockCache(Runtime& runtime, const LocalConditions& conditions, Messenger& messenger)
-      : Component(runtime), conditions_(conditions), messenger_(messenger) {}
+  BlockCache(Runtime& runtime, Messenger& messenger) : Component(runtime), messenger_(messenger) {}
 
   // Returns false if the block is dropped. `origin` differs from the sender if that is a relay.
   bool accept_block(const Cause& cause, ReplicaId origin, const SharedBytes& compressed);
@@ -73,7 +71,6 @@ class BlockCache : public Component {
   void add_block(Route& route, const SharedBlock& block);
   SharedBlock remove_block(const Digest& digest);
 
-  const LocalConditions& conditions_;
   Messenger& messenger_;
   std::array<std::map<ReplicaId, Route>, max_replica_count> routes_;  // By origin and sender.
   std::map<Digest, CachedBlock> blocks_;

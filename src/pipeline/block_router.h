@@ -1,7 +1,7 @@
 #pragma once
 
+#include "liveness/backlog_monitor.h"
 #include "pipeline/block_cache.h"
-#include "protocol/backlog_monitor.h"
 
 namespace lemark {
 

@@ -1,10 +1,10 @@
 #include "pipeline/catch_up_router.h"
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
 
-// In election timeouts. It doubles with each change of the source, which wastes the frames in transit.
-constexpr int min_check_interval = 16;
 constexpr size_t max_doubling_count = 5;
 
 }  // namespace
@@ -35,7 +35,7 @@ ReplicaId CatchUpRouter::select_source() const {
 // Another source would not help a replica that cannot append the frames that it has.
 bool CatchUpRouter::is_catching_up(uint64_t checked_lag_entry_count) const {
   const uint64_t lag_entry_count = commit_lag_.get_entry_count();
-  return lag_entry_count < checked_lag_entry_count || conditions_.is_backlogged() ||
+  return lag_entry_count < checked_lag_entry_count || runtime_.status.receiver.is_backlogged ||
          (lag_entry_count == checked_lag_entry_count && backlog_monitor_.has_slow_input());
 }
 
@@ -44,7 +44,7 @@ void CatchUpRouter::handle_tick() {
   const Duration election_timeout = runtime_.options.election_timeout;
   const ReplicaSet lagging_replicas = get_lagging_replicas();
   // The leader's uplink may be full while another replica lags, or with the frames of earlier subscriptions.
-  if (lagging_replicas != 0) return_time_ = now + election_timeout * min_check_interval;
+  if (lagging_replicas != 0) return_time_ = now + election_timeout * timeouts::min_catch_up_check_interval;
   // A source that lags has no new frames, and must not keep its subscriber from returning.
   if (source_ != no_replica && contains_replica(lagging_replicas, source_)) {
     source_ = no_replica;
@@ -60,14 +60,14 @@ void CatchUpRouter::handle_tick() {
   }
   if (now < next_check_time_) return;
   if (!checked_lag_entry_count_) {
-    if (source_ == no_replica && !conditions_.is_backlogged()) source_ = select_source();
+    if (source_ == no_replica && !runtime_.status.receiver.is_backlogged) source_ = select_source();
   } else if (!is_catching_up(*checked_lag_entry_count_)) {
     ++failure_count_;
     source_ = select_source();
   }
   checked_lag_entry_count_ = commit_lag_.get_entry_count();
-  next_check_time_ =
-      now + election_timeout * min_check_interval * (1 << std::min(failure_count_, max_doubling_count));
+  next_check_time_ = now + election_timeout * timeouts::min_catch_up_check_interval *
+                               (1 << std::min(failure_count_, max_doubling_count));
 }
 
 }  // namespace lemark

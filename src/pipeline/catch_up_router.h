@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/backlog_monitor.h"
+#include "liveness/backlog_monitor.h"
 
 namespace lemark {
 
@@ -9,11 +9,10 @@ namespace lemark {
 // It moves to the next source whenever its lag does not shrink.
 class CatchUpRouter : public Component {
  public:
-  CatchUpRouter(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,
-                const LeaderMonitor& leader_monitor, const CommitLag& commit_lag,
-                const LinkMonitor& link_monitor, const BacklogMonitor& backlog_monitor)
+  CatchUpRouter(Runtime& runtime, const Consensus& consensus, const LeaderMonitor& leader_monitor,
+                const CommitLag& commit_lag, const LinkMonitor& link_monitor,
+                const BacklogMonitor& backlog_monitor)
       : Component(runtime),
-        conditions_(conditions),
         consensus_(consensus),
         leader_monitor_(leader_monitor),
         commit_lag_(commit_lag),
@@ -32,7 +31,6 @@ class CatchUpRouter : public Component {
   ReplicaId select_source() const;
   bool is_catching_up(uint64_t checked_lag_entry_count) const;
 
-  const LocalConditions& conditions_;
   const Consensus& consensus_;
   const LeaderMonitor& leader_monitor_;
   const CommitLag& commit_lag_;

@@ -24,12 +24,11 @@ size_t estimate_memory_bytes(const LogFrame& frame) {
          frame.hashed_leaves->payments.capacity() * sizeof(EntryPayment);
 }
 
-FrameLog::FrameLog(Runtime& runtime, const LocalConditions& conditions, Ledger& ledger,
-                   const Consensus& consensus, const ConfigurationChain& configurations,
-                   DisasterRecovery& recovery, ProtocolLog& log, LogWriter& log_writer,
-                   const ClockReadings& clock_readings)
+FrameLog::FrameLog(Runtime& runtime, LogStatus& status, Ledger& ledger, const Consensus& consensus,
+                   const ConfigurationChain& configurations, DisasterRecovery& recovery, ProtocolLog& log,
+                   LogWriter& log_writer, const ClockReadings& clock_readings)
     : runtime_(runtime),
-      conditions_(conditions),
+      status_(status),
       ledger_(ledger),
       consensus_(consensus),
       configurations_(configurations),
@@ -218,8 +217,8 @@ void FrameLog::store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedE
   for (FrameObserver* observer : observers_) observer->handle_frame(*frame, preparation.batches);
   if (!is_replaying_) log_writer_.write_frame(frame);
   if (!is_replaying_) runtime_.count_appended_entries(frame->header.entry_count);
-  appended_bytes_ += frame->encoded.size();
-  for (const BlockReference& block : preparation.block_references) appended_bytes_ -= block.size;
+  status_.appended_bytes += frame->encoded.size();
+  for (const BlockReference& block : preparation.block_references) status_.appended_bytes -= block.size;
   frames_.push_back({std::move(frame),
                      {leaves, &leaves->leaves},
                      std::move(leaves),
@@ -228,6 +227,7 @@ void FrameLog::store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedE
                      preparation.block_references,
                      runtime_.get_time()});
   frame_bytes_ += estimate_memory_bytes(frames_.back());
+  status_.format_version = get_log_format_version();
   evict_frames();
 }
 
@@ -255,13 +255,14 @@ void FrameLog::handle_truncation(LogIndex last_index) {
   for (; !frames_.empty() && frames_.back().frame->header.first_index > last_index; frames_.pop_back()) {
     frame_bytes_ -= estimate_memory_bytes(frames_.back());
   }
+  status_.format_version = get_log_format_version();
   ledger_.roll_back_to(last_index);
   log_writer_.rewrite_log([last_index](LogStore& store) { store.truncate_after(last_index); });
   for (FrameObserver* observer : observers_) observer->handle_rollback(last_index);
 }
 
 void FrameLog::forget_frames(FormatVersion snapshot_version) {
-  base_version_ = snapshot_version;
+  status_.format_version = base_version_ = snapshot_version;
   executed_frames_.clear();
   frames_.clear();
   frame_bytes_ = 0;
@@ -282,7 +283,7 @@ bool FrameLog::is_lookup_current(const std::optional<BatchLookup>& lookup) const
 }
 
 bool FrameLog::should_repeat_lookup(const std::optional<BatchLookup>& lookup) const {
-  return !is_lookup_current(lookup) && !conditions_.is_repairing();
+  return !is_lookup_current(lookup) && !runtime_.status.snapshots.is_repairing;
 }
 
 }  // namespace lemark

@@ -9,7 +9,6 @@
 #include "protocol/clock_readings.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/disaster_recovery.h"
-#include "protocol/local_conditions.h"
 #include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
@@ -52,7 +51,7 @@ class FrameObserver {
 // durable, and older ones up to a byte limit.
 class FrameLog : public LogObserver {
  public:
-  FrameLog(Runtime& runtime, const LocalConditions& conditions, Ledger& ledger, const Consensus& consensus,
+  FrameLog(Runtime& runtime, LogStatus& status, Ledger& ledger, const Consensus& consensus,
            const ConfigurationChain& configurations, DisasterRecovery& recovery, ProtocolLog& log,
            LogWriter& log_writer, const ClockReadings& clock_readings);
 
@@ -89,7 +88,6 @@ class FrameLog : public LogObserver {
   const LogFrame* find_frame(LogIndex index) const;
   // The memory of the frames after `index`, which is at or above the commit index.
   uint64_t count_bytes_after(LogIndex index) const;
-  uint64_t get_appended_bytes() const { return appended_bytes_; }
   // The latest version that every replica reads.
   // It stays below 4 until the last key import has committed, although the frames have that version sooner.
   FormatVersion get_format_version() const;
@@ -129,7 +127,7 @@ class FrameLog : public LogObserver {
   void evict_frames();
 
   Runtime& runtime_;
-  const LocalConditions& conditions_;
+  LogStatus& status_;
   Ledger& ledger_;
   const Consensus& consensus_;
   const ConfigurationChain& configurations_;
@@ -141,7 +139,6 @@ class FrameLog : public LogObserver {
   std::deque<LogFrame> frames_;
   std::deque<ExecutedFrame> executed_frames_;  // The ledger has them after frames_.
   size_t frame_bytes_ = 0;
-  uint64_t appended_bytes_ = 0;
   std::vector<FrameObserver*> observers_;
   LogIndex embedded_certificate_index_ = 0;
   FormatVersion base_version_ = initial_format_version;  // Of the snapshot or evicted frame before frames_.

@@ -2,17 +2,13 @@
 
 #include "pipeline/frame_receiver.h"
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
 
 // The stall timeout doubles this many times before a leader that sends nothing is distrusted.
 constexpr int max_stall_count = 2;
-// In election timeouts.
-constexpr int relay_retry_delay = 10;
-constexpr int max_stale_frame_duration = 10;
-constexpr int max_certificate_age = 4;
-// Longer than a correct leader waits for a commit before it steps down.
-constexpr int commit_timeout = 25;
 
 }  // namespace
 
@@ -27,9 +23,18 @@ bool FrameReceiver::is_subscribed_to_relay() const {
          subscription_.source != leader;
 }
 
+bool FrameReceiver::should_pause_replication() const {
+  const SnapshotOptions& options = runtime_.options.snapshots;
+  const bool is_far_behind = log_.get_highest_certified_id().index >= consensus_.get_last_id().index +
+                                                                          options.catch_up_entry_count +
+                                                                          options.interval_entry_count;
+  return runtime_.status.fetch.is_replacing_log || log_writer_.get_required_snapshot_index() ||
+         (is_far_behind && runtime_.status.fetch.is_awaiting_announcements);
+}
+
 ReplicaId FrameReceiver::select_source() const {
   if (consensus_.get_role() != Role::follower) return no_replica;
-  if (conditions_.should_pause_replication()) return no_replica;
+  if (should_pause_replication()) return no_replica;
   if (leader_monitor_.get_leader() != no_replica) {
     // A return to the relay would discard the part of the next frame that has arrived.
     const bool is_receiving_frame =
@@ -87,7 +92,7 @@ void FrameReceiver::cancel_subscription() {
 void FrameReceiver::abandon_source() {
   const Duration now = runtime_.get_time();
   if (is_subscribed_to_relay()) {
-    relay_retry_time_ = now + runtime_.options.election_timeout * relay_retry_delay;
+    relay_retry_time_ = now + runtime_.options.election_timeout * timeouts::relay_retry_delay;
   } else {
     next_subscription_time_ = now + runtime_.options.heartbeat_interval / 4;
   }
@@ -130,7 +135,7 @@ bool FrameReceiver::is_backlogged() const {
 void FrameReceiver::observe_stale_frame(ReplicaId sender, size_t byte_count) {
   if (sender != subscription_.source) return;
   const Duration now = runtime_.get_time();
-  if (now - subscription_.start_time < runtime_.options.election_timeout * max_stale_frame_duration)
+  if (now - subscription_.start_time < runtime_.options.election_timeout * timeouts::max_stale_frame_duration)
     subscription_.last_progress_time = now;
   observe_source_input(byte_count);
 }
@@ -150,12 +155,12 @@ bool FrameReceiver::has_lost_frame() const {
 // It grows with stall_count_, because subscribing again adds to the queue of a link that is only slow.
 void FrameReceiver::record_input_time(Duration time) {
   const Duration max_duration =
-      runtime_.options.election_timeout * max_slow_link_duration * (1 << stall_count_);
+      runtime_.options.election_timeout * timeouts::max_slow_link_duration * (1 << stall_count_);
   if (has_lost_frame() || time - subscription_.wait_start_time > max_duration) return;
   if (is_subscribed_to_relay()) {
     if (time >= slow_relay_deadline_) return;
   } else if (time - subscription_.wait_start_time > get_stall_timeout()) {
-    slow_relay_deadline_ = time + runtime_.options.election_timeout * max_slow_link_duration;
+    slow_relay_deadline_ = time + runtime_.options.election_timeout * timeouts::max_slow_link_duration;
   }
   subscription_.input_time = std::max(subscription_.input_time, time);
   subscription_.last_progress_time = std::max(subscription_.last_progress_time, time);
@@ -170,7 +175,8 @@ Duration FrameReceiver::get_stall_timeout() const {
 
 // A leader that commits serves a majority, which would not replace it. The fault is then probably here.
 void FrameReceiver::distrust_stalled_leader() {
-  if (runtime_.get_time() - certified_time_ > runtime_.options.election_timeout * max_certificate_age) {
+  if (runtime_.get_time() - certified_time_ >
+      runtime_.options.election_timeout * timeouts::max_certificate_age) {
     leader_monitor_.distrust_replica(leader_monitor_.get_leader());
   }
 }
@@ -184,9 +190,9 @@ void FrameReceiver::check_commit_progress() {
   const std::pair position(source, consensus_.get_commit_id().index);
   const bool is_waiting = std::exchange(commit_wait_position_, position) == position &&
                           log_.count_uncommitted_entries() > 0 && log_writer_.has_space_for_frames() &&
-                          !conditions_.is_commit_waiting_for_links();
+                          !runtime_.status.replication.is_commit_waiting_for_links;
   commit_wait_time_ = is_waiting ? commit_wait_time_ + elapsed_time : Duration{};
-  if (commit_wait_time_ > runtime_.options.election_timeout * commit_timeout) {
+  if (commit_wait_time_ > runtime_.options.election_timeout * timeouts::follower_commit) {
     commit_wait_time_ = {};
     stalled_position_ = {consensus_.get_term(), log_.get_highest_certified_id()};
     runtime_.environment.increment_counter("commit_stalled");
@@ -230,6 +236,7 @@ void FrameReceiver::make_progress() {
     start_verifications();
   }
   if (find_next_frame() == nullptr) subscription_.last_idle_time = runtime_.get_time();
+  status_.is_backlogged = is_backlogged();
 }
 
 }  // namespace lemark

@@ -12,7 +12,6 @@
 #include "protocol/durable_signer.h"
 #include "protocol/frame_time_gate.h"
 #include "protocol/leader_monitor.h"
-#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
@@ -35,13 +34,13 @@ struct KnownBlocks {
 // whenever a subscription starts.
 class FrameReceiver : public Component {
  public:
-  FrameReceiver(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-                const Consensus& consensus, const ConfigurationChain& configurations,
-                FrameTimeGate& time_gate, Messenger& messenger, LeaderMonitor& leader_monitor,
-                DurableSigner& signer, ProtocolLog& log, Certifier& certifier, LogWriter& log_writer,
-                FrameLog& frame_log, const InputMonitor& input_monitor, CatchUpRouter& catch_up_router)
+  FrameReceiver(Runtime& runtime, ReceiverStatus& status, const Ledger& ledger, const Consensus& consensus,
+                const ConfigurationChain& configurations, FrameTimeGate& time_gate, Messenger& messenger,
+                LeaderMonitor& leader_monitor, DurableSigner& signer, ProtocolLog& log, Certifier& certifier,
+                LogWriter& log_writer, FrameLog& frame_log, const InputMonitor& input_monitor,
+                CatchUpRouter& catch_up_router)
       : Component(runtime),
-        conditions_(conditions),
+        status_(status),
         ledger_(ledger),
         consensus_(consensus),
         configurations_(configurations),
@@ -115,6 +114,8 @@ class FrameReceiver : public Component {
   };
 
   bool is_subscribed_to_relay() const;
+  // True while frames would probably be wasted, because a snapshot is about to replace the log.
+  bool should_pause_replication() const;
   ReplicaId select_source() const;
   void update_subscription();
   // The next subscription starts from the end of the log as it then is.
@@ -140,7 +141,7 @@ class FrameReceiver : public Component {
   void append_frames();
   void append_frame(const IncomingFrame& incoming);
 
-  const LocalConditions& conditions_;
+  ReceiverStatus& status_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   const ConfigurationChain& configurations_;

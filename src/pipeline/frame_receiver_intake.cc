@@ -170,7 +170,7 @@ bool FrameReceiver::try_accept_time(const SharedFrame& frame) const {
 bool FrameReceiver::has_capacity_for(const Frame& frame) const {
   const LogWriter& writer = log_writer_;
   return writer.has_capacity() && (frame.batches.empty() || writer.has_space_for_frames()) &&
-         !signer_.is_awaiting_sync() && conditions_.has_snapshot_capacity();
+         !signer_.is_awaiting_sync() && runtime_.status.snapshots.has_capacity;
 }
 
 // A certified frame commits soon, and a new term's first frame lets its leader commit the backlog.

@@ -2,14 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
 
 constexpr size_t stored_read_bytes = size_t{2} << 20;
-// In election timeouts.
-constexpr int subscription_timeout = 3;
-constexpr int inline_duration = 10;
-constexpr int corruption_handover_interval = 10;
 
 // As opposed to a frame that the log does not have.
 bool is_read_failure(const Error& error) {
@@ -110,7 +108,8 @@ void FrameSender::handle_rollback(LogIndex /*last_index*/) {
 }
 
 void FrameSender::handle_tick() {
-  const Duration oldest_time = runtime_.get_time() - runtime_.options.election_timeout * subscription_timeout;
+  const Duration oldest_time =
+      runtime_.get_time() - runtime_.options.election_timeout * timeouts::subscription;
   std::erase_if(subscriptions_,
                 [&](const auto& entry) { return entry.second.last_message_time < oldest_time; });
 }
@@ -173,7 +172,7 @@ void FrameSender::handle_message(const Cause& cause, const BlockRequest& message
   subscription->requestable_bytes -= block->size;
   if (message.is_origin_silent)
     subscription->inline_deadlines[block->origin] =
-        runtime_.get_time() + runtime_.options.election_timeout * inline_duration;
+        runtime_.get_time() + runtime_.options.election_timeout * timeouts::inline_block_duration;
   const SharedBytes& batches = frame->frame->batches;
   messenger_.send_message(
       cause.sender,
@@ -199,7 +198,7 @@ void FrameSender::read_stored_frames(ReplicaId peer, const Subscription& subscri
 void FrameSender::hand_over_for_corruption() {
   if (!consensus_.is_leader() || runtime_.get_time() < next_handover_time_) return;
   next_handover_time_ =
-      runtime_.get_time() + runtime_.options.election_timeout * corruption_handover_interval;
+      runtime_.get_time() + runtime_.options.election_timeout * timeouts::corruption_handover_interval;
   runtime_.environment.increment_counter("handover_for_corrupt_log");
   leadership_.hand_over_leadership(no_replica, [](const Result<ReplicaId>& /*result*/) {});
 }

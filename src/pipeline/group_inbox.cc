@@ -1,6 +1,6 @@
 #include "pipeline/group_inbox.h"
 
-#include "protocol/link_monitor.h"
+#include "liveness/link_monitor.h"
 
 namespace lemark {
 namespace {

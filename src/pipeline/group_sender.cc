@@ -48,7 +48,7 @@ void GroupSender::probe_stream() {
 // The rate is that of queueing. On a slow uplink, the copies would delay the groups beyond their timeouts.
 bool GroupSender::is_sharing() const {
   return rate_.get_bytes_per_second() >= runtime_.options.min_sharing_bytes_per_second &&
-         !conditions_.had_slow_output();
+         !runtime_.status.replication.had_slow_output;
 }
 
 void GroupSender::send_group(OutgoingGroup& group) {

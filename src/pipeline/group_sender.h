@@ -5,7 +5,6 @@
 #include "pipeline/block_router.h"
 #include "pipeline/proposer.h"
 #include "pipeline/rate_estimator.h"
-#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
@@ -24,13 +23,8 @@ struct QueuedBatch {
 // that the leader need not.
 class GroupSender : public Component {
  public:
-  GroupSender(Runtime& runtime, const LocalConditions& conditions, Messenger& messenger,
-              BlockRouter& block_router, Proposer& proposer)
-      : Component(runtime),
-        conditions_(conditions),
-        messenger_(messenger),
-        block_router_(block_router),
-        proposer_(proposer) {}
+  GroupSender(Runtime& runtime, Messenger& messenger, BlockRouter& block_router, Proposer& proposer)
+      : Component(runtime), messenger_(messenger), block_router_(block_router), proposer_(proposer) {}
 
   // Forgets the groups that are not sent yet.
   void start_stream(ReplicaId leader, Term term);
@@ -53,7 +47,6 @@ class GroupSender : public Component {
   void close_group();
   void send_group(OutgoingGroup& group);
 
-  const LocalConditions& conditions_;
   Messenger& messenger_;
   BlockRouter& block_router_;
   Proposer& proposer_;

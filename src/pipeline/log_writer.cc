@@ -16,13 +16,16 @@ LogStoreOptions stagger_file_size(LogStoreOptions options, ReplicaId id) {
 
 }  // namespace
 
-LogWriter::LogWriter(Runtime& runtime, const Consensus& consensus, ProtocolLog& log)
+LogWriter::LogWriter(Runtime& runtime, DiskStatus& status, const Consensus& consensus, ProtocolLog& log)
     : Component(runtime),
+      status_(status),
       consensus_(consensus),
       log_(log),
       store_(runtime_.environment.get_file_system(), runtime_.options.data_directory / "log",
              stagger_file_size(runtime_.options.log, runtime_.options.id)),
-      available_bytes_(read_available_bytes()) {}
+      available_bytes_(read_available_bytes()) {
+  status_.has_space_for_writes = has_space_for_writes();
+}
 
 uint64_t LogWriter::read_available_bytes() const {
   return runtime_.environment.get_file_system().get_available_bytes(runtime_.options.data_directory);
@@ -54,6 +57,7 @@ Duration LogWriter::get_stall_duration() const {
 }
 
 void LogWriter::handle_tick() {
+  status_.log_stall_duration = get_stall_duration();
   if (is_running_ || runtime_.get_time() - job_start_time_ < runtime_.options.heartbeat_interval) return;
   if (certificate_) {
     needs_sync_ = true;
@@ -94,6 +98,7 @@ void LogWriter::start_job() {
           running_bytes_ = 0;
           if (needs_sync) runtime_.record_stage("log_sync", job_start_time_);
           available_bytes_ = available_bytes;
+          status_ = {.has_space_for_writes = has_space_for_writes()};
           if (needs_sync && log_epoch == log_epoch_ && last_id.index > consensus_.get_durable_id().index) {
             log_.record_sync(last_id, stored_index);
           }

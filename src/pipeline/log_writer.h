@@ -15,7 +15,7 @@ class LogWriter : public Component {
  public:
   using StoreOperation = std::function<void(LogStore&)>;
 
-  LogWriter(Runtime& runtime, const Consensus& consensus, ProtocolLog& log);
+  LogWriter(Runtime& runtime, DiskStatus& status, const Consensus& consensus, ProtocolLog& log);
 
   // Jobs may call the store's thread-safe methods. Other methods are for startup only.
   LogStore& get_store() { return store_; }
@@ -47,6 +47,7 @@ class LogWriter : public Component {
   uint64_t read_available_bytes() const;
   void start_job();
 
+  DiskStatus& status_;
   const Consensus& consensus_;
   ProtocolLog& log_;
 

@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
 
 constexpr size_t max_point_count = 64;
 constexpr int min_reporter_count = 2;
-// In election timeouts. A correct leader commits or replaces the earlier terms' checkpoints sooner.
-constexpr int first_request_delay = 2;
 
 void check_point_count(size_t point_count) {
   if (point_count <= max_point_count) return;
@@ -133,7 +133,7 @@ void BranchResolver::handle_tick() {
   const Duration now = runtime_.get_time();
   const Duration election_timeout = runtime_.options.election_timeout;
   if (!has_stale_checkpoints()) {
-    next_request_time_ = now + election_timeout * first_request_delay;
+    next_request_time_ = now + election_timeout * timeouts::first_branch_request_delay;
   } else if (now >= next_request_time_) {
     next_request_time_ = now + election_timeout / 2;
     messenger_.broadcast_message(BranchRequest{list_points()});

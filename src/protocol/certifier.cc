@@ -130,7 +130,7 @@ void Certifier::apply_certificates() {
 
 bool Certifier::has_conflicting_certificate() const {
   const EntryId last_id = consensus_.get_last_checkpoint().id;
-  return conditions_.has_fork_proof() ||
+  return runtime_.status.fork.has_proof ||
          std::any_of(early_certificates_.lower_bound({last_id.term, 0}),
                      early_certificates_.upper_bound(last_id), [this](const auto& entry) {
                        return consensus_.lacks_checkpoint(entry.second.certificate->checkpoint);
@@ -142,7 +142,7 @@ void Certifier::make_progress() {
   signer_.restore_state(log_.get_commit_signers());
   apply_early_cosignatures();
   if (!consensus_.is_voter(runtime_.get_self())) return;
-  if (!conditions_.is_replay_checked()) return;
+  if (!runtime_.status.replay.is_checked) return;
   if (!survey_.can_support_leader() || has_conflicting_certificate()) return;
   if (std::exchange(is_cosignature_unconfirmed_, consensus_.is_signer_unconfirmed()) !=
       consensus_.is_signer_unconfirmed()) {

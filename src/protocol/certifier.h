@@ -6,7 +6,6 @@
 #include "protocol/checkpoint_survey.h"
 #include "protocol/durable_signer.h"
 #include "protocol/leadership.h"
-#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"
 #include "protocol/signature_checks.h"
@@ -19,11 +18,9 @@ namespace lemark {
 // Co-signatures go to every replica, so each learns of a commit one trip after the signers' syncs.
 class Certifier : public Component {
  public:
-  Certifier(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus, Messenger& messenger,
-            const SignatureChecks& signatures, DurableSigner& signer, ProtocolLog& log,
-            const CheckpointSurvey& survey, Leadership& leadership)
+  Certifier(Runtime& runtime, Consensus& consensus, Messenger& messenger, const SignatureChecks& signatures,
+            DurableSigner& signer, ProtocolLog& log, const CheckpointSurvey& survey, Leadership& leadership)
       : Component(runtime),
-        conditions_(conditions),
         consensus_(consensus),
         messenger_(messenger),
         signatures_(signatures),
@@ -94,7 +91,6 @@ class Certifier : public Component {
   void add_cosignature(const Checkpoint& checkpoint, const ReplicaSignature& signature, bool is_unconfirmed,
                        const Cause& cause);
 
-  const LocalConditions& conditions_;
   Consensus& consensus_;
   Messenger& messenger_;
   const SignatureChecks& signatures_;

@@ -4,13 +4,9 @@
 
 #include <algorithm>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
-namespace {
-
-// In election timeouts.
-constexpr int survey_timeout = 16;
-
-}  // namespace
 
 template <typename Predicate>
 ReplicaSet CheckpointSurvey::select_peers(Predicate matches) const {
@@ -79,7 +75,7 @@ void CheckpointSurvey::handle_message(const Cause& cause, const CheckpointReply&
   if (message.round > round_ || message.round < std::max(peer.reply.round, peer.first_round)) return;
   peer.reply = message;
   if (!peer.is_verified && !peer.deadline)
-    peer.deadline = runtime_.get_time() + runtime_.options.election_timeout * survey_timeout;
+    peer.deadline = runtime_.get_time() + runtime_.options.election_timeout * timeouts::checkpoint_survey;
   if (!has_verified_quorum()) record_claim(cause.sender);
   verify_connections();
 }
@@ -98,7 +94,7 @@ void CheckpointSurvey::record_claim(ReplicaId id) {
   Peer& peer = peers_[id];
   if (!is_voter(id) || peer.reply.mark == EntryId{} || std::exchange(peer.has_claimed, true)) return;
   claims_[id] = {peer.reply.checkpoint, std::max(peer.reply.checkpoint.id, peer.reply.mark),
-                 runtime_.get_time() + runtime_.options.election_timeout * survey_timeout};
+                 runtime_.get_time() + runtime_.options.election_timeout * timeouts::checkpoint_survey};
 }
 
 void CheckpointSurvey::observe_connections() {
@@ -141,6 +137,10 @@ void CheckpointSurvey::verify_connections() {
     peer.is_verified = true;
     peer.deadline.reset();
   }
+  for (ReplicaId id = 0; id < max_replica_count; ++id)
+    status_.verified_generations[id] =
+        peers_[id].is_verified ? peers_[id].connection_generation : std::nullopt;
+  make_progress();
 }
 
 void CheckpointSurvey::send_requests() {

@@ -29,9 +29,11 @@ namespace lemark {
 // All of this only delays legal steps, so the specification has no rule for it.
 class CheckpointSurvey : public Component {
  public:
-  CheckpointSurvey(Runtime& runtime, const Consensus& consensus, const ConfigurationChain& configurations,
-                   Messenger& messenger, const LeaderMonitor& leader_monitor, const ProtocolLog& log)
+  CheckpointSurvey(Runtime& runtime, SurveyStatus& status, const Consensus& consensus,
+                   const ConfigurationChain& configurations, Messenger& messenger,
+                   const LeaderMonitor& leader_monitor, const ProtocolLog& log)
       : Component(runtime),
+        status_(status),
         consensus_(consensus),
         configurations_(configurations),
         messenger_(messenger),
@@ -52,6 +54,7 @@ class CheckpointSurvey : public Component {
   bool can_support_leader() const;
 
   void handle_tick() override;
+  void make_progress() override { runtime_.publish_flag(status_.can_support_own_log, can_support_own_log()); }
 
  private:
   struct Claim {
@@ -83,6 +86,7 @@ class CheckpointSurvey : public Component {
   template <typename Predicate>
   ReplicaSet select_peers(Predicate matches) const;
 
+  SurveyStatus& status_;
   const Consensus& consensus_;
   const ConfigurationChain& configurations_;
   Messenger& messenger_;

@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
 
-// In election timeouts.
-constexpr int candidate_claim_lifetime = 4;
 // Correct replicas are rarely further apart. Each larger step doubles the delay before the peer's next one.
 constexpr unsigned max_usual_term_step = 16;
 constexpr int max_large_step_count = 6;
@@ -46,7 +46,7 @@ void Election::acknowledge_leader() {
   unused_vote_counts_ = {};
   large_step_counts_ = {};
   postpone_election();
-  heartbeat_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * 3 / 4;
+  heartbeat_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * timeouts::heartbeat;
 }
 
 // A claim needs no disk write, so it would otherwise always arrive before the votes.
@@ -103,7 +103,8 @@ void Election::handle_message(const Cause& cause, const HeartbeatReply& message)
 
 void Election::handle_tick() {
   if (const auto max_delay = leader_monitor_.take_max_election_delay()) schedule_election(*max_delay);
-  if (runtime_.get_time() >= heartbeat_deadline_) schedule_election(runtime_.options.election_timeout / 2);
+  if (runtime_.get_time() >= heartbeat_deadline_)
+    schedule_election(runtime_.options.election_timeout * timeouts::max_election_delay);
   if (consensus_.is_leader()) {
     acknowledge_leader();
   } else if (runtime_.get_time() >= deadline_) {
@@ -150,7 +151,7 @@ void Election::handle_message(const Cause& cause, const PreVoteRequest& message)
   if (message.checkpoint >= get_candidate_checkpoint()) {
     candidate_checkpoint_ = message.checkpoint;
     candidate_expiry_time_ =
-        runtime_.get_time() + runtime_.options.election_timeout * candidate_claim_lifetime;
+        runtime_.get_time() + runtime_.options.election_timeout * timeouts::candidate_claim_lifetime;
   }
   const bool is_open = is_open_to_candidate(cause.sender);
   if (is_open) yield_learner_log(message.checkpoint);

@@ -28,7 +28,7 @@ class Election : public Component {
  public:
   Election(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
            Messenger& messenger, const SignatureChecks& signatures, DisasterRecovery& recovery,
-           LeaderMonitor& leader_monitor, const CandidateRanking& ranking, DurableSigner& signer,
+           LeaderMonitor& leader_monitor, const CandidateOrder& ranking, DurableSigner& signer,
            ProtocolLog& log, CheckpointSurvey& survey, const VoteProofs& vote_proofs, Leadership& leadership,
            Certifier& certifier, ClockReadings& clock_readings)
       : Component(runtime),
@@ -117,7 +117,7 @@ class Election : public Component {
   const SignatureChecks& signatures_;
   DisasterRecovery& recovery_;
   LeaderMonitor& leader_monitor_;
-  const CandidateRanking& ranking_;
+  const CandidateOrder& ranking_;
   DurableSigner& signer_;
   ProtocolLog& log_;
   CheckpointSurvey& survey_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 
 void HeartbeatHandler::handle_message(const Cause& cause, const Heartbeat& message) {
@@ -35,9 +37,9 @@ HeartbeatReply HeartbeatHandler::build_heartbeat_reply() const {
           .last_id = consensus_.get_last_id(),
           .durable_index = consensus_.get_durable_id().index,
           .is_recovering = consensus_.is_recovering(),
-          .has_disk_space = conditions_.has_space_for_writes(),
-          .is_backfilling = conditions_.is_backfilling(),
-          .is_backlogged = conditions_.is_backlogged(),
+          .has_disk_space = runtime_.status.disk.has_space_for_writes,
+          .is_backfilling = runtime_.status.work.is_backfilling,
+          .is_backlogged = runtime_.status.receiver.is_backlogged,
           .has_leader = leader_monitor_.get_leader() != no_replica};
 }
 
@@ -48,7 +50,7 @@ void HeartbeatHandler::handle_message(const Cause& cause, const Handover& messag
   election_.postpone_election();
   if (successor == runtime_.get_self()) return election_.start_election();
   if (successor != no_replica) return election_.handle_early_request(successor);
-  election_.schedule_election(runtime_.options.election_timeout / 2);
+  election_.schedule_election(runtime_.options.election_timeout * timeouts::max_election_delay);
 }
 
 }  // namespace lemark

@@ -6,7 +6,6 @@
 #include "protocol/configuration_chain.h"
 #include "protocol/election.h"
 #include "protocol/leader_monitor.h"
-#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "protocol/signature_checks.h"
 #include "runtime/runtime.h"
@@ -17,12 +16,10 @@ namespace lemark {
 // Follows the leader whose heartbeats hold a valid election, until it hands over.
 class HeartbeatHandler {
  public:
-  HeartbeatHandler(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus,
-                   const ConfigurationChain& configurations, Messenger& messenger,
-                   const SignatureChecks& signatures, LeaderMonitor& leader_monitor, Certifier& certifier,
-                   Election& election, ClockReadings& clock_readings)
+  HeartbeatHandler(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
+                   Messenger& messenger, const SignatureChecks& signatures, LeaderMonitor& leader_monitor,
+                   Certifier& certifier, Election& election, ClockReadings& clock_readings)
       : runtime_(runtime),
-        conditions_(conditions),
         consensus_(consensus),
         configurations_(configurations),
         messenger_(messenger),
@@ -39,7 +36,6 @@ class HeartbeatHandler {
   HeartbeatReply build_heartbeat_reply() const;
 
   Runtime& runtime_;
-  const LocalConditions& conditions_;
   Consensus& consensus_;
   const ConfigurationChain& configurations_;
   Messenger& messenger_;

@@ -2,14 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
-namespace {
-
-// In election timeouts.
-constexpr int leader_distrust_duration = 4;
-constexpr int candidate_distrust_duration = 12;
-
-}  // namespace
 
 ReplicaId LeaderMonitor::get_leader() const {
   if (consensus_.is_leader()) return runtime_.get_self();
@@ -78,13 +73,12 @@ ReplicaSet LeaderMonitor::get_complainants() const {
 
 void LeaderMonitor::handle_disconnect(ReplicaId peer) {
   if (peer != get_leader() || consensus_.is_leader()) return;
-  forget_leader(runtime_.options.election_timeout / 8);
+  forget_leader(runtime_.options.election_timeout * timeouts::max_election_delay_after_disconnect);
 }
 
-// The leader counts as live for less time than the first follower waits before it stands, so that this one
-// finds the others willing to vote.
 void LeaderMonitor::handle_tick() {
-  if (runtime_.get_time() - last_heartbeat_time_ > runtime_.options.election_timeout * 2 / 3) {
+  if (runtime_.get_time() - last_heartbeat_time_ >
+      runtime_.options.election_timeout * timeouts::leader_liveness) {
     is_leader_live_ = false;
   }
   const ReplicaId leader = get_leader();
@@ -104,15 +98,16 @@ void LeaderMonitor::distrust_replica(ReplicaId replica) {
   spdlog::warn("distrusting {} as a leader", format_replica_name(replica));
   runtime_.environment.increment_counter("leader_distrusted");
   distrust_times_.at(replica) = runtime_.get_time();
-  if (replica == get_leader()) forget_leader(runtime_.options.election_timeout / 2);
+  if (replica == get_leader())
+    forget_leader(runtime_.options.election_timeout * timeouts::max_election_delay);
 }
 
 bool LeaderMonitor::is_distrusted_leader(ReplicaId replica) const {
-  return was_distrusted_within(replica, leader_distrust_duration);
+  return was_distrusted_within(replica, timeouts::leader_distrust_duration);
 }
 
 bool LeaderMonitor::is_distrusted_candidate(ReplicaId replica) const {
-  return was_distrusted_within(replica, candidate_distrust_duration);
+  return was_distrusted_within(replica, timeouts::candidate_distrust_duration);
 }
 
 bool LeaderMonitor::was_distrusted_within(ReplicaId replica, int election_timeout_count) const {

@@ -7,18 +7,10 @@
 #include <algorithm>
 
 #include "receipt/leaf.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
 namespace {
-
-// In election timeouts.
-constexpr int check_quorum_timeout = 2;
-constexpr int disk_stall_timeout = 2;
-constexpr int pool_stall_timeout = 8;
-constexpr int commit_timeout = 20;
-constexpr int reelection_interval = 20;
-constexpr int min_term_duration = 2;
-constexpr int min_relay_duration = 10;
 
 // An idle period must not look like a jump.
 constexpr Duration idle_checkpoint_interval = max_confirmed_advance / 2;
@@ -32,7 +24,8 @@ void Leadership::start_term(const ElectionCertificate& election, const Cause& ca
   election_ = election;
   inherited_ledger_time_ = ledger_.get_time();
   term_start_time_ = last_commit_time_ = runtime_.get_time();
-  relay_plan_ = RelayPlan(runtime_.options.topology, runtime_.options.election_timeout * min_relay_duration);
+  relay_plan_ =
+      RelayPlan(runtime_.options.topology, runtime_.options.election_timeout * timeouts::min_relay_duration);
   announced_indexes_.clear();
   successor_ = no_replica;
   log_.start_term(election, select_frame_time({}), cause);
@@ -92,7 +85,7 @@ VoterTimes Leadership::get_supported_times() const {
     // Extrapolating an old report would let this replica's monotonic clock speak for the majority.
     const Follower& follower = followers_[peer];
     const Duration age = now - follower.wall_time_arrival;
-    if (follower.wall_time != 0 && age <= runtime_.options.election_timeout * check_quorum_timeout) {
+    if (follower.wall_time != 0 && age <= runtime_.options.election_timeout * timeouts::check_quorum) {
       clocks.emplace_back(follower.wall_time + age.count(), peer);
     }
   }
@@ -123,9 +116,11 @@ void Leadership::record_reply(const Cause& cause, const HeartbeatReply& message)
 }
 
 bool Leadership::resign_for_reelection() {
-  const Duration first_time = term_start_time_ + runtime_.options.election_timeout * min_term_duration;
+  const Duration first_time =
+      term_start_time_ + runtime_.options.election_timeout * timeouts::min_term_duration;
   if (runtime_.get_time() < std::max(first_time, next_reelection_time_)) return false;
-  next_reelection_time_ = runtime_.get_time() + runtime_.options.election_timeout * reelection_interval;
+  next_reelection_time_ =
+      runtime_.get_time() + runtime_.options.election_timeout * timeouts::reelection_interval;
   runtime_.environment.increment_counter("leader_saw_higher_term");
   resign_leadership(runtime_.get_self());
   return true;
@@ -171,7 +166,7 @@ bool Leadership::has_whole_history() const {
   for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
     if (contains_replica(followers, peer) && consensus_.is_voter(peer) && !is_backfilling(peer)) return true;
   }
-  return !conditions_.is_backfilling();
+  return !runtime_.status.work.is_backfilling;
 }
 
 bool Leadership::has_disk_space() const {
@@ -182,10 +177,10 @@ bool Leadership::has_disk_space() const {
   }
   // A silent voter stores no frame, so its space does not count while the others can commit without it.
   const ReplicaSet responsive_replicas =
-      get_responsive_followers(runtime_.options.election_timeout * check_quorum_timeout) |
+      get_responsive_followers(runtime_.options.election_timeout * timeouts::check_quorum) |
       to_replica_set(runtime_.get_self());
   if (consensus_.has_quorum(responsive_replicas)) replicas &= responsive_replicas;
-  return conditions_.has_space_for_writes() && consensus_.has_quorum(replicas);
+  return runtime_.status.disk.has_space_for_writes && consensus_.has_quorum(replicas);
 }
 
 void Leadership::send_heartbeats() {
@@ -198,7 +193,7 @@ void Leadership::send_heartbeats() {
     if (announced_indexes_.size() > max_announced_index_count) announced_indexes_.pop_front();
   }
   if (options.topology == Topology::adaptive) {
-    const uint64_t direct_bytes = conditions_.get_appended_bytes() * (configuration->replicas.size() - 1);
+    const uint64_t direct_bytes = runtime_.status.log.appended_bytes * (configuration->replicas.size() - 1);
     relay_plan_.set_topology(topology_selector_.select_topology(
         direct_bytes, options.max_direct_bytes_per_second, runtime_.get_time()));
   }
@@ -214,7 +209,7 @@ void Leadership::send_heartbeats() {
 void Leadership::handle_tick() {
   update_ledger_clock(runtime_.environment.get_monotonic_time());
   if (!consensus_.is_leader()) return;
-  if (conditions_.has_fork_proof()) return resign_leadership(no_replica);
+  if (runtime_.status.fork.has_proof) return resign_leadership(no_replica);
   if (runtime_.get_time() >= next_heartbeat_time_ || successor_ != no_replica) send_heartbeats();
   check_health();
 }
@@ -225,14 +220,14 @@ void Leadership::check_health() {
   const LogIndex commit_index = consensus_.get_commit_id().index;
   if (std::exchange(last_commit_index_, commit_index) != commit_index ||
       commit_index == consensus_.get_last_checkpoint().id.index ||
-      conditions_.is_commit_waiting_for_links()) {
+      runtime_.status.replication.is_commit_waiting_for_links) {
     last_commit_time_ = now;
   }
-  const Duration max_silence = election_timeout * check_quorum_timeout;
+  const Duration max_silence = election_timeout * timeouts::check_quorum;
   const bool has_lost_quorum =
       now - term_start_time_ > max_silence &&
       !consensus_.has_quorum(get_responsive_followers(max_silence) | to_replica_set(runtime_.get_self()));
-  if (has_lost_quorum || now - last_commit_time_ > election_timeout * commit_timeout) {
+  if (has_lost_quorum || now - last_commit_time_ > election_timeout * timeouts::leader_commit) {
     spdlog::warn("stepping down in term {}: {}", consensus_.get_term(),
                  has_lost_quorum ? "no majority responds" : "checkpoints do not commit");
     runtime_.environment.increment_counter(has_lost_quorum ? "leader_lost_quorum" : "leader_commit_timeout");
@@ -240,15 +235,15 @@ void Leadership::check_health() {
   }
 
   // It may be unable to execute the waiting frames, and so to drain them for a handover.
-  if (std::min(conditions_.get_repair_duration(), now - term_start_time_) >
-      election_timeout * disk_stall_timeout) {
+  if (std::min(runtime_.status.snapshots.repair_duration, now - term_start_time_) >
+      election_timeout * timeouts::disk_stall) {
     runtime_.environment.increment_counter("leader_resigned_for_repair");
     return resign_leadership(select_successor());
   }
 
   // The minimum term limits the rate of elections if a shared disk hangs for all.
-  if (((conditions_.has_hung_query() && now - term_start_time_ > election_timeout) ||
-       conditions_.has_hung_frame()) &&
+  if (((runtime_.status.work.has_hung_query && now - term_start_time_ > election_timeout) ||
+       runtime_.status.work.has_hung_frame) &&
       select_successor() != no_replica) {
     spdlog::warn("stepping down in term {}: a read of the local disk has not returned",
                  consensus_.get_term());
@@ -257,16 +252,17 @@ void Leadership::check_health() {
   }
 
   // No candidate is backlogged, and a former leader's backoff limits the elections if every pool is slow.
-  if (conditions_.get_pool_wait_duration() > election_timeout * pool_stall_timeout &&
-      !conditions_.is_replication_busy() && find_best_candidate() != no_replica) {
+  if (runtime_.status.work.pool_wait_duration > election_timeout * timeouts::pool_stall &&
+      !runtime_.status.replication.is_busy && find_best_candidate() != no_replica) {
     spdlog::warn("stepping down in term {}: the thread pool does not run its jobs", consensus_.get_term());
     runtime_.environment.increment_counter("leader_resigned_for_stalled_pool");
     return resign_leadership(find_best_candidate());
   }
 
   // Hand over only to a follower that is better off, since a shared disk stalls or fills for all.
-  const bool is_disk_stalled = conditions_.get_log_stall_duration() > election_timeout * disk_stall_timeout;
-  const bool is_disk_full = !conditions_.has_space_for_writes();
+  const bool is_disk_stalled =
+      runtime_.status.disk.log_stall_duration > election_timeout * timeouts::disk_stall;
+  const bool is_disk_full = !runtime_.status.disk.has_space_for_writes;
   if (successor_ != no_replica || (!is_disk_stalled && !is_disk_full)) return;
   const ReplicaId successor = select_successor();
   if (successor == no_replica) return;

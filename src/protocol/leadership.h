@@ -3,12 +3,11 @@
 #include "api/requests.h"
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
-#include "protocol/candidate_ranking.h"
+#include "protocol/candidate_order.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/confirmation_pacer.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/ledger_clock.h"
-#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"
 #include "protocol/relay_plan.h"
@@ -20,12 +19,11 @@ namespace lemark {
 // The leader's view of its followers: heartbeats, check-quorum, ledger time, relays and handover.
 class Leadership : public Component {
  public:
-  Leadership(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger, Consensus& consensus,
+  Leadership(Runtime& runtime, const Ledger& ledger, Consensus& consensus,
              const ConfigurationChain& configurations, LedgerClock& ledger_clock, Messenger& messenger,
-             LeaderMonitor& leader_monitor, const CandidateRanking& ranking, ProtocolLog& log,
+             LeaderMonitor& leader_monitor, const CandidateOrder& ranking, ProtocolLog& log,
              ConfirmationPacer& pacer)
       : Component(runtime),
-        conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         configurations_(configurations),
@@ -62,7 +60,7 @@ class Leadership : public Component {
   // The target of a handover in progress, or no_replica. The leader appends no transfer meanwhile.
   ReplicaId get_successor() const { return successor_; }
   void hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback);
-  // The first of CandidateRanking's candidates that has caught up, or no_replica. Requires leadership.
+  // The first of CandidateOrder's candidates that has caught up, or no_replica. Requires leadership.
   ReplicaId find_best_candidate() const;
   void start_handover(ReplicaId successor);
 
@@ -100,14 +98,13 @@ class Leadership : public Component {
   void resign_leadership(ReplicaId successor);
   void answer_handover_requests();
 
-  const LocalConditions& conditions_;
   const Ledger& ledger_;
   Consensus& consensus_;
   const ConfigurationChain& configurations_;
   LedgerClock& ledger_clock_;
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
-  const CandidateRanking& ranking_;
+  const CandidateOrder& ranking_;
   ProtocolLog& log_;
   ConfirmationPacer& pacer_;
 

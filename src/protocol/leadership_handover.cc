@@ -3,15 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/leadership.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
-namespace {
-
-// In election timeouts.
-constexpr int handover_timeout = 2;
-constexpr int request_timeout = 6;
-
-}  // namespace
 
 ReplicaId Leadership::find_best_candidate() const {
   const ReplicaSet followers = get_caught_up_followers();
@@ -57,15 +51,15 @@ void Leadership::hand_over_leadership(ReplicaId target, Callback<ReplicaId> call
         Error(ErrorCode::unavailable, fmt::format("{} is {} entries behind; retry when it has caught up",
                                                   format_replica_name(target), lag)));
   }
-  handover_requests_.push_back(
-      {std::move(callback), runtime_.get_time() + runtime_.options.election_timeout * request_timeout});
+  handover_requests_.push_back({std::move(callback), runtime_.get_time() + runtime_.options.election_timeout *
+                                                                               timeouts::handover_request});
   if (successor_ == no_replica) start_handover(successor);
 }
 
 void Leadership::start_handover(ReplicaId successor) {
   spdlog::info("handing term {} over to {}", consensus_.get_term(), format_replica_name(successor));
   successor_ = successor;
-  handover_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * handover_timeout;
+  handover_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * timeouts::handover;
   is_drained_ = false;
 }
 

@@ -37,7 +37,7 @@ FormatVersion Messenger::get_message_version(const PeerMessage& message) const {
   // These hold batches, frames or snapshots, whose versions are at most that of the log.
   if (holds_any<FrameDelivery, CompactFrame, BatchGroup, BlockDelivery, AddressedBatch, HistoryReply,
                 SnapshotOffer, SnapshotChunk>(message))
-    return std::max(conditions_.get_log_format_version(), min_peer_protocol_version);
+    return std::max(runtime_.status.log.format_version, min_peer_protocol_version);
   return std::visit(
       []<typename Message>(const Message& /*body*/) -> FormatVersion {
         if constexpr (requires { Message::min_version; }) return Message::min_version;
@@ -46,14 +46,18 @@ FormatVersion Messenger::get_message_version(const PeerMessage& message) const {
       message);
 }
 
+bool Messenger::is_connection_verified(ReplicaId peer) const {
+  return runtime_.status.survey.verified_generations.at(peer) ==
+         runtime_.environment.get_connection_generation(peer);
+}
+
 bool Messenger::is_message_blocked(ReplicaId peer, const PeerMessage& message) const {
   // A peer may need configurations in order to verify the proof.
-  if (conditions_.has_fork_proof())
+  if (runtime_.status.fork.has_proof)
     return !holds_any<ForkNotice, ConfigurationRequest, ConfigurationReply>(message);
   if (holds_any<CoSignature, UnconfirmedCoSignature, BarrierReply>(message))
-    return !conditions_.is_connection_verified(peer) || !conditions_.can_support_own_log();
-  return (is_election_message(message) || holds_any<BranchReply>(message)) &&
-         !conditions_.is_connection_verified(peer);
+    return !is_connection_verified(peer) || !runtime_.status.survey.can_support_own_log;
+  return (is_election_message(message) || holds_any<BranchReply>(message)) && !is_connection_verified(peer);
 }
 
 void Messenger::send_message(ReplicaId peer, PeerMessage message, Duration max_delay) {
@@ -86,7 +90,7 @@ void Messenger::receive_message(ReplicaId sender, const SharedBytes& encoded, co
       return runtime_.environment.increment_counter("message_from_removed_replica");
     if (is_message_blocked(sender, envelope.message)) return;
     // As the leader, the previous release could continue such a log under rules that this one lacks.
-    if (is_election_message(envelope.message) && conditions_.has_outdated_log() &&
+    if (is_election_message(envelope.message) && runtime_.status.log.is_outdated(consensus_.get_last_id()) &&
         runtime_.environment.get_announced_version(sender) < max_format_version) {
       return runtime_.environment.increment_counter("election_message_from_previous_release");
     }

@@ -5,7 +5,6 @@
 #include "common/error.h"
 #include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
-#include "protocol/local_conditions.h"
 #include "protocol/peer_throttle.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
@@ -19,10 +18,9 @@ class Messenger {
  public:
   using Handler = std::function<void(const Cause& cause, const PeerMessage& message)>;
 
-  Messenger(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus,
-            const ConfigurationChain& configurations, PeerThrottle& peer_throttle)
+  Messenger(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
+            PeerThrottle& peer_throttle)
       : runtime_(runtime),
-        conditions_(conditions),
         consensus_(consensus),
         configurations_(configurations),
         peer_throttle_(peer_throttle) {}
@@ -36,6 +34,7 @@ class Messenger {
   void reject_message(const Cause& cause, std::string_view message_name, const Error& error);
 
  private:
+  bool is_connection_verified(ReplicaId peer) const;
   // Whether a fork or CheckpointSurvey forbids exchanging `message` with `peer`.
   bool is_message_blocked(ReplicaId peer, const PeerMessage& message) const;
   // The version that a peer needs to read `message`.
@@ -44,7 +43,6 @@ class Messenger {
   void request_configurations(ReplicaId peer);
 
   Runtime& runtime_;
-  const LocalConditions& conditions_;
   Consensus& consensus_;
   const ConfigurationChain& configurations_;
   PeerThrottle& peer_throttle_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
 
@@ -13,9 +15,6 @@ constexpr Duration message_cost = 3us;
 // A message that can cause several signature checks, a proof, or a read of the disk.
 constexpr Duration expensive_message_cost = 500us;
 constexpr size_t decoded_bytes_per_microsecond = 200;
-// In election timeouts. The duration doubles if the peer resumes flooding at once.
-constexpr int min_throttle_duration = 4;
-constexpr int max_throttle_duration = 128;
 
 // Frames and chunks are limited by their windows, and their bytes are not copied.
 template <typename Message>
@@ -57,8 +56,8 @@ void PeerThrottle::charge_cost(ReplicaId peer, Duration cost) {
   const Duration election_timeout = runtime_.options.election_timeout;
   state.throttle_duration =
       now < state.resume_time + state.throttle_duration
-          ? std::min(2 * state.throttle_duration, election_timeout * max_throttle_duration)
-          : election_timeout * min_throttle_duration;
+          ? std::min(2 * state.throttle_duration, election_timeout * timeouts::max_throttle_duration)
+          : election_timeout * timeouts::min_throttle_duration;
   state.resume_time = now + state.throttle_duration;
   runtime_.environment.increment_counter("peer_throttled");
   spdlog::warn("ignoring {} for {} ms, because it floods this replica with messages",

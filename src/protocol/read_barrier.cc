@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
 
 constexpr size_t max_waiting_read_count = 100'000;
-// In election timeouts. After this long without a barrier, a peer that was silent may have returned.
-constexpr int silence_expiry_duration = 4;
 // Concurrent barriers start at least this far apart, and further if the oldest is overdue.
 constexpr Duration min_start_interval = std::chrono::milliseconds(1);
 constexpr int starts_per_barrier_age = 12;
@@ -162,7 +162,7 @@ void ReadBarrier::start_barrier() {
   }
   if (now < start_time) return start_timer_.schedule_wakeup(runtime_, start_time);
   if (now - std::exchange(last_start_time_, now) >
-      runtime_.options.election_timeout * silence_expiry_duration)
+      runtime_.options.election_timeout * timeouts::barrier_silence_lifetime)
     silence_start_times_ = {};
   start_repayment_time_ =
       std::max(start_repayment_time_, now) +
@@ -229,7 +229,7 @@ bool ReadBarrier::should_wait_for_further_voter(const Barrier& barrier, ReplicaS
 
 bool ReadBarrier::is_silent_since(ReplicaId peer, Duration time) const {
   return silence_start_times_.at(peer).value_or(Duration::max()) <= time ||
-         runtime_.get_time() - link_monitor_.get_silence_duration(peer) <= time;
+         runtime_.status.links.silence_start_times.at(peer).value_or(Duration::max()) <= time;
 }
 
 void ReadBarrier::suspend_newest_barrier() {

@@ -7,7 +7,6 @@
 #include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/disaster_recovery.h"
-#include "protocol/link_monitor.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
@@ -26,13 +25,12 @@ class ReadBarrier : public Component {
   using ReadAction = std::function<void(const std::optional<Error>&)>;
 
   ReadBarrier(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
-              Messenger& messenger, DisasterRecovery& recovery, const LinkMonitor& link_monitor)
+              Messenger& messenger, DisasterRecovery& recovery)
       : Component(runtime),
         consensus_(consensus),
         configurations_(configurations),
         messenger_(messenger),
         recovery_(recovery),
-        link_monitor_(link_monitor),
         last_nonce_(runtime.environment.draw_random_number() / 2) {}
 
   // Fails after options.read_timeout or `min_timeout`, whichever is longer. The latter requires that
@@ -93,7 +91,6 @@ class ReadBarrier : public Component {
   const ConfigurationChain& configurations_;
   Messenger& messenger_;
   DisasterRecovery& recovery_;
-  const LinkMonitor& link_monitor_;
 
   // Starts at a random value, so that no reply to an earlier process matches.
   uint64_t last_nonce_;

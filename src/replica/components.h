@@ -9,6 +9,8 @@
 #include "history_replication/history_queries.h"
 #include "history_replication/history_verifier.h"
 #include "ledger/ledger.h"
+#include "liveness/commit_lag.h"
+#include "liveness/leader_placement.h"
 #include "maintenance/configuration_exchange.h"
 #include "maintenance/fork_monitor.h"
 #include "maintenance/removal_notifier.h"
@@ -25,23 +27,21 @@
 #include "protocol/branch_resolver.h"
 #include "protocol/certifier.h"
 #include "protocol/checkpoint_survey.h"
-#include "protocol/commit_lag.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/disaster_recovery.h"
 #include "protocol/durable_signer.h"
 #include "protocol/election.h"
 #include "protocol/heartbeat_handler.h"
 #include "protocol/leader_monitor.h"
-#include "protocol/leader_placement.h"
 #include "protocol/leadership.h"
 #include "protocol/ledger_clock.h"
-#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "protocol/peer_throttle.h"
 #include "protocol/protocol_log.h"
 #include "protocol/read_barrier.h"
 #include "protocol/signature_checks.h"
 #include "protocol/vote_proofs.h"
+#include "replica/work_monitor.h"
 #include "runtime/runtime.h"
 #include "service/answer_gate.h"
 #include "service/batch_answers.h"
@@ -67,41 +67,14 @@
 
 namespace lemark {
 
-// Constructs the components of one replica, each from earlier ones. None of them sees this structure.
-struct ReplicaComponents final : LocalConditions {
+// Constructs the components of one replica, each from earlier ones. Only WorkMonitor, which is last, sees
+// this structure.
+struct ReplicaComponents final {
   ReplicaComponents(ReplicaOptions options, Environment& environment);
 
-  FormatVersion get_format_version() const override { return frame_log.get_format_version(); }
-  FormatVersion get_log_format_version() const override { return frame_log.get_log_format_version(); }
-  bool has_outdated_log() const override {
-    return consensus.get_last_id().index > 0 && get_log_format_version() < min_peer_protocol_version;
-  }
-  uint64_t get_appended_bytes() const override { return frame_log.get_appended_bytes(); }
-  bool has_space_for_writes() const override { return log_writer.has_space_for_writes(); }
-  Duration get_log_stall_duration() const override { return log_writer.get_stall_duration(); }
-  bool is_backlogged() const override { return frame_receiver.is_backlogged(); }
-  bool has_fork_proof() const override { return fork_monitor.get_proof().has_value(); }
-  bool is_connection_verified(ReplicaId peer) const override { return survey.is_connection_verified(peer); }
-  bool can_support_own_log() const override { return survey.can_support_own_log(); }
-  bool is_commit_waiting_for_links() const override { return backlog_monitor.is_commit_waiting_for_links(); }
-  bool has_slow_origin_link() const override { return backlog_monitor.has_slow_origin_link(); }
-  bool had_slow_output() const override { return backlog_monitor.had_slow_output(); }
-  bool is_replication_busy() const override { return backlog_monitor.is_replication_busy(); }
-  Duration get_pool_wait_duration() const override {
-    return std::max(proposer.get_preparation_duration(), group_inbox.get_verification_duration());
-  }
-  bool has_write_backlog() const override { return open_batches.get_congestion_window().is_saturated(); }
-  bool has_hung_query() const override { return history_queries.is_blocked_by_hung_read(); }
-  bool has_hung_frame() const override {
-    return history_queries.is_delayed_by_hung_read(proposer.get_preparation_duration());
-  }
-  bool is_backfilling() const override;
-  bool is_repairing() const override { return snapshotter.is_repairing(); }
-  Duration get_repair_duration() const override { return snapshotter.get_repair_duration(); }
-  bool is_replay_checked() const override { return replay_check.is_finished(); }
-  bool has_snapshot_capacity() const override { return snapshotter.has_capacity(); }
-  bool should_pause_replication() const override { return snapshot_fetcher.should_pause_replication(); }
+  bool has_write_backlog() const { return open_batches.get_congestion_window().is_saturated(); }
 
+  LocalStatus status;
   Runtime runtime;
   Ledger ledger{runtime.options.genesis, runtime.environment.draw_random_number()};
   Consensus consensus;
@@ -110,7 +83,7 @@ struct ReplicaComponents final : LocalConditions {
   LedgerClock ledger_clock{runtime.environment.get_wall_time(), runtime.environment.get_monotonic_time()};
 
   PeerThrottle peer_throttle{runtime};
-  Messenger messenger{runtime, *this, consensus, configurations, peer_throttle};
+  Messenger messenger{runtime, consensus, configurations, peer_throttle};
   SignatureChecks signatures{runtime, consensus, configurations};
   DisasterRecovery recovery{ledger, consensus, configurations};
   LeaderMonitor leader_monitor{runtime, consensus, messenger};
@@ -119,74 +92,76 @@ struct ReplicaComponents final : LocalConditions {
   ConfirmationPacer pacer{runtime.environment.get_monotonic_time()};
   FrameTimeGate time_gate{runtime, ledger, ledger_clock, pacer, clock_readings};
   ProtocolLog log{ledger, consensus, configurations, signatures, recovery, leader_monitor, signer};
-  CheckpointSurvey survey{runtime, consensus, configurations, messenger, leader_monitor, log};
+  CheckpointSurvey survey{runtime, status.survey, consensus, configurations, messenger, leader_monitor, log};
   VoteProofs vote_proofs{ledger, consensus, signatures, log};
   CommitLag commit_lag{runtime, consensus, log};
-  LinkMonitor link_monitor{runtime, *this, consensus, configurations, messenger, leader_monitor, signer};
+  LinkMonitor link_monitor{runtime,   status.links,   consensus, configurations,
+                           messenger, leader_monitor, signer};
   InputMonitor input_monitor{runtime};
   BandwidthMonitor bandwidth_monitor{runtime, messenger};
-  BacklogMonitor backlog_monitor{runtime, *this,      consensus,    messenger,    leader_monitor,
-                                 log,     commit_lag, link_monitor, input_monitor};
+  BacklogMonitor backlog_monitor{runtime, status.replication, consensus,    messenger,    leader_monitor,
+                                 log,     commit_lag,         link_monitor, input_monitor};
   CandidateRanking ranking{runtime, consensus, leader_monitor, link_monitor};
-  Leadership leadership{runtime,   *this,          ledger,  consensus, configurations, ledger_clock,
-                        messenger, leader_monitor, ranking, log,       pacer};
-  LeaderPlacement placement{runtime,        *this,        consensus, messenger,
-                            leader_monitor, link_monitor, ranking,   leadership};
-  Certifier certifier{runtime, *this, consensus, messenger, signatures, signer, log, survey, leadership};
+  Leadership leadership{runtime,        ledger,  consensus, configurations, ledger_clock, messenger,
+                        leader_monitor, ranking, log,       pacer};
+  LeaderPlacement placement{runtime, consensus, messenger, leader_monitor, link_monitor, ranking, leadership};
+  Certifier certifier{runtime, consensus, messenger, signatures, signer, log, survey, leadership};
   Election election{runtime,  consensus,      configurations, messenger, signatures,
                     recovery, leader_monitor, ranking,        signer,    log,
                     survey,   vote_proofs,    leadership,     certifier, clock_readings};
-  HeartbeatHandler heartbeat_handler{runtime,    *this,          consensus, configurations, messenger,
-                                     signatures, leader_monitor, certifier, election,       clock_readings};
+  HeartbeatHandler heartbeat_handler{runtime,        consensus, configurations, messenger,     signatures,
+                                     leader_monitor, certifier, election,       clock_readings};
   BranchResolver branch_resolver{runtime, consensus, messenger, leader_monitor,
                                  signer,  log,       certifier, election};
-  ReadBarrier read_barrier{runtime, consensus, configurations, messenger, recovery, link_monitor};
+  ReadBarrier read_barrier{runtime, consensus, configurations, messenger, recovery};
 
-  LogWriter log_writer{runtime, consensus, log};
+  LogWriter log_writer{runtime, status.disk, consensus, log};
   History history{runtime.environment.get_file_system(),
                   runtime.options.data_directory / "history",
                   runtime.options.history,
                   runtime.options.genesis,
                   Signer::load_key(runtime.environment.get_file_system(), runtime.options.signer_directory),
                   log_writer.get_store()};
-  FrameLog frame_log{runtime,  *this, ledger,     consensus,     configurations,
-                     recovery, log,   log_writer, clock_readings};
+  FrameLog frame_log{runtime,  status.log, ledger,     consensus,     configurations,
+                     recovery, log,        log_writer, clock_readings};
   FrameSender frame_sender{runtime,    ledger,     consensus, messenger, log,
                            leadership, log_writer, history,   frame_log, backlog_monitor};
-  CatchUpRouter catch_up_router{runtime,    *this,        consensus,      leader_monitor,
+  CatchUpRouter catch_up_router{runtime,    consensus,    leader_monitor,
                                 commit_lag, link_monitor, backlog_monitor};
-  FrameReceiver frame_receiver{runtime,   *this,      ledger,         consensus,     configurations,
-                               time_gate, messenger,  leader_monitor, signer,        log,
-                               certifier, log_writer, frame_log,      input_monitor, catch_up_router};
-  BlockCache block_cache{runtime, *this, messenger};
+  FrameReceiver frame_receiver{runtime,   status.receiver, ledger,         consensus,     configurations,
+                               time_gate, messenger,       leader_monitor, signer,        log,
+                               certifier, log_writer,      frame_log,      input_monitor, catch_up_router};
+  BlockCache block_cache{runtime, messenger};
   BlockRouter block_router{runtime,        consensus,    configurations,  messenger,
                            leader_monitor, link_monitor, backlog_monitor, block_cache};
   FrameAssembler frame_assembler{runtime, messenger, backlog_monitor, block_cache, frame_receiver};
   Proposer proposer{runtime, ledger, consensus, leader_monitor, log, leadership, log_writer, frame_log};
   Governance governance{runtime, ledger, consensus, log, leadership, proposer};
   GroupInbox group_inbox{runtime, ledger, consensus, messenger, leadership, proposer};
-  GroupSender group_sender{runtime, *this, messenger, block_router, proposer};
+  GroupSender group_sender{runtime, messenger, block_router, proposer};
 
   ConfigurationExchange configuration_exchange{runtime, configurations, messenger, leader_monitor, signer};
   RemovalNotifier removal_notifier{runtime, consensus, configurations, messenger};
-  ReplayCheck replay_check{runtime, *this, ledger, consensus};
+  ReplayCheck replay_check{runtime, status.replay, ledger, consensus};
   MemoryScrub memory_scrub{runtime, ledger, consensus};
-  Snapshotter snapshotter{runtime,    ledger,    consensus,  messenger, leader_monitor, signer,      log,
-                          leadership, certifier, log_writer, frame_log, proposer,       replay_check};
-  SnapshotMonitor snapshot_monitor{runtime, *this, consensus, leader_monitor, leadership, snapshotter};
+  Snapshotter snapshotter{runtime,        status.snapshots, ledger,   consensus,   messenger,
+                          leader_monitor, signer,           log,      leadership,  certifier,
+                          log_writer,     frame_log,        proposer, replay_check};
+  SnapshotMonitor snapshot_monitor{runtime, consensus, leader_monitor, leadership, snapshotter};
   KeyImporter key_importer{runtime,        ledger,   consensus,  configurations, messenger,
                            leader_monitor, signer,   leadership, log_writer,     history,
                            frame_log,      proposer, snapshotter};
   PieceScrub piece_scrub{runtime, ledger, snapshotter};
   SnapshotSender snapshot_sender{runtime, messenger, snapshotter};
-  SnapshotFetcher snapshot_fetcher{
-      runtime, consensus,  configurations, messenger,   leader_monitor,   input_monitor,
-      log,     log_writer, frame_receiver, snapshotter, bandwidth_monitor};
+  SnapshotFetcher snapshot_fetcher{runtime,    status.fetch,   consensus,     configurations,
+                                   messenger,  leader_monitor, input_monitor, log,
+                                   log_writer, frame_receiver, snapshotter,   bandwidth_monitor};
   HistoryIndexer history_indexer{runtime,    ledger,  consensus, configurations, log,
                                  log_writer, history, frame_log, snapshotter};
   HistoryVerifier history_verifier{runtime, consensus, history};
   HistoryQueries history_queries{runtime, history, history_indexer};
-  ForkMonitor fork_monitor{runtime, ledger, configurations, messenger, log, certifier, history_queries};
+  ForkMonitor fork_monitor{runtime,   status.fork, ledger,    configurations,
+                           messenger, log,         certifier, history_queries};
   HistoryExchange history_exchange{runtime,       consensus,       messenger,
                                    input_monitor, history_queries, bandwidth_monitor};
   SharedCatalog shared_catalog{history, history_indexer.get_archive_verifier()};
@@ -201,24 +176,24 @@ struct ReplicaComponents final : LocalConditions {
 
   AnswerGate answer_gate{runtime,        fork_monitor, ledger, consensus,
                          configurations, answer_steps, log,    frame_log};
-  ReceiptLookup receipt_lookup{runtime, *this,        ledger,    consensus,      answer_steps,
+  ReceiptLookup receipt_lookup{runtime, ledger,       consensus, answer_steps,
                                log,     read_barrier, frame_log, history_queries};
   ExpiryGuard expiry_guard{runtime, ledger};
-  Queries queries{*this,        ledger,    expiry_guard,    consensus,
-                  read_barrier, frame_log, history_queries, receipt_lookup};
+  Queries queries{ledger, expiry_guard, consensus, read_barrier, frame_log, history_queries, receipt_lookup};
   StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
-  ProposalForwarder proposal_forwarder{runtime,   *this,          ledger,          consensus,
-                                       messenger, leader_monitor, backlog_monitor, governance};
+  ProposalForwarder proposal_forwarder{runtime,        ledger,          consensus, messenger,
+                                       leader_monitor, backlog_monitor, governance};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
-  Intake intake{runtime,        *this,         ledger,       consensus,    messenger,
+  Intake intake{runtime,        frame_log,     ledger,       consensus,    messenger,
                 leader_monitor, log,           commit_lag,   leadership,   proposer,
                 group_sender,   batch_answers, open_batches, link_monitor, bandwidth_monitor};
-  ReferenceChecker reference_checker{runtime, *this,           ledger,          consensus,    leadership,
+  ReferenceChecker reference_checker{runtime, frame_log,       ledger,          consensus,    leadership,
                                      history, history_indexer, history_queries, read_barrier, intake};
   ForwardingInbox forwarding_inbox{runtime, messenger, intake};
   LedgerTimeMonitor ledger_time_monitor{runtime, ledger, ledger_clock, leader_monitor, frame_log};
+  WorkMonitor work_monitor{runtime, status.work, *this};
 };
 
 }  // namespace lemark

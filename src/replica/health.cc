@@ -71,11 +71,11 @@ static std::string describe_replication_problem(const ReplicaComponents& compone
   // Such a replica stores no transfer, which causes the problems below.
   if (!components.log_writer.has_space_for_frames()) return full_disk_problem;
   if (components.leader_monitor.get_leader() == no_replica) return "no leader is known";
-  if (components.has_outdated_log()) {
+  if (components.status.log.is_outdated(consensus.get_last_id())) {
     return fmt::format(
         "the log ends at format version {}; unless the replica is catching up, upgrade every replica to "
         "release 1.2.0 first, or all to this release",
-        components.get_log_format_version());
+        components.status.log.format_version);
   }
   if (!consensus.can_answer() || consensus.get_commit_id().term < consensus.get_term()) {
     return fmt::format("no checkpoint of term {} has committed here yet", consensus.get_term());

@@ -106,7 +106,7 @@ void Replica::handle_unauthenticated_message(const SharedBytes& message) {
 
 bool Replica::has_write_backlog() const { return components_->has_write_backlog(); }
 
-FormatVersion Replica::get_format_version() const { return components_->get_format_version(); }
+FormatVersion Replica::get_format_version() const { return components_->frame_log.get_format_version(); }
 
 void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {
   callback = components_->answer_gate.guard_callback(query, std::move(callback));

@@ -20,9 +20,11 @@ Component::Component(Runtime& runtime) : runtime_(runtime) {
     std::swap(components.back(), components[runtime.environment.draw_random_number() % components.size()]);
 }
 
-Runtime::Runtime(ReplicaOptions replica_options, Environment& replica_environment)
+Runtime::Runtime(ReplicaOptions replica_options, Environment& replica_environment,
+                 const LocalStatus& local_status)
     : options(std::move(replica_options)),
       environment(replica_environment),
+      status(local_status),
       clock_(environment.get_monotonic_time(), options.heartbeat_interval) {}
 
 void Runtime::start_ticks() {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "runtime/environment.h"
+#include "runtime/local_status.h"
 #include "runtime/options.h"
 #include "runtime/running_clock.h"
 #include "runtime/signature_cache.h"
@@ -32,13 +33,15 @@ class Component {
 // The options, clock and scheduler of one replica. As the replica's TraceSink, it sees every protocol step.
 class Runtime final : public TraceSink {
  public:
-  Runtime(ReplicaOptions replica_options, Environment& replica_environment);
+  Runtime(ReplicaOptions replica_options, Environment& replica_environment, const LocalStatus& local_status);
 
   void start_ticks();
   // Runs the components until none takes a step or calls request_progress.
   void make_progress();
   // Call it after a change that another component waits for, unless that change is a protocol step.
   void request_progress() { has_changed_ = true; }
+  // Sets `flag`, a field of the caller's status struct, and requests progress if that changes it.
+  void publish_flag(bool& flag, bool value) { has_changed_ |= std::exchange(flag, value) != value; }
   // These run make_progress after the completion or callback.
   void submit_job(JobQueue queue, Job job);
   void schedule_callback(Duration delay, Completion callback);
@@ -72,6 +75,7 @@ class Runtime final : public TraceSink {
 
   const ReplicaOptions options;
   Environment& environment;
+  const LocalStatus& status;
   // For the batches from peers. Several origins can send one, and a lagging follower can receive it
   // repeatedly.
   SignatureCache batch_signatures{get_origin(), /*slot_count=*/size_t{1} << 15};

@@ -4,23 +4,14 @@
 #include <unordered_set>
 
 #include "pipeline/group_inbox.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
 namespace {
 
-// In election timeouts. The last three are compared with wait_time_, and the last also with a batch's age.
-constexpr int leader_timeout = 3;
-constexpr int resend_interval = 3;
-constexpr int min_forward_interval = resend_interval - 1;
-constexpr int broadcast_timeout = 2;
-constexpr int complaint_timeout = 16;
-constexpr int abandon_timeout = 48;
-static_assert(broadcast_timeout + resend_interval + complaint_timeout < abandon_timeout,
-              "the peers' complaints must overlap the origin's");
 // While slow links explain the wait, wait_time_ runs this many times more slowly, and nothing is sent again
 // before slow_link_resend_timeout, because each copy would lengthen the queues of those links.
 constexpr int slow_link_timeout_factor = 8;
-constexpr int slow_link_resend_timeout = 12;
 // Copies of fewer bytes are harmless, so the leader's claim of a slow link does not delay them.
 constexpr size_t min_slow_link_bytes = size_t{32} << 10;
 
@@ -56,11 +47,12 @@ bool is_cancelled(const OpenBatch& open) { return !open.submissions.empty() && i
 
 // A follower that lags would set its clients' latency, which the quorum otherwise hides.
 bool Intake::accepts_submissions(bool may_forward) const {
-  if (conditions_.has_fork_proof()) return false;
+  if (runtime_.status.fork.has_proof) return false;
   if (proposer_.accepts_batches()) return true;
   const bool is_lagging = log_.get_highest_certified_id() > consensus_.get_commit_id() &&
                           commit_lag_.get_duration() > runtime_.options.election_timeout / 2;
-  return may_forward && !consensus_.is_recovering() && !is_lagging && !conditions_.has_outdated_log() &&
+  return may_forward && !consensus_.is_recovering() && !is_lagging &&
+         !runtime_.status.log.is_outdated(consensus_.get_last_id()) &&
          (leader_monitor_.get_leader() != no_replica || runtime_.get_time() < leader_deadline_);
 }
 
@@ -73,11 +65,11 @@ SubmitUpdate Intake::create_redirection() const {
 }
 
 std::optional<Error> Intake::find_admission_error(const SignedBatch& batch) const {
-  if (batch.get_version() > conditions_.get_format_version()) {
+  if (batch.get_version() > frame_log_.get_format_version()) {
     return Error(ErrorCode::unavailable,
                  fmt::format("not every replica reads batch version {} yet", batch.get_version()));
   }
-  if (!conditions_.has_space_for_writes() || runtime_.get_time() < full_disk_deadline_) {
+  if (!runtime_.status.disk.has_space_for_writes || runtime_.get_time() < full_disk_deadline_) {
     runtime_.environment.increment_counter("write_refused_for_full_disk");
     return create_full_disk_error();
   }
@@ -122,7 +114,8 @@ void Intake::forward_batch(const QueuedBatch& queued, ReplicaId leader, Duration
     Duration& next_forward_time = next_forward_times_.at(queued.sender);
     if (runtime_.get_time() < next_forward_time)
       return runtime_.environment.increment_counter("forwarded_batch_dropped");
-    next_forward_time = runtime_.get_time() + runtime_.options.election_timeout * min_forward_interval;
+    next_forward_time =
+        runtime_.get_time() + runtime_.options.election_timeout * timeouts::min_batch_forward_interval;
   }
   enqueue_batch(queued, queued.sender).delivery = create_delivery(leader, age);
 }
@@ -209,8 +202,8 @@ void Intake::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
   OpenBatch& open = *shared_open;
   if (!open.is_waiting() || open.group_number) return;
   // Clients give up before the complaint timeout, so the oldest batch stays while this leader is timed.
-  const bool is_timed =
-      &open == window_.front().get() && wait_time_ > Duration::zero() && conditions_.has_space_for_writes();
+  const bool is_timed = &open == window_.front().get() && wait_time_ > Duration::zero() &&
+                        runtime_.status.disk.has_space_for_writes;
   const bool is_leader_new = !open.delivery || open.delivery->leader != stream_.first;
   if ((!is_timed && is_cancelled(open)) || (is_leader_new && is_abandoned(open)) || has_expired(open))
     return drop_abandoned_batch(open);
@@ -231,7 +224,8 @@ void Intake::send_waiting_batches() {
       auto open = dequeue_batch();
       if (!open) return;
       if (window_.empty())
-        next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
+        next_resend_time_ =
+            runtime_.get_time() + runtime_.options.election_timeout * timeouts::batch_resend_interval;
       open->initial_service_time = service_time_;
       window_.push_back(std::move(open));
     }
@@ -270,14 +264,16 @@ Duration Intake::get_age(const OpenBatch& open) const {
 }
 
 bool Intake::has_expired(const OpenBatch& open) const {
-  return get_age(open) > runtime_.options.election_timeout * abandon_timeout && is_abandoned(open);
+  return get_age(open) > runtime_.options.election_timeout * timeouts::batch_abandonment &&
+         is_abandoned(open);
 }
 
 uint64_t Intake::compute_deadline(const OpenBatch& open) const {
   const std::optional<uint64_t> leader_time = link_monitor_.estimate_peer_time(stream_.first);
   if (!leader_time) return UINT64_MAX;
   const Duration age = is_abandoned(open) ? get_age(open) : Duration::zero();
-  const Duration lifetime = (runtime_.options.election_timeout * abandon_timeout - age) * busy_timeout_factor;
+  const Duration lifetime =
+      (runtime_.options.election_timeout * timeouts::batch_abandonment - age) * busy_timeout_factor;
   return *leader_time + std::chrono::duration_cast<std::chrono::milliseconds>(lifetime).count();
 }
 
@@ -327,7 +323,8 @@ void Intake::send_single_batch(ReplicaId peer, const OpenBatch& open) {
 }
 
 void Intake::resend_batches() {
-  next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
+  next_resend_time_ =
+      runtime_.get_time() + runtime_.options.election_timeout * timeouts::batch_resend_interval;
   // A busy leader probably still has the batches, and each copy would be stored.
   if (runtime_.get_time() >= busy_deadline_) {
     restart_stream(0);
@@ -340,7 +337,7 @@ void Intake::resend_batches() {
   if (stream_.first == runtime_.get_self()) return open_batches_.set_group_number(oldest, std::nullopt);
   // A batch from a peer is not passed on again, so that it cannot circulate.
   if (oldest.queued.sender == runtime_.get_self() &&
-      wait_time_ >= runtime_.options.election_timeout * broadcast_timeout) {
+      wait_time_ >= runtime_.options.election_timeout * timeouts::batch_broadcast) {
     for (const ReplicaRecord& replica : ledger_.get_configuration_state()->configuration.replicas) {
       if (replica.id != runtime_.get_self()) send_single_batch(replica.id, oldest);
     }
@@ -350,14 +347,15 @@ void Intake::resend_batches() {
 }
 
 bool Intake::is_waiting_for_links() const {
-  return conditions_.is_commit_waiting_for_links() ||
+  return runtime_.status.replication.is_commit_waiting_for_links ||
          (!window_.empty() && window_.front()->queued.sender == runtime_.get_self() &&
-          open_batches_.get_totals().sent_bytes >= min_slow_link_bytes && conditions_.has_slow_origin_link());
+          open_batches_.get_totals().sent_bytes >= min_slow_link_bytes &&
+          runtime_.status.replication.has_slow_origin_link);
 }
 
 // Small groups that queue on this replica's own uplink cause no notice of a slow link.
 bool Intake::is_delay_explained() const {
-  return was_log_full_ || conditions_.is_replication_busy() ||
+  return was_log_full_ || runtime_.status.replication.is_busy ||
          (open_batches_.get_totals().sent_bytes >= min_slow_link_bytes &&
           ordered_flow_.is_flowing(runtime_.get_time()));
 }
@@ -367,8 +365,9 @@ void Intake::bypass_slow_link() {
   const Duration now = runtime_.get_time();
   const Duration election_timeout = runtime_.options.election_timeout;
   if (!oldest.is_waiting() || !oldest.group_number || oldest.queued.sender != runtime_.get_self() ||
-      now < std::max(next_bypass_time_, oldest.send_time + election_timeout * resend_interval) ||
-      !conditions_.has_slow_origin_link()) {
+      now < std::max(next_bypass_time_,
+                     oldest.send_time + election_timeout * timeouts::batch_resend_interval) ||
+      !runtime_.status.replication.has_slow_origin_link) {
     return;
   }
   ReplicaSet followers = 0;
@@ -378,7 +377,7 @@ void Intake::bypass_slow_link() {
   }
   const ReplicaId follower = bandwidth_monitor_.poll_fast_receiver(followers);
   if (follower == no_replica) return;
-  next_bypass_time_ = now + election_timeout * slow_link_resend_timeout * slow_link_timeout_factor;
+  next_bypass_time_ = now + election_timeout * timeouts::slow_link_resend * slow_link_timeout_factor;
   send_single_batch(follower, oldest);
 }
 
@@ -391,11 +390,11 @@ void Intake::handle_tick() {
   ordered_flow_.record_total(open_batches_.get_committed_bytes(), now, options.election_timeout);
   if (std::exchange(observed_commit_index_, commit_index) != commit_index ||
       log_.count_uncommitted_entries() > 0 || has_slow_link) {
-    busy_deadline_ = now + options.election_timeout * resend_interval;
+    busy_deadline_ = now + options.election_timeout * timeouts::batch_resend_interval;
   }
   was_log_full_ = was_log_full_ || log_.count_uncommitted_entries() >= options.max_uncommitted_entry_count;
   const ReplicaId leader = leader_monitor_.get_leader();
-  if (leader != no_replica) leader_deadline_ = now + options.election_timeout * leader_timeout;
+  if (leader != no_replica) leader_deadline_ = now + options.election_timeout * timeouts::origin_leader_wait;
   if (leader == runtime_.get_self() && !leadership_.has_disk_space())
     full_disk_deadline_ = now + options.heartbeat_interval;
   const Duration counted_time = now < busy_deadline_ ? elapsed_time / busy_timeout_factor : elapsed_time;
@@ -405,23 +404,23 @@ void Intake::handle_tick() {
   }
   if (window_.empty() || leader == no_replica || leader != stream_.first) return;
   refuse_unorderable_batches();
-  if (has_slow_link && wait_time_ < options.election_timeout * slow_link_resend_timeout)
-    next_resend_time_ = now + options.election_timeout * resend_interval;
+  if (has_slow_link && wait_time_ < options.election_timeout * timeouts::slow_link_resend)
+    next_resend_time_ = now + options.election_timeout * timeouts::batch_resend_interval;
   if (now >= next_resend_time_) resend_batches();
   if (leader == runtime_.get_self()) return;
 
-  if (has_slow_link && !conditions_.is_commit_waiting_for_links()) bypass_slow_link();
+  if (has_slow_link && !runtime_.status.replication.is_commit_waiting_for_links) bypass_slow_link();
   if (open_batches_.get_totals().sent_bytes > 0) group_sender_.probe_stream();
   // A correct leader refuses writes while a majority lacks space, so one of any majority is silent then. It
   // also orders nothing until the first entry of a configuration change has committed.
   const bool is_changing = ledger_.get_configuration_state() != ledger_.get_committed_configuration_state();
-  if (!conditions_.has_space_for_writes() || is_changing) return;
+  if (!runtime_.status.disk.has_space_for_writes || is_changing) return;
   Duration waited_time = is_delay_explained() ? counted_time : elapsed_time;
   if (has_slow_link) waited_time = elapsed_time / slow_link_timeout_factor;
   service_time_ += waited_time;
   wait_time_ += waited_time;
-  if (wait_time_ > options.election_timeout * complaint_timeout) leader_monitor_.send_complaint();
-  if (wait_time_ > options.election_timeout * abandon_timeout) {
+  if (wait_time_ > options.election_timeout * timeouts::batch_complaint) leader_monitor_.send_complaint();
+  if (wait_time_ > options.election_timeout * timeouts::batch_abandonment) {
     open_batches_.refuse_batch(
         *window_.front(),
         create_refusal({ErrorCode::unavailable,
@@ -441,7 +440,8 @@ void Intake::remove_finished_batches() {
   } else {
     wait_time_ = std::min(wait_time_, service_time_ - window_.front()->initial_service_time);
   }
-  next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
+  next_resend_time_ =
+      runtime_.get_time() + runtime_.options.election_timeout * timeouts::batch_resend_interval;
   next_bypass_time_ = std::min(next_bypass_time_, next_resend_time_);
 }
 

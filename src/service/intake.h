@@ -4,17 +4,16 @@
 
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
+#include "liveness/bandwidth_monitor.h"
+#include "liveness/commit_lag.h"
+#include "liveness/flow_meter.h"
+#include "liveness/link_monitor.h"
+#include "liveness/omission_timer.h"
 #include "pipeline/group_sender.h"
 #include "pipeline/proposer.h"
-#include "protocol/bandwidth_monitor.h"
-#include "protocol/commit_lag.h"
-#include "protocol/flow_meter.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/leadership.h"
-#include "protocol/link_monitor.h"
-#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
-#include "protocol/omission_timer.h"
 #include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
 #include "service/batch_answers.h"
@@ -38,13 +37,12 @@ constexpr size_t forwarding_window_batch_count = 64;
 // expires at an age that all copies share, so a client knows from when it cannot execute.
 class Intake : public Component {
  public:
-  Intake(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-         const Consensus& consensus, Messenger& messenger, LeaderMonitor& leader_monitor, ProtocolLog& log,
-         const CommitLag& commit_lag, Leadership& leadership, Proposer& proposer, GroupSender& group_sender,
-         BatchAnswers& batch_answers, OpenBatches& open_batches, const LinkMonitor& link_monitor,
-         BandwidthMonitor& bandwidth_monitor)
+  Intake(Runtime& runtime, const FrameLog& frame_log, const Ledger& ledger, const Consensus& consensus,
+         Messenger& messenger, LeaderMonitor& leader_monitor, ProtocolLog& log, const CommitLag& commit_lag,
+         Leadership& leadership, Proposer& proposer, GroupSender& group_sender, BatchAnswers& batch_answers,
+         OpenBatches& open_batches, const LinkMonitor& link_monitor, BandwidthMonitor& bandwidth_monitor)
       : Component(runtime),
-        conditions_(conditions),
+        frame_log_(frame_log),
         ledger_(ledger),
         consensus_(consensus),
         messenger_(messenger),
@@ -107,7 +105,7 @@ class Intake : public Component {
   void resend_batches();
   void remove_finished_batches();
 
-  const LocalConditions& conditions_;
+  const FrameLog& frame_log_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   Messenger& messenger_;

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
-
-// In election timeouts. The first equals the time that Intake gives a busy leader.
-constexpr int time_complaint_timeout = 64;
-constexpr int max_refusal_interval = 16;
 
 bool refuses_transfer_through(const Frame& frame, std::span<const SharedBatch> batches,
                               Timestamp frame_time) {
@@ -57,10 +55,11 @@ void LedgerTimeMonitor::handle_frame(const Frame& frame, std::span<const SharedB
 void LedgerTimeMonitor::handle_tick() {
   if (!period_ || !period_->first_refusal_time || period_->leader != leader_monitor_.get_leader()) return;
   const Duration election_timeout = runtime_.options.election_timeout;
-  if (runtime_.get_time() - period_->last_refusal_time > election_timeout * max_refusal_interval) {
+  if (runtime_.get_time() - period_->last_refusal_time >
+      election_timeout * timeouts::max_time_refusal_interval) {
     period_->first_refusal_time.reset();
   } else if (period_->last_refusal_time - *period_->first_refusal_time >
-             election_timeout * time_complaint_timeout) {
+             election_timeout * timeouts::ledger_time_complaint) {
     leader_monitor_.send_complaint();
   }
 }

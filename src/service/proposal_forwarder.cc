@@ -2,16 +2,12 @@
 
 #include "api/proposal_forwarding.h"
 #include "common/codec.h"
-#include "protocol/input_monitor.h"
+#include "liveness/input_monitor.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
 namespace {
 
-// In election timeouts.
-constexpr int send_interval = 3;
-constexpr int min_receive_interval = send_interval - 1;
-constexpr int proposal_complaint_timeout = 16;
-constexpr int proposal_lifetime = 64;  // After the last submission.
 // A message can be lost, or arrive during a handover.
 constexpr int min_send_count = 3;
 
@@ -30,10 +26,10 @@ bool ProposalForwarder::may_leader_postpone(ReplicaSet voters) const {
   if (voters == proposal_->state->configuration.get_voters()) return false;
   const ReplicaId leader = leader_monitor_.get_leader();
   if (leader == no_replica) return true;
-  const Duration max_duration = runtime_.options.election_timeout * max_slow_link_duration;
+  const Duration max_duration = runtime_.options.election_timeout * timeouts::max_slow_link_duration;
   if (!contains_replica(voters, leader) && runtime_.get_time() - proposal_->start_time > max_duration)
     return false;
-  return conditions_.is_replication_busy() ||
+  return runtime_.status.replication.is_busy ||
          !contains_majority(backlog_monitor_.get_current_replicas() | to_replica_set(leader), voters);
 }
 
@@ -55,9 +51,11 @@ void ProposalForwarder::record_submission(const SignedProposal& signed_proposal)
   const SharedConfigurationState& state = ledger_.get_configuration_state();
   if (!proposal_ || proposal_->state != state) {
     timer_.reset_timer();
-    proposal_ = {.state = state, .start_time = now, .next_send_time = now + election_timeout * send_interval};
+    proposal_ = {.state = state,
+                 .start_time = now,
+                 .next_send_time = now + election_timeout * timeouts::proposal_send_interval};
   }
-  proposal_->expiry_time = now + election_timeout * proposal_lifetime;
+  proposal_->expiry_time = now + election_timeout * timeouts::proposal_lifetime;
   if (now >= proposal_->next_send_time &&
       !may_leader_postpone(signed_proposal.proposal.configuration.get_voters()))
     forward_proposal(signed_proposal);
@@ -72,7 +70,8 @@ void ProposalForwarder::forward_proposal(const SignedProposal& signed_proposal) 
   // A copy must not queue behind the previous one on the slowest link that the protocol tolerates.
   const auto transfer_duration = static_cast<int>(encoded.size() / min_progress_bytes);
   proposal_->next_send_time =
-      runtime_.get_time() + runtime_.options.election_timeout * (send_interval + transfer_duration);
+      runtime_.get_time() +
+      runtime_.options.election_timeout * (timeouts::proposal_send_interval + transfer_duration);
   runtime_.environment.increment_counter("proposal_forwarded");
   messenger_.send_message(leader, ForwardedProposal{encoded});
 }
@@ -82,7 +81,8 @@ void ProposalForwarder::handle_message(const Cause& cause, const ForwardedPropos
   if (!consensus_.is_leader() || contains_replica(verifying_peers_, cause.sender) ||
       runtime_.get_time() < next_receive_time)
     return;
-  next_receive_time = runtime_.get_time() + runtime_.options.election_timeout * min_receive_interval;
+  next_receive_time =
+      runtime_.get_time() + runtime_.options.election_timeout * timeouts::min_proposal_receive_interval;
   verifying_peers_ |= to_replica_set(cause.sender);
   runtime_.submit_job(JobQueue::pool,
                       [this, peer = cause.sender, encoded = message.tail,
@@ -110,7 +110,7 @@ void ProposalForwarder::handle_tick() {
   const bool is_sent = proposal_ && proposal_->leader == leader_monitor_.get_leader();
   timer_.advance_timer(is_sent && !consensus_.is_recovering());
   if (is_sent && proposal_->send_count >= min_send_count &&
-      timer_.get_duration() > runtime_.options.election_timeout * proposal_complaint_timeout)
+      timer_.get_duration() > runtime_.options.election_timeout * timeouts::proposal_complaint)
     leader_monitor_.send_complaint();
 }
 

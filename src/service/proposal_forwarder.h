@@ -1,8 +1,8 @@
 #pragma once
 
+#include "liveness/backlog_monitor.h"
+#include "liveness/omission_timer.h"
 #include "pipeline/governance.h"
-#include "protocol/backlog_monitor.h"
-#include "protocol/omission_timer.h"
 
 namespace lemark {
 
@@ -14,18 +14,17 @@ namespace lemark {
 // does not execute later.
 class ProposalForwarder : public Component {
  public:
-  ProposalForwarder(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-                    const Consensus& consensus, Messenger& messenger, LeaderMonitor& leader_monitor,
-                    const BacklogMonitor& backlog_monitor, Governance& governance)
+  ProposalForwarder(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, Messenger& messenger,
+                    LeaderMonitor& leader_monitor, const BacklogMonitor& backlog_monitor,
+                    Governance& governance)
       : Component(runtime),
-        conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
         backlog_monitor_(backlog_monitor),
         governance_(governance),
-        timer_(runtime, conditions, leader_monitor) {}
+        timer_(runtime, leader_monitor) {}
 
   void submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback);
   void handle_message(const Cause& cause, const ForwardedProposal& message);
@@ -50,7 +49,6 @@ class ProposalForwarder : public Component {
   void record_submission(const SignedProposal& signed_proposal);
   void forward_proposal(const SignedProposal& signed_proposal);
 
-  const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   Messenger& messenger_;

@@ -99,7 +99,7 @@ void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
 }
 
 void Queries::find_first_use(const SharedRead& read, std::optional<EntryId> retained_id) {
-  if (conditions_.get_format_version() < format_version_4)
+  if (frame_log_.get_format_version() < format_version_4)
     return read->callback(
         Error(ErrorCode::unavailable, "first_use needs format version 4, which is not active yet"));
   const ReferenceKey& key = read->get_key();

@@ -5,7 +5,6 @@
 #include "history_replication/history_queries.h"
 #include "ledger/ledger.h"
 #include "pipeline/frame_log.h"
-#include "protocol/local_conditions.h"
 #include "protocol/read_barrier.h"
 #include "service/expiry.h"
 #include "service/receipt_lookup.h"
@@ -17,11 +16,10 @@ namespace lemark {
 // its latest use, which does change.
 class Queries {
  public:
-  Queries(const LocalConditions& conditions, const Ledger& ledger, const ExpiryGuard& expiry_guard,
-          const Consensus& consensus, ReadBarrier& read_barrier, FrameLog& frame_log,
-          HistoryQueries& history_queries, ReceiptLookup& receipt_lookup)
-      : conditions_(conditions),
-        ledger_(ledger),
+  Queries(const Ledger& ledger, const ExpiryGuard& expiry_guard, const Consensus& consensus,
+          ReadBarrier& read_barrier, FrameLog& frame_log, HistoryQueries& history_queries,
+          ReceiptLookup& receipt_lookup)
+      : ledger_(ledger),
         expiry_guard_(expiry_guard),
         consensus_(consensus),
         read_barrier_(read_barrier),
@@ -73,7 +71,6 @@ class Queries {
   void answer_entry_status(EntryId id, LogIndex commit_index, const StatusQuery& query,
                            const Callback<StatusAnswer>& callback);
 
-  const LocalConditions& conditions_;
   const Ledger& ledger_;
   const ExpiryGuard& expiry_guard_;
   const Consensus& consensus_;

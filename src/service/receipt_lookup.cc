@@ -72,7 +72,7 @@ void ReceiptLookup::find_reference(std::string_view party, ReferenceSearch searc
   const LogIndex commit_index = consensus_.get_commit_id().index;
   const PermanentKey key = compute_permanent_reference_key(search.member, search.reference);
   const auto is_unused = [key, stored = ledger_.get_stored_references(),
-                          may_be_unused = conditions_.get_format_version() >= format_version_4 &&
+                          may_be_unused = frame_log_.get_format_version() >= format_version_4 &&
                                           !ledger_.find_key_in_memory(KeySet::names, key)] {
     if (!may_be_unused || stored == nullptr) return may_be_unused;
     const auto found_keys = try_lookup([&] { return stored->find_keys(KeySet::names, {&key, 1}); });

@@ -9,7 +9,6 @@
 #include "ledger/ledger.h"
 #include "pipeline/frame_log.h"
 #include "protocol/answer_steps.h"
-#include "protocol/local_conditions.h"
 #include "protocol/protocol_log.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
@@ -25,11 +24,10 @@ enum class Absence : uint8_t { none, incomplete, complete };
 // `party` selects the queue in HistoryQueries.
 class ReceiptLookup {
  public:
-  ReceiptLookup(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-                const Consensus& consensus, AnswerSteps& answer_steps, ProtocolLog& log,
-                ReadBarrier& read_barrier, FrameLog& frame_log, HistoryQueries& history_queries)
+  ReceiptLookup(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, AnswerSteps& answer_steps,
+                ProtocolLog& log, ReadBarrier& read_barrier, FrameLog& frame_log,
+                HistoryQueries& history_queries)
       : runtime_(runtime),
-        conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         answer_steps_(answer_steps),
@@ -63,7 +61,6 @@ class ReceiptLookup {
   void answer_consistency(const ConsistencyQuery& query, const Callback<ConsistencyAnswer>& callback);
 
   Runtime& runtime_;
-  const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   AnswerSteps& answer_steps_;

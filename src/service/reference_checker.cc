@@ -5,7 +5,8 @@
 #include "api/reference.h"
 #include "history/key_search.h"
 #include "ledger/permanent_keys.h"
-#include "protocol/backlog_monitor.h"
+#include "liveness/backlog_monitor.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
 namespace {
@@ -314,8 +315,9 @@ void ReferenceChecker::start_barrier(const SharedCheck& check) {
     if (total_count < max_held_reference_count) held_count = check->query->items.size();
     total_count += held_count;
   }
-  const Duration min_timeout =
-      held_count > 0 ? runtime_.options.election_timeout * max_slow_link_duration : Duration::zero();
+  const Duration min_timeout = held_count > 0
+                                   ? runtime_.options.election_timeout * timeouts::max_slow_link_duration
+                                   : Duration::zero();
   read_barrier_.wait_for_barrier(
       /*min_commit_index=*/0,
       [this, check, held_count, time = barrier_request_time_](const std::optional<Error>& error) {
@@ -446,7 +448,7 @@ Result<ReferenceAnswer> ReferenceChecker::answer_query(const CheckJob& job, cons
     return Error(ErrorCode::unavailable, "this replica is still reading the history");
   if (ledger_.is_lookup_stale(*check.submission.batch, check.known_index | variants_only_flag))
     return Error(ErrorCode::unavailable, "a reference of the batch was just sent in another spelling");
-  return ReferenceAnswer{conditions_.get_format_version(), ledger_.get_committed_time(),
+  return ReferenceAnswer{frame_log_.get_format_version(), ledger_.get_committed_time(),
                          find_used_references(job, check)};
 }
 

@@ -8,7 +8,6 @@
 #include "history_replication/history_indexer.h"
 #include "history_replication/history_queries.h"
 #include "ledger/ledger.h"
-#include "protocol/local_conditions.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
 #include "service/intake.h"
@@ -25,12 +24,12 @@ namespace lemark {
 // of lookup_index covers the entries that this replica lacks, and the spellings that it has not indexed yet.
 class ReferenceChecker : public Component {
  public:
-  ReferenceChecker(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+  ReferenceChecker(Runtime& runtime, const FrameLog& frame_log, const Ledger& ledger,
                    const Consensus& consensus, const Leadership& leadership, const History& history,
                    const HistoryIndexer& history_indexer, HistoryQueries& history_queries,
                    ReadBarrier& read_barrier, Intake& intake)
       : Component(runtime),
-        conditions_(conditions),
+        frame_log_(frame_log),
         ledger_(ledger),
         consensus_(consensus),
         leadership_(leadership),
@@ -53,7 +52,7 @@ class ReferenceChecker : public Component {
 
   static std::vector<SharedCheck> take_job_checks(std::deque<SharedCheck>& unstarted);
   std::optional<Error> find_input_error(const Submission& submission) const;
-  bool has_permanent_keys() const { return conditions_.get_format_version() >= format_version_4; }
+  bool has_permanent_keys() const { return frame_log_.get_format_version() >= format_version_4; }
   // A check covers every spelling of `member` through this index.
   LogIndex get_known_index(std::string_view member) const;
   // `known_index` is a get_known_index from before this call.
@@ -76,7 +75,7 @@ class ReferenceChecker : public Component {
   std::vector<UsedReference> find_used_references(const CheckJob& job, const Check& check) const;
   void release_submissions(std::deque<SharedCheck>& queue);
 
-  const LocalConditions& conditions_;
+  const FrameLog& frame_log_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   const Leadership& leadership_;

@@ -2,14 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
 
 // They keep an import near 256 KiB, so that it delays no transfer by more than a frame does.
 constexpr uint64_t max_import_entry_count = 16'384;
 constexpr size_t max_import_payment_count = 2048;
-// In election timeouts.
-constexpr int import_handover_timeout = 20;
 // With a shorter delay, the leader would take the signatures of a small ledger for a flood (PeerThrottle).
 constexpr Duration import_request_delay = std::chrono::milliseconds(5);
 constexpr Duration import_warning_interval = std::chrono::minutes(1);
@@ -141,8 +141,8 @@ void KeyImporter::append_import() {
 }
 
 void KeyImporter::hand_over_if_unable_to_read() {
-  if (content_ ||
-      runtime_.get_time() - read_start_time_ < runtime_.options.election_timeout * import_handover_timeout) {
+  if (content_ || runtime_.get_time() - read_start_time_ <
+                      runtime_.options.election_timeout * timeouts::key_import_handover) {
     return;
   }
   read_start_time_ = runtime_.get_time();

@@ -3,15 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/reload_required.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
 namespace {
 
 // A certificate costs several signature checks, so only one per this many entries is verified.
 constexpr uint64_t entries_per_commit = 20'000;
-// In election timeouts.
-constexpr int snapshot_wait_timeout = 20;
-constexpr int source_absence_timeout = 4;
 
 }  // namespace
 
@@ -123,11 +121,12 @@ void LogReplay::handle_tick() {
                            peer_checkpoint >= consensus_.get_signer_state().mark);
   if (has_source) last_source_time_ = runtime_.get_time();
   // Shorter gaps, as between two leaders, only suspend the timeout.
-  if (runtime_.get_time() - last_source_time_ > runtime_.options.election_timeout * source_absence_timeout)
+  if (runtime_.get_time() - last_source_time_ >
+      runtime_.options.election_timeout * timeouts::snapshot_source_absence)
     wait_duration_ = {};
   if (!has_source || snapshot_fetcher_.is_downloading()) return;
   wait_duration_ += elapsed_time;
-  if (wait_duration_ < runtime_.options.election_timeout * snapshot_wait_timeout) return;
+  if (wait_duration_ < runtime_.options.election_timeout * timeouts::snapshot_wait) return;
   spdlog::warn("no peer has sent a snapshot that the log continues, so the log is replayed from genesis");
   replay_log();
 }

@@ -56,6 +56,7 @@ void ReplayCheck::confirm_frames_through(LogIndex last_index) {
 void ReplayCheck::accept_frame(EntryId last_id) {
   confirm_frames_through(consensus_.get_commit_id().index);
   if (assumed_keys_.empty()) return;
+  status_.is_checked = false;
   frames_.push_back({last_id, ledger_.get_retention_horizon(), std::exchange(assumed_keys_, {}),
                      std::exchange(assumed_permanent_keys_, {})});
 }
@@ -68,9 +69,10 @@ void ReplayCheck::remove_decided_frames() {
 }
 
 void ReplayCheck::make_progress() {
-  if (frames_.empty()) return;
+  if (status_.is_checked) return;
   remove_decided_frames();
-  if (frames_.empty() || is_running_ || conditions_.is_repairing()) return;
+  runtime_.publish_flag(status_.is_checked, frames_.empty());
+  if (frames_.empty() || is_running_ || runtime_.status.snapshots.is_repairing) return;
   is_running_ = true;
   std::vector<RecordKey> keys;
   KeyLists permanent_keys;

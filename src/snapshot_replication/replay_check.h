@@ -4,7 +4,6 @@
 
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
-#include "protocol/local_conditions.h"
 #include "runtime/runtime.h"
 
 namespace lemark {
@@ -16,9 +15,8 @@ namespace lemark {
 // and the replica co-signs nothing until it has finished or those frames have committed.
 class ReplayCheck : public Component {
  public:
-  ReplayCheck(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-              const Consensus& consensus)
-      : Component(runtime), conditions_(conditions), ledger_(ledger), consensus_(consensus) {}
+  ReplayCheck(Runtime& runtime, ReplayStatus& status, const Ledger& ledger, const Consensus& consensus)
+      : Component(runtime), status_(status), ledger_(ledger), consensus_(consensus) {}
 
   // Returns the lookup with which to execute the stored `frame`. Throws the errors of StoredReferences.
   // `lookup` is the look_up_batches of `batches` without a source.
@@ -42,7 +40,7 @@ class ReplayCheck : public Component {
   void remove_decided_frames();
   void check_lookup(const BatchLookup& lookup);
 
-  const LocalConditions& conditions_;
+  ReplayStatus& status_;
   const Ledger& ledger_;
   const Consensus& consensus_;
 

@@ -4,15 +4,10 @@
 
 #include <algorithm>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
-
-// In election timeouts.
-constexpr int announcement_lifetime = 3;
-constexpr int replication_stall_timeout = 3;
-constexpr int request_timeout = 2;
-constexpr int startup_duration = 4;
-constexpr int lease_renewal_interval = 10;
 
 // A failure discards the incomplete pieces, and a lossy link is often silent for seconds. So the limit
 // doubles with each source that has timed out.
@@ -26,13 +21,10 @@ constexpr size_t max_running_job_count = 6;
 
 }  // namespace
 
-bool SnapshotFetcher::should_pause_replication() const {
-  const SnapshotOptions& options = runtime_.options.snapshots;
-  const bool is_far_behind = log_.get_highest_certified_id().index >= consensus_.get_last_id().index +
-                                                                          options.catch_up_entry_count +
-                                                                          options.interval_entry_count;
-  return get_target_index() != 0 || log_writer_.get_required_snapshot_index() ||
-         (is_far_behind && runtime_.get_time() < startup_deadline_);
+void SnapshotFetcher::make_progress() {
+  runtime_.publish_flag(status_.is_replacing_log, get_target_index() != 0);
+  if (status_.is_awaiting_announcements)
+    runtime_.publish_flag(status_.is_awaiting_announcements, runtime_.get_time() < startup_deadline_);
 }
 
 LogIndex SnapshotFetcher::get_target_index() const {
@@ -60,7 +52,7 @@ bool SnapshotFetcher::should_fetch(LogIndex snapshot_index) const {
   }
   return snapshot_index > consensus_.get_commit_id().index &&
          runtime_.get_time() - last_commit_time_ >
-             runtime_.options.election_timeout * replication_stall_timeout;
+             runtime_.options.election_timeout * timeouts::replication_stall;
 }
 
 // Prefers a source that has not failed, then one in the same site, then one that does not lead.
@@ -68,7 +60,7 @@ std::vector<ReplicaId> SnapshotFetcher::rank_sources() const {
   const auto configuration = configurations_.get_latest();
   const ReplicaRecord* self = configuration->find_replica(runtime_.get_self());
   const Duration oldest_time =
-      runtime_.get_time() - runtime_.options.election_timeout * announcement_lifetime;
+      runtime_.get_time() - runtime_.options.election_timeout * timeouts::snapshot_announcement_lifetime;
   std::vector<std::tuple<uint64_t, bool, bool, ReplicaId>> ranks;
   for (const auto& [replica, source] : sources_) {
     if (source.announcement_time < oldest_time) continue;
@@ -307,7 +299,8 @@ void SnapshotFetcher::observe_partial_chunks() {
   for (auto& [replica, sender] : download_->senders) {
     const Duration time = input_monitor_.get_progress_time(replica, Channel::bulk);
     if (time > sender.last_progress_time &&
-        time - sender.wait_start_time < runtime_.options.election_timeout * max_bulk_message_duration) {
+        time - sender.wait_start_time <
+            runtime_.options.election_timeout * timeouts::max_bulk_message_duration) {
       sender.last_progress_time = time;
       sender.has_partial_chunk = true;
     }
@@ -315,7 +308,8 @@ void SnapshotFetcher::observe_partial_chunks() {
 }
 
 ReplicaId SnapshotFetcher::find_slow_sender() {
-  const Duration overdue_time = runtime_.get_time() - runtime_.options.election_timeout * request_timeout;
+  const Duration overdue_time =
+      runtime_.get_time() - runtime_.options.election_timeout * timeouts::snapshot_request;
   for (const auto& [replica, sender] : download_->senders) {
     if (!sender.has_partial_chunk || sender.wait_start_time > overdue_time ||
         download_->assembler.get_outstanding_requests(replica).empty()) {
@@ -352,8 +346,8 @@ void SnapshotFetcher::replace_slow_sender() {
 // Chunk requests renew it too, but on a slow link they are too rare. The repeated offer is ignored.
 void SnapshotFetcher::renew_lease() {
   const Duration now = runtime_.get_time();
-  if (!download_->proof ||
-      now - download_->lease_time < runtime_.options.election_timeout * lease_renewal_interval)
+  if (!download_->proof || now - download_->lease_time <
+                               runtime_.options.election_timeout * timeouts::snapshot_lease_renewal_interval)
     return;
   download_->lease_time = now;
   messenger_.send_message(download_->cause.sender, SnapshotRequest{download_->id});
@@ -364,7 +358,7 @@ void SnapshotFetcher::retry_requests() {
   Download& download = *download_;
   const auto has_timed_out = [&](ReplicaId replica) {
     const Duration elapsed_time = runtime_.get_time() - download.senders.at(replica).last_progress_time;
-    return elapsed_time > runtime_.options.election_timeout * request_timeout &&
+    return elapsed_time > runtime_.options.election_timeout * timeouts::snapshot_request &&
            (download.is_awaiting_offer() || !download.assembler.get_outstanding_requests(replica).empty());
   };
   const ReplicaId source = download.cause.sender;
@@ -390,7 +384,8 @@ void SnapshotFetcher::retry_requests() {
 
 void SnapshotFetcher::handle_tick() {
   const Duration now = runtime_.get_time();
-  startup_deadline_ = std::min(startup_deadline_, now + runtime_.options.election_timeout * startup_duration);
+  startup_deadline_ = std::min(
+      startup_deadline_, now + runtime_.options.election_timeout * timeouts::snapshot_announcement_wait);
   const LogIndex commit_index = consensus_.get_commit_id().index;
   const bool is_up_to_date =
       std::ranges::none_of(sources_, [&](const auto& entry) { return entry.second.index > commit_index; });

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "consensus/consensus.h"
+#include "liveness/bandwidth_monitor.h"
 #include "pipeline/frame_receiver.h"
 #include "pipeline/log_writer.h"
-#include "protocol/bandwidth_monitor.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/messenger.h"
@@ -26,11 +26,13 @@ namespace lemark {
 // It also repairs a damaged run: with a peer's copy of the piece, or else with a later snapshot.
 class SnapshotFetcher : public Component {
  public:
-  SnapshotFetcher(Runtime& runtime, const Consensus& consensus, const ConfigurationChain& configurations,
-                  Messenger& messenger, LeaderMonitor& leader_monitor, const InputMonitor& input_monitor,
-                  ProtocolLog& log, LogWriter& log_writer, const FrameReceiver& frame_receiver,
-                  Snapshotter& snapshotter, BandwidthMonitor& bandwidth_monitor)
+  SnapshotFetcher(Runtime& runtime, SnapshotFetchStatus& status, const Consensus& consensus,
+                  const ConfigurationChain& configurations, Messenger& messenger,
+                  LeaderMonitor& leader_monitor, const InputMonitor& input_monitor, ProtocolLog& log,
+                  LogWriter& log_writer, const FrameReceiver& frame_receiver, Snapshotter& snapshotter,
+                  BandwidthMonitor& bandwidth_monitor)
       : Component(runtime),
+        status_(status),
         consensus_(consensus),
         configurations_(configurations),
         messenger_(messenger),
@@ -45,13 +47,12 @@ class SnapshotFetcher : public Component {
   // The index of the verified snapshot that is being fetched to replace the log, or 0.
   LogIndex get_target_index() const;
   bool is_downloading() const { return download_.has_value(); }
-  // True while frames would probably be wasted, because a snapshot is about to replace the log.
-  bool should_pause_replication() const;
 
   void handle_message(const Cause& cause, const SnapshotAnnouncement& message);
   void handle_message(const Cause& cause, const SnapshotOffer& message);
   void handle_message(const Cause& cause, const SnapshotChunk& message);
   void handle_tick() override;
+  void make_progress() override;
 
  private:
   struct Source {
@@ -111,6 +112,7 @@ class SnapshotFetcher : public Component {
   void remove_abandoned_pieces();
   void finish_download();
 
+  SnapshotFetchStatus& status_;
   const Consensus& consensus_;
   const ConfigurationChain& configurations_;
   Messenger& messenger_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/omission_timer.h"
+#include "liveness/omission_timer.h"
 #include "snapshot_replication/snapshotter.h"
 
 namespace lemark {
@@ -9,20 +9,18 @@ namespace lemark {
 // and replay would grow without a limit.
 class SnapshotMonitor : public Component {
  public:
-  SnapshotMonitor(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,
-                  LeaderMonitor& leader_monitor, Leadership& leadership, const Snapshotter& snapshotter)
+  SnapshotMonitor(Runtime& runtime, const Consensus& consensus, LeaderMonitor& leader_monitor,
+                  Leadership& leadership, const Snapshotter& snapshotter)
       : Component(runtime),
-        conditions_(conditions),
         consensus_(consensus),
         leader_monitor_(leader_monitor),
         leadership_(leadership),
         snapshotter_(snapshotter),
-        timer_(runtime, conditions, leader_monitor) {}
+        timer_(runtime, leader_monitor) {}
 
   void handle_tick() override;
 
  private:
-  const LocalConditions& conditions_;
   const Consensus& consensus_;
   LeaderMonitor& leader_monitor_;
   Leadership& leadership_;

@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
 
-// In election timeouts.
-constexpr int lease_timeout = 30;
 // A peer replaces all its requests for a piece at the first refusal, while the other reads still run.
 constexpr size_t max_running_read_count = 2 * max_requested_chunk_count;
 
@@ -61,7 +61,8 @@ void SnapshotSender::handle_tick() {
   next_announcement_time_ = now + runtime_.options.election_timeout;
   messenger_.broadcast_message(SnapshotAnnouncement{index});
   std::erase_if(leases_, [&](const auto& entry) {
-    return now - entry.second.last_request_time > runtime_.options.election_timeout * lease_timeout;
+    return now - entry.second.last_request_time >
+           runtime_.options.election_timeout * timeouts::snapshot_lease;
   });
 }
 

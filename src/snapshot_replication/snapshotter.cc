@@ -22,11 +22,13 @@ constexpr size_t max_candidate_count = 8;
 
 }  // namespace
 
-Snapshotter::Snapshotter(Runtime& runtime, Ledger& ledger, const Consensus& consensus, Messenger& messenger,
-                         LeaderMonitor& leader_monitor, DurableSigner& signer, ProtocolLog& log,
-                         Leadership& leadership, Certifier& certifier, LogWriter& log_writer,
-                         FrameLog& frame_log, Proposer& proposer, ReplayCheck& replay_check)
+Snapshotter::Snapshotter(Runtime& runtime, SnapshotBuildStatus& status, Ledger& ledger,
+                         const Consensus& consensus, Messenger& messenger, LeaderMonitor& leader_monitor,
+                         DurableSigner& signer, ProtocolLog& log, Leadership& leadership,
+                         Certifier& certifier, LogWriter& log_writer, FrameLog& frame_log, Proposer& proposer,
+                         ReplayCheck& replay_check)
     : Component(runtime),
+      status_(status),
       ledger_(ledger),
       consensus_(consensus),
       messenger_(messenger),
@@ -102,6 +104,7 @@ void Snapshotter::add_candidate(LedgerDelta delta) {
   const Duration delay = runtime_.draw_stagger_delay(now - std::exchange(last_point_time_, now));
   next_build_time_ = build_queue_.empty() ? now + delay : now;
   build_queue_.push_back(std::make_shared<const BuildInput>(BuildInput{std::move(log), std::move(delta)}));
+  status_.has_capacity = has_capacity();
   candidates_[index].configuration_number = entry.frame->proposal->checkpoint.configuration_number;
   candidates_[index].proposal_signature = entry.frame->proposal->signature;
   if (candidates_.size() > max_candidate_count) candidates_.erase(candidates_.begin());
@@ -263,10 +266,6 @@ void Snapshotter::save_latest_certified() {
   });
 }
 
-Duration Snapshotter::get_repair_duration() const {
-  return repair_start_time_ ? runtime_.get_time() - *repair_start_time_ : Duration{};
-}
-
 void Snapshotter::retain_damage_marks(const SharedSnapshot& snapshot) {
   std::set<PieceId> unused_pieces = store_.get_pieces().get_damaged_pieces();
   if (snapshot) snapshot->manifest.visit_pieces([&](const PieceId& id) { unused_pieces.erase(id); });
@@ -290,10 +289,13 @@ void Snapshotter::track_repair() {
 
 void Snapshotter::handle_tick() {
   track_repair();
+  status_.repair_duration = repair_start_time_ ? runtime_.get_time() - *repair_start_time_ : Duration{};
   if (runtime_.get_time() >= next_signature_time_) send_signatures();
 }
 
 void Snapshotter::make_progress() {
+  runtime_.publish_flag(status_.has_capacity, has_capacity());
+  runtime_.publish_flag(status_.is_repairing, is_repairing());
   if (!is_building_ && !build_queue_.empty() && !is_repairing() && runtime_.get_time() >= next_build_time_) {
     start_build();
   }

@@ -29,10 +29,10 @@ namespace lemark {
 // and the commit of that entry certifies the snapshot. No step delays a frame or a co-signature.
 class Snapshotter : public Component, public LogObserver {
  public:
-  Snapshotter(Runtime& runtime, Ledger& ledger, const Consensus& consensus, Messenger& messenger,
-              LeaderMonitor& leader_monitor, DurableSigner& signer, ProtocolLog& log, Leadership& leadership,
-              Certifier& certifier, LogWriter& log_writer, FrameLog& frame_log, Proposer& proposer,
-              ReplayCheck& replay_check);
+  Snapshotter(Runtime& runtime, SnapshotBuildStatus& status, Ledger& ledger, const Consensus& consensus,
+              Messenger& messenger, LeaderMonitor& leader_monitor, DurableSigner& signer, ProtocolLog& log,
+              Leadership& leadership, Certifier& certifier, LogWriter& log_writer, FrameLog& frame_log,
+              Proposer& proposer, ReplayCheck& replay_check);
 
   // Only jobs of the snapshot queue may call the store's methods, apart from get_pieces.
   SnapshotStore& get_store() { return store_; }
@@ -45,8 +45,6 @@ class Snapshotter : public Component, public LogObserver {
   LogIndex get_built_index() const { return built_ ? built_->id.last_id.index : 0; }
   // True while a run is damaged. Builds wait meanwhile, as do the frames whose lookups have failed.
   bool is_repairing() const { return store_.get_pieces().has_damaged_piece(); }
-  // How long the current repair has lasted, or zero.
-  Duration get_repair_duration() const;
 
   // True for a leader without a handover or a pending configuration change.
   bool can_append_entry() const;
@@ -106,6 +104,7 @@ class Snapshotter : public Component, public LogObserver {
   void append_attestation(Candidate& candidate);
   void save_latest_certified();
 
+  SnapshotBuildStatus& status_;
   Ledger& ledger_;
   const Consensus& consensus_;
   Messenger& messenger_;

@@ -6,7 +6,7 @@ from graphlib import TopologicalSorter
 from support.programs import SOURCE_DIRECTORY
 
 SOURCE_ROOT = SOURCE_DIRECTORY / "src"
-COMPONENT_MODULES = {"service", "maintenance", "pipeline", "protocol", "runtime"}
+COMPONENT_MODULES = {"service", "maintenance", "pipeline", "liveness", "protocol", "runtime"}
 COMPONENT_MODULES |= {"history_replication", "snapshot_replication"}
 
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/candidate_ranking.h"
+#include "liveness/candidate_ranking.h"
 #include "protocol/leadership.h"
 
 namespace lemark {
@@ -8,11 +8,10 @@ namespace lemark {
 // Decides when the leader hands over because it is slow, or because another replica is better placed.
 class LeaderPlacement : public Component {
  public:
-  LeaderPlacement(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,
-                  Messenger& messenger, const LeaderMonitor& leader_monitor, const LinkMonitor& link_monitor,
+  LeaderPlacement(Runtime& runtime, const Consensus& consensus, Messenger& messenger,
+                  const LeaderMonitor& leader_monitor, const LinkMonitor& link_monitor,
                   CandidateRanking& ranking, Leadership& leadership)
       : Component(runtime),
-        conditions_(conditions),
         consensus_(consensus),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
@@ -34,7 +33,6 @@ class LeaderPlacement : public Component {
   void announce_handover(ReplicaId successor, HandoverReason reason);
   void record_notice(const HandoverNotice& notice);
 
-  const LocalConditions& conditions_;
   const Consensus& consensus_;
   Messenger& messenger_;
   const LeaderMonitor& leader_monitor_;

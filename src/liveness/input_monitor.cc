@@ -1,12 +1,8 @@
-#include "protocol/input_monitor.h"
+#include "liveness/input_monitor.h"
+
+#include "runtime/timeouts.h"
 
 namespace lemark {
-namespace {
-
-// In election timeouts. It spans the pauses in which TCP waits to retransmit.
-constexpr int slow_sender_duration = 3;
-
-}  // namespace
 
 ReplicaSet InputMonitor::get_slow_senders() const {
   const Duration now = runtime_.get_time();
@@ -29,7 +25,7 @@ void InputMonitor::sample_input(ReplicaId peer, Channel channel) {
     input.message = message;
     input.progress_time = now;
     if (now - input.start_time > runtime_.options.heartbeat_interval)
-      input.slow_deadline = now + runtime_.options.election_timeout * slow_sender_duration;
+      input.slow_deadline = now + runtime_.options.election_timeout * timeouts::slow_sender_duration;
   }
 }
 

@@ -7,7 +7,6 @@
 #include "protocol/configuration_chain.h"
 #include "protocol/durable_signer.h"
 #include "protocol/leader_monitor.h"
-#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
@@ -21,11 +20,11 @@ inline uint64_t get_monotonic_milliseconds(Environment& environment) {
 // Measures the round trip to every peer, and exchanges the results and this replica's health with them.
 class LinkMonitor : public Component {
  public:
-  LinkMonitor(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,
+  LinkMonitor(Runtime& runtime, LinkStatus& status, const Consensus& consensus,
               const ConfigurationChain& configurations, Messenger& messenger,
               const LeaderMonitor& leader_monitor, const DurableSigner& signer)
       : Component(runtime),
-        conditions_(conditions),
+        status_(status),
         consensus_(consensus),
         configurations_(configurations),
         messenger_(messenger),
@@ -41,8 +40,6 @@ class LinkMonitor : public Component {
   bool is_draining() const { return is_draining_; }
   // Whether the frames to all followers have recently needed over half of a leader's uplink.
   bool is_load_high() const { return runtime_.get_time() < high_load_deadline_; }
-  // The age of the first probe since the last reply of `peer`, or zero.
-  Duration get_silence_duration(ReplicaId peer) const;
   // Returns nullptr unless `replica` is this one, or responds and has sent a report recently.
   const LinkReport* find_report(ReplicaId replica) const;
   // The monotonic clock of `peer` in milliseconds, less the transit time of its last probe. It is empty
@@ -58,7 +55,6 @@ class LinkMonitor : public Component {
   struct Link {
     std::deque<Probe> probes;  // The latest, oldest first.
     std::optional<Duration> min_round_trip;
-    std::optional<Duration> silence_start_time;
     std::optional<LinkReport> report;
     Duration report_time{};
     std::optional<int64_t> clock_offset_milliseconds;  // The peer's monotonic clock minus this replica's.
@@ -72,7 +68,7 @@ class LinkMonitor : public Component {
   void update_own_report();
   void send_probe(ReplicaId peer);
 
-  const LocalConditions& conditions_;
+  LinkStatus& status_;
   const Consensus& consensus_;
   const ConfigurationChain& configurations_;
   Messenger& messenger_;

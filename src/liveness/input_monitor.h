@@ -6,8 +6,6 @@ namespace lemark {
 
 // The input that postpones a timeout. It sets the rate below which a sender counts as silent.
 constexpr uint64_t min_progress_bytes = 4096;
-// In election timeouts: how long partial input may postpone the timeout of a chunk or a history reply.
-constexpr int max_bulk_message_duration = 512;
 
 // Observes the messages that are still arriving on the frames and bulk channels, so that timeouts can count
 // bytes. The sender controls these results, so every caller must limit how long it relies on them.

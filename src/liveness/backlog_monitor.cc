@@ -1,14 +1,10 @@
-#include "protocol/backlog_monitor.h"
+#include "liveness/backlog_monitor.h"
+
+#include "runtime/timeouts.h"
 
 namespace lemark {
 namespace {
 
-// In election timeouts.
-constexpr int notice_lifetime = 3;
-// A slow uplink that has no queue causes no notice.
-constexpr int slow_output_lifetime = 32;
-// Entries that wait longer for a checkpoint are left to the commit timeouts.
-constexpr int max_checkpoint_delay = 8;
 // commit_wait_duration_ falls this many times more slowly than it rises, so that a leader which interrupts
 // its delays with single commits still reaches the limit.
 constexpr int wait_decay_divisor = 4;
@@ -16,11 +12,12 @@ constexpr int wait_decay_divisor = 4;
 }  // namespace
 
 void BacklogMonitor::handle_message(const Cause& cause, const BacklogNotice& message) {
-  notices_.at(cause.sender) = {message,
-                               runtime_.get_time() + runtime_.options.election_timeout * notice_lifetime};
+  notices_.at(cause.sender) = {
+      message, runtime_.get_time() + runtime_.options.election_timeout * timeouts::notice_lifetime};
   if (cause.sender == leader_monitor_.get_leader() &&
       contains_replica(message.slow_senders, runtime_.get_self()))
-    slow_output_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * slow_output_lifetime;
+    slow_output_deadline_ =
+        runtime_.get_time() + runtime_.options.election_timeout * timeouts::slow_output_lifetime;
 }
 
 BacklogNotice BacklogMonitor::get_notice(ReplicaId replica) const {
@@ -36,11 +33,6 @@ ReplicaSet BacklogMonitor::get_current_replicas() const {
       replicas |= to_replica_set(replica);
   }
   return replicas;
-}
-
-bool BacklogMonitor::has_slow_origin_link() const {
-  return has_slow_input() ||
-         contains_replica(get_notice(leader_monitor_.get_leader()).slow_senders, runtime_.get_self());
 }
 
 void BacklogMonitor::update_own_notice() {
@@ -85,7 +77,7 @@ void BacklogMonitor::update_commit_wait() {
   if (leader != no_replica && std::exchange(timed_leader_, leader) != leader) commit_wait_duration_ = {};
 
   const bool is_waiting = now - certified_time_ > election_timeout && does_majority_need_slow_link();
-  const Duration max_duration = election_timeout * max_slow_link_duration;
+  const Duration max_duration = election_timeout * timeouts::max_slow_link_duration;
   // An origin's blocks can arrive slowly at every replica while the leader has nothing to commit.
   const bool is_charged = is_waiting && (log_.count_uncommitted_entries() > 0 ||
                                          leader_monitor_.get_leader_last_id() > consensus_.get_commit_id() ||
@@ -93,15 +85,15 @@ void BacklogMonitor::update_commit_wait() {
   commit_wait_duration_ =
       std::clamp(commit_wait_duration_ + (is_charged ? elapsed_time : -elapsed_time / wait_decay_divisor), {},
                  max_duration);
-  is_commit_waiting_ = is_waiting && commit_wait_duration_ < max_duration;
-  if (is_charged && !is_commit_waiting_) leader_monitor_.send_complaint();
+  status_.is_commit_waiting_for_links = is_waiting && commit_wait_duration_ < max_duration;
+  if (is_charged && !status_.is_commit_waiting_for_links) leader_monitor_.send_complaint();
 }
 
 // On a full link, each small frame arrives quickly, and only the leader's heartbeats show the queue.
 bool BacklogMonitor::are_announced_frames_arriving() {
   const Duration now = runtime_.get_time();
   const Duration election_timeout = runtime_.options.election_timeout;
-  appended_flow_.record_total(conditions_.get_appended_bytes(), now, election_timeout);
+  appended_flow_.record_total(runtime_.status.log.appended_bytes, now, election_timeout);
   if (leader_monitor_.get_leader_last_id() <= consensus_.get_last_id()) caught_up_time_ = now;
   return now - caught_up_time_ > election_timeout / 2 && appended_flow_.is_flowing(now);
 }
@@ -112,18 +104,23 @@ void BacklogMonitor::update_busy_state() {
   const bool has_uncommitted_checkpoint =
       std::max(consensus_.get_last_checkpoint().id, log_.get_highest_certified_id()) >
       consensus_.get_commit_id();
-  const bool is_commit_slow = commit_lag_.get_duration() >
-                              (has_uncommitted_checkpoint ? options.election_timeout / 2
-                                                          : options.election_timeout * max_checkpoint_delay);
+  const bool is_commit_slow =
+      commit_lag_.get_duration() > (has_uncommitted_checkpoint
+                                        ? options.election_timeout / 2
+                                        : options.election_timeout * timeouts::max_checkpoint_delay);
   const Duration timer_delay(link_monitor_.find_report(runtime_.get_self())->timer_delay_microseconds);
-  is_replication_busy_ = are_announced_frames_arriving() || is_commit_slow || has_slow_input() ||
-                         conditions_.is_backlogged() || timer_delay > options.heartbeat_interval / 4;
+  status_.is_busy = are_announced_frames_arriving() || is_commit_slow || has_slow_input() ||
+                    runtime_.status.receiver.is_backlogged || timer_delay > options.heartbeat_interval / 4;
 }
 
 void BacklogMonitor::handle_tick() {
   update_own_notice();
   update_commit_wait();
   update_busy_state();
+  status_.has_slow_origin_link =
+      has_slow_input() ||
+      contains_replica(get_notice(leader_monitor_.get_leader()).slow_senders, runtime_.get_self());
+  status_.had_slow_output = runtime_.get_time() < slow_output_deadline_;
 }
 
 }  // namespace lemark

@@ -1,6 +1,8 @@
-#include "protocol/link_monitor.h"
+#include "liveness/link_monitor.h"
 
 #include <algorithm>
+
+#include "runtime/timeouts.h"
 
 namespace lemark {
 namespace {
@@ -38,7 +40,7 @@ void LinkMonitor::handle_message(const Cause& cause, const LinkProbe& message) {
 
 void LinkMonitor::handle_message(const Cause& cause, const LinkProbeReply& message) {
   Link& link = links_[cause.sender];
-  link.silence_start_time.reset();
+  status_.silence_start_times.at(cause.sender).reset();
   const auto answered = std::ranges::find(link.probes, message.nonce, &Probe::nonce);
   if (answered == link.probes.end() || answered->round_trip) return;
   Duration minimum = runtime_.get_time() - answered->send_time;
@@ -51,16 +53,13 @@ void LinkMonitor::handle_message(const Cause& cause, const LinkProbeReply& messa
   link.min_round_trip = minimum;
 }
 
-Duration LinkMonitor::get_silence_duration(ReplicaId peer) const {
-  const auto link = links_.find(peer);
-  const Duration now = runtime_.get_time();
-  return link == links_.end() ? Duration{} : now - link->second.silence_start_time.value_or(now);
-}
-
 // A follower must know of a lost site before its election timeout. A leader with bad links needs late
 // reports.
 bool LinkMonitor::is_responsive(ReplicaId peer) const {
-  return get_silence_duration(peer) < runtime_.options.election_timeout / (consensus_.is_leader() ? 1 : 3);
+  const Duration now = runtime_.get_time();
+  const Duration election_timeout = runtime_.options.election_timeout;
+  return now - status_.silence_start_times.at(peer).value_or(now) <
+         (consensus_.is_leader() ? election_timeout : election_timeout * timeouts::follower_probe);
 }
 
 const LinkReport* LinkMonitor::find_report(ReplicaId replica) const {
@@ -91,7 +90,7 @@ Duration LinkMonitor::compute_queueing_delay(const Link& link, Duration min_roun
 }
 
 void LinkMonitor::sample_sync_delay() {
-  const Duration delay = std::max(conditions_.get_log_stall_duration(), signer_.get_save_duration());
+  const Duration delay = std::max(runtime_.status.disk.log_stall_duration, signer_.get_save_duration());
   const EntryId durable_id = consensus_.get_durable_id();
   const bool is_idle = std::exchange(sampled_durable_id_, durable_id) == durable_id && delay == Duration{};
   if (!is_idle) sync_delay_ += (delay - sync_delay_) / smoothing_factor;
@@ -108,7 +107,7 @@ void LinkMonitor::sample_timer_delay() {
 void LinkMonitor::sample_load() {
   const Duration now = runtime_.get_time();
   const std::chrono::duration<double> elapsed_time = now - std::exchange(load_sample_time_, now);
-  const uint64_t appended_bytes = conditions_.get_appended_bytes();
+  const uint64_t appended_bytes = runtime_.status.log.appended_bytes;
   const uint64_t direct_bytes = (appended_bytes - std::exchange(load_sample_bytes_, appended_bytes)) *
                                 (configurations_.get_latest()->replicas.size() - 1);
   if (static_cast<double>(direct_bytes) >
@@ -118,9 +117,10 @@ void LinkMonitor::sample_load() {
 }
 
 void LinkMonitor::update_own_report() {
-  own_report_ = {.can_lead = !is_draining_ && consensus_.can_answer() && conditions_.has_space_for_writes() &&
-                             conditions_.is_replay_checked() && !conditions_.is_backlogged() &&
-                             !conditions_.is_repairing() && !conditions_.has_hung_query(),
+  own_report_ = {.can_lead = !is_draining_ && consensus_.can_answer() &&
+                             runtime_.status.disk.has_space_for_writes && runtime_.status.replay.is_checked &&
+                             !runtime_.status.receiver.is_backlogged &&
+                             !runtime_.status.snapshots.is_repairing && !runtime_.status.work.has_hung_query,
                  .sync_delay_microseconds = to_microseconds(sync_delay_),
                  .timer_delay_microseconds = to_microseconds(timer_delay_)};
   for (const auto& [peer, link] : links_) {
@@ -137,7 +137,7 @@ void LinkMonitor::send_probe(ReplicaId peer) {
   const uint64_t nonce = get_monotonic_milliseconds(runtime_.environment) << random_nonce_bit_count |
                          runtime_.environment.draw_random_number() >> (64 - random_nonce_bit_count);
   link.probes.push_back({nonce, runtime_.get_time()});
-  if (!link.silence_start_time) link.silence_start_time = runtime_.get_time();
+  if (auto& start_time = status_.silence_start_times.at(peer); !start_time) start_time = runtime_.get_time();
   messenger_.send_message(peer, LinkProbe{link.probes.back().nonce, own_report_});
 }
 
@@ -146,7 +146,11 @@ void LinkMonitor::handle_tick() {
   sample_timer_delay();
   if (runtime_.get_time() < next_round_time_) return;
   next_round_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
-  std::erase_if(links_, [this](const auto& entry) { return !configurations_.has_replica(entry.first); });
+  std::erase_if(links_, [this](const auto& entry) {
+    const bool is_removed = !configurations_.has_replica(entry.first);
+    if (is_removed) status_.silence_start_times.at(entry.first).reset();
+    return is_removed;
+  });
   const bool probes_all_peers = round_count_++ % probe_interval == 0;
   if (probes_all_peers) sample_load();
   update_own_report();

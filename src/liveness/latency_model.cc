@@ -1,4 +1,4 @@
-#include "protocol/latency_model.h"
+#include "liveness/latency_model.h"
 
 #include <algorithm>
 

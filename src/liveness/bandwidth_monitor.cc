@@ -1,4 +1,6 @@
-#include "protocol/bandwidth_monitor.h"
+#include "liveness/bandwidth_monitor.h"
+
+#include "runtime/timeouts.h"
 
 namespace lemark {
 namespace {
@@ -8,9 +10,6 @@ constexpr size_t upload_probe_bytes = size_t{32} << 10;
 constexpr size_t min_rate_ratio = 4;
 // The pause after a probe lasts this many times as long as the probe, which bounds its share of a slow link.
 constexpr int pause_factor = 16;
-// In election timeouts.
-constexpr int min_pause = 2;
-constexpr int probe_timeout = 128;
 
 }  // namespace
 
@@ -23,7 +22,7 @@ const BandwidthMonitor::Probe* BandwidthMonitor::poll_probe(ReplicaId peer, bool
     probe = {.nonce = environment.draw_random_number(),
              .is_upload = is_upload,
              .send_time = now,
-             .next_send_time = now + runtime_.options.election_timeout * probe_timeout};
+             .next_send_time = now + runtime_.options.election_timeout * timeouts::bandwidth_probe};
     for (ReplicaId sender = 0; sender < max_replica_count; ++sender)
       probe.partial_messages[sender] = environment.get_partial_message(sender, Channel::bulk);
     messenger_.send_message(
@@ -66,7 +65,8 @@ void BandwidthMonitor::handle_message(const Cause& cause, const BandwidthProbeRe
   const Duration election_timeout = runtime_.options.election_timeout;
   const Duration probe_duration = now - probe.send_time;
   probe.nonce.reset();
-  probe.next_send_time = now + std::max(probe_duration * pause_factor, election_timeout * min_pause);
+  probe.next_send_time =
+      now + std::max(probe_duration * pause_factor, election_timeout * timeouts::min_bandwidth_probe_pause);
   probe.result_expiry_time = now + election_timeout;
   probe.is_fast_receiver = probe.is_upload && probe_duration < election_timeout / 2;
   for (ReplicaId sender = 0; sender < max_replica_count; ++sender) {

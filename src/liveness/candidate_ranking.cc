@@ -1,13 +1,11 @@
-#include "protocol/candidate_ranking.h"
+#include "liveness/candidate_ranking.h"
 
 #include <algorithm>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
 namespace {
-
-// In election timeouts.
-constexpr int min_backoff_duration = 32;
-constexpr int max_backoff_duration = 8192;
 
 // A delay is an outlier if it exceeds this multiple of the median, and election_timeout over its divisor.
 constexpr int outlier_factor = 4;
@@ -83,8 +81,8 @@ void CandidateRanking::handle_tick() {
 
 void CandidateRanking::start_backoff(ReplicaId replica) {
   Backoff& backoff = backoffs_.at(replica);
-  const Duration min_duration = runtime_.options.election_timeout * min_backoff_duration;
-  const Duration max_duration = runtime_.options.election_timeout * max_backoff_duration;
+  const Duration min_duration = runtime_.options.election_timeout * timeouts::min_candidate_backoff;
+  const Duration max_duration = runtime_.options.election_timeout * timeouts::max_candidate_backoff;
   const bool is_repeated = runtime_.get_time() < backoff.end_time + max_duration;
   backoff.duration =
       is_repeated ? std::clamp(2 * backoff.duration, min_duration, max_duration) : min_duration;

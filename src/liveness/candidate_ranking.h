@@ -1,15 +1,16 @@
 #pragma once
 
 #include "consensus/consensus.h"
-#include "protocol/latency_model.h"
+#include "liveness/latency_model.h"
+#include "liveness/link_monitor.h"
+#include "protocol/candidate_order.h"
 #include "protocol/leader_monitor.h"
-#include "protocol/link_monitor.h"
 #include "runtime/runtime.h"
 
 namespace lemark {
 
 // Orders the voters by how well each would serve as the next leader.
-class CandidateRanking : public Component {
+class CandidateRanking : public Component, public CandidateOrder {
  public:
   CandidateRanking(Runtime& runtime, const Consensus& consensus, const LeaderMonitor& leader_monitor,
                    const LinkMonitor& link_monitor)
@@ -22,13 +23,10 @@ class CandidateRanking : public Component {
   LatencyModel build_latency_model() const;
   // Whether `replica` answers probes late, and much later than the others do.
   bool is_slow_to_respond(const LatencyModel& model, ReplicaId replica) const;
-  // The healthy voters that have not led recently. The best-placed come first, and equal ones in ID order.
-  std::vector<ReplicaId> list_candidates() const;
+  std::vector<ReplicaId> list_candidates() const override;
+  bool is_able_to_lead(ReplicaId replica) const override;
   // Excludes `replica` from the candidates for a while, and twice as long each further time.
   void start_backoff(ReplicaId replica);
-
-  // Unlike list_candidates, this disregards speed and backoffs.
-  bool is_able_to_lead(ReplicaId replica) const;
 
   void handle_tick() override;
 

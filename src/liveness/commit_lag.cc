@@ -1,4 +1,4 @@
-#include "protocol/commit_lag.h"
+#include "liveness/commit_lag.h"
 
 namespace lemark {
 namespace {

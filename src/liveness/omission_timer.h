@@ -1,20 +1,16 @@
 #pragma once
 
 #include "protocol/leader_monitor.h"
-#include "protocol/local_conditions.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
-
-// A leader gets this many times as long while replication is busy.
-constexpr int busy_timeout_factor = 4;
 
 // Measures how long one leader has left an entry unappended. A new term of the same leader does not restart
 // it.
 class OmissionTimer {
  public:
-  OmissionTimer(const Runtime& runtime, const LocalConditions& conditions,
-                const LeaderMonitor& leader_monitor)
-      : runtime_(runtime), conditions_(conditions), leader_monitor_(leader_monitor) {}
+  OmissionTimer(const Runtime& runtime, const LeaderMonitor& leader_monitor)
+      : runtime_(runtime), leader_monitor_(leader_monitor) {}
 
   // Call it in every tick. The time since the previous call counts only if `is_running`.
   void advance_timer(bool is_running) {
@@ -22,15 +18,14 @@ class OmissionTimer {
     const ReplicaId leader = leader_monitor_.get_leader();
     if (leader == no_replica) return;
     if (std::exchange(leader_, leader) != leader) return reset_timer();
-    if (!is_running || conditions_.is_commit_waiting_for_links()) return;
-    duration_ += conditions_.is_replication_busy() ? elapsed_time / busy_timeout_factor : elapsed_time;
+    if (!is_running || runtime_.status.replication.is_commit_waiting_for_links) return;
+    duration_ += runtime_.status.replication.is_busy ? elapsed_time / busy_timeout_factor : elapsed_time;
   }
   void reset_timer() { duration_ = {}; }
   Duration get_duration() const { return duration_; }
 
  private:
   const Runtime& runtime_;
-  const LocalConditions& conditions_;
   const LeaderMonitor& leader_monitor_;
 
   ReplicaId leader_ = no_replica;

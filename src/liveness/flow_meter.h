@@ -1,6 +1,7 @@
 #pragma once
 
-#include "protocol/input_monitor.h"
+#include "liveness/input_monitor.h"
+#include "runtime/timeouts.h"
 
 namespace lemark {
 
@@ -10,17 +11,14 @@ class FlowMeter {
   // Call it in every tick.
   void record_total(uint64_t byte_count, Duration now, Duration election_timeout) {
     const bool has_progress = byte_count >= initial_byte_count_ + min_progress_bytes;
-    if (has_progress) deadline_ = now + election_timeout * flow_lifetime;
-    if (!has_progress && now - start_time_ <= election_timeout * flow_lifetime) return;
+    if (has_progress) deadline_ = now + election_timeout * timeouts::slow_sender_duration;
+    if (!has_progress && now - start_time_ <= election_timeout * timeouts::slow_sender_duration) return;
     initial_byte_count_ = byte_count;
     start_time_ = now;
   }
   bool is_flowing(Duration now) const { return now < deadline_; }
 
  private:
-  // In election timeouts. It spans the pauses in which TCP waits to retransmit.
-  static constexpr int flow_lifetime = 3;
-
   uint64_t initial_byte_count_ = 0;
   Duration start_time_{};
   Duration deadline_{};

@@ -1,17 +1,10 @@
-#include "protocol/leader_placement.h"
+#include "liveness/leader_placement.h"
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/timeouts.h"
+
 namespace lemark {
-namespace {
-
-// In election timeouts.
-constexpr int min_misplaced_duration = 4;
-constexpr int min_responsive_duration = 8;
-constexpr int pin_duration = 3'000;
-constexpr int uncorroborated_handover_interval = 12'000;
-
-}  // namespace
 
 void LeaderPlacement::hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback) {
   leadership_.hand_over_leadership(target, std::move(callback));
@@ -43,13 +36,13 @@ void LeaderPlacement::record_notice(const HandoverNotice& notice) {
   const Duration now = runtime_.get_time();
   const Duration election_timeout = runtime_.options.election_timeout;
   pinned_leader_ = notice.reason == HandoverReason::operator_request ? notice.successor : no_replica;
-  pin_deadline_ = now + election_timeout * pin_duration;
+  pin_deadline_ = now + election_timeout * timeouts::leader_pin_duration;
   has_slow_predecessor_ =
       notice.reason == HandoverReason::slow_leader && notice.successor == runtime_.get_self();
   // A successor that never takes over must not be selected again and again.
   if (notice.reason != HandoverReason::operator_request) ranking_.start_backoff(notice.successor);
   if (notice.reason == HandoverReason::uncorroborated_placement)
-    next_uncorroborated_time_ = now + election_timeout * uncorroborated_handover_interval;
+    next_uncorroborated_time_ = now + election_timeout * timeouts::uncorroborated_handover_interval;
 }
 
 // Any one replica may have falsified its links, so the comparison is repeated without each.
@@ -77,7 +70,8 @@ std::optional<HandoverReason> LeaderPlacement::find_placement_reason(const Laten
 bool LeaderPlacement::track_slowness(bool is_slow, Duration elapsed_time) {
   const Duration election_timeout = runtime_.options.election_timeout;
   responsive_duration_ = is_slow ? Duration{} : responsive_duration_ + elapsed_time;
-  if (responsive_duration_ > election_timeout * min_responsive_duration) has_slow_predecessor_ = false;
+  if (responsive_duration_ > election_timeout * timeouts::min_responsive_duration)
+    has_slow_predecessor_ = false;
   const bool is_at_fault = is_slow && !has_slow_predecessor_ && !link_monitor_.is_load_high();
   const Duration max_duration = election_timeout * 3 / 2;
   slow_duration_ =
@@ -87,7 +81,7 @@ bool LeaderPlacement::track_slowness(bool is_slow, Duration elapsed_time) {
 
 bool LeaderPlacement::track_misplacement(bool is_misplaced, Duration elapsed_time) {
   misplaced_duration_ = is_misplaced ? misplaced_duration_ + elapsed_time : Duration{};
-  return misplaced_duration_ >= runtime_.options.election_timeout * min_misplaced_duration;
+  return misplaced_duration_ >= runtime_.options.election_timeout * timeouts::min_misplaced_duration;
 }
 
 void LeaderPlacement::start_handover(ReplicaId successor, HandoverReason reason) {
@@ -113,7 +107,7 @@ void LeaderPlacement::handle_tick() {
   const ReplicaId candidate = leadership_.find_best_candidate();
   const bool is_pinned = pinned_leader_ == runtime_.get_self() && runtime_.get_time() < pin_deadline_;
   // Under overload, the leader's links are slow because it leads.
-  const auto reason = candidate == no_replica || is_pinned || conditions_.has_write_backlog()
+  const auto reason = candidate == no_replica || is_pinned || runtime_.status.work.has_write_backlog
                           ? std::nullopt
                           : find_placement_reason(model, candidate);
   const bool is_slow = track_slowness(ranking_.is_slow_to_respond(model, runtime_.get_self()), elapsed_time);
