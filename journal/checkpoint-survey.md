@@ -29,9 +29,21 @@ if the other two started 2 s later. One replica that was reverted with its memor
 `test_reverted_replicas.py` runs 12 of those cases on processes, and `tests/upgrade/test_reverted_machine.py` three beside 1.2.0.
 No test resumes a running process from a memory image: they restore the volatile record and start a new process.
 
-## Still open
+## Long replays
 
-A reply has no proof, so it expires. A replica that replies but needs over 4.8 s to replay its log can lose the election. A reply with the leader's signed proposal could hold for as long as its sender makes progress.
+The replay runs in the constructor of `Replica`, before the transport connects. So a replica that kept the entries looked crashed until it had finished, and the others resumed without it after 4.8 s.
+
+| Option | Result |
+|---|---|
+| Replay in slices, between messages | Every handler would have to be correct for a half-restored ledger, and the snapshot's load would still block |
+| Send the last certificate of the stored log first | It proves itself, and so needs no limit. But a receipt can be issued before any holder has stored its certificate |
+| Wait for every connected peer | A restart would always wait for its slowest replica |
+| A thread repeats the signer's mark until the start ends (chosen) | Only logs that are behind the mark wait, and only where a majority has not stayed connected |
+
+A mark has no proof, so a bad replica can feign a replay. It then delays the return of a lost majority by 10 minutes instead of 4.8 s, once. The other replicas' logs name it, and stopping it ends the wait after 9.6 s.
+Without a limit it could stop the ledger for good. A replay covers the log since the last snapshot, which takes seconds with the default interval.
+
+A mark has no root either. A leader that was reverted with its memory could pass it with other entries of the same term, so a log of that term counts only if the replica's own mark or commit had reached the claim.
 
 ## Changed tests
 

@@ -33,12 +33,23 @@ bool CheckpointSurvey::can_support_candidate(EntryId checkpoint) const {
 }
 
 // A leader that was reverted with its memory continues its term, and so can pass a claim with other entries.
+// A ReplayNotice has no root to compare, so only a log that was supported before the claim is exempt.
+bool CheckpointSurvey::has_conflict(const Claim& claim) const {
+  const Term term = consensus_.get_last_checkpoint().id.term;
+  if (claim.checkpoint)
+    return claim.checkpoint->id.term == term && consensus_.lacks_checkpoint(*claim.checkpoint);
+  return claim.min_id.term == term &&
+         claim.min_id > std::max(consensus_.get_signer_state().mark, consensus_.get_commit_id());
+}
+
 bool CheckpointSurvey::can_support_own_log() const {
-  const EntryId last_id = consensus_.get_last_checkpoint().id;
-  return can_support_candidate(last_id) && std::ranges::none_of(claims_, [&](const auto& entry) {
-           const Checkpoint& claimed = entry.second.checkpoint;
-           return claimed.id.term == last_id.term && consensus_.lacks_checkpoint(claimed);
-         });
+  return can_support_candidate(consensus_.get_last_checkpoint().id) &&
+         std::ranges::none_of(claims_, [this](const auto& entry) { return has_conflict(entry.second); });
+}
+
+bool CheckpointSurvey::is_replaying(ReplicaId id) const {
+  const auto claim = claims_.find(id);
+  return claim != claims_.end() && !claim->second.checkpoint;
 }
 
 bool CheckpointSurvey::can_support_leader() const {
@@ -55,6 +66,32 @@ ReplicaSet CheckpointSurvey::get_responders(uint64_t first_round) const {
 bool CheckpointSurvey::has_verified_quorum(ReplicaSet peers) const {
   peers &= select_peers([this](ReplicaId id) { return is_connection_verified(id); });
   return !consensus_.has_nonce() && consensus_.has_quorum(peers | to_replica_set(runtime_.get_self()));
+}
+
+void CheckpointSurvey::announce_replay() {
+  const ReplayNotice notice{consensus_.get_signer_state().mark};
+  if (notice.mark == EntryId{}) return;
+  runtime_.environment.repeat_until_started(configurations_.get_latest(),
+                                            encode_envelope({consensus_.get_stamp(), notice}).head,
+                                            ReplayNotice::min_version);
+}
+
+// A quorum that has stayed connected takes no claim, so the restart of a leader delays no failover.
+void CheckpointSurvey::handle_message(const Cause& cause, const ReplayNotice& message) {
+  observe_connections();
+  if (!is_voter(cause.sender) || (!is_replaying(cause.sender) && has_verified_quorum())) return;
+  Peer& peer = peers_.at(cause.sender);
+  const Duration now = runtime_.get_time();
+  const Duration timeout = runtime_.options.election_timeout;
+  if (!peer.max_replay_deadline) {
+    peer.max_replay_deadline = now + timeout * timeouts::max_replay_duration;
+    spdlog::info("{} is replaying its log through {}; no log that is behind it is supported meanwhile",
+                 format_replica_name(cause.sender), format_transaction_id(message.mark));
+  }
+  if (now >= *peer.max_replay_deadline) return;
+  claims_[cause.sender] = {
+      std::nullopt, message.mark,
+      std::min(now + timeout * timeouts::replay_notice_lifetime, *peer.max_replay_deadline)};
 }
 
 void CheckpointSurvey::handle_message(const Cause& cause, const CheckpointRequest& message) {
@@ -76,6 +113,11 @@ void CheckpointSurvey::handle_message(const Cause& cause, const CheckpointReply&
   peer.reply = message;
   if (!peer.is_verified && !peer.deadline)
     peer.deadline = runtime_.get_time() + runtime_.options.election_timeout * timeouts::checkpoint_survey;
+  if (is_replaying(cause.sender)) {
+    claims_[cause.sender].checkpoint = message.checkpoint;
+    claims_[cause.sender].min_id = std::max(message.checkpoint.id, message.mark);
+    peer.has_claimed = true;
+  }
   if (!has_verified_quorum()) record_claim(cause.sender);
   verify_connections();
 }
@@ -92,7 +134,9 @@ void CheckpointSurvey::handle_pre_vote_reply(const Cause& cause, const PreVoteRe
 // A peer gets no further claim until there is a verified quorum, so a false one causes one delay.
 void CheckpointSurvey::record_claim(ReplicaId id) {
   Peer& peer = peers_[id];
-  if (!is_voter(id) || peer.reply.mark == EntryId{} || std::exchange(peer.has_claimed, true)) return;
+  if (!is_voter(id) || is_replaying(id) || peer.reply.mark == EntryId{} ||
+      std::exchange(peer.has_claimed, true))
+    return;
   claims_[id] = {peer.reply.checkpoint, std::max(peer.reply.checkpoint.id, peer.reply.mark),
                  runtime_.get_time() + runtime_.options.election_timeout * timeouts::checkpoint_survey};
 }
@@ -144,7 +188,7 @@ void CheckpointSurvey::verify_connections() {
 }
 
 void CheckpointSurvey::send_requests() {
-  if (select_peers([this](ReplicaId id) { return !peers_[id].is_verified; }) == 0) return;
+  if (select_peers([this](ReplicaId id) { return !peers_[id].is_verified || is_replaying(id); }) == 0) return;
   for (ReplicaId id = 0; id < max_replica_count; ++id) {
     Peer& peer = peers_[id];
     if (!peer.connection_generation || runtime_.get_time() < peer.next_request_time) continue;
@@ -165,7 +209,10 @@ void CheckpointSurvey::handle_tick() {
   send_requests();
   std::erase_if(claims_, [this](const auto& entry) { return runtime_.get_time() >= entry.second.deadline; });
   if (!claims_.empty() || !has_verified_quorum()) return;
-  for (Peer& peer : peers_) peer.has_claimed = false;
+  for (Peer& peer : peers_) {
+    peer.has_claimed = false;
+    peer.max_replay_deadline.reset();
+  }
 }
 
 }  // namespace lemark

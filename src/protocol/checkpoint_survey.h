@@ -26,6 +26,9 @@ namespace lemark {
 // In the last three cases, each reply becomes a claim: for one more timeout, the replica supports no log that
 // is behind it. A claim has no proof, so it must expire.
 //
+// A replica that replays a long log can neither reply nor lead. So it repeats a ReplayNotice with its mark,
+// which is a claim that each repetition extends, up to a limit that bounds the harm of a false one.
+//
 // All of this only delays legal steps, so the specification has no rule for it.
 class CheckpointSurvey : public Component {
  public:
@@ -38,8 +41,11 @@ class CheckpointSurvey : public Component {
         configurations_(configurations),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
-        log_(log) {}
+        log_(log) {
+    announce_replay();
+  }
 
+  void handle_message(const Cause& cause, const ReplayNotice& message);
   void handle_message(const Cause& cause, const CheckpointRequest& message);
   void handle_message(const Cause& cause, const CheckpointReply& message);
   // Release 1.2.0 reads no CheckpointRequest, so it gets a PreVoteRequest for term 0, which it refuses.
@@ -58,8 +64,8 @@ class CheckpointSurvey : public Component {
 
  private:
   struct Claim {
-    Checkpoint checkpoint;
-    EntryId min_id;  // At least checkpoint.id.
+    std::optional<Checkpoint> checkpoint;  // Empty from a ReplayNotice until the next reply.
+    EntryId min_id;                        // At least checkpoint->id.
     Duration deadline{};
   };
   struct Peer {
@@ -72,12 +78,17 @@ class CheckpointSurvey : public Component {
     std::optional<EntryId> pre_vote_checkpoint;  // Of its latest PreVoteReply.
     Duration next_request_time{};
     bool has_claimed = false;
+    std::optional<Duration>
+        max_replay_deadline;  // Set by its first ReplayNotice, and reset with has_claimed.
   };
 
+  void announce_replay();
   void observe_connections();
   void verify_connections();
   void send_requests();
   void record_claim(ReplicaId id);
+  bool has_conflict(const Claim& claim) const;
+  bool is_replaying(ReplicaId id) const;
   bool is_voter(ReplicaId id) const;
   // The peers that have replied in `first_round` or later.
   ReplicaSet get_responders(uint64_t first_round) const;

@@ -64,6 +64,11 @@ class Environment {
   virtual void defer_message(ReplicaId peer, Bytes message, Duration /*max_delay*/) {
     send_message(peer, Channel::control, std::move(message), {}, min_peer_protocol_version);
   }
+  // For the constructor of Replica, which blocks the replica thread. If the first apply_configuration does
+  // not follow soon, connects to the replicas of `configuration`, and repeats the control `message` until it
+  // does.
+  virtual void repeat_until_started(const std::shared_ptr<const Configuration>& /*configuration*/,
+                                    const Bytes& /*message*/, FormatVersion /*version*/) {}
   // Announces the peers and clients to accept: once at start, and after each change.
   virtual void apply_configuration(std::shared_ptr<const Configuration> configuration) = 0;
   // Replaces the removed replicas to which send_message also delivers. Nothing is received from them.

@@ -38,6 +38,10 @@ constexpr int candidate_distrust_duration = 12;
 // A correct leader commits or replaces the earlier terms' checkpoints sooner.
 constexpr int first_branch_request_delay = 2;
 constexpr int checkpoint_survey = 16;
+constexpr int first_replay_notice_delay = 2;
+// After its replay, a replica may wait for a silent voter before it stands.
+constexpr int replay_notice_lifetime = 2 * checkpoint_survey;
+constexpr int max_replay_duration = 2048;
 
 // The leader.
 constexpr int check_quorum = 2;

@@ -4,7 +4,9 @@
 #include "common/named_thread.h"
 #include "crypto/known_keys.h"
 #include "receipt/frozen_keys.h"
+#include "runtime/timeouts.h"
 #include "server/process.h"
+#include "server/start_announcer.h"
 #include "signer/volatile_record.h"
 
 namespace lemark {
@@ -148,12 +150,20 @@ void ReplicaHost::defer_message(ReplicaId peer, Bytes message, Duration max_dela
   coalescer_.defer_message(peer, std::move(message), max_delay);
 }
 
+void ReplicaHost::repeat_until_started(const std::shared_ptr<const Configuration>& configuration,
+                                       const Bytes& message, FormatVersion version) {
+  trace_sink_.prepare_send();
+  start_announcer_ = start_announcer(transport_, configuration, config_.replica.id, message, version,
+                                     config_.replica.election_timeout * timeouts::first_replay_notice_delay);
+}
+
 void ReplicaHost::register_keys(const Configuration& configuration) {
   for (const ReplicaRecord& replica : configuration.replicas) register_known_key(replica.public_key);
   for (const MemberRecord& member : configuration.members) register_known_key(member.public_key);
 }
 
 void ReplicaHost::apply_configuration(std::shared_ptr<const Configuration> configuration) {
+  start_announcer_ = {};
   register_keys(*configuration);
   // Before the transport admits a new replica. The constructor of Replica calls this too.
   if (replica_) publish_configurations();

@@ -47,6 +47,8 @@ class ReplicaHost : private Environment {
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
                     FormatVersion version) override;
   void defer_message(ReplicaId peer, Bytes message, Duration max_delay) override;
+  void repeat_until_started(const std::shared_ptr<const Configuration>& configuration, const Bytes& message,
+                            FormatVersion version) override;
   void register_keys(const Configuration& configuration) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   void connect_removed_replicas(const std::vector<ReplicaRecord>& replicas) override {
@@ -96,6 +98,7 @@ class ReplicaHost : private Environment {
   std::deque<WorkerPool> queues_;
   PeerTransport transport_;
   MessageCoalescer coalescer_{loop_, transport_};
+  std::jthread start_announcer_;
   std::unique_ptr<Replica> replica_;
   std::jthread replica_thread_;
 };

@@ -473,6 +473,16 @@ struct CheckpointReply {
   }
 };
 
+// The sender is still restoring its snapshot or replaying its log, and reads no message until it has
+// finished.
+struct ReplayNotice {
+  static constexpr std::string_view name = "replay_notice";
+  static constexpr FormatVersion min_version = format_version_4;
+  EntryId mark;
+
+  static auto tie_fields(auto& self) { return std::tie(self.mark); }
+};
+
 // See maintenance/fork_monitor.h.
 struct ForkNotice {
   static constexpr std::string_view name = "fork_notice";
@@ -514,7 +524,7 @@ using PeerMessage = std::variant<
     HandoverNotice, CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
     AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
     UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal, KeyImportRequest,
-    KeyImportSignature, ClockReport, CheckpointRequest, CheckpointReply, ForkNotice>;
+    KeyImportSignature, ClockReport, CheckpointRequest, CheckpointReply, ForkNotice, ReplayNotice>;
 
 struct Envelope {
   Stamp stamp;

@@ -288,6 +288,27 @@ void SimulatedHost::send_message(ReplicaId peer, Channel channel, Bytes head, Sh
   observer_.handle_sent_message(options_.id, peer, channel, SharedBytes(std::move(head)));
 }
 
+// The constructor takes no simulated time, so a pause stands for the replay.
+void SimulatedHost::repeat_until_started(const std::shared_ptr<const Configuration>& configuration,
+                                         const Bytes& message, FormatVersion version) {
+  if (replay_duration_ == Duration::zero()) return;
+  const auto schedule_action = [this](Duration delay, Completion action) {
+    context_.schedule_event(delay, [this, action = std::move(action), process_number = process_number_] {
+      if (process_number == process_number_) action();
+    });
+  };
+  set_paused(true);
+  schedule_action(replay_duration_, [this] { set_paused(false); });
+  for (Duration delay = options_.election_timeout * 2; delay < replay_duration_;
+       delay += options_.election_timeout / 2) {
+    schedule_action(delay, [=, this] {
+      for (const ReplicaRecord& peer : configuration->replicas) {
+        if (peer.id != options_.id) send_message(peer.id, Channel::control, message, {}, version);
+      }
+    });
+  }
+}
+
 void SimulatedHost::apply_configuration(std::shared_ptr<const Configuration> configuration) {
   peers_ = configuration->get_replica_set();
 }

@@ -74,6 +74,8 @@ class SimulatedHost final : private Environment, private TraceSink {
   SimulatedFileSystem& get_disk() { return disk_; }
   void limit_available_bytes(uint64_t available_bytes);
   void set_operation_costs(OperationCosts costs) { costs_ = costs; }
+  // Each later process handles no event for this long after its start.
+  void set_replay_duration(Duration duration) { replay_duration_ = duration; }
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
   void advance_monotonic_clock(Duration amount) { monotonic_clock_offset_ += amount; }
   // To this host, `peers` announce only `version`.
@@ -121,6 +123,8 @@ class SimulatedHost final : private Environment, private TraceSink {
   void schedule_callback(Duration delay, Completion callback) override;
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
                     FormatVersion version) override;
+  void repeat_until_started(const std::shared_ptr<const Configuration>& configuration, const Bytes& message,
+                            FormatVersion version) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   FormatVersion get_announced_version(ReplicaId replica) override {
     return contains_replica(outdated_peers_, replica) ? outdated_version_ : max_format_version;
@@ -157,6 +161,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   SimulatedFileSystem disk_;
   SimulatedFileSystem memory_{0};  // A power loss erases it.
   Stamp last_stamp_;
+  Duration replay_duration_{};
   Duration wall_clock_offset_{};
   Duration monotonic_clock_offset_{};
   std::optional<ScheduledCrash> scheduled_crash_;

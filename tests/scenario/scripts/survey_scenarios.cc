@@ -106,6 +106,66 @@ LEMARK_SCENARIO(reverted_minority_that_starts_early_still_waits, 3) {
   require_transfer_survives(script, ledger);
 }
 
+// Each seed selects the number of reverted replicas, their memory, and whether a lagging voter stays silent.
+LEMARK_SCENARIO(reverted_replicas_wait_for_a_long_replay, 8) {
+  const uint64_t seed = script.get_options().seed;
+  const bool has_silent_voter = seed % 2 == 0;
+  const RevertedLedger ledger = revert_signers(script, 2 + seed / 2 % 2, /*includes_memory=*/seed % 8 < 4, 0);
+  for (const ReplicaId replica : list_replica_ids(ledger.holders))
+    script.get_host(replica).set_replay_duration(14s);
+  script.start_processes(ledger.reverted | make_set({4, 5}));
+  if (!has_silent_voter) script.start_processes(make_set({6}));
+  script.run_for(2s);
+  script.start_processes(ledger.holders);
+  script.run_for(14s);
+  LEMARK_REQUIRE(script.get_cluster().find_leader() == no_replica);
+  script.run_for(7s);
+  script.start_processes(make_set({6}));
+  require_transfer_survives(script, ledger);
+}
+
+// r0 has co-signed a checkpoint that nobody else has.
+LEMARK_SCENARIO(long_replay_of_a_leader_delays_no_failover, 3) {
+  script.start_cluster(3);
+  script.run_for(200ms);
+  script.drop_messages<FrameDelivery, CompactFrame>(make_set({0}));
+  script.submit_batch(0, script.make_batch(1));
+  script.run_for(50ms);
+  script.drop_messages<PreVoteRequest>(all_replicas);
+  script.crash_replicas(make_set({0}), CrashKind::kill);
+  script.get_host(0).set_replay_duration(20s);
+  script.start_processes(make_set({0}));
+  script.run_for(1s);
+  script.heal_network();
+  script.run_for(2s);
+  LEMARK_REQUIRE(script.get_cluster().find_leader() != no_replica);
+}
+
+LEMARK_SCENARIO(long_replay_without_further_entries_delays_a_restart_like_a_crash, 3) {
+  script.start_cluster(3);
+  script.run_for(200ms);
+  script.crash_replicas(all_replicas, CrashKind::kill);
+  script.get_host(2).set_replay_duration(10s);
+  script.start_processes(all_replicas);
+  script.run_for(6s);
+  LEMARK_REQUIRE(measure_commit_duration(script) < 200ms);
+}
+
+// The limit is 2,048 election timeouts.
+LEMARK_SCENARIO(false_replay_notice_delays_a_restart_once, 1) {
+  script.start_cluster(3);
+  script.crash_replicas(all_replicas, CrashKind::kill);
+  script.drop_messages<PreVoteRequest, CheckpointReply>(make_set({2}));
+  script.start_processes(all_replicas);
+  const Duration timeout = script.get_options().replica.election_timeout;
+  for (int count = 0; count < 2100; count += 10) {
+    for (const ReplicaId receiver : {0, 1}) script.forge_message(2, receiver, ReplayNotice{{1000, 1000}});
+    script.run_for(timeout * 10);
+    const bool has_leader = script.get_cluster().find_leader() != no_replica;
+    if (count < 2030 || count > 2050) LEMARK_REQUIRE(has_leader == (count > 2050));
+  }
+}
+
 LEMARK_SCENARIO(failover_and_rolling_restart_wait_for_no_silent_voter, 5) {
   script.start_cluster(7);
   script.crash_replicas(make_set({5, 6}));
