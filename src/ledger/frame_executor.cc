@@ -209,12 +209,13 @@ std::optional<Disposition> FrameExecutor::admit_transfer(const PreparedTransfer&
   if (guard.is_search_required(keys, transfer.item->condition, get_next_index()))
     return Disposition::search_required;
   if (const auto& stream = transfer.batch->stream; stream && transfer.batch != ordered_batch_) {
-    StreamSlot slot = find_stream_slot(state_.tables.streams, state_.tables.limits, keys.member_key.high,
-                                       stream->stream_id);
+    ResidentTable<StreamSlot>& streams = state_.tables.resident.get_table<StreamSlot>();
+    StreamSlot slot =
+        find_stream_slot(streams, state_.tables.limits, keys.member_key.high, stream->stream_id);
     if (!slot.precedes_batch(*stream)) return Disposition::out_of_order;
     slot.sequence = stream->sequence;
     slot.index = get_next_index();
-    state_.tables.streams.store_record(slot);
+    streams.store_record(slot);
   }
   ordered_batch_ = transfer.batch;
   guard.record_entry(keys, *transfer.item, get_next_index(), is_duplicate);

@@ -127,7 +127,7 @@ void Ledger::restore_account(std::string_view name, std::string_view currency, A
   state_->accounts.append_unindexed_account(name, currency, balance);
 }
 
-void Ledger::restore_segment(ByteView encoded) { state_->tables.restore_segment(encoded); }
+void Ledger::restore_table_piece(ByteView piece) { state_->tables.restore_piece(piece); }
 
 void Ledger::set_limits(const ExecutionLimits& limits) { state_->tables.limits = limits; }
 

@@ -5,8 +5,8 @@
 
 #include "ledger/configuration_state.h"
 #include "ledger/key_import.h"
-#include "ledger/ledger_tables.h"
 #include "ledger/ledger_time.h"
+#include "ledger/table_snapshot.h"
 #include "receipt/merkle.h"
 
 namespace lemark {

@@ -8,6 +8,7 @@
 #include "ledger/account_table.h"
 #include "ledger/configuration_state.h"
 #include "ledger/ledger.h"
+#include "ledger/ledger_tables.h"
 #include "ledger/recent_variants.h"
 
 namespace lemark {

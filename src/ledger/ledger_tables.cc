@@ -5,43 +5,18 @@
 namespace lemark {
 namespace {
 
-enum class SegmentKind : uint8_t { recent_uses = 1, streams = 2 };
-
 // Calls `visit_table` with each table and its index in LedgerTables::Savepoints.
 void visit_tables(auto& tables, const auto& visit_table) {
-  visit_table(tables.references, 0);
-  visit_table(tables.keys.names, 1);
-  visit_table(tables.keys.flags, 2);
-  visit_table(tables.recent_uses, 3);
-  visit_table(tables.streams, 4);
+  size_t index = 0;
+  const auto visit_next = [&](auto& table) { visit_table(table, index++); };
+  visit_next(tables.references);
+  visit_next(tables.keys.names);
+  visit_next(tables.keys.flags);
+  visit_next(tables.recent_uses);
+  ResidentTables::visit_tables(tables.resident, visit_next);
 }
 
 RecordKey widen_key(const PermanentKey& key) { return {key.high, key.low}; }
-
-template <typename Record>
-Bytes encode_records(SegmentKind kind, const RecordTable<Record>& segment) {
-  const ChunkedArray<Record>& records = segment.get_records();
-  Bytes encoded = encode_fields(kind);
-  encoded.resize(1 + records.size() * sizeof(Record));
-  for (size_t position = 0; position < records.size(); ++position)
-    std::memcpy(&encoded[1 + position * sizeof(Record)], &records[position], sizeof(Record));
-  segment.verify_records();
-  return encoded;
-}
-
-template <typename Record>
-void restore_records(ByteReader& reader, StateTable<Record>& table) {
-  if (table.get_segment(0).get_records().size() > 0) table.seal_segment();
-  std::array<Record, 32> group;  // Their cache misses overlap.
-  while (!reader.get_remaining().empty()) {
-    size_t count = 0;
-    for (; count < group.size() && !reader.get_remaining().empty(); ++count) {
-      std::memcpy(&group[count], reader.read_raw(sizeof(Record)).data(), sizeof(Record));
-      table.get_segment(0).prefetch_slot(table.hash_key(group[count].key));
-    }
-    for (const Record& record : std::span(group).first(count)) table.store_record(record);
-  }
-}
 
 }  // namespace
 
@@ -57,19 +32,11 @@ KeyLists TableSnapshot::list_keys() const {
   return lists;
 }
 
-Bytes encode_segment(const RecordTable<RecentUse>& segment) {
-  return encode_records(SegmentKind::recent_uses, segment);
-}
-
-Bytes encode_segment(const RecordTable<StreamSlot>& segment) {
-  return encode_records(SegmentKind::streams, segment);
-}
-
 LedgerTables::LedgerTables(uint64_t hash_seed)
     : references(hash_seed),
       keys{StateTable<KeyRecord>(hash_seed), StateTable<KeyRecord>(hash_seed)},
       recent_uses(hash_seed),
-      streams(hash_seed) {}
+      resident(hash_seed) {}
 
 const KeyRecord* LedgerTables::find_key(KeySet set, const PermanentKey& key, LogIndex max_index) const {
   return keys[set].find_record(keys[set].hash_key(widen_key(key)), widen_key(key), max_index);
@@ -106,10 +73,12 @@ void LedgerTables::scrub_memory(uint64_t step_number) const {
 }
 
 TableSnapshot LedgerTables::capture_snapshot(LogIndex last_index) {
-  return {references.seal_segment(),
-          {keys.names.seal_segment(), keys.flags.seal_segment()},
-          get_matching_horizon().capture_segments(last_index),
-          streams.share_segment(0)};
+  TableSnapshot snapshot{.references = references.seal_segment(),
+                         .keys = {keys.names.seal_segment(), keys.flags.seal_segment()},
+                         .recent_uses = get_matching_horizon().capture_segments(last_index)};
+  ResidentTables::visit_tables(
+      resident, [&](auto& table) { snapshot.resident_tables.push_back(table.capture_delta()); });
+  return snapshot;
 }
 
 void LedgerTables::remove_stored_segments() {
@@ -117,12 +86,17 @@ void LedgerTables::remove_stored_segments() {
   for (const KeySet set : all_key_sets) keys[set].remove_oldest_segment();
 }
 
-void LedgerTables::restore_segment(ByteView encoded) {
-  ByteReader reader(encoded);
-  const auto kind = reader.read_value<SegmentKind>();
-  if (kind == SegmentKind::recent_uses) return restore_records(reader, recent_uses);
-  if (kind == SegmentKind::streams) return restore_records(reader, streams);
-  throw_error(ErrorCode::invalid_argument, "unknown table {} in a snapshot", static_cast<unsigned>(kind));
+void LedgerTables::restore_piece(ByteView piece) {
+  ByteReader reader(piece);
+  const auto table_number = reader.read_value<TableNumber>();
+  if (table_number == recent_uses_table_number) {
+    if (recent_uses.get_segment(0).get_records().size() > 0) recent_uses.seal_segment();
+    return decode_records(recent_uses.get_segment(0), reader.get_remaining(),
+                          [&](uint64_t hash, const RecentUse& use) { recent_uses.store_record(hash, use); });
+  }
+  const bool is_known =
+      resident.visit_table(table_number, [&](auto& table) { table.restore_records(reader.get_remaining()); });
+  if (!is_known) throw_error(ErrorCode::invalid_argument, "unknown table {} in a snapshot", table_number);
 }
 
 }  // namespace lemark

@@ -1,39 +1,17 @@
 #pragma once
 
-#include <functional>
-
-#include "ledger/reference_table.h"
-#include "ledger/stored_keys.h"
+#include "ledger/resident_table.h"
 #include "ledger/stream_order.h"
 
 namespace lemark {
 
-struct KeyRecord {
-  RecordKey key;       // A PermanentKey.
-  LogIndex index = 0;  // Of the first entry that stored it in this segment.
-};
-
-// The tables at a snapshot point. Immutable once that point has committed.
-struct TableSnapshot {
-  // These have the changes since the previous snapshot point.
-  SharedSegment<ReferenceRecord> references;
-  PerKeySet<SharedSegment<KeyRecord>> keys;
-  // These are complete.
-  std::vector<SharedSegment<RecentUse>> recent_uses;
-  SharedSegment<StreamSlot> streams;
-
-  // Throws MemoryCorruption.
-  KeyLists list_keys() const;
-};
-
-// A snapshot's piece for a segment: a byte that names the table, and the records. Throws MemoryCorruption.
-Bytes encode_segment(const RecordTable<RecentUse>& segment);
-Bytes encode_segment(const RecordTable<StreamSlot>& segment);
+// To add a table to the state, list its record type here.
+using ResidentTables = ResidentTableList<StreamSlot>;
 
 // The keyed state of execution. `references` and `keys` have a segment for each interval between snapshot
 // points that the stored references lack.
 struct LedgerTables {
-  using Savepoints = std::array<Savepoint, 5>;
+  using Savepoints = std::array<Savepoint, 4 + ResidentTables::table_count>;
 
   explicit LedgerTables(uint64_t hash_seed);
 
@@ -51,14 +29,14 @@ struct LedgerTables {
   TableSnapshot capture_snapshot(LogIndex last_index);
   // Call it once the stored references have the changes of the oldest TableSnapshot.
   void remove_stored_segments();
-  // Takes the encode_segment of each complete segment of a TableSnapshot, in order.
-  void restore_segment(ByteView encoded);
+  // Takes each TablePiece of a snapshot, in order. Throws Error(invalid_argument) if its table is unknown.
+  void restore_piece(ByteView piece);
 
   ExecutionLimits limits;
   StateTable<ReferenceRecord> references;
   PerKeySet<StateTable<KeyRecord>> keys;
   StateTable<RecentUse> recent_uses;
-  StateTable<StreamSlot> streams;
+  ResidentTables resident;
 };
 
 }  // namespace lemark

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "common/codec.h"
 #include "ledger/chunked_array.h"
 #include "ledger/hash_index.h"
 #include "ledger/reference_record.h"
@@ -24,8 +25,8 @@ uint16_t compute_record_checksum(const Record& record) {
   return fold_word(bits);
 }
 
-// Records in memory, in insertion order and indexed by their field `key`. Const methods are thread-safe.
-// A method that meets a corrupt record throws MemoryCorruption.
+// Records in memory, indexed by their field `key`, and in insertion order unless one was erased. Const
+// methods are thread-safe. A method that meets a corrupt record throws MemoryCorruption.
 template <typename Record>
 class RecordTable {
  public:
@@ -57,7 +58,19 @@ class RecordTable {
     records_.append_element(record);
     checksums_.append_element(compute_record_checksum(record));
   }
-  // Removes the records that were inserted last.
+  // If there is a record with `key`, removes it. The last record takes its position.
+  void erase_record(uint64_t hash, const Key& key) {
+    const uint32_t position = find_position(hash, key);
+    if (position == HashIndex::no_position) return;
+    const Record last = get_verified_record(records_.size() - 1);
+    truncate_to(records_.size() - 1);
+    if (position == records_.size()) return;
+    index_.erase_position(hash, position);
+    index_.insert_position(hash_key(last.key), position);
+    records_[position] = last;
+    checksums_[position] = compute_record_checksum(last);
+  }
+  // Removes the records at the last positions.
   void truncate_to(size_t record_count) {
     while (records_.size() > record_count) {
       const auto position = static_cast<uint32_t>(records_.size() - 1);
@@ -69,6 +82,17 @@ class RecordTable {
   }
 
   const ChunkedArray<Record>& get_records() const { return records_; }
+  const Record& get_verified_record(size_t position) const {
+    verify_record(position);
+    return records_[position];
+  }
+  // The bytes of each record.
+  Bytes encode_records() const {
+    Bytes encoded(records_.size() * sizeof(Record));
+    for (size_t position = 0; position < records_.size(); ++position)
+      std::memcpy(&encoded[position * sizeof(Record)], &get_verified_record(position), sizeof(Record));
+    return encoded;
+  }
   void verify_records() const {
     for (size_t position = 0; position < records_.size(); ++position) verify_record(position);
   }
@@ -97,5 +121,22 @@ class RecordTable {
   ChunkedArray<Record> records_;
   ChunkedArray<uint16_t> checksums_;
 };
+
+// Calls `store_record` with the hash and the value of each record of `encoded`, which is a result of
+// encode_records. `table` is where they go. Throws Error(invalid_argument) if the last one is truncated.
+template <typename Record>
+void decode_records(const RecordTable<Record>& table, ByteView encoded, const auto& store_record) {
+  std::array<std::pair<uint64_t, Record>, 32> group;  // Their cache misses overlap.
+  for (ByteReader reader(encoded); !reader.get_remaining().empty();) {
+    size_t count = 0;
+    for (; count < group.size() && !reader.get_remaining().empty(); ++count) {
+      auto& [hash, record] = group[count];
+      std::memcpy(&record, reader.read_raw(sizeof record).data(), sizeof record);
+      hash = table.hash_key(record.key);
+      table.prefetch_slot(hash);
+    }
+    for (const auto& [hash, record] : std::span(group).first(count)) store_record(hash, record);
+  }
+}
 
 }  // namespace lemark

@@ -12,6 +12,9 @@ struct Savepoint {
   size_t segment_count = 0;
   size_t record_count = 0;  // In the newest segment.
   size_t replaced_count = 0;
+
+  // Of two states in one history, the later is not less.
+  auto operator<=>(const Savepoint&) const = default;
 };
 
 template <typename Record>
@@ -33,13 +36,13 @@ class StateTable {
   void prefetch_slot(uint64_t hash) const {
     for (const auto& segment : segments_) segment->prefetch_slot(hash);
   }
-  // Returns the newest record of `key` whose field `index` is at most `max_index`, or nullptr.
-  const Record* find_record(uint64_t hash, const Key& key, LogIndex max_index = UINT64_MAX) const {
-    for (size_t age = 0; age < segments_.size(); ++age) {
-      const Record* record = get_segment(age).find_record(hash, key);
-      if (record != nullptr && record->index <= max_index) return record;
-    }
-    return nullptr;
+  // Returns the newest record of `key`, or nullptr.
+  const Record* find_record(uint64_t hash, const Key& key) const {
+    return find_newest_match(hash, key, [](const Record&) { return true; });
+  }
+  // The same among the records whose field `index` is at most `max_index`.
+  const Record* find_record(uint64_t hash, const Key& key, LogIndex max_index) const {
+    return find_newest_match(hash, key, [&](const Record& record) { return record.index <= max_index; });
   }
   // The same among the records that uncommitted changes have replaced, but the oldest.
   const Record* find_replaced_record(const Key& key, LogIndex max_index) const {
@@ -70,9 +73,11 @@ class StateTable {
     segments_.push_back(std::make_shared<Segment>(hash_seed_));
     return share_segment(1);
   }
+  // The oldest segments, which are sealed in the committed state.
+  size_t count_removable_segments() const { return committed_.segment_count - removed_segment_count_ - 1; }
   void remove_oldest_segment() {
-    LEMARK_CHECK(removed_segment_count_ + 1 < committed_.segment_count,
-                 "segment {} is not sealed in the committed state", removed_segment_count_);
+    LEMARK_CHECK(count_removable_segments() > 0, "segment {} is not sealed in the committed state",
+                 removed_segment_count_);
     segments_.erase(segments_.begin());
     ++removed_segment_count_;
   }
@@ -83,6 +88,9 @@ class StateTable {
   }
   // Both take a savepoint at or after the committed one.
   void roll_back_to(const Savepoint& savepoint) {
+    LEMARK_CHECK(savepoint >= committed_,
+                 "a rollback to segment {} with {} records undoes a committed change",
+                 savepoint.segment_count, savepoint.record_count);
     for (; get_savepoint().replaced_count > savepoint.replaced_count; replaced_records_.pop_back()) {
       const ReplacedRecord& replaced = replaced_records_.back();
       replaced.verify_checksum();
@@ -115,13 +123,20 @@ class StateTable {
     }
   };
 
+  const Record* find_newest_match(uint64_t hash, const Key& key, const auto& is_match) const {
+    for (size_t age = 0; age < segments_.size(); ++age) {
+      const Record* record = get_segment(age).find_record(hash, key);
+      if (record != nullptr && is_match(*record)) return record;
+    }
+    return nullptr;
+  }
   size_t count_all_segments() const { return removed_segment_count_ + segments_.size(); }
 
   uint64_t hash_seed_;
   std::vector<std::shared_ptr<Segment>> segments_;  // Oldest first.
   size_t removed_segment_count_ = 0;
   std::deque<ReplacedRecord> replaced_records_;  // Since committed_.
-  Savepoint committed_;
+  Savepoint committed_{.segment_count = 1};
 };
 
 }  // namespace lemark

@@ -2,12 +2,12 @@
 
 namespace lemark {
 
-StreamSlot find_stream_slot(const StateTable<StreamSlot>& table, const ExecutionLimits& limits,
+StreamSlot find_stream_slot(const ResidentTable<StreamSlot>& table, const ExecutionLimits& limits,
                             uint64_t member_key, uint64_t stream_id) {
   const uint64_t first_key = member_key + stream_id % limits.stream_set_count * limits.streams_per_set;
   StreamSlot oldest{.index = UINT64_MAX};
   for (uint64_t key = first_key; key != first_key + limits.streams_per_set; ++key) {
-    const StreamSlot* slot = table.find_record(table.hash_key(key), key);
+    const StreamSlot* slot = table.find_record(key);
     if (slot == nullptr) return {key, stream_id};
     if (slot->stream_id == stream_id) return *slot;
     if (slot->index < oldest.index) oldest = *slot;

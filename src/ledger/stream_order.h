@@ -3,11 +3,13 @@
 // Keeps a batch from overtaking an earlier one of its stream. Each member's streams are in a set-associative
 // cache: stream_id selects a set, and a new stream replaces the least recently used one of that set.
 
-#include "ledger/matching_horizon.h"
+#include "ledger/resident_table.h"
 
 namespace lemark {
 
 struct StreamSlot {
+  static constexpr TableNumber table_number = 2;
+
   uint64_t key = 0;  // The member's key plus the number of the slot.
   uint64_t stream_id = 0;
   uint64_t sequence = 0;  // Of the stream's last batch that has an entry, or 0.
@@ -19,7 +21,7 @@ struct StreamSlot {
 };
 
 // Returns the slot of the stream. For an unknown one, it has sequence 0 and the key of the slot to replace.
-StreamSlot find_stream_slot(const StateTable<StreamSlot>& table, const ExecutionLimits& limits,
+StreamSlot find_stream_slot(const ResidentTable<StreamSlot>& table, const ExecutionLimits& limits,
                             uint64_t member_key, uint64_t stream_id);
 
 }  // namespace lemark

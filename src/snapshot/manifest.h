@@ -4,6 +4,7 @@
 #include "snapshot/account_image.h"
 #include "snapshot/key_directory.h"
 #include "snapshot/run_tree.h"
+#include "snapshot/table_image.h"
 #include "wire/election.h"
 
 namespace lemark {
@@ -19,14 +20,6 @@ struct LogSummary {
   TermRuns terms;
 
   static auto tie_fields(auto& self) { return std::tie(self.checkpoint, self.election, self.terms); }
-};
-
-// An encode_segment of the matching horizon or the streams.
-struct TablePiece {
-  PieceId id;
-  LogIndex end_index = 0;  // Identifies a sealed segment, and is otherwise 0.
-
-  static auto tie_fields(auto& self) { return std::tie(self.id, self.end_index); }
 };
 
 // The root piece of a snapshot. Its encoding starts with a version, which covers every piece's format.

@@ -42,24 +42,6 @@ Bytes read_saved_manifest(FileSystem& file_system, const std::filesystem::path& 
   return encoded;
 }
 
-std::vector<TablePiece> write_table_pieces(const PieceStore& store, const TableSnapshot& tables,
-                                           const Snapshot* previous) {
-  const std::span<const TablePiece> previous_pieces =
-      previous != nullptr ? previous->manifest.table_pieces : std::span<const TablePiece>();
-  std::vector<TablePiece> pieces;
-  const auto write_segment = [&](const auto& segment, LogIndex end_index) {
-    const auto sealed = std::ranges::find(previous_pieces, end_index, &TablePiece::end_index);
-    if (end_index != 0 && sealed != previous_pieces.end()) return pieces.push_back(*sealed);
-    const Bytes content = encode_segment(segment);
-    const PieceId id = compute_piece_id(content);
-    if (std::ranges::count(previous_pieces, id, &TablePiece::id) == 0) store.write_piece(id, content);
-    pieces.push_back({id, end_index});
-  };
-  for (const auto& segment : tables.recent_uses) write_segment(*segment, get_segment_end_index(*segment));
-  if (tables.streams->get_records().size() > 0) write_segment(*tables.streams, 0);
-  return pieces;
-}
-
 }  // namespace
 
 SnapshotProof read_snapshot_proof(FileSystem& file_system, const std::filesystem::path& directory) {
@@ -128,7 +110,7 @@ BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& d
   LEMARK_CHECK(manifest.keys.pieces.empty() || summary.manifest_version >= permanent_keys_manifest_version,
                "a manifest of version {} cannot hold permanent keys", summary.manifest_version);
   if (summary.manifest_version >= permanent_keys_manifest_version)
-    manifest.table_pieces = write_table_pieces(pieces_, delta.tables, previous);
+    manifest.table_pieces = builder_state_.tables.apply_delta(pieces_, delta.tables);
   if (summary.manifest_version > 1) {
     if (previous != nullptr) manifest.link_pieces = previous->manifest.link_pieces;
     const ConfigurationState& state = summary.configuration_state;
@@ -174,9 +156,11 @@ LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint
   KeyLevels keys(pieces_, *manifest.keys.runs, manifest.keys.cursors, builder_state_.keys.list_runs());
   Ledger ledger(manifest.summary, std::make_shared<SnapshotReferences>(snapshot, runs, keys), hash_seed);
   AccountImage accounts(pieces_, manifest.account_groups, ledger);
-  for (const TablePiece& piece : manifest.table_pieces) ledger.restore_segment(pieces_.read_piece(piece.id));
+  TableImage tables(pieces_, manifest.table_pieces,
+                    [&](ByteView piece) { ledger.restore_table_piece(piece); });
   ledger.finish_restore();
-  return {std::move(ledger), {snapshot, std::move(accounts), std::move(runs), std::move(keys)}};
+  return {std::move(ledger),
+          {snapshot, std::move(accounts), std::move(runs), std::move(keys), std::move(tables)}};
 }
 
 void SnapshotStore::save_certified(const CertifiedSnapshot& certified) {

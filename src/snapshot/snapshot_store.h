@@ -23,6 +23,7 @@ struct BuilderState {
   AccountImage accounts;
   RunTree runs;
   KeyLevels keys;
+  TableImage tables;
 };
 
 struct LoadedSnapshot {
