@@ -8,18 +8,13 @@
 
 #include "ledger/chunked_array.h"
 #include "ledger/hash_index.h"
+#include "operations/operation_state.h"
 #include "receipt/batch.h"
 #include "receipt/configuration.h"
 
 namespace lemark {
 
-// Accounts are numbered in the order of their creation.
-using AccountId = uint32_t;
 constexpr AccountId no_account = HashIndex::no_position;
-
-// A member that owns this many accounts, in all currencies, opens no more. It is an execution rule, so every
-// replica and auditor must use the same value.
-constexpr size_t max_accounts_per_member = size_t{1} << 20;
 
 struct AccountBalance {
   int64_t balance_minor = 0;

@@ -179,7 +179,8 @@ uint64_t get_debit_cap(const Configuration& configuration, std::string_view name
 
 bool is_batch_authorized(const Configuration& configuration, const SignedBatch& batch) {
   const MemberRecord* member = configuration.find_member(batch.member);
-  return member != nullptr && !member->is_suspended && member->public_key == batch.public_key;
+  return member != nullptr && !member->is_suspended && member->public_key == batch.public_key &&
+         batch.rules_version <= configuration.rules_version;
 }
 
 }  // namespace lemark

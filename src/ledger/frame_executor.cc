@@ -85,6 +85,7 @@ FrameOutput FrameExecutor::execute_entries() {
     for (const PermanentKey& key : imported_keys_[set])
       state_.tables.store_key(set, key, output_.first_index);
   }
+  frame_state_.emplace(get_configuration(), state_.accounts, state_.tables, changes_.movements);
   execute_transfers();
   if (input_.ends_with_checkpoint) ++output_.entry_count;
 
@@ -130,12 +131,12 @@ void FrameExecutor::execute_transfers() {
       const OperationFields& fields = transfers[offset].fields;
       references_.prefetch_slot(references_.hash_key(keys[offset].reference_key));
       if (has_version_4_) get_guard().prefetch_slots(keys[offset]);
-      state_.accounts.prefetch_slot(fields.debtor_hash);
-      state_.accounts.prefetch_slot(fields.creditor_hash);
+      state_.accounts.prefetch_slot(fields.debtor_account.hash);
+      state_.accounts.prefetch_slot(fields.creditor_account.hash);
     }
     for (size_t offset = begin; offset < end; ++offset) {
-      state_.accounts.prefetch_account(transfers[offset].fields.debtor_hash);
-      state_.accounts.prefetch_account(transfers[offset].fields.creditor_hash);
+      state_.accounts.prefetch_account(transfers[offset].fields.debtor_account.hash);
+      state_.accounts.prefetch_account(transfers[offset].fields.creditor_account.hash);
     }
     for (size_t offset = begin; offset < end; ++offset)
       output_.results.push_back(
@@ -181,8 +182,7 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
   }
   if (transfer.duplicate_of != 0) return append_transfer(make_duplicate_result(transfer.duplicate_of));
   if (input_.ledger_time > transfer.deadline) return append_transfer({Outcome::deadline_passed});
-  return append_transfer(
-      execute_operation(get_configuration(), transfer.fields, state_.accounts, changes_.movements));
+  return append_transfer(execute_operation(*frame_state_, transfer.fields));
 }
 
 ReferenceRecord FrameExecutor::make_identity_record(const PreparedTransfer& transfer,

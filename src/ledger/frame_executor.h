@@ -1,7 +1,7 @@
 #pragma once
 
+#include "ledger/frame_state.h"
 #include "ledger/ledger_state.h"
-#include "ledger/operations.h"
 #include "ledger/payment_guard.h"
 
 namespace lemark {
@@ -57,6 +57,7 @@ class FrameExecutor {
   KeyLists imported_keys_;
   FrameChanges changes_;
   FrameOutput output_;
+  std::optional<FrameState> frame_state_;         // Set once the frame's configuration is known.
   const PreparedBatch* ordered_batch_ = nullptr;  // The last batch with an entry, whose order is checked.
 };
 

@@ -19,20 +19,17 @@ void record_opened_account(LedgerState& state, AccountId id) {
 }
 
 void undo_last_frame(LedgerState& state) {
-  const FrameChanges changes = std::move(state.uncommitted.back());
+  FrameChanges changes = std::move(state.uncommitted.back());
   changes.verify_checksums();
   state.uncommitted.pop_back();
   const FrameBoundary& previous = state.get_latest();
 
-  for (auto movement = changes.movements.rbegin(); movement != changes.movements.rend(); ++movement) {
-    state.accounts.revert_movement(*movement);
-  }
-  state.accounts.truncate_to(previous.account_count);
+  FrameState(changes.end.configuration_state->configuration, state.accounts, state.tables, changes.movements)
+      .roll_back_to({.account_count = previous.account_count, .tables = previous.savepoints});
   if (changes.end.configuration_state != previous.configuration_state) {
     previous.verify_configuration();
     state.accounts.apply_configuration(previous.configuration_state->configuration);
   }
-  state.tables.roll_back_to(previous.savepoints);
 }
 
 void close_delta(LedgerState& state, uint8_t manifest_version, TableSnapshot tables) {

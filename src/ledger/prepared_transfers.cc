@@ -35,10 +35,13 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
     for (const BatchItem& item : batch->items) {
       const TransferFields& fields = item.fields;
       prepared->transfers.push_back(
-          {{member, copy_text(fields.debtor_account), copy_text(fields.creditor_account),
-            copy_text(fields.currency), fields.amount_minor,
-            compute_account_hash(basis.hash_seed, fields.debtor_account, fields.currency),
-            compute_account_hash(basis.hash_seed, fields.creditor_account, fields.currency),
+          {{member,
+            {copy_text(fields.debtor_account),
+             compute_account_hash(basis.hash_seed, fields.debtor_account, fields.currency)},
+            {copy_text(fields.creditor_account),
+             compute_account_hash(basis.hash_seed, fields.creditor_account, fields.currency)},
+            copy_text(fields.currency),
+            fields.amount_minor,
             fields.operation},
            fields.created_at,
            get_content_tag(item.transfer_digest),

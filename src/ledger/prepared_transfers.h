@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ledger/configuration_state.h"
-#include "ledger/operations.h"
+#include "operations/operation_table.h"
 
 namespace lemark {
 

@@ -5,17 +5,10 @@
 
 #include "common/types.h"
 #include "crypto/hash.h"
+#include "operations/keyed_table.h"
 #include "receipt/batch.h"
 
 namespace lemark {
-
-// The first 128 bits of a SHA-256 digest, as two little-endian words. Keys sort by (high, low).
-struct RecordKey {
-  uint64_t high = 0;
-  uint64_t low = 0;
-
-  auto operator<=>(const RecordKey&) const = default;
-};
 
 // One retained fact of the duplicate window. There are two kinds:
 //   identity record  keyed by (member, reference): the first transfer with that identity

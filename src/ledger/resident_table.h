@@ -6,16 +6,12 @@
 
 namespace lemark {
 
-// A table of the replicated state that is wholly in memory, such as the order of each stream. Execution
-// stores and erases records, and the table provides rollback, checksums, snapshot deltas and the restore.
-//
-// Record is a struct without padding or pointers, whose first field `key` is a uint64_t or a RecordKey, and
-// whose constant `table_number` names the table in snapshots. Its bytes are its stored format.
+// A KeyedTable that is wholly in memory, such as the order of each stream.
 //
 // A change goes into the newest segment of a StateTable, which can undo it. A snapshot point seals that
 // segment, and shares it with the builder. Later commits merge it into the other records, a part at a time.
 template <typename Record>
-class ResidentTable {
+class ResidentTable final : public KeyedTable<Record> {
  public:
   using Key = decltype(Record::key);
   // The records that one commit merges, unless a second sealed segment has committed.
@@ -23,15 +19,14 @@ class ResidentTable {
 
   explicit ResidentTable(uint64_t hash_seed) : merged_records_(hash_seed), changes_(hash_seed) {}
 
-  // Includes uncommitted changes. The result is null without a record, and valid until the next change.
-  const Record* find_record(const Key& key) const {
+  const Record* find_record(const Key& key) const override {
     const uint64_t hash = changes_.hash_key(key);
     const Change* change = changes_.find_record(hash, key);
     if (change == nullptr) return merged_records_.find_record(hash, key);
     return change->erased_flag == 0 ? change : nullptr;
   }
-  void store_record(const Record& record) { changes_.store_record({record}); }
-  void erase_record(const Key& key) { changes_.store_record({{.key = key}, /*erased_flag=*/1}); }
+  void store_record(const Record& record) override { changes_.store_record({record}); }
+  void erase_record(const Key& key) override { changes_.store_record({{.key = key}, /*erased_flag=*/1}); }
 
   Savepoint get_savepoint() const { return changes_.get_savepoint(); }
   void roll_back_to(const Savepoint& savepoint) { changes_.roll_back_to(savepoint); }

@@ -11,8 +11,6 @@
 
 namespace lemark {
 
-// The first byte of a table's pieces in a snapshot. The records follow it.
-using TableNumber = uint8_t;
 constexpr TableNumber recent_uses_table_number = 1;
 
 struct KeyRecord {

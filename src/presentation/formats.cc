@@ -1,5 +1,6 @@
 #include "presentation/formats.h"
 
+#include "operations/operation_table.h"
 #include "receipt/leaf_salt.h"
 
 namespace lemark {
@@ -27,9 +28,9 @@ void describe_transfer(const Configuration& configuration, const TransferBody& t
   output["currency"] = fields.currency;
   output["debtor_sequence"] = result.debtor_sequence;
   output["creditor_sequence"] = result.creditor_sequence;
-  if (fields.operation == Operation::close_statement && result.outcome == Outcome::settled) {
-    output["balance_minor"] = result.detail;
-  }
+  const std::string_view detail_name = get_operation_definition(fields.operation).detail_name;
+  if (!detail_name.empty() && result.outcome == Outcome::settled)
+    output[std::string(detail_name)] = result.detail;
   output["payload_sha256"] = to_hex(fields.payload_digest);
 }
 
@@ -61,10 +62,7 @@ std::string_view format_status(TransferStatus status) {
   return names.at(static_cast<size_t>(status));
 }
 
-std::string_view format_operation(Operation operation) {
-  constexpr std::array names = {"transfer", "open_account", "close_statement"};
-  return names.at(static_cast<size_t>(operation) - 1);
-}
+std::string_view format_operation(Operation operation) { return get_operation_definition(operation).name; }
 
 Json describe_leaf(const Configuration& configuration, const Leaf& leaf) {
   constexpr std::array kind_names = {"genesis",  "transfer",   "checkpoint",    "term_start", "nonce",

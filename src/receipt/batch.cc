@@ -3,6 +3,7 @@
 #include "common/codec.h"
 #include "common/text.h"
 #include "crypto/parallel_hash.h"
+#include "operations/operation_table.h"
 #include "receipt/batch_list.h"
 #include "receipt/configuration.h"
 #include "receipt/merkle.h"
@@ -68,6 +69,8 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   for (uint32_t offset = 0; offset < transfer_count; ++offset) {
     const auto transfer = reader.read_value<Transfer>();
     validate_transfer(transfer);
+    batch->rules_version =
+        std::max(batch->rules_version, get_operation_definition(transfer.operation).rules_version);
     batch->items.push_back(make_batch_item(batch->member, transfer));
   }
   if (version >= salted_format_version) reader.read_fields(batch->salt_seed.emplace());
@@ -182,32 +185,11 @@ SharedBatch sign_encoded_batch(Bytes encoded, size_t key_offset, uint32_t transf
 
 }  // namespace
 
-std::string_view get_account_owner(std::string_view account_name) {
-  return account_name.substr(0, account_name.find('/'));
-}
-
-void validate_text_field(std::string_view field_name, std::string_view text, size_t max_bytes) {
-  if (text.empty() || text.size() > max_bytes || !is_printable_ascii(text)) {
-    throw_error(ErrorCode::invalid_argument, "{} {} must have 1 to {} printable ASCII characters", field_name,
-                quote_text(text), max_bytes);
-  }
-}
-
 void validate_transfer(const Transfer& transfer) {
   validate_text_field("reference", transfer.reference, max_reference_bytes);
   validate_text_field("debtor_account", transfer.debtor_account, max_account_name_bytes);
   validate_currency_code(transfer.currency);
-  if (transfer.operation == Operation::transfer) {
-    validate_text_field("creditor_account", transfer.creditor_account, max_account_name_bytes);
-  } else if (transfer.operation != Operation::open_account &&
-             transfer.operation != Operation::close_statement) {
-    throw_error(ErrorCode::invalid_argument, "unknown operation {}",
-                static_cast<unsigned>(transfer.operation));
-  } else if (!transfer.creditor_account.empty() || transfer.amount_minor != 0) {
-    throw_error(ErrorCode::invalid_argument,
-                "operation {} requires an empty creditor_account and amount_minor 0",
-                static_cast<unsigned>(transfer.operation));
-  }
+  get_operation_definition(transfer.operation).validate_request(transfer);
   if (transfer.amount_minor > max_amount_minor) {
     throw_error(ErrorCode::invalid_argument, "amount_minor {} exceeds {}", transfer.amount_minor,
                 max_amount_minor);

@@ -18,6 +18,7 @@
 #include "common/types.h"
 #include "crypto/hash.h"
 #include "crypto/signature.h"
+#include "operations/request.h"
 #include "receipt/format_version.h"
 #include "receipt/payment_identity.h"
 
@@ -27,35 +28,6 @@ constexpr size_t max_batch_transfer_count = 1024;
 constexpr size_t max_payload_bytes = size_t{60} * 1024;
 constexpr size_t max_batch_bytes = size_t{2} << 20;
 constexpr size_t max_condition_bytes = 85;  // Of one encoded TransferCondition.
-constexpr size_t max_reference_bytes = 64;
-constexpr size_t max_account_name_bytes = 64;
-constexpr uint64_t max_amount_minor = 999'999'999'999'999'999;
-
-enum class Operation : uint8_t {
-  transfer = 1,
-  open_account = 2,     // Opens debtor_account. creditor_account is empty and amount_minor is 0.
-  close_statement = 3,  // Records the balance of debtor_account. Same unused fields as open_account.
-};
-
-// An account is (name, currency). Its name is "<member>" (the settlement account) or "<member>/<label>".
-std::string_view get_account_owner(std::string_view account_name);
-
-// The strings and the payload are views into a buffer that the holder keeps alive.
-struct Transfer {
-  Operation operation = Operation::transfer;
-  std::string_view reference;
-  Timestamp created_at = 0;
-  std::string_view debtor_account;
-  std::string_view creditor_account;
-  uint64_t amount_minor = 0;
-  std::string_view currency;
-  ByteView payload;
-
-  static auto tie_fields(auto& self) {
-    return std::tie(self.operation, self.reference, self.created_at, self.debtor_account,
-                    self.creditor_account, self.amount_minor, self.currency, self.payload);
-  }
-};
 
 // What a member authorises: a transfer with its payload replaced by the payload's SHA-256.
 struct TransferFields {
@@ -114,6 +86,7 @@ struct SignedBatch {
   std::optional<Timestamp> check_time;  // As in BatchCondition.
   std::optional<StreamPosition> stream;
   bool has_conditions = false;  // It has version 4.
+  uint32_t rules_version = 1;   // The first that has each of its operations.
   uint32_t tree_size = 0;
   Digest root{};
   Digest signature_commitment{};
@@ -126,8 +99,6 @@ struct SignedBatch {
 };
 using SharedBatch = std::shared_ptr<const SignedBatch>;
 
-// Throws Error(invalid_argument) unless `text` is 1 to max_bytes printable ASCII characters.
-void validate_text_field(std::string_view field_name, std::string_view text, size_t max_bytes);
 // Throws Error(invalid_argument) if a field breaks a syntax or size limit.
 void validate_transfer(const Transfer& transfer);
 Digest compute_transfer_digest(const TransferFields& fields);

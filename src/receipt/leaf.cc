@@ -2,6 +2,7 @@
 
 #include "common/codec.h"
 #include "common/text.h"
+#include "operations/operation_table.h"
 
 namespace lemark {
 namespace {
@@ -10,37 +11,7 @@ constexpr std::string_view leaf_tag = "lemark/leaf/v1";
 // Bounds a transfer's leaf, since each of its five strings has at most 256 bytes.
 constexpr size_t max_transfer_leaf_bytes = 1536;
 
-struct OutcomeText {
-  std::string_view reason_code;
-  std::string_view description;
-};
-
-// Indexed by Outcome.
-constexpr std::array<OutcomeText, static_cast<size_t>(max_outcome) + 1> outcome_texts = {{
-    {"", "settled"},
-    {"AM01", "zero amount"},
-    {"AM03", "currency not allowed"},
-    {"AM04", "insufficient funds"},
-    {"AM05", "duplicate reference"},
-    {"AM12", "invalid amount"},
-    {"AC01", "unknown account"},
-    {"AC06", "blocked account"},
-    {"AG01", "transaction forbidden"},
-    {"AG03", "account limit reached"},
-    {"AB03", "deadline passed"},
-}};
-
-const OutcomeText& get_outcome_text(Outcome outcome) {
-  const auto index = static_cast<size_t>(outcome);
-  if (index >= outcome_texts.size()) throw_error(ErrorCode::invalid_argument, "unknown outcome {}", index);
-  return outcome_texts[index];
-}
-
 }  // namespace
-
-std::string_view get_reason_code(Outcome outcome) { return get_outcome_text(outcome).reason_code; }
-
-std::string_view describe_outcome(Outcome outcome) { return get_outcome_text(outcome).description; }
 
 void append_leaf(const Leaf& leaf, Bytes& output) {
   const auto* transfer_body = std::get_if<TransferBody>(&leaf.body);
@@ -67,11 +38,9 @@ Leaf parse_leaf(ByteView encoded) {
   if (leaf.kind == EntryKind::transfer) {
     auto& body = leaf.body.emplace<TransferBody>();
     reader.read_fields(body);
-    if (body.fields.operation < Operation::transfer || body.fields.operation > Operation::close_statement) {
-      throw_error(ErrorCode::invalid_argument, "unknown operation {}",
-                  static_cast<unsigned>(body.fields.operation));
-    }
-    get_outcome_text(body.result.outcome);
+    // Both throw for an unknown value.
+    get_operation_definition(body.fields.operation);
+    get_reason_code(body.result.outcome);
   } else {
     leaf.body = reader.read_value<ByteView>();
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "operations/outcome.h"
 #include "receipt/batch.h"
 
 namespace lemark {
@@ -20,41 +21,6 @@ enum class EntryKind : uint8_t {
   governance = 6,
   configuration = 7,
   key_import = 8,  // Body: the SHA-256 of a KeyImport, whose keys would let a reader test guessed references.
-};
-
-// `settled`, or a rejection with its ISO 20022 reason code.
-enum class Outcome : uint8_t {
-  settled = 0,
-  zero_amount = 1,            // AM01
-  invalid_currency = 2,       // AM03
-  insufficient_funds = 3,     // AM04
-  duplicate = 4,              // AM05
-  invalid_amount = 5,         // AM12
-  unknown_account = 6,        // AC01
-  blocked_account = 7,        // AC06
-  forbidden = 8,              // AG01
-  account_limit_reached = 9,  // AG03
-  deadline_passed = 10,       // AB03
-};
-constexpr Outcome max_outcome = Outcome::deadline_passed;
-
-// Returns "" for `settled`.
-std::string_view get_reason_code(Outcome outcome);
-std::string_view describe_outcome(Outcome outcome);
-
-struct ExecutionResult {
-  Outcome outcome = Outcome::settled;
-  // Each account numbers its settled transfers from 1, without gaps; 0 if no money moved.
-  // For close_statement, debtor_sequence is the account's latest number.
-  uint64_t debtor_sequence = 0;
-  uint64_t creditor_sequence = 0;
-  // The original's index for `duplicate`, the balance for close_statement, and otherwise 0.
-  int64_t detail = 0;
-
-  bool operator==(const ExecutionResult&) const = default;
-  static auto tie_fields(auto& self) {
-    return std::tie(self.outcome, self.debtor_sequence, self.creditor_sequence, self.detail);
-  }
 };
 
 struct TransferBody {

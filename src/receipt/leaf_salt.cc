@@ -1,12 +1,13 @@
 #include "receipt/leaf_salt.h"
 
 #include "common/codec.h"
+#include "operations/operation_table.h"
 
 namespace lemark {
 namespace {
 
 ExecutionResult replace_salt(Operation operation, ExecutionResult result, uint64_t salt) {
-  if (result.outcome == Outcome::duplicate || operation == Operation::close_statement) {
+  if (result.outcome == Outcome::duplicate || !get_operation_definition(operation).detail_name.empty()) {
     result.creditor_sequence = salt;
   } else {
     result.detail = static_cast<int64_t>(salt);

@@ -1,11 +1,12 @@
 #include "tools/transfer/receipt_report.h"
 
 #include "common/file.h"
+#include "operations/operation_table.h"
 
 namespace lemark {
 namespace {
 
-std::string get_text(const Json& report, const char* key) {
+std::string get_text(const Json& report, std::string_view key) {
   const Json& value = report.at(key);
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
@@ -57,8 +58,12 @@ void print_receipt_report(const Json& report, bool use_json) {
   fmt::print(
       "{}{}\n", format_headline(report),
       report.value("is_replay", false) ? " (REPLAY of an earlier request; this one moved no money)" : "");
-  for (const char* key : {"member", "reference", "created_at", "original_index", "balance_minor",
-                          "transaction_id", "ledger_time", "origin", "receipt_file"}) {
+  std::vector<std::string_view> keys = {"member", "reference", "created_at", "original_index"};
+  for (const OperationDefinition* definition : operation_table) {
+    if (report.value("operation", "") == definition->name) keys.push_back(definition->detail_name);
+  }
+  keys.insert(keys.end(), {"transaction_id", "ledger_time", "origin", "receipt_file"});
+  for (const std::string_view key : keys) {
     if (report.contains(key)) fmt::print("  {:<16}{}\n", key, get_text(report, key));
   }
   fmt::print("  {:<16}inclusion in a tree of {} entries, co-signed by {}\n", "verified",

@@ -1,0 +1,37 @@
+#include "operations/operation_table.h"
+
+#include <array>
+
+#include "common/error.h"
+
+namespace lemark {
+
+extern const OperationDefinition transfer_operation;
+extern const OperationDefinition open_account_operation;
+extern const OperationDefinition close_statement_operation;
+
+namespace {
+
+constexpr std::array listed_operations = {
+    // Rules version 1.
+    &transfer_operation,
+    &open_account_operation,
+    &close_statement_operation,
+};
+
+}  // namespace
+
+constinit const std::span<const OperationDefinition* const> operation_table = listed_operations;
+
+void throw_unknown_operation(Operation operation) {
+  throw_error(ErrorCode::invalid_argument, "unknown operation {}", static_cast<unsigned>(operation));
+}
+
+ExecutionResult execute_operation(OperationState& state, const OperationFields& fields) {
+  // Ownership comes first, so that no outcome reveals anything about another member's account.
+  if (get_account_owner(fields.debtor_account.name) != fields.member) return {Outcome::forbidden};
+  if (!state.has_currency(fields.currency)) return {Outcome::invalid_currency};
+  return get_operation_definition(fields.operation).execute_request(state, fields);
+}
+
+}  // namespace lemark

@@ -1,0 +1,23 @@
+#include "operations/request.h"
+
+#include "common/error.h"
+#include "common/text.h"
+
+namespace lemark {
+
+void validate_text_field(std::string_view field_name, std::string_view text, size_t max_bytes) {
+  if (text.empty() || text.size() > max_bytes || !is_printable_ascii(text)) {
+    throw_error(ErrorCode::invalid_argument, "{} {} must have 1 to {} printable ASCII characters", field_name,
+                quote_text(text), max_bytes);
+  }
+}
+
+void validate_account_request(const Transfer& request) {
+  if (!request.creditor_account.empty() || request.amount_minor != 0) {
+    throw_error(ErrorCode::invalid_argument,
+                "operation {} requires an empty creditor_account and amount_minor 0",
+                static_cast<unsigned>(request.operation));
+  }
+}
+
+}  // namespace lemark
