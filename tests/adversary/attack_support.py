@@ -9,7 +9,7 @@ from datetime import datetime, timezone
 import grpc
 
 from fault.check_records import check_record_files
-from lemark import Transfer, Verifier
+from lemark import Transfer, UnavailableError, Verifier
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, wait_until
 from support.raw_client import RawClient
 
@@ -84,10 +84,10 @@ class Load:
         if self._expects_fork:
             # No replica answers the last batch.
             self.client.close()
+        if exception_type is None:
             self._thread.join(TIMEOUT_SECONDS)
-        elif exception_type is None:
-            self._thread.join(TIMEOUT_SECONDS)
-            assert self._failure is None and not self._thread.is_alive(), self._failure
+            is_unanswered = self._expects_fork and isinstance(self._failure, UnavailableError)
+            assert (self._failure is None or is_unanswered) and not self._thread.is_alive(), self._failure
 
     def _submit_batches(self):
         try:

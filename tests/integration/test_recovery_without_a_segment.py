@@ -25,7 +25,8 @@ LOST_OBJECT_SECONDS = 30
 @pytest.mark.parametrize("keeps_catalog", [True, False])
 def test_new_uuid_settles_after_a_recovery_without_an_old_segment(start_cluster, archives, keeps_catalog):
     cluster = recover_without_segment(start_cluster, archives, keeps_catalog)
-    result = run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), "--timeout", 40)
+    options = ("--reference", uuid.uuid4(), "--timeout", 40 if keeps_catalog else 10)
+    result = run_transfer(cluster, "bank01", "bank02", *options)
     assert result.returncode == 0, result.stderr
     if keeps_catalog:
         wait_until(lambda: "adopted" in cluster.read_log("r3"), "r3 adopts the catalog")

@@ -10,8 +10,8 @@ target_link_options(lemark_simulation INTERFACE LINKER:--wrap=PEM_read_bio_Priva
 
 if(NOT LEMARK_SANITIZERS)
   add_test(NAME simulation_seeds COMMAND lemark-sim --count 1000 --jobs 4 --require-coverage)
-  add_test(NAME stream_seeds COMMAND lemark-sim --streams --seed 1001 --count 300 --jobs 4)
-  add_test(NAME condition_seeds COMMAND lemark-sim --conditions --seed 2001 --count 300 --jobs 4)
+  add_test(NAME stream_seeds COMMAND lemark-sim --streams --seed 1001 --count 600 --jobs 4)
+  add_test(NAME condition_seeds COMMAND lemark-sim --conditions --seed 2001 --count 430 --jobs 4)
   add_test(NAME outage_seeds COMMAND lemark-sim --outages --count 100 --jobs 4)
   set_tests_properties(simulation_seeds stream_seeds condition_seeds outage_seeds PROPERTIES PROCESSORS 4)
 elseif(NOT LEMARK_SANITIZERS STREQUAL "thread")

@@ -38,6 +38,9 @@ def test_guard_of_version_2_passes_the_audit_and_is_replaced(tmp_path):
 
     snapshots = copy_directory(directory / "snapshots", tmp_path / "snapshots")
     assert run_audit(cluster, directory, "--from-snapshot", snapshots)["problems"] == []
+    key_options = ("--key", cluster.directory / "keys/auditor.pem")
+    assert run_audit(cluster, directory, *key_options, "--save-result", tmp_path / "result")["valid"]
+    assert run_audit(cluster, directory, *key_options, "--resume", tmp_path / "result")["problems"] == []
     report = run_audit(cluster, directory)
     assert len(report["directories"]) == 1 and report["problems"] == report["warnings"] == []
 

@@ -47,6 +47,6 @@ def test_release_refuses_the_directories_only_after_the_activation(tmp_path):
             check_refusal(cluster, name, "has format version 4")
         options = ("--genesis", cluster.genesis_path, cluster.directory / "data/r0")
         result = run_program(get_release_program("lemark"), "audit", *options, check=False)
-        assert result.returncode != 0 and "PROBLEM" in result.stdout
+        assert result.returncode != 0 and "no intact copy of entry" in result.stdout, result.stdout
         cluster.start_all()
         assert pay_through_all(cluster, "resumed") == 160

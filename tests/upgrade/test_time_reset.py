@@ -3,6 +3,7 @@
 import time
 from datetime import timedelta
 
+from lemark import Verifier
 from support.fake_clock import FakeClock
 from support.governance import apply_change, propose_change, run_transfer
 from support.payments import get_current_time
@@ -10,8 +11,8 @@ from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster, star
 from support.programs import run_lemark, wait_until
 
 
-def run_payment(cluster, reference, created_at):
-    options = ("--reference", reference, "--created-at", created_at.isoformat(), "--timeout", 10)
+def run_payment(cluster, reference, created_at, *options):
+    options += ("--reference", reference, "--created-at", created_at.isoformat(), "--timeout", 10)
     return run_transfer(cluster, "bank01", "bank02", *options).returncode
 
 
@@ -42,12 +43,16 @@ def test_previous_release_can_still_reset_the_time_and_nothing_pays_twice(tmp_pa
         assert "under release 1.2.0" in new.run_command("governance", "submit", path, check=False).stderr
 
         restart_replicas(old)
-        expired_time, reset_time = get_current_time(), get_current_time() + timedelta(seconds=20)
+        expired_time = get_current_time()
+        assert run_payment(old, "expired", expired_time) != 0
+        reset_time = get_current_time() + timedelta(seconds=20)
         apply_change(old, "--reset-ledger-time", reset_time.isoformat())
         time.sleep(max(0, reset_time.timestamp() - time.time()))
         restart_replicas(new)
         wait_until(lambda: new.get_metric("r0", "lemark_format_version") == 4, "version 4 is active")
-        assert run_payment(new, "new", get_current_time()) == 0
+        assert run_payment(new, "new", get_current_time(), "--receipt", tmp_path / "new.receipt") == 0
+        verifier = Verifier.load_files(new.genesis_path, new.directory / "history.txt")
+        assert verifier.verify_receipt((tmp_path / "new.receipt").read_text()).is_settled
         assert run_payment(new, "settled", created_at) == 0
         assert run_payment(new, "expired", expired_time) != 0
         assert new.run_json("balance", "--account", "bank02", "--currency", "EUR")["balance_minor"] == 300
