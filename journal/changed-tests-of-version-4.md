@@ -64,3 +64,20 @@ Nobody but their author has checked these.
 | The known issue on one key holder also counts a fork proof | Replicas now stop at the proof |
 | The feed of a new member waits for idle archives | Two reads of the first index failed it once. A background job is the assumed cause |
 | A recovery without its first segment does not wait for healthy replicas | They are healthy only until they scrub it |
+
+## Restored
+
+| Row of "Weaker" | Now |
+|---|---|
+| Stopped upgrades of 1.0.0 and 1.1.0, their payments, and 1.1.0's reference tables | `test_stopped_clusters.py` upgrades three stored replicas of each in place. It has no record of 1.1.0 without an entry |
+| `Load(expects_fork=True)`, the 10 s of a recovery without a catalog, `upgrade/test_time_reset.py`, `audit --resume`, and the seeds of `--conditions` and `--streams` | As the verdicts ask |
+| The earlier release's audit | It names no format version: it reports the frames as damage. The test asserts that message, and the changelog has the step |
+
+## The split in half
+
+Three tests need both halves of `split_in_half` to commit. At a load average of 110, one timed out. The adversary had stalled for 0.8 s, so the second half repeated its
+co-signatures, got the first half's certificate as the answer, and correctly stopped signing. It then ignored the adversary's certificate, because it had one with that ID.
+
+That was a bug too: a replica saw two conflicting certificates, and kept no proof, since neither was its commit. It now does
+(`conflicting_certificates_beyond_the_commit_stop_every_replica`). The tests' heartbeat interval is 700 ms, so that their fork occurs. Their assertions are unchanged.
+In the recovery test, snapshots begin after the fork, because a replica takes a snapshot of the other half for corrupt memory, and reloads until it has the proof.

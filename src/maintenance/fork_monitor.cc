@@ -54,6 +54,9 @@ void ForkMonitor::try_adopt_proof(const std::optional<ForkProof>& proof) {
 
 // If `certificate` is ahead of the commit, the replicas that hold it make the comparison instead.
 void ForkMonitor::compare_certificate(const std::string& source, const CommitCertificate& certificate) {
+  if (const SharedCertificate early_certificate =
+          certifier_.find_early_certificate(certificate.checkpoint.id))
+    try_adopt_proof(find_fork(certificate, *early_certificate));
   const SharedCertificate& own_certificate = log_.get_certificate();
   if (const auto proof = find_fork(certificate, *own_certificate)) return try_adopt_proof(proof);
   const LogIndex commit_index = own_certificate->checkpoint.id.index;

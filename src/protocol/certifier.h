@@ -49,6 +49,11 @@ class Certifier : public Component {
   std::map<ReplicaId, CommitCertificate> take_peer_certificates() {
     return std::exchange(peer_certificates_, {});
   }
+  // Returns null unless a verified certificate of `id` has not been applied.
+  SharedCertificate find_early_certificate(EntryId id) const {
+    const auto entry = early_certificates_.find(id);
+    return entry == early_certificates_.end() ? nullptr : entry->second.certificate;
+  }
   // True if the log has passed a certified checkpoint without holding it, so that its commit is or would be a
   // fork.
   bool has_conflicting_certificate() const;

@@ -28,6 +28,9 @@ from support.recovery import prepare_recovery
 REFUSALS = tomllib.loads(Path(__file__).with_name("attacks.toml").read_text())
 # r3 is the first replica of its site, and so the relay and the nearest source of r4.
 CORRECT_NAMES = ["r0", "r1", "r2", "r4", "r5", "r6"]
+# The adversary keeps the lead on a busy machine. It must also certify the second log before a repeated
+# co-signature, after a heartbeat interval, gets the certificate of the first as its answer.
+FORK_SETTINGS = {"election_timeout_ms": 3000, "heartbeat_interval_ms": 700}
 
 
 def alternate_leader(cluster):
@@ -252,8 +255,7 @@ def test_eight_voters_survive_the_loss_of_their_largest_site(start_cluster):
 
 
 def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three(start_cluster):
-    # A long timeout keeps the adversary in the lead on a busy machine.
-    cluster = start_cluster(replicas=7, settings={"election_timeout_ms": 2000})
+    cluster = start_cluster(replicas=7, settings=FORK_SETTINGS)
     # The forged certificates would hide the fork if they stopped the audit.
     with replace_by_adversary(cluster, ["forge_embedded_certificate", "split_in_half"]), Load(
         cluster, expects_fork=True
@@ -284,7 +286,7 @@ def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three
 def test_the_diagram_and_a_bundle_of_running_replicas_show_the_step_of_a_leader_that_forks(
     start_cluster, tmp_path
 ):
-    cluster = start_cluster(replicas=7, settings={"election_timeout_ms": 2000})
+    cluster = start_cluster(replicas=7, settings=FORK_SETTINGS)
     with replace_by_adversary(cluster, ["split_in_half"]), Load(cluster, expects_fork=True):
 
         def has_forked():
@@ -305,8 +307,7 @@ def test_the_diagram_and_a_bundle_of_running_replicas_show_the_step_of_a_leader_
 
 
 def test_recovery_stops_at_a_fork_on_a_disk_that_ends_before_the_snapshot(start_cluster):
-    settings = {"election_timeout_ms": 2000, "snapshot_interval_entry_count": 500}
-    cluster = start_cluster(replicas=7, settings=settings)
+    cluster = start_cluster(replicas=7, settings=FORK_SETTINGS)
     data = cluster.directory / "data"
     with replace_by_adversary(cluster, ["split_in_half"]):
         with Load(cluster, expects_fork=True):
@@ -321,7 +322,7 @@ def test_recovery_stops_at_a_fork_on_a_disk_that_ends_before_the_snapshot(start_
     for path in cluster.directory.glob("signers/*/fork-proof"):
         path.unlink()
     for name in ("r0", "r1", "r2", "r3"):
-        cluster.start_replica(name)
+        cluster.start_replica(name, {"snapshot_interval_entry_count": 500})
     client = cluster.connect_client("bank01")
     submit_history(client, "later", batch_count=30)
     proof_path = data / "r0/snapshots/certified"

@@ -71,6 +71,20 @@ LEMARK_SCENARIO(conflicting_certificate_stops_every_replica, 6) {
   require_permanent_stop(script, id);
 }
 
+LEMARK_SCENARIO(conflicting_certificates_beyond_the_commit_stop_every_replica, 1) {
+  script.start_cluster(5);
+  const EntryId id = script.commit_transfer();
+  script.wait_until_converged();
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({1}));
+  const CommitCertificate certificate = commit_and_get_certificate(script);
+  script.forge_message(2, 1, CertificateNotice{certificate});
+  script.forge_message(4, 1, CertificateNotice{certify_other_root(certificate, make_set({2, 3, 4}))});
+  script.run_for(500ms);
+  script.heal_network();
+  script.run_for(1s);
+  require_permanent_stop(script, id);
+}
+
 LEMARK_SCENARIO(proof_from_a_client_stops_the_only_replica, 1) {
   script.start_cluster(1);
   const EntryId id = script.commit_transfer();
