@@ -7,6 +7,10 @@ namespace lemark {
 void ConditionModel::check_leaf(const KeyedLeaf& leaf, std::vector<IdentityUse>& uses) {
   const LogIndex index = leaf.id.index;
   term_starts_.try_emplace(leaf.id.term, index);
+  for (const SignedBatch* batch : leaf.advancing_batches) {
+    if (!batch->stream) throw ModelViolation(index, "follows a stream advance by a batch without a position");
+    check_stream(index, *batch->stream, members_[std::string(batch->member)]);
+  }
   const auto* body = std::get_if<TransferBody>(&leaf.body);
   const Digest previous_commitment =
       std::exchange(previous_commitment_, body != nullptr ? body->signature_commitment : Digest{});
@@ -60,8 +64,8 @@ void ConditionModel::check_stream(LogIndex index, const StreamPosition& position
                                   MemberHistory& member) const {
   constexpr size_t set_count = 256;
   constexpr size_t max_set_size = 16;
-  std::vector<StreamPosition>& streams = member.stream_sets[position.stream_id % set_count];
-  const auto stream = std::ranges::find(streams, position.stream_id, &StreamPosition::stream_id);
+  std::vector<StreamUse>& streams = member.stream_sets[position.stream_id % set_count];
+  const auto stream = std::ranges::find(streams, position.stream_id, &StreamUse::stream_id);
   const bool is_known = stream != streams.end() || term_starts_.begin()->second == 1;
   const uint64_t last_sequence = stream != streams.end() ? stream->sequence : 0;
   if (is_known && (position.sequence <= last_sequence ||
@@ -70,8 +74,8 @@ void ConditionModel::check_stream(LogIndex index, const StreamPosition& position
         index, fmt::format("has sequence {} after {} in its stream", position.sequence, last_sequence));
   }
   if (stream != streams.end()) streams.erase(stream);
-  if (streams.size() == max_set_size) streams.erase(streams.begin());
-  streams.push_back(position);
+  if (streams.size() == max_set_size) streams.erase(std::ranges::min_element(streams));
+  streams.push_back({index, position.stream_id, position.sequence});
 }
 
 }  // namespace lemark

@@ -22,10 +22,18 @@ class ConditionModel {
   void check_leaf(const KeyedLeaf& leaf, std::vector<IdentityUse>& uses);
 
  private:
+  // The least is the least recently used.
+  struct StreamUse {
+    LogIndex index = 0;
+    uint64_t stream_id = 0;
+    uint64_t sequence = 0;
+
+    auto operator<=>(const StreamUse&) const = default;
+  };
   struct MemberHistory {
     LogIndex last_marker_index = 0;
     bool has_ended_markers = false;
-    std::map<uint64_t, std::vector<StreamPosition>> stream_sets;  // Each from the least recently used.
+    std::map<uint64_t, std::vector<StreamUse>> stream_sets;
   };
 
   void check_stream(LogIndex index, const StreamPosition& position, MemberHistory& member) const;

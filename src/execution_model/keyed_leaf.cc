@@ -22,7 +22,11 @@ std::string_view remove_outer_spaces(std::string_view text) {
 }  // namespace
 
 KeyedLeaf::KeyedLeaf(const Leaf& leaf, FormatVersion frame_version, SignedItem signed_item)
-    : Leaf(leaf), frame_version(frame_version), batch(signed_item.batch), item(signed_item.item) {
+    : Leaf(leaf),
+      frame_version(frame_version),
+      batch(signed_item.batch),
+      item(signed_item.item),
+      advancing_batches(std::move(signed_item.advancing_batches)) {
   const auto* transfer = std::get_if<TransferBody>(&body);
   if (transfer == nullptr) return;
   const TransferFields& fields = transfer->fields;

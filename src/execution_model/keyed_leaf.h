@@ -19,8 +19,9 @@ struct KeyedLeaf : Leaf {
   FormatVersion frame_version;
   const SignedBatch* batch;
   const BatchItem* item;
-  NameKey reference_key{};  // From frame version 4 on, of the normalised reference.
-  NameKey spelling_key{};   // Of the reference as it is spelled.
+  std::vector<const SignedBatch*> advancing_batches;  // As in SignedItem.
+  NameKey reference_key{};                            // From frame version 4 on, of the normalised reference.
+  NameKey spelling_key{};                             // Of the reference as it is spelled.
   NameKey debtor_key{};
   NameKey creditor_key{};
   bool has_uuid = false;

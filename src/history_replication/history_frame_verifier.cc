@@ -79,7 +79,13 @@ void verify_skipped_transfers(std::string_view origin, const Frame& frame, bool 
   visit_batches(frame, [&](const SharedBatch& batch, std::span<const TransferResult> results) {
     if (std::ranges::none_of(results, is_appended)) skipped_batches.push_back(batch);
     for (size_t offset = 0; offset < results.size(); ++offset) {
-      if (!is_possible_result(frame.header, *batch, offset, results[offset], may_follow_reset))
+      TransferResult stated = results[offset];
+      // The checkpoint's leaf covers a stream advance.
+      if (frame.version >= format_version_4 && offset == 0 && batch->stream &&
+          stated.result.debtor_sequence == batch->stream->sequence) {
+        stated.result.debtor_sequence = 0;
+      }
+      if (!is_possible_result(frame.header, *batch, offset, stated, may_follow_reset))
         throw_impossible_result(frame);
     }
   });

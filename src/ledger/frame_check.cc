@@ -47,13 +47,16 @@ std::optional<ElectionCertificate> parse_term_start(const Frame& frame, const Ch
 std::vector<SignedItem> list_signed_items(size_t control_entry_count, std::span<const SharedBatch> batches,
                                           std::span<const TransferResult> results) {
   std::vector<SignedItem> items(control_entry_count);
+  std::vector<const SignedBatch*> advancing_batches;
   auto result = results.begin();
   for (const SharedBatch& batch : batches) {
+    if (result != results.end() && is_stream_advance(*result)) advancing_batches.push_back(batch.get());
     for (const BatchItem& item : batch->items) {
       if (result != results.end() && (result++)->disposition == Disposition::appended)
-        items.push_back({batch.get(), &item});
+        items.push_back({batch.get(), &item, std::exchange(advancing_batches, {})});
     }
   }
+  if (!advancing_batches.empty()) items.push_back({.advancing_batches = std::move(advancing_batches)});
   return items;
 }
 
@@ -64,6 +67,7 @@ SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const Fra
       {header.term, header.ledger_time, frame.control_entries, batches, frame.proposal.has_value(),
        frame.salt_key, lookup ? &*lookup : nullptr, transfers, /*defers_leaves=*/true, frame.version});
   const bool results_match = output.entry_count == header.entry_count &&
+                             output.ends_with_checkpoint == frame.proposal.has_value() &&
                              std::ranges::equal(encode_results(output.results), frame.results.get_view());
   if (results_match) {
     SharedHashedLeaves leaves = stated_leaves ? stated_leaves : hash_stated_leaves(frame, batches);

@@ -31,7 +31,8 @@ struct FramePreparation {
 // changes nothing, if the frame states other results or another root.
 SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const FramePreparation& preparation);
 
-// Returns one item for each entry of a frame through its last transfer. `results` are those of `batches`.
+// Returns one item for each entry of a frame through its last transfer or stream advance. `results` are those
+// of `batches`.
 std::vector<SignedItem> list_signed_items(size_t control_entry_count, std::span<const SharedBatch> batches,
                                           std::span<const TransferResult> results);
 

@@ -86,8 +86,9 @@ FrameOutput FrameExecutor::execute_entries() {
       state_.tables.store_key(set, key, output_.first_index);
   }
   frame_state_.emplace(get_configuration(), state_.accounts, state_.tables, changes_.movements);
+  output_.ends_with_checkpoint = input_.ends_with_checkpoint;
   execute_transfers();
-  if (input_.ends_with_checkpoint) ++output_.entry_count;
+  if (output_.ends_with_checkpoint) ++output_.entry_count;
 
   if (output_.entry_count > 0) finish_frame();
   return std::move(output_);
@@ -103,7 +104,7 @@ void FrameExecutor::finish_frame() {
   }
   FrameBoundary& end = changes_.end;
   // A pending configuration change needs tree nodes that a snapshot lacks, so it defers the point.
-  if (input_.ends_with_checkpoint && !end.configuration_state->pending)
+  if (output_.ends_with_checkpoint && !end.configuration_state->pending)
     changes_.manifest_version = std::exchange(end.marker_version, 0);
   changes_.is_snapshot_point = changes_.manifest_version != 0;
   // No earlier manifest holds the state of version 4, whatever the marker asks for.
@@ -122,6 +123,7 @@ void FrameExecutor::execute_transfers() {
   const std::span<const TransferKeys> keys = lookup_->transfer_keys;
   prefetch_bytes(get_object_bytes(lookup_->identity_keys));
   prefetch_bytes(get_object_bytes(prepared_->texts));
+  size_t batch_offset = 0;  // Of the current batch's first transfer.
   for (size_t begin = 0; begin < transfers.size(); begin += prefetch_group_size) {
     const size_t end = std::min(begin + prefetch_group_size, transfers.size());
     const size_t next_count = std::min(prefetch_group_size, transfers.size() - end);
@@ -138,10 +140,40 @@ void FrameExecutor::execute_transfers() {
       state_.accounts.prefetch_account(transfers[offset].fields.debtor_account.hash);
       state_.accounts.prefetch_account(transfers[offset].fields.creditor_account.hash);
     }
-    for (size_t offset = begin; offset < end; ++offset)
+    for (size_t offset = begin; offset < end; ++offset) {
+      const PreparedBatch* batch = transfers[offset].batch;
+      if (offset > 0 && batch != transfers[offset - 1].batch) batch_offset = offset;
       output_.results.push_back(
           execute_transfer(transfers[offset], keys[offset], lookup_->identity_keys[offset]));
+      if (batch != ordered_batch_ && (offset + 1 == transfers.size() || transfers[offset + 1].batch != batch))
+        finish_skipped_batch(*batch, keys[offset], std::span(output_.results).subspan(batch_offset));
+    }
   }
+}
+
+// No later attempt of these transfers needs this position, so the successors need not wait for one.
+void FrameExecutor::finish_skipped_batch(const PreparedBatch& batch, const TransferKeys& keys,
+                                         std::span<TransferResult> results) {
+  const auto is_conclusive = [](const TransferResult& result) {
+    return result.disposition == Disposition::retry || result.disposition == Disposition::reference_used ||
+           result.disposition == Disposition::search_required;
+  };
+  if (!batch.stream || !accepts_conditions() || !std::ranges::all_of(results, is_conclusive)) return;
+  // Anybody can send an old batch again, so it must not evict a stream that is newer than its original.
+  if (!try_advance_stream(*batch.stream, keys, /*max_evicted_index=*/results.front().result.detail)) return;
+  results.front().result.debtor_sequence = batch.stream->sequence;
+  output_.ends_with_checkpoint = true;
+}
+
+bool FrameExecutor::try_advance_stream(const StreamPosition& position, const TransferKeys& keys,
+                                       LogIndex max_evicted_index) {
+  ResidentTable<StreamSlot>& streams = state_.tables.resident.get_table<StreamSlot>();
+  StreamSlot slot = find_stream_slot(streams, state_.tables.limits, keys.member_key.high, position.stream_id);
+  if (!slot.precedes_batch(position) || (slot.sequence == 0 && slot.index > max_evicted_index)) return false;
+  slot.sequence = position.sequence;
+  slot.index = get_next_index();
+  streams.store_record(slot);
+  return true;
 }
 
 TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer, const TransferKeys& keys,
@@ -205,17 +237,12 @@ std::optional<Disposition> FrameExecutor::admit_transfer(const PreparedTransfer&
                                                          const TransferKeys& keys, bool is_duplicate) {
   PaymentGuard guard = get_guard();
   if (guard.is_marker_refused(keys)) return Disposition::marker_refused;
-  // Before the order, since a batch without entries makes each of its successors out of order.
+  // Before the order, so that the search need not wait for another attempt.
   if (guard.is_search_required(keys, transfer.item->condition, get_next_index()))
     return Disposition::search_required;
-  if (const auto& stream = transfer.batch->stream; stream && transfer.batch != ordered_batch_) {
-    ResidentTable<StreamSlot>& streams = state_.tables.resident.get_table<StreamSlot>();
-    StreamSlot slot =
-        find_stream_slot(streams, state_.tables.limits, keys.member_key.high, stream->stream_id);
-    if (!slot.precedes_batch(*stream)) return Disposition::out_of_order;
-    slot.sequence = stream->sequence;
-    slot.index = get_next_index();
-    streams.store_record(slot);
+  if (const auto& stream = transfer.batch->stream;
+      stream && transfer.batch != ordered_batch_ && !try_advance_stream(*stream, keys)) {
+    return Disposition::out_of_order;
   }
   ordered_batch_ = transfer.batch;
   guard.record_entry(keys, *transfer.item, get_next_index(), is_duplicate);
@@ -293,7 +320,7 @@ FrameContent make_frame_content(const FrameInput& input, const FrameOutput& outp
                        .control_entries = {input.control_entries.begin(), input.control_entries.end()},
                        .salt_key = input.salt_key,
                        .version = input.version};
-  if (input.ends_with_checkpoint) content.proposal.emplace();
+  if (output.ends_with_checkpoint) content.proposal.emplace();
   return content;
 }
 

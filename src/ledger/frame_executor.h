@@ -20,6 +20,13 @@ class FrameExecutor {
   void prepare_batches();
   void finish_frame();
   void execute_transfers();
+  // `results` are those of `batch`, which has created no entry.
+  void finish_skipped_batch(const PreparedBatch& batch, const TransferKeys& keys,
+                            std::span<TransferResult> results);
+  // Returns false, and changes nothing, if `position` does not continue its stream, or would evict one that
+  // was used after `max_evicted_index`.
+  bool try_advance_stream(const StreamPosition& position, const TransferKeys& keys,
+                          LogIndex max_evicted_index = UINT64_MAX);
   // `exact_key` is the identity key of the reference as it is spelled.
   TransferResult execute_transfer(const PreparedTransfer& transfer, const TransferKeys& keys,
                                   const RecordKey& exact_key);

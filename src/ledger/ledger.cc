@@ -152,7 +152,7 @@ Ledger::~Ledger() = default;
 
 FrameOutput Ledger::execute_frame(const FrameInput& input) {
   FrameOutput output = FrameExecutor(*state_, input).execute_entries();
-  if (input.ends_with_checkpoint) state_->uncommitted.back().end.sample = sample_executed_state(*state_);
+  if (output.ends_with_checkpoint) state_->uncommitted.back().end.sample = sample_executed_state(*state_);
   return output;
 }
 
@@ -261,6 +261,13 @@ std::optional<std::vector<TransferResult>> Ledger::find_originals(const SignedBa
     results.push_back({Disposition::retry, {.detail = static_cast<int64_t>(record->index)}});
   }
   return results;
+}
+
+uint64_t Ledger::find_stream_sequence(std::string_view member, uint64_t stream_id) const {
+  LedgerTables& tables = state_->tables;
+  return find_stream_slot(tables.resident.get_table<StreamSlot>(), tables.limits,
+                          compute_permanent_member_key(member).high, stream_id)
+      .sequence;
 }
 
 // The tables in memory keep expired records, and the stored references do not.

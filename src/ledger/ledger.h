@@ -41,6 +41,8 @@ struct FrameOutput {
   size_t entry_count = 0;               // If it is 0, nothing changed.
   LeafList leaves;                      // Empty with FrameInput::defers_leaves.
   std::vector<TransferResult> results;  // One per transfer of every batch.
+  // Also set without FrameInput::ends_with_checkpoint if a result is_stream_advance.
+  bool ends_with_checkpoint = false;
 };
 
 // The executed frame without its results, batches and certificate. Its proposal, if it has one, is zeroed.
@@ -122,6 +124,8 @@ class Ledger {
   // `lookup`, returns the results of executing it again.
   std::optional<std::vector<TransferResult>> find_originals(const SignedBatch& batch, LogIndex last_index,
                                                             const BatchLookup& lookup = {}) const;
+  // The sequence of the last executed batch of a member's stream, or 0.
+  uint64_t find_stream_sequence(std::string_view member, uint64_t stream_id) const;
   // True if an entry after `lookup_index` may have used a reference of `batch` with an earlier created_at.
   // That use leaves the duplicate window first, after which the batch's transfer would execute too.
   // A later duplicate does not change the result, or a dropped batch could execute after its successors.

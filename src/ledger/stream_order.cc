@@ -10,9 +10,9 @@ StreamSlot find_stream_slot(const ResidentTable<StreamSlot>& table, const Execut
     const StreamSlot* slot = table.find_record(key);
     if (slot == nullptr) return {key, stream_id};
     if (slot->stream_id == stream_id) return *slot;
-    if (slot->index < oldest.index) oldest = *slot;
+    if (std::tie(slot->index, slot->stream_id) < std::tie(oldest.index, oldest.stream_id)) oldest = *slot;
   }
-  return {oldest.key, stream_id};
+  return {.key = oldest.key, .stream_id = stream_id, .index = oldest.index};
 }
 
 }  // namespace lemark

@@ -12,15 +12,16 @@ struct StreamSlot {
 
   uint64_t key = 0;  // The member's key plus the number of the slot.
   uint64_t stream_id = 0;
-  uint64_t sequence = 0;  // Of the stream's last batch that has an entry, or 0.
-  LogIndex index = 0;     // Of that batch's first entry.
+  uint64_t sequence = 0;  // Of the last batch that has advanced the stream, or 0.
+  LogIndex index = 0;     // Of that batch's first entry or, without one, of the next entry.
 
   bool precedes_batch(const StreamPosition& position) const {
     return position.follows_previous ? sequence + 1 == position.sequence : sequence < position.sequence;
   }
 };
 
-// Returns the slot of the stream. For an unknown one, it has sequence 0 and the key of the slot to replace.
+// Returns the slot of the stream. For an unknown one, it has sequence 0, and the key and index of the slot to
+// replace.
 StreamSlot find_stream_slot(const ResidentTable<StreamSlot>& table, const ExecutionLimits& limits,
                             uint64_t member_key, uint64_t stream_id);
 

@@ -21,6 +21,10 @@ void set_identity_keys(const BatchItem& item, const PaymentIdentity& identity, T
 
 }  // namespace
 
+PermanentKey compute_permanent_member_key(std::string_view member) {
+  return to_permanent_key(compute_identity_key(member, member_key_name));
+}
+
 uint64_t compute_content_tag(const BatchItem& item) {
   uint64_t tag = get_content_tag(item.transfer_digest);
   if (!is_normalized_reference(item.fields.reference)) {
@@ -40,7 +44,7 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
   std::vector<TransferKeys> transfers;
   transfers.reserve(identity_keys.size());
   for (const SharedBatch& batch : batches) {
-    const PermanentKey member_key = to_permanent_key(compute_identity_key(batch->member, member_key_name));
+    const PermanentKey member_key = compute_permanent_member_key(batch->member);
     std::pair<ShortDigest, PermanentKey> last_message;
     for (const BatchItem& item : batch->items) {
       const RecordKey& identity_key = identity_keys[transfers.size()];

@@ -29,6 +29,8 @@ struct TransferKeys {
   KeySet get_reference_set() const { return is_permanent ? KeySet::names : KeySet::flags; }
 };
 
+PermanentKey compute_permanent_member_key(std::string_view member);
+
 // Replaces get_content_tag in frames of version 4. It covers the normalised reference and the identity.
 uint64_t compute_content_tag(const BatchItem& item);
 

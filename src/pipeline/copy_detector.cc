@@ -9,7 +9,8 @@ void CopyDetector::start_frame(size_t pending_frame_count, LogIndex commit_index
 
 // An origin may be unable to find a committed original, and then needs its own copy in the log.
 bool CopyDetector::try_add_batch(const SignedBatch& batch, bool may_be_dropped) {
-  const Digest key = compute_batch_key(batch);
+  // The same transfer at another position is no copy, because the successors of that position need it.
+  const Digest key = batch.stream ? batch.signature_commitment : compute_batch_key(batch);
   Slot& slot = slots_[BatchKeyHash()(key) % slot_count];
   if (slot.key == key && (slot.frame_number >= first_pending_number_ ||
                           (ledger_.find_originals(batch, std::numeric_limits<LogIndex>::max()) &&

@@ -248,8 +248,11 @@ void Proposer::count_skipped_bytes(const PendingFrame& frame, std::span<const Tr
   for (const QueuedGroup& group : frame.groups) {
     for (const SharedBatch& batch : group.batches) {
       const size_t count = batch->items.size();
-      skipped_bytes_[group.sender] +=
-          batch->encoded.size() * std::ranges::count_if(results.first(count), is_skipped) / count;
+      // A position advances its stream only once, so an origin cannot repeat such a batch for free.
+      if (!is_stream_advance(results.front())) {
+        skipped_bytes_[group.sender] +=
+            batch->encoded.size() * std::ranges::count_if(results.first(count), is_skipped) / count;
+      }
       results = results.subspan(count);
     }
   }

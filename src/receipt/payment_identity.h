@@ -97,7 +97,7 @@ struct TransferCondition {
 struct StreamPosition {
   uint64_t stream_id = 0;         // Random.
   uint64_t sequence = 0;          // From 1.
-  bool follows_previous = false;  // The batch with sequence - 1 must have created an entry.
+  bool follows_previous = false;  // The batch with sequence - 1 must have executed.
 
   bool operator==(const StreamPosition&) const = default;
   static auto tie_fields(auto& self) {

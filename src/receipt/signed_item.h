@@ -8,6 +8,8 @@ namespace lemark {
 struct SignedItem {
   const SignedBatch* batch = nullptr;
   const BatchItem* item = nullptr;
+  // The batches without an entry that have advanced their streams since the previous leaf.
+  std::vector<const SignedBatch*> advancing_batches;
 };
 
 }  // namespace lemark

@@ -185,7 +185,7 @@ struct ReplicaComponents final {
   BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
   ProposalForwarder proposal_forwarder{runtime,        ledger,          consensus, messenger,
                                        leader_monitor, backlog_monitor, governance};
-  OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
+  OpenBatches open_batches{runtime, ledger, consensus, frame_log, batch_answers};
   Intake intake{runtime,        frame_log,     ledger,       consensus,    messenger,
                 leader_monitor, log,           commit_lag,   leadership,   proposer,
                 group_sender,   batch_answers, open_batches, link_monitor, bandwidth_monitor};

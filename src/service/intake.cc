@@ -87,10 +87,14 @@ void Intake::submit_batch(Submission submission, const BatchLookup& lookup) {
     return submission.callback(create_refusal(std::move(*error)));
   if (const auto open = open_batches_.find_batch(batch)) {
     queue_.add_retry(open, submission.stream_number);
+    if (batch.signature_commitment != open->queued.batch->signature_commitment)
+      open_batches_.record_replay(submission.batch, submission.lookup_index);
     return open->submissions.push_back(std::move(submission));
   }
-  if (const auto results = ledger_.find_originals(batch, consensus_.get_commit_id().index, lookup))
+  if (const auto results = ledger_.find_originals(batch, consensus_.get_commit_id().index, lookup)) {
+    open_batches_.record_replay(submission.batch, submission.lookup_index, /*is_committed=*/true);
     return batch_answers_.answer_committed_batch(std::move(submission), {*results});
+  }
   if (auto error = find_admission_error(batch)) return submission.callback(create_refusal(std::move(*error)));
 
   if (!batch.salt_seed && batch.items.size() > 1)
@@ -215,7 +219,12 @@ void Intake::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
     return open_batches_.refuse_batch(open, create_stale_lookup_refusal());
   open.send_time = runtime_.get_time();
   open.delivery = create_delivery(stream_.first, is_leader_new ? Duration::zero() : get_age(open));
-  open_batches_.set_group_number(open, group_sender_.send_batch(open.queued, compute_deadline(open)) + 1);
+  const uint64_t deadline_milliseconds = compute_deadline(open);
+  for (SharedBatch& replay : open_batches_.charge_predecessors(open)) {
+    runtime_.environment.increment_counter("replay_sent_for_successor");
+    group_sender_.send_batch({std::move(replay), runtime_.get_self()}, deadline_milliseconds);
+  }
+  open_batches_.set_group_number(open, group_sender_.send_batch(open.queued, deadline_milliseconds) + 1);
 }
 
 void Intake::send_waiting_batches() {

@@ -23,9 +23,10 @@ bool is_replay_for(const OpenBatch& open, const Submission& submission) {
 
 }  // namespace
 
-OpenBatches::OpenBatches(Runtime& runtime, const Consensus& consensus, FrameLog& frame_log,
-                         BatchAnswers& batch_answers)
+OpenBatches::OpenBatches(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
+                         FrameLog& frame_log, BatchAnswers& batch_answers)
     : Component(runtime),
+      ledger_(ledger),
       consensus_(consensus),
       frame_log_(frame_log),
       batch_answers_(batch_answers),
@@ -46,7 +47,7 @@ size_t OpenBatches::get_waiting_bytes(std::string_view member) const {
 
 void OpenBatches::count_batch(const OpenBatch& open, int sign) {
   if (open.is_finished) return;
-  const size_t change = sign * get_charged_bytes(*open.queued.batch);
+  const size_t change = sign * open.get_total_bytes();
   for (OpenBytes* sums : {&totals_, static_cast<OpenBytes*>(&open.usage)}) {
     if (!open.execution) sums->waiting_bytes += change;
     if (!open.execution && open.group_number) sums->sent_bytes += change;
@@ -93,7 +94,33 @@ void OpenBatches::set_execution(const SharedOpenBatch& open, OpenBatch::Executio
   executed_batches_.push_back(open);
 }
 
+// No leader would check the lookup_index of a replay.
+void OpenBatches::record_replay(const SharedBatch& batch, std::optional<LogIndex> lookup_index,
+                                bool is_committed) {
+  if (!lookup_index) replayed_batches_.add_batch({batch, is_committed});
+}
+
+std::vector<SharedBatch> OpenBatches::charge_predecessors(OpenBatch& open) {
+  // A replay whose original was dropped or rolled back would execute, although its client may have gone.
+  const auto is_required = [this](const ReplayedBatches::Replay& replay) {
+    const SignedBatch& batch = *replay.batch;
+    const StreamPosition& position = batch.stream.value();
+    if (ledger_.find_stream_sequence(batch.member, position.stream_id) >= position.sequence) return false;
+    if (replay.is_committed || ledger_.find_originals(batch, consensus_.get_last_id().index)) return true;
+    const SharedOpenBatch original = find_batch(batch);
+    return original && original->is_waiting() && original->group_number;
+  };
+  std::vector<SharedBatch> predecessors =
+      replayed_batches_.list_predecessors(*open.queued.batch, is_required);
+  count_batch(open, -1);
+  open.predecessor_bytes = 0;
+  for (const SharedBatch& batch : predecessors) open.predecessor_bytes += get_charged_bytes(*batch);
+  count_batch(open, 1);
+  return predecessors;
+}
+
 void OpenBatches::adopt_originals(const SharedOpenBatch& open, std::vector<TransferResult> results) {
+  record_replay(open->queued.batch, open->queued.lookup_index);
   LogIndex last_index = executed_batches_.empty() ? 0 : executed_batches_.back()->execution->frame_last_index;
   for (const TransferResult& retry : results)
     last_index = std::max(last_index, static_cast<LogIndex>(retry.result.detail));
@@ -163,9 +190,12 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
     }
     const size_t appended_count =
         std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
-    if (open && open->is_waiting()) {
-      const bool has_other_signature =
-          batch->signature_commitment != open->queued.batch->signature_commitment;
+    const bool has_other_signature =
+        open && batch->signature_commitment != open->queued.batch->signature_commitment;
+    // That result concerns the position of the other signature.
+    const bool is_unrelated = has_other_signature && results.front().disposition == Disposition::out_of_order;
+    if (open && open->is_waiting() && !is_unrelated) {
+      if (has_other_signature) record_replay(open->queued.batch, open->queued.lookup_index);
       const SubmissionId submission_id =
           offset < frame.submission_ids.size() ? frame.submission_ids[offset] : no_submission_id;
       const bool is_replay = has_other_signature || !is_own_submission(*open, submission_id);
@@ -175,7 +205,9 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
                            .was_sent = open->group_number.has_value(),
                            .is_replay = is_replay});
       const size_t wasted_count = results.size() - (has_other_signature ? 0 : appended_count);
-      if (open->group_number && wasted_count > 0)
+      const bool advances_stream =
+          has_other_signature ? open->queued.batch->stream.has_value() : is_stream_advance(results.front());
+      if (open->group_number && wasted_count > 0 && !advances_stream)
         charge_wasted_bytes(*open, batch->encoded.size() * wasted_count / results.size());
     }
     next_index += appended_count;
@@ -249,7 +281,7 @@ void OpenBatches::make_progress() {
     if (reported_batch_count_ > 0) --reported_batch_count_;
     OpenBatch& open = *executed_batches_.front();
     if (open.is_finished) continue;
-    if (open.execution->was_sent) committed_bytes_ += get_charged_bytes(*open.queued.batch);
+    if (open.execution->was_sent) committed_bytes_ += open.get_total_bytes();
     if (open.execution->sample_time && open.group_number) record_stages(open);
     bool has_original = false;
     for (Submission& submission : std::exchange(open.submissions, {})) {

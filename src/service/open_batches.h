@@ -10,6 +10,7 @@
 #include "runtime/runtime.h"
 #include "service/batch_answers.h"
 #include "service/congestion_window.h"
+#include "service/replayed_batches.h"
 #include "service/submission.h"
 
 namespace lemark {
@@ -50,6 +51,7 @@ struct OpenBatch {
   std::optional<Execution> execution;
   std::optional<uint8_t> queue_number;  // Its stream's, while it is in the OriginQueue.
   bool is_finished = false;
+  size_t predecessor_bytes = 0;  // Of the ReplayedBatches that were last sent ahead of it.
 
   // Set while the current leader has the batch: 1 + the sequence number of its group, or 0 for an earlier
   // stream.
@@ -66,6 +68,7 @@ struct OpenBatch {
   };
   std::optional<Delivery> delivery;  // A peer's batch has one from its arrival on.
 
+  size_t get_total_bytes() const { return get_charged_bytes(*queued.batch) + predecessor_bytes; }
   bool is_waiting() const { return !execution && !is_finished; }
 };
 
@@ -75,7 +78,8 @@ class OpenBatches : public Component, public FrameObserver {
  public:
   using SharedOpenBatch = std::shared_ptr<OpenBatch>;
 
-  OpenBatches(Runtime& runtime, const Consensus& consensus, FrameLog& frame_log, BatchAnswers& batch_answers);
+  OpenBatches(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, FrameLog& frame_log,
+              BatchAnswers& batch_answers);
 
   // Returns nullptr unless a batch with the same compute_batch_key is open.
   SharedOpenBatch find_batch(const SignedBatch& batch) const;
@@ -86,6 +90,11 @@ class OpenBatches : public Component, public FrameObserver {
   void refuse_submissions(const std::function<bool(const Submission&)>& is_selected,
                           const SubmitUpdate& refusal);
   void set_group_number(OpenBatch& open, std::optional<uint64_t> group_number);
+  // For a batch that is answered without being ordered. See ReplayedBatches.
+  void record_replay(const SharedBatch& batch, std::optional<LogIndex> lookup_index,
+                     bool is_committed = false);
+  // Returns the replays to send ahead of `open`, and adds them to its bytes.
+  std::vector<SharedBatch> charge_predecessors(OpenBatch& open);
   // For an unsent batch whose transfers are all in the log. `results` is from Ledger::find_originals.
   void adopt_originals(const SharedOpenBatch& open, std::vector<TransferResult> results);
   // Counts bytes that the leader has received and not appended toward the member's allowance.
@@ -114,12 +123,14 @@ class OpenBatches : public Component, public FrameObserver {
   void report_pending_batches();
   void record_stages(const OpenBatch& open);
 
+  const Ledger& ledger_;
   const Consensus& consensus_;
   FrameLog& frame_log_;
   BatchAnswers& batch_answers_;
 
   std::unordered_map<Digest, SharedOpenBatch, BatchKeyHash> batches_;
   SubmissionId last_submission_id_;
+  ReplayedBatches replayed_batches_;
   std::deque<SharedOpenBatch> executed_batches_;  // In log order.
   size_t reported_batch_count_ = 0;               // The first of those, whose `pending` answers are sent.
   std::unordered_map<std::string, MemberUsage> usages_;  // The empty name has the batches from peers.

@@ -224,7 +224,12 @@ LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBat
     }
   }
   size_t transfer_count = 0;
+  Bytes stream_advances;
   for (const SharedBatch& batch : batches) {
+    if (frame.version >= format_version_4 && transfer_count < results.size() &&
+        is_stream_advance(results[transfer_count])) {
+      ByteWriter(stream_advances).write_fields(uint64_t{leaves.size()}, batch->signature_commitment);
+    }
     for (const BatchItem& item : batch->items) {
       const size_t offset = transfer_count++;
       if (offset >= results.size() || results[offset].disposition != Disposition::appended) continue;
@@ -233,7 +238,16 @@ LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBat
                                       header.first_index + leaves.size()));
     }
   }
-  if (frame.proposal) append_entry(EntryKind::checkpoint, ByteView());
+  // The root must cover everything that changes the state.
+  if (!stream_advances.empty()) {
+    if (!frame.proposal) {
+      throw_error(ErrorCode::invalid_argument, "frame at index {} advances a stream, but has no checkpoint",
+                  header.first_index);
+    }
+    append_entry(EntryKind::checkpoint, ByteView(compute_sha256({stream_advances})));
+  } else if (frame.proposal) {
+    append_entry(EntryKind::checkpoint, ByteView());
+  }
 
   if (transfer_count != results.size() || leaves.size() != header.entry_count) {
     throw_error(ErrorCode::invalid_argument,

@@ -70,6 +70,12 @@ struct TransferResult {
   bool operator==(const TransferResult&) const = default;
 };
 
+// A batch without an entry can still advance its stream. The debtor_sequence of its first result, which is
+// otherwise 0 for a skipped transfer, then has the batch's sequence.
+inline bool is_stream_advance(const TransferResult& first_result) {
+  return first_result.disposition != Disposition::appended && first_result.result.debtor_sequence != 0;
+}
+
 // Chosen by the origin that has admitted a batch, and kept by every copy. It tells apart the submissions of
 // one signed batch at several origins, and affects only is_replay.
 using SubmissionId = uint32_t;

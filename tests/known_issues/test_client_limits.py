@@ -15,11 +15,6 @@ def run_unit_test(name):
     return is_passed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream advances only with an entry")
-def test_batches_after_a_replay_take_one_attempt():
-    assert run_unit_test("BatchesAfterAReplayTakeOneAttempt")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="~Client limits each chain to 100 requests")
 def test_destructor_runs_every_callback_of_a_long_finite_chain():
     assert run_unit_test("DestructorAnswersEveryRequestOfALongFiniteChain")

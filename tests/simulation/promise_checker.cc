@@ -97,8 +97,11 @@ void PromiseChecker::record_configuration(const Configuration& configuration) {
 }
 
 void PromiseChecker::record_condition(const SharedBatch& batch) {
-  if (batch->get_version() >= guarded_format_version)
-    conditional_batches_.emplace(batch->signature_commitment, batch);
+  if (batch->get_version() < guarded_format_version ||
+      !conditional_batches_.emplace(batch->signature_commitment, batch).second)
+    return;
+  if (const auto& position = batch->stream)
+    positioned_batches_[{batch->member, position->stream_id, position->sequence}] = batch.get();
 }
 
 SignedItem PromiseChecker::find_signed_item(const Leaf& leaf) const {
@@ -212,11 +215,35 @@ std::vector<SharedBatch> PromiseChecker::list_appended_batches() const {
   return batches;
 }
 
+// No receipt shows a skipped batch. So this assumes exactly those advances that cannot break the order.
+std::vector<const SignedBatch*> PromiseChecker::list_replayed_predecessors(
+    const SignedBatch& batch, const LedgerModel& model,
+    const std::set<const SignedBatch*>& batches_with_entries) const {
+  const auto has_entry = [&](const BatchItem& item) {
+    return !model.find_entries(item.fields.member, item.fields.reference).empty();
+  };
+  std::vector<const SignedBatch*> predecessors;
+  for (auto position = batch.stream; position && position->follows_previous;
+       position = predecessors.front()->stream) {
+    const auto entry = positioned_batches_.find({batch.member, position->stream_id, position->sequence - 1});
+    if (entry == positioned_batches_.end() || batches_with_entries.contains(entry->second) ||
+        !std::ranges::all_of(entry->second->items, has_entry)) {
+      break;
+    }
+    predecessors.insert(predecessors.begin(), entry->second);
+  }
+  return predecessors;
+}
+
 void PromiseChecker::check_history(LogIndex last_index) const {
   LedgerModel model(configurations_.at(0));
+  std::set<const SignedBatch*> batches_with_entries;
   for (LogIndex index = 1; index <= last_index; ++index) {
     require_condition(leaves_.contains(index), "P1: no receipt exists for the committed index {}", index);
-    model.append_leaf(leaves_.at(index), find_signed_item(parse_leaf(leaves_.at(index))));
+    SignedItem item = find_signed_item(parse_leaf(leaves_.at(index)));
+    if (item.batch != nullptr && batches_with_entries.insert(item.batch).second)
+      item.advancing_batches = list_replayed_predecessors(*item.batch, model, batches_with_entries);
+    model.append_leaf(leaves_.at(index), item);
   }
   for (const auto& [index, checkpoint] : checkpoints_) {
     if (index > last_index) break;

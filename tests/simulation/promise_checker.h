@@ -60,6 +60,10 @@ class PromiseChecker {
   };
 
   SignedItem find_signed_item(const Leaf& leaf) const;
+  // The batches directly before `batch` in its stream whose transfers all have entries from other batches.
+  std::vector<const SignedBatch*> list_replayed_predecessors(
+      const SignedBatch& batch, const LedgerModel& model,
+      const std::set<const SignedBatch*>& batches_with_entries) const;
   void record_receipts(const ReceiptRange& range);
   void record_certificate(const CommitCertificate& certificate);
   void record_read_index(LogIndex required_index, LogIndex commit_index);
@@ -77,6 +81,8 @@ class PromiseChecker {
   std::vector<std::pair<StatusQuery, StatusAnswer>> status_reads_;
   std::vector<FeedPage> feed_pages_;
   std::map<Digest, SharedBatch> conditional_batches_;  // By signature commitment.
+  // By member, stream ID and sequence.
+  std::map<std::tuple<std::string_view, uint64_t, uint64_t>, const SignedBatch*> positioned_batches_;
 };
 
 }  // namespace lemark::simulation

@@ -55,7 +55,7 @@ class TransferCondition:
 class StreamPosition(NamedTuple):
     stream_id: int
     sequence: int
-    follows_previous: bool  # The batch with sequence - 1 must have created an entry.
+    follows_previous: bool  # The batch with sequence - 1 must have executed.
 
 
 def _encode_optional(layout: str, values: tuple[object, ...] | None) -> bytes:

@@ -35,6 +35,7 @@ TEST(StreamOrderTest, NoSignedAttemptOvertakesAnEarlierBatch) {
       if (generator() % 8 == 0) {
         if (order.contains_batch(id)) order.add_waiting_batch(id);
       } else if (!unexecuted_ids.contains(id)) {
+        if (is_in_order) last_sequence = position.sequence;
         executed_ids.contains(id) ? order.remove_executed_batches(id) : order.remove_batch(id);
       } else if (is_in_order) {
         ASSERT_EQ(id, *unexecuted_ids.begin()) << "seed " << seed;
@@ -121,20 +122,19 @@ INSTANTIATE_TEST_SUITE_P(Reasons, FalseSkipTest,
                          testing::Values(Reason::REFERENCE_USED, Reason::SEARCH_REQUIRED,
                                          Reason::OUT_OF_ORDER));
 
-TEST_F(SignedStreamTest, ReplaysBetweenNewPaymentsCostAtMostOneMoreAttemptEach) {
+TEST_F(SignedStreamTest, ReplaysBetweenNewPaymentsCostNoFurtherAttempt) {
   const auto transfers = make_payments(60);
   const auto client = cluster_.create_client();
   for (size_t index = 0; index < transfers.size(); index += 2) client->submit_transfer(transfers[index]);
   expect_ordered_entries(transfers, 30);
-  EXPECT_LE(cluster_.list_batches().size(), 30 + 60 + 30);
+  EXPECT_EQ(cluster_.list_batches().size(), 30 + 60);
 }
 
-// tests/known_issues/test_client_limits.py runs it.
-TEST_F(SignedStreamTest, DISABLED_BatchesAfterAReplayTakeOneAttempt) {
+TEST_F(SignedStreamTest, BatchesAfterAReplayTakeOneAttempt) {
   const auto transfers = make_payments(20);
   cluster_.create_client()->submit_transfer(transfers.front());
   expect_ordered_entries(transfers, 19);
-  EXPECT_EQ(cluster_.list_batches().size(), 1 + 20) << "known issue";
+  EXPECT_EQ(cluster_.list_batches().size(), 1 + 20);
 }
 
 TEST_F(SignedStreamTest, OriginCannotRemoveTheOrderByReportingAnOldFormatVersion) {

@@ -197,8 +197,52 @@ TEST_P(ExecutionRulesTest, BatchCannotOvertakeItsPredecessor) {
   EXPECT_EQ(send_in_stream("funding", {1, 1, false}), retry);
   EXPECT_EQ(send_in_stream("later", {1, 5, false}), appended);
   EXPECT_EQ(send_in_stream("withheld", {1, 3, false}), out_of_order);
-  EXPECT_EQ(send_in_stream("later", {1, 6, true}), retry);
-  EXPECT_EQ(send_in_stream("last", {1, 7, true}), out_of_order);
+}
+
+TEST_P(ExecutionRulesTest, ReplayAdvancesItsStreamOnlyInOrder) {
+  EXPECT_EQ(send_in_stream("paid", {2, 1, false}), appended);
+  EXPECT_EQ(send_in_stream("paid", {1, 2, true}), retry);
+  EXPECT_EQ(send_in_stream("debit", {1, 3, true}), out_of_order);
+  EXPECT_EQ(send_in_stream("funding", {1, 1, false}), appended);
+  EXPECT_EQ(send_in_stream("debit", {1, 3, true}), out_of_order);
+  EXPECT_EQ(send_in_stream("paid", {1, 2, true}), retry);
+  EXPECT_EQ(send_in_stream("debit", {1, 3, true}), appended);
+}
+
+TEST_P(ExecutionRulesTest, BatchThatMayStillExecuteKeepsItsPosition) {
+  EXPECT_EQ(send_in_stream("paid", {1, 1, false}), appended);
+  const TestTransfer postdated{.reference = "funding", .created_at = test_time + 60 * one_second};
+  EXPECT_EQ(commit_batch(make_stream_batch("bank01", {{.reference = "paid"}, postdated}, {{1, 2, true}}))
+                .disposition,
+            retry);
+  EXPECT_EQ(send_in_stream("debit", {1, 3, true}), out_of_order);
+}
+
+TEST_P(ExecutionRulesTest, OldReplayEvictsNoNewerStream) {
+  for (const uint64_t stream_id : {1, 2, 3})
+    EXPECT_EQ(send_in_stream(std::to_string(stream_id), {stream_id, 1}), appended);
+  EXPECT_EQ(send_in_stream("1", {1, 1}), retry);
+  EXPECT_EQ(send_in_stream("a", {2, 2, true}), appended);
+  EXPECT_EQ(send_in_stream("a", {4, 1}), retry);
+  EXPECT_EQ(send_in_stream("b", {4, 2, true}), appended);
+}
+
+// Otherwise a leader could give two followers different states under one root.
+TEST(StreamAdvanceTest, ForcesACheckpointThatCoversTheBatch) {
+  const auto execute_replay = [](const StreamPosition& position) {
+    Ledger ledger(make_genesis(3, 1000, 100), 1);
+    const std::array batches{make_stream_batch("bank01", {{}}, {{1, 1}}),
+                             make_stream_batch("bank01", {{}}, position)};
+    const FrameOutput output = ledger.execute_frame({.term = 1,
+                                                     .ledger_time = test_time,
+                                                     .batches = batches,
+                                                     .salt_key = SaltKey{},
+                                                     .version = format_version_4});
+    EXPECT_EQ(output.entry_count, is_stream_advance(output.results.back()) ? 2 : 1);
+    return compute_root(ledger.get_tree().get_node_reader(), ledger.get_tree().get_size());
+  };
+  EXPECT_NE(execute_replay({2, 1}), execute_replay({3, 1}));
+  EXPECT_EQ(execute_replay({2, 2, true}), execute_replay({3, 2, true}));
 }
 
 TEST_P(ExecutionRulesTest, NewStreamReplacesTheLeastRecentlyUsedOne) {

@@ -224,11 +224,12 @@ class GeneratedHistory {
     LogIndex index = output.first_index + (takes_snapshot ? 1 : 0);
     for (const SentBatch& sent : sent_batches) {
       const LogIndex first_index = index;
+      const bool has_advanced = is_stream_advance(*result);
       for (const PaymentRequest* request : sent.requests) {
         if (result->disposition == Disposition::appended) record_entry(*request, index++, result->result);
         ++counts_[result++->disposition];
       }
-      check_stream(sent.batch->stream.value(), index > first_index);
+      check_stream(sent.batch->stream.value(), has_advanced || index > first_index);
     }
     result = output.results.begin();
     for (const SentBatch& sent : sent_batches) {
@@ -238,10 +239,10 @@ class GeneratedHistory {
     }
   }
 
-  void check_stream(const StreamPosition& position, bool has_entry) {
+  void check_stream(const StreamPosition& position, bool has_executed) {
     SenderStream& stream = streams_[position.stream_id];
     stream.answered_sequence = std::max(stream.answered_sequence, position.sequence);
-    if (!has_entry) return;
+    if (!has_executed) return;
     const uint64_t previous_sequence = std::exchange(stream.executed_sequence, position.sequence);
     EXPECT_LT(previous_sequence, position.sequence);
     EXPECT_TRUE(!position.follows_previous || previous_sequence + 1 == position.sequence);

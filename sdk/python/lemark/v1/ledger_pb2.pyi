@@ -161,7 +161,7 @@ class GetReplicaStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class GetReplicaStatusResponse(_message.Message):
-    __slots__ = ["commit_index", "configuration_number", "durable_index", "format_version", "health_detail", "is_healthy", "is_upgraded", "last_checkpoint_index", "last_index", "leader_id", "replica_id", "role", "term", "trace_event_count"]
+    __slots__ = ["commit_index", "configuration_number", "durable_index", "format_version", "health_detail", "is_healthy", "is_upgraded", "last_checkpoint_index", "last_index", "leader_id", "queue_delay_us", "replica_id", "role", "term", "trace_event_count"]
     COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
     DURABLE_INDEX_FIELD_NUMBER: _ClassVar[int]
@@ -172,6 +172,7 @@ class GetReplicaStatusResponse(_message.Message):
     LAST_CHECKPOINT_INDEX_FIELD_NUMBER: _ClassVar[int]
     LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
     LEADER_ID_FIELD_NUMBER: _ClassVar[int]
+    QUEUE_DELAY_US_FIELD_NUMBER: _ClassVar[int]
     REPLICA_ID_FIELD_NUMBER: _ClassVar[int]
     ROLE_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
@@ -186,11 +187,12 @@ class GetReplicaStatusResponse(_message.Message):
     last_checkpoint_index: int
     last_index: int
     leader_id: int
+    queue_delay_us: int
     replica_id: int
     role: str
     term: int
     trace_event_count: int
-    def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ..., format_version: _Optional[int] = ..., is_upgraded: bool = ...) -> None: ...
+    def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ..., format_version: _Optional[int] = ..., is_upgraded: bool = ..., queue_delay_us: _Optional[int] = ...) -> None: ...
 
 class GetSignedTransferRequest(_message.Message):
     __slots__ = ["index", "min_commit_index"]
@@ -357,9 +359,10 @@ class SubmitProposalResponse(_message.Message):
     def __init__(self, link: _Optional[str] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ["batch", "compact_receipts", "forward", "further_requests", "group_responses", "lookup_index", "omit_pending", "reference_checks", "request_id", "timeout_ms", "uncompressed_size"]
+    __slots__ = ["age_ms", "batch", "compact_receipts", "forward", "further_requests", "group_responses", "lookup_index", "omit_pending", "reference_checks", "request_id", "timeout_ms", "uncompressed_size"]
     class ReferenceCheck(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
+    AGE_MS_FIELD_NUMBER: _ClassVar[int]
     ANY_AGE: SubmitRequest.ReferenceCheck
     BATCH_FIELD_NUMBER: _ClassVar[int]
     COMPACT_RECEIPTS_FIELD_NUMBER: _ClassVar[int]
@@ -374,6 +377,7 @@ class SubmitRequest(_message.Message):
     SPELLINGS: SubmitRequest.ReferenceCheck
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     UNCOMPRESSED_SIZE_FIELD_NUMBER: _ClassVar[int]
+    age_ms: int
     batch: bytes
     compact_receipts: bool
     forward: bool
@@ -385,10 +389,10 @@ class SubmitRequest(_message.Message):
     request_id: int
     timeout_ms: int
     uncompressed_size: int
-    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ..., compact_receipts: bool = ..., lookup_index: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., reference_checks: _Optional[_Iterable[_Union[SubmitRequest.ReferenceCheck, str]]] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ..., compact_receipts: bool = ..., lookup_index: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., reference_checks: _Optional[_Iterable[_Union[SubmitRequest.ReferenceCheck, str]]] = ..., age_ms: _Optional[int] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ["error", "expired_offsets", "format_version", "further_responses", "is_final", "is_lookup_stale", "pending", "receipts", "request_id", "skipped_transfers", "used_references"]
+    __slots__ = ["error", "expired_offsets", "format_version", "further_responses", "is_final", "is_lookup_stale", "pending", "queue_delay_us", "receipts", "request_id", "skipped_transfers", "used_references"]
     class CompactLeaves(_message.Message):
         __slots__ = ["creditor_sequences", "debtor_sequences", "details", "ledger_time", "outcomes", "term"]
         CREDITOR_SEQUENCES_FIELD_NUMBER: _ClassVar[int]
@@ -453,6 +457,7 @@ class SubmitResponse(_message.Message):
     IS_FINAL_FIELD_NUMBER: _ClassVar[int]
     IS_LOOKUP_STALE_FIELD_NUMBER: _ClassVar[int]
     PENDING_FIELD_NUMBER: _ClassVar[int]
+    QUEUE_DELAY_US_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     SKIPPED_TRANSFERS_FIELD_NUMBER: _ClassVar[int]
@@ -464,11 +469,12 @@ class SubmitResponse(_message.Message):
     is_final: bool
     is_lookup_stale: bool
     pending: _containers.RepeatedCompositeFieldContainer[SubmitResponse.PendingRun]
+    queue_delay_us: int
     receipts: _containers.RepeatedCompositeFieldContainer[SubmitResponse.ReceiptRun]
     request_id: int
     skipped_transfers: _containers.RepeatedCompositeFieldContainer[SubmitResponse.SkippedTransfer]
     used_references: _containers.RepeatedCompositeFieldContainer[SubmitResponse.UsedReference]
-    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ..., further_responses: _Optional[_Iterable[_Union[SubmitResponse, _Mapping]]] = ..., format_version: _Optional[int] = ..., skipped_transfers: _Optional[_Iterable[_Union[SubmitResponse.SkippedTransfer, _Mapping]]] = ..., is_lookup_stale: bool = ..., used_references: _Optional[_Iterable[_Union[SubmitResponse.UsedReference, _Mapping]]] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ..., further_responses: _Optional[_Iterable[_Union[SubmitResponse, _Mapping]]] = ..., format_version: _Optional[int] = ..., skipped_transfers: _Optional[_Iterable[_Union[SubmitResponse.SkippedTransfer, _Mapping]]] = ..., is_lookup_stale: bool = ..., used_references: _Optional[_Iterable[_Union[SubmitResponse.UsedReference, _Mapping]]] = ..., queue_delay_us: _Optional[int] = ...) -> None: ...
 
 class TransactionId(_message.Message):
     __slots__ = ["index", "term"]

@@ -1,0 +1,80 @@
+// A resubmission at a new stream position is answered from memory, and its successor still takes one attempt.
+
+#include "scenario/scripts/script.h"
+#include "testing/test_batch.h"
+
+namespace lemark::simulation {
+namespace {
+
+class PositionedSender {
+ public:
+  explicit PositionedSender(Script& script) : script_(script) {
+    script.start_cluster(3);
+    created_at_ = script.get_cluster().get_context().get_wall_time();
+  }
+
+  // Returns once the batch has arrived.
+  std::shared_ptr<const SubmitRecord> submit_transfer(ReplicaId origin, const std::string& reference,
+                                                      const StreamPosition& position) {
+    const TestTransfer transfer{.reference = reference, .created_at = created_at_, .amount_minor = 1};
+    auto record =
+        script_.submit_batch(origin, make_stream_batch("bank01", {transfer}, position), /*may_forward=*/true);
+    script_.run_for(script_.get_network().get_conditions().max_latency + 1us);
+    return record;
+  }
+
+  EntryId wait_for_entry(const std::shared_ptr<const SubmitRecord>& record) {
+    script_.wait_until([&] { return record->final_update.has_value(); });
+    LEMARK_REQUIRE(record->has_receipts());
+    return get_first_leaf(*record->final_update).id;
+  }
+
+ private:
+  Script& script_;
+  Timestamp created_at_ = 0;
+};
+
+}  // namespace
+
+LEMARK_SCENARIO(committed_replay_is_ordered_only_for_a_successor, 3) {
+  PositionedSender sender(script);
+  const EntryId original = sender.wait_for_entry(sender.submit_transfer(1, "paid", {1, 1}));
+  script.wait_until_converged();
+  const LogIndex last_index = script.get_status(0).last_index;
+  for (const uint64_t sequence : {1, 2})
+    LEMARK_REQUIRE(sender.wait_for_entry(sender.submit_transfer(2, "paid", {2, sequence, sequence > 1})) ==
+                   original);
+  script.run_for(50ms);
+  LEMARK_REQUIRE(script.get_status(0).last_index == last_index);
+  sender.wait_for_entry(sender.submit_transfer(2, "new", {2, 3, true}));
+  LEMARK_REQUIRE(script.get_counter("replay_sent_for_successor") == 2);
+}
+
+// The original is at the resubmission's origin for even seeds, and either queued or in the log when that
+// arrives.
+LEMARK_SCENARIO(successor_of_open_replay_takes_one_attempt, 8) {
+  PositionedSender sender(script);
+  const uint64_t seed = script.get_options().seed;
+  script.drop_messages<CoSignature>(all_replicas);
+  if (seed > 4) script.drop_messages<BatchGroup>(all_replicas);
+  const auto original = sender.submit_transfer(seed % 2 == 0 ? 2 : 1, "open", {1, 1});
+  const auto funding = sender.submit_transfer(2, "funding", {2, 1});
+  const auto replay = sender.submit_transfer(2, "open", {2, 2, true});
+  const auto debit = sender.submit_transfer(2, "debit", {2, 3, true});
+  const auto next = sender.submit_transfer(seed % 2 == 0 ? 2 : 1, "next", {1, 2, true});
+  script.clear_message_rules();
+  LEMARK_REQUIRE(sender.wait_for_entry(original) == sender.wait_for_entry(replay));
+  LEMARK_REQUIRE(sender.wait_for_entry(funding) < sender.wait_for_entry(debit));
+  LEMARK_REQUIRE(sender.wait_for_entry(original) < sender.wait_for_entry(next));
+}
+
+LEMARK_SCENARIO(replay_lets_no_debit_pass_a_withheld_funding, 2) {
+  PositionedSender sender(script);
+  sender.wait_for_entry(sender.submit_transfer(1, "paid", {1, 1}));
+  sender.wait_for_entry(sender.submit_transfer(1, "paid", {2, 2, true}));
+  const auto debit = sender.submit_transfer(1, "debit", {2, 3, true});
+  script.wait_until([&] { return debit->final_update.has_value(); });
+  LEMARK_REQUIRE(debit->final_update->skipped_transfers.at(0).reason == SkipReason::out_of_order);
+}
+
+}  // namespace lemark::simulation
