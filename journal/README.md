@@ -36,6 +36,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [fork-proofs](fork-proofs.md) | Stopping the ledger when two certificates conflict |
 | [one-protocol-version](one-protocol-version.md) | Running only beside the previous release |
 | [limits-review](limits-review.md) | Attempts to refute the arguments that a known issue has no fix |
+| [limits-second-review](limits-second-review.md) | A second review of those arguments, and of what is built |
 | [equivocation-recovery](equivocation-recovery.md) | Recovering from a leader that sends several logs |
 | [read-freshness](read-freshness.md) | Reads while a replica misstates its log |
 | [ledger-time](ledger-time.md) | Ledger time when a majority's clocks step |

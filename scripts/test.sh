@@ -56,18 +56,25 @@ has_stage() { [[ " ${stages[*]} " == *" $1 "* ]]; }
 # Usage: run_ctest PRESET [CTEST_ARGUMENT...]
 run_ctest() { ctest --preset "$1" -j "$(get_job_count)" "${@:2}"; }
 
+# Unlike the default, loadgroup hands out single tests, so that no worker ends with a long queue.
 # Usage: run_pytest PRESET WORKER_COUNT [PYTEST_ARGUMENT...]
 run_pytest() {
-  LEMARK_BIN_DIRECTORY="$PWD/build/$1/bin" /usr/bin/python3 -m pytest -v -n "$2" \
+  LEMARK_BIN_DIRECTORY="$PWD/build/$1/bin" /usr/bin/python3 -m pytest -v -n "$2" --dist loadgroup \
     --junitxml "$log_directory/$1.xml" "${@:3}"
 }
 
 # The tests of real processes mostly wait, so these steps get the processor time that they leave.
-run_idle_steps() {
+run_idle_builds() {
   chrt --idle --pid 0 "$BASHPID"
   ! has_stage asan || run_step asan-build build_preset asan
   ! has_stage tsan || run_step tsan-build build_preset tsan
   ! has_stage fuzz || run_step fuzz-build build_preset fuzz lemark-fuzz lemark-fuzz-signature
+}
+
+# Usage: run_idle_lint BUILD_PID
+run_idle_lint() {
+  tail --pid "$1" -f /dev/null
+  run_step lint chrt --idle 0 scripts/lint.sh
 }
 
 # Without the release in the git history, its tests skip.
@@ -101,13 +108,14 @@ if has_stage release; then
   run_step release-build build_preset release
   start_steps run_step previous-release-build build_previous_release
 fi
-start_steps run_idle_steps
+start_steps run_idle_builds
+build_pid=$!
+! has_stage lint || start_steps run_idle_lint $build_pid
 if has_stage release; then
   run_step release-ctest run_ctest release || true
   run_step release-pytest run_pytest release $(((3 * core_count + 1) / 4)) || true
 fi
-wait
-! has_stage lint || start_steps run_step lint chrt --idle 0 scripts/lint.sh
+wait $build_pid || true
 ! has_stage fuzz || start_steps run_step fuzz scripts/fuzz.sh
 for preset in asan tsan; do
   ! has_stage $preset || start_steps run_step $preset-ctest run_ctest $preset

@@ -13,7 +13,7 @@ if(LEMARK_SANITIZERS)
   # The whole program takes minutes under a sanitizer, so this runs the attacks with the most varied input.
   set(environment GTEST_FILTER=*RandomRole* LEMARK_SEED_COUNT=2)
 endif()
-lemark_add_test(adversary lemark_check_mutants lemark_simulation tomlplusplus::tomlplusplus SHARD_COUNT 4
+lemark_add_test(adversary lemark_check_mutants lemark_simulation tomlplusplus::tomlplusplus SHARD_COUNT 8
                 ENVIRONMENT ${environment})
 target_compile_definitions(adversary_test PRIVATE LEMARK_ATTACK_TABLE="${CMAKE_CURRENT_SOURCE_DIR}/attacks.toml")
 
