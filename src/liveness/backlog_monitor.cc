@@ -3,13 +3,6 @@
 #include "runtime/timeouts.h"
 
 namespace lemark {
-namespace {
-
-// commit_wait_duration_ falls this many times more slowly than it rises, so that a leader which interrupts
-// its delays with single commits still reaches the limit.
-constexpr int wait_decay_divisor = 4;
-
-}  // namespace
 
 void BacklogMonitor::handle_message(const Cause& cause, const BacklogNotice& message) {
   notices_.at(cause.sender) = {
@@ -35,11 +28,32 @@ ReplicaSet BacklogMonitor::get_current_replicas() const {
   return replicas;
 }
 
+void BacklogMonitor::observe_commits() {
+  const EntryId certified_id = log_.get_highest_certified_id();
+  const bool has_new_certificate = std::exchange(certified_id_, certified_id) != certified_id;
+  if (has_new_certificate) certified_time_ = runtime_.get_time();
+  if (std::exchange(commit_id_, consensus_.get_commit_id()) == consensus_.get_commit_id() &&
+      !has_new_certificate)
+    return;
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer)
+    bytes_at_commit_[peer] = input_monitor_.get_received_bytes(peer);
+}
+
+// A leader could otherwise fill its links with useless messages, as fast as any other replica could.
+ReplicaSet BacklogMonitor::get_unproductive_senders() const {
+  ReplicaSet senders = 0;
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (input_monitor_.get_received_bytes(peer) - bytes_at_commit_[peer] > max_unproductive_bytes)
+      senders |= to_replica_set(peer);
+  }
+  return senders;
+}
+
 void BacklogMonitor::update_own_notice() {
   const ReplicaOptions& options = runtime_.options;
   const Duration now = runtime_.get_time();
   const Duration max_lag = own_notice_.is_lagging ? options.heartbeat_interval * 2 : options.election_timeout;
-  const BacklogNotice notice{.slow_senders = input_monitor_.get_slow_senders(),
+  const BacklogNotice notice{.slow_senders = input_monitor_.get_slow_senders() & ~get_unproductive_senders(),
                              .is_lagging = log_.get_highest_certified_id() > consensus_.get_last_id() &&
                                            commit_lag_.get_duration() > max_lag};
   if (notice.is_lagging) recent_lag_deadline_ = now + options.election_timeout;
@@ -51,42 +65,25 @@ void BacklogMonitor::update_own_notice() {
 }
 
 // The leader's own notice does not count, so it cannot obtain time without sending bytes.
-bool BacklogMonitor::does_majority_need_slow_link() const {
+BacklogMonitor::LinkSpeeds BacklogMonitor::classify_replicas() const {
   const ReplicaId leader = leader_monitor_.get_leader();
-  if (leader == no_replica) return false;
-  ReplicaSet fast_replicas = to_replica_set(leader);
-  ReplicaSet slow_replicas = 0;
+  if (leader == no_replica) return {};
+  LinkSpeeds speeds{.fast_replicas = to_replica_set(leader)};
   for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
     if (replica == leader) continue;
     if (get_notice(replica).slow_senders != 0) {
-      slow_replicas |= to_replica_set(replica);
+      speeds.slow_replicas |= to_replica_set(replica);
     } else if (link_monitor_.find_report(replica) != nullptr) {
-      fast_replicas |= to_replica_set(replica);
+      speeds.fast_replicas |= to_replica_set(replica);
     }
   }
-  return !consensus_.has_quorum(fast_replicas) && consensus_.has_quorum(fast_replicas | slow_replicas);
+  return speeds;
 }
 
-void BacklogMonitor::update_commit_wait() {
-  const Duration now = runtime_.get_time();
-  const Duration election_timeout = runtime_.options.election_timeout;
-  const Duration elapsed_time = now - std::exchange(tick_time_, now);
-  const EntryId certified_id = log_.get_highest_certified_id();
-  if (std::exchange(certified_id_, certified_id) != certified_id) certified_time_ = now;
-  const ReplicaId leader = leader_monitor_.get_leader();
-  if (leader != no_replica && std::exchange(timed_leader_, leader) != leader) commit_wait_duration_ = {};
-
-  const bool is_waiting = now - certified_time_ > election_timeout && does_majority_need_slow_link();
-  const Duration max_duration = election_timeout * timeouts::max_slow_link_duration;
-  // An origin's blocks can arrive slowly at every replica while the leader has nothing to commit.
-  const bool is_charged = is_waiting && (log_.count_uncommitted_entries() > 0 ||
-                                         leader_monitor_.get_leader_last_id() > consensus_.get_commit_id() ||
-                                         contains_replica(own_notice_.slow_senders, leader));
-  commit_wait_duration_ =
-      std::clamp(commit_wait_duration_ + (is_charged ? elapsed_time : -elapsed_time / wait_decay_divisor), {},
-                 max_duration);
-  status_.is_commit_waiting_for_links = is_waiting && commit_wait_duration_ < max_duration;
-  if (is_charged && !status_.is_commit_waiting_for_links) leader_monitor_.send_complaint();
+bool BacklogMonitor::is_commit_waiting_for_links() const {
+  if (runtime_.get_time() - certified_time_ <= runtime_.options.election_timeout) return false;
+  const auto [fast_replicas, slow_replicas] = classify_replicas();
+  return !consensus_.has_quorum(fast_replicas) && consensus_.has_quorum(fast_replicas | slow_replicas);
 }
 
 // On a full link, each small frame arrives quickly, and only the leader's heartbeats show the queue.
@@ -114,8 +111,9 @@ void BacklogMonitor::update_busy_state() {
 }
 
 void BacklogMonitor::handle_tick() {
+  observe_commits();
   update_own_notice();
-  update_commit_wait();
+  status_.is_commit_waiting_for_links = is_commit_waiting_for_links();
   update_busy_state();
   status_.has_slow_origin_link =
       has_slow_input() ||

@@ -10,8 +10,13 @@ namespace lemark {
 // Exchanges BacklogNotices, and so knows which replicas wait for slow links, and which lag behind the commit.
 class BacklogMonitor : public Component {
  public:
+  struct LinkSpeeds {
+    ReplicaSet fast_replicas = 0;  // The leader, and those that respond and report no slow input.
+    ReplicaSet slow_replicas = 0;
+  };
+
   BacklogMonitor(Runtime& runtime, ReplicationStatus& status, const Consensus& consensus,
-                 Messenger& messenger, LeaderMonitor& leader_monitor, ProtocolLog& log,
+                 Messenger& messenger, const LeaderMonitor& leader_monitor, ProtocolLog& log,
                  const CommitLag& commit_lag, const LinkMonitor& link_monitor,
                  const InputMonitor& input_monitor)
       : Component(runtime),
@@ -28,6 +33,9 @@ class BacklogMonitor : public Component {
   void handle_tick() override;
 
   bool has_slow_input() const { return own_notice_.slow_senders != 0; }
+  bool is_slow_sender(ReplicaId peer) const { return contains_replica(own_notice_.slow_senders, peer); }
+  // Both sets are empty without a leader.
+  LinkSpeeds classify_replicas() const;
   // Whether a majority commits while `replica`, which may be this one, lacks committed entries.
   bool is_lagging(ReplicaId replica) const { return get_notice(replica).is_lagging; }
   // The replicas that respond, and report neither a lag nor slow input.
@@ -42,16 +50,17 @@ class BacklogMonitor : public Component {
   };
 
   BacklogNotice get_notice(ReplicaId replica) const;
+  void observe_commits();
+  ReplicaSet get_unproductive_senders() const;
   void update_own_notice();
-  bool does_majority_need_slow_link() const;
-  void update_commit_wait();
+  bool is_commit_waiting_for_links() const;
   bool are_announced_frames_arriving();
   void update_busy_state();
 
   ReplicationStatus& status_;
   const Consensus& consensus_;
   Messenger& messenger_;
-  LeaderMonitor& leader_monitor_;
+  const LeaderMonitor& leader_monitor_;
   ProtocolLog& log_;
   const CommitLag& commit_lag_;
   const LinkMonitor& link_monitor_;
@@ -65,9 +74,8 @@ class BacklogMonitor : public Component {
 
   EntryId certified_id_;
   Duration certified_time_{};  // When certified_id_ last changed.
-  Duration tick_time_{};
-  ReplicaId timed_leader_ = no_replica;
-  Duration commit_wait_duration_{};  // Under timed_leader_.
+  EntryId commit_id_;
+  std::array<uint64_t, max_replica_count> bytes_at_commit_{};  // Per peer, when either ID last changed.
 
   Duration caught_up_time_{};  // When the log last had every entry that the leader had announced.
   FlowMeter appended_flow_;

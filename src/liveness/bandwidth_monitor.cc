@@ -49,6 +49,18 @@ ReplicaId BandwidthMonitor::poll_fast_receiver(ReplicaSet candidates) {
   return no_replica;
 }
 
+Duration BandwidthMonitor::poll_upload_timeout(ReplicaSet candidates, size_t byte_count) {
+  const auto probe_count = static_cast<int64_t>(byte_count / upload_probe_bytes + 1);
+  Duration timeout = Duration::max();
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (!contains_replica(candidates, peer)) continue;
+    poll_probe(peer, /*is_upload=*/true);
+    if (const auto duration = upload_durations_[peer])
+      timeout = std::min(timeout, *duration * probe_count * 2);
+  }
+  return timeout;
+}
+
 void BandwidthMonitor::handle_message(const Cause& cause, const BandwidthProbe& message) {
   Duration& next_reply_time = next_reply_times_.at(cause.sender);
   if (runtime_.get_time() < next_reply_time) return;
@@ -65,6 +77,7 @@ void BandwidthMonitor::handle_message(const Cause& cause, const BandwidthProbeRe
   const Duration election_timeout = runtime_.options.election_timeout;
   const Duration probe_duration = now - probe.send_time;
   probe.nonce.reset();
+  if (probe.is_upload) upload_durations_[cause.sender] = probe_duration;
   probe.next_send_time =
       now + std::max(probe_duration * pause_factor, election_timeout * timeouts::min_bandwidth_probe_pause);
   probe.result_expiry_time = now + election_timeout;

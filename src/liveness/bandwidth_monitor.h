@@ -19,6 +19,9 @@ class BandwidthMonitor : public Component {
   // Returns one of `candidates` that has recently received a probe quickly, or no_replica. Starts the probes
   // that are due.
   ReplicaId poll_fast_receiver(ReplicaSet candidates);
+  // Twice the time in which `byte_count` bytes would reach the fastest of `candidates`, or Duration::max()
+  // before a probe is answered. Starts the probes that are due.
+  Duration poll_upload_timeout(ReplicaSet candidates, size_t byte_count);
 
   void handle_message(const Cause& cause, const BandwidthProbe& message);
   void handle_message(const Cause& cause, const BandwidthProbeReply& message);
@@ -41,6 +44,7 @@ class BandwidthMonitor : public Component {
   Messenger& messenger_;
 
   std::array<Probe, max_replica_count> probes_{};
+  std::array<std::optional<Duration>, max_replica_count> upload_durations_{};  // Of the last answered probes.
   std::array<Duration, max_replica_count> next_reply_times_{};
 };
 

@@ -22,11 +22,6 @@ LatencyModel CandidateRanking::build_latency_model() const {
     if (!consensus_.is_voter(replica) || replica == lost_leader) continue;
     if (const LinkReport* report = link_monitor_.find_report(replica)) reports[replica] = report;
   }
-  // A voter that most others do not reach would make every leader's latency infinite.
-  const ReplicaSet connected_replicas =
-      LatencyModel(reports, consensus_.get_quorum()).get_connected_replicas();
-  std::erase_if(reports,
-                [&](const auto& entry) { return !contains_replica(connected_replicas, entry.first); });
   return {std::move(reports), consensus_.get_quorum()};
 }
 

@@ -17,6 +17,8 @@ ReplicaSet InputMonitor::get_slow_senders() const {
 void InputMonitor::sample_input(ReplicaId peer, Channel channel) {
   Input& input = inputs_[peer][static_cast<size_t>(channel)];
   const PartialMessage message = runtime_.environment.get_partial_message(peer, channel);
+  if (Total& total = totals_[peer]; channel == Channel::frames)
+    total.received_bytes = std::max(total.received_bytes, total.completed_bytes + message.received_bytes);
   const Duration now = runtime_.get_time();
   if (message.sequence != input.message.sequence || message.received_bytes == 0) {
     input.message = message;

@@ -22,7 +22,8 @@ class OmissionTimer {
     duration_ += runtime_.status.replication.is_busy ? elapsed_time / busy_timeout_factor : elapsed_time;
   }
   void reset_timer() { duration_ = {}; }
-  Duration get_duration() const { return duration_; }
+  // Slow syncs make replication busy, so one sync counted here stands for the four of a commit.
+  Duration get_duration() const { return duration_ - runtime_.status.storage.quorum_sync_duration; }
 
  private:
   const Runtime& runtime_;

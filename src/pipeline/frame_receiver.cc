@@ -2,6 +2,7 @@
 
 #include "pipeline/frame_receiver.h"
 
+#include "pipeline/frame_window.h"
 #include "runtime/timeouts.h"
 
 namespace lemark {
@@ -9,6 +10,8 @@ namespace {
 
 // The stall timeout doubles this many times before a leader that sends nothing is distrusted.
 constexpr int max_stall_count = 2;
+static_assert(max_unproductive_bytes >= max_window_bytes + max_frame_bytes,
+              "the next frame can queue behind the whole window of an earlier subscription");
 
 }  // namespace
 
@@ -71,9 +74,8 @@ void FrameReceiver::update_subscription() {
                    .id = runtime_.environment.draw_random_number(),
                    .last_acknowledgement_time = now,
                    .start_time = now,
-                   .last_progress_time = now,
-                   .last_idle_time = now,
-                   .wait_start_time = now};
+                   .last_idle_time = now};
+  restart_frame_wait();
   const ReplicaId leader = leader_monitor_.get_leader();
   runtime_.environment.increment_counter(source == leader       ? "subscribed_to_leader"
                                          : leader == no_replica ? "subscribed_without_leader"
@@ -151,12 +153,17 @@ bool FrameReceiver::has_lost_frame() const {
   return !subscription_.frames.empty() && !subscription_.is_awaiting_blocks;
 }
 
+void FrameReceiver::restart_frame_wait() {
+  subscription_.wait_start_time = subscription_.last_progress_time = runtime_.get_time();
+  subscription_.wait_start_bytes = input_monitor_.get_received_bytes(subscription_.source);
+}
+
 // Input does not replace a lost frame. The limit stops a source that sends bytes and never completes a frame.
 // It grows with stall_count_, because subscribing again adds to the queue of a link that is only slow.
 void FrameReceiver::record_input_time(Duration time) {
-  const Duration max_duration =
-      runtime_.options.election_timeout * timeouts::max_slow_link_duration * (1 << stall_count_);
-  if (has_lost_frame() || time - subscription_.wait_start_time > max_duration) return;
+  const uint64_t byte_count =
+      input_monitor_.get_received_bytes(subscription_.source) - subscription_.wait_start_bytes;
+  if (has_lost_frame() || byte_count > max_unproductive_bytes << stall_count_) return;
   if (is_subscribed_to_relay()) {
     if (time >= slow_relay_deadline_) return;
   } else if (time - subscription_.wait_start_time > get_stall_timeout()) {
@@ -190,9 +197,12 @@ void FrameReceiver::check_commit_progress() {
   const std::pair position(source, consensus_.get_commit_id().index);
   const bool is_waiting = std::exchange(commit_wait_position_, position) == position &&
                           log_.count_uncommitted_entries() > 0 && log_writer_.has_space_for_frames() &&
-                          !runtime_.status.replication.is_commit_waiting_for_links;
+                          !runtime_.status.replication.is_commit_waiting_for_links &&
+                          runtime_.status.storage.needed_full_voters == 0;
   commit_wait_time_ = is_waiting ? commit_wait_time_ + elapsed_time : Duration{};
-  if (commit_wait_time_ > runtime_.options.election_timeout * timeouts::follower_commit) {
+  const Duration timeout = runtime_.options.election_timeout * timeouts::follower_commit +
+                           runtime_.status.storage.get_sync_allowance();
+  if (commit_wait_time_ > timeout) {
     commit_wait_time_ = {};
     stalled_position_ = {consensus_.get_term(), log_.get_highest_certified_id()};
     runtime_.environment.increment_counter("commit_stalled");
@@ -211,7 +221,7 @@ void FrameReceiver::handle_tick() {
   if (subscription_.source == no_replica) return;
   const ReplicaOptions& options = runtime_.options;
   if (now - subscription_.last_acknowledgement_time >= options.heartbeat_interval) acknowledge_frames();
-  if (!is_waiting_for_source()) subscription_.wait_start_time = subscription_.last_progress_time = now;
+  if (!is_waiting_for_source()) restart_frame_wait();
   record_input_time(input_monitor_.get_progress_time(subscription_.source, Channel::frames));
   if (now - subscription_.last_progress_time <= get_stall_timeout()) return;
 

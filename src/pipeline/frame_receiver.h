@@ -106,8 +106,9 @@ class FrameReceiver : public Component {
     Duration last_acknowledgement_time{};
     Duration start_time{};
     Duration last_progress_time{};
-    Duration last_idle_time{};   // When no received frame was waiting.
-    Duration wait_start_time{};  // Of the wait for the next frame.
+    Duration last_idle_time{};      // When no received frame was waiting.
+    Duration wait_start_time{};     // Of the wait for the next frame.
+    uint64_t wait_start_bytes = 0;  // InputMonitor::get_received_bytes at that time.
     bool is_awaiting_blocks = false;
     Duration input_time{};
     size_t uncounted_input_bytes = 0;  // Since input_time.
@@ -125,6 +126,7 @@ class FrameReceiver : public Component {
   void acknowledge_frames();
   bool is_waiting_for_source() const;
   bool has_lost_frame() const;
+  void restart_frame_wait();
   void record_input_time(Duration time);
   Duration get_stall_timeout() const;
   void check_commit_progress();
@@ -135,6 +137,7 @@ class FrameReceiver : public Component {
   void start_verification(const std::shared_ptr<IncomingFrame>& incoming);
   IncomingFrame* find_next_frame() const;
   bool try_accept_time(const SharedFrame& frame) const;
+  bool may_use_disk_reserve() const;
   bool has_capacity_for(const Frame& frame) const;
   bool exceeds_uncommitted_limit(const FrameHeader& header) const;
   void reject_stream(const Cause& cause, std::string_view message_name, const Error& error);

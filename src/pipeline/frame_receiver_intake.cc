@@ -167,10 +167,20 @@ bool FrameReceiver::try_accept_time(const SharedFrame& frame) const {
          time_gate_.try_admit_frame(frame);
 }
 
+// Reads wait for every frame that a voter has co-signed. The leader refuses writes while every quorum needs a
+// full disk, so only the frames in flight use the reserve.
+bool FrameReceiver::may_use_disk_reserve() const {
+  return contains_replica(runtime_.status.storage.needed_full_voters, runtime_.get_self()) &&
+         runtime_.get_time() - certified_time_ > runtime_.options.election_timeout &&
+         leader_monitor_.get_leader_last_id().index <=
+             consensus_.get_last_id().index + runtime_.options.max_uncommitted_entry_count;
+}
+
 bool FrameReceiver::has_capacity_for(const Frame& frame) const {
-  const LogWriter& writer = log_writer_;
-  return writer.has_capacity() && (frame.batches.empty() || writer.has_space_for_frames()) &&
-         !signer_.is_awaiting_sync() && runtime_.status.snapshots.has_capacity;
+  const bool has_space = frame.batches.empty() || log_writer_.has_space_for_frames() ||
+                         (may_use_disk_reserve() && log_writer_.can_store_frame(frame));
+  return log_writer_.has_capacity() && has_space && !signer_.is_awaiting_sync() &&
+         runtime_.status.snapshots.has_capacity;
 }
 
 // A certified frame commits soon, and a new term's first frame lets its leader commit the backlog.
@@ -236,8 +246,7 @@ void FrameReceiver::append_frame(const IncomingFrame& incoming) {
   if (frame.proposal) certifier_.apply_certificates();
 
   stall_count_ = 0;
-  subscription_.last_progress_time = runtime_.get_time();
-  subscription_.wait_start_time = subscription_.last_progress_time;
+  restart_frame_wait();
   subscription_.appended_index = frame.header.get_last_id().index;
   subscription_.queued_bytes -= frame.encoded.size();
   subscription_.unacknowledged_bytes += frame.encoded.size();

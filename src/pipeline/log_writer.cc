@@ -6,6 +6,8 @@ namespace {
 constexpr size_t max_unwritten_bytes = size_t{32} << 20;
 // Less than this waits for the next checkpoint, since the store would only buffer it.
 constexpr size_t min_unsynced_job_bytes = size_t{1} << 20;
+// For record headers, certificates and the frames of later elections.
+constexpr size_t min_spare_bytes = size_t{1} << 20;
 
 // Starting a segment holds up the log for several syncs. With equal sizes, every replica would start one at
 // the same frame, and no majority could commit meanwhile.
@@ -24,7 +26,11 @@ LogWriter::LogWriter(Runtime& runtime, DiskStatus& status, const Consensus& cons
       store_(runtime_.environment.get_file_system(), runtime_.options.data_directory / "log",
              stagger_file_size(runtime_.options.log, runtime_.options.id)),
       available_bytes_(read_available_bytes()) {
-  status_.has_space_for_writes = has_space_for_writes();
+  publish_space();
+}
+
+void LogWriter::publish_space() {
+  status_ = {.has_space_for_writes = has_space_for_writes(), .has_space_for_frames = has_space_for_frames()};
 }
 
 uint64_t LogWriter::read_available_bytes() const {
@@ -51,6 +57,12 @@ void LogWriter::rewrite_log(StoreOperation operation) {
 }
 
 bool LogWriter::has_capacity() const { return queued_bytes_ + running_bytes_ < max_unwritten_bytes; }
+
+bool LogWriter::can_store_frame(const Frame& frame) const {
+  const uint64_t byte_count = queued_bytes_ + running_bytes_ + frame.encoded.size() + min_spare_bytes;
+  return byte_count <= preallocated_bytes_ ||
+         byte_count + runtime_.options.log.segment_bytes <= available_bytes_;
+}
 
 Duration LogWriter::get_stall_duration() const {
   return is_waiting_for_disk_ ? runtime_.get_time() - job_start_time_ : Duration{};
@@ -93,12 +105,14 @@ void LogWriter::start_job() {
         if (needs_sync) store_.sync_records();
         const uint64_t available_bytes = file_system.get_available_bytes(runtime_.options.data_directory);
         is_waiting_for_disk_ = false;
-        return [=, this, stored_index = store_.get_synced_index()] {
+        return [=, this, stored_index = store_.get_synced_index(),
+                preallocated_bytes = store_.get_preallocated_bytes()] {
           is_running_ = false;
           running_bytes_ = 0;
           if (needs_sync) runtime_.record_stage("log_sync", job_start_time_);
           available_bytes_ = available_bytes;
-          status_ = {.has_space_for_writes = has_space_for_writes()};
+          preallocated_bytes_ = preallocated_bytes;
+          publish_space();
           if (needs_sync && log_epoch == log_epoch_ && last_id.index > consensus_.get_durable_id().index) {
             log_.record_sync(last_id, stored_index);
           }

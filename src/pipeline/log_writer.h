@@ -40,11 +40,16 @@ class LogWriter : public Component {
     return available_bytes_ >= runtime_.options.min_available_disk_bytes / 2;
   }
 
+  // Whether writing `frame` would succeed, in the reserve or in the preallocated rest of the log segment.
+  bool can_store_frame(const Frame& frame) const;
+
   void handle_tick() override;
   void make_progress() override;
 
  private:
   uint64_t read_available_bytes() const;
+  // Requires that no job is running.
+  void publish_space();
   void start_job();
 
   DiskStatus& status_;
@@ -65,6 +70,7 @@ class LogWriter : public Component {
   std::atomic<bool> is_waiting_for_disk_ = false;
   Duration job_start_time_{};
   uint64_t available_bytes_;
+  uint64_t preallocated_bytes_ = 0;
 };
 
 }  // namespace lemark

@@ -10,7 +10,7 @@ namespace {
 // Correct replicas are rarely further apart. Each larger step doubles the delay before the peer's next one.
 constexpr unsigned max_usual_term_step = 16;
 constexpr int max_large_step_count = 6;
-// Slow disks or processors can make an election outlast the timeout, so the timeout grows.
+// Slow processors or links can make an election outlast the timeout, so the timeout grows.
 constexpr int max_timeout_factor = 32;
 // A candidate that gets this many votes, or moves the term this often, without ever leading is distrusted.
 constexpr int max_unused_vote_count = 4;
@@ -21,6 +21,7 @@ void Election::postpone_election() {
   const Duration timeout =
       runtime_.options.election_timeout * std::clamp(failed_election_count_, 1, max_timeout_factor);
   deadline_ = runtime_.get_time() + timeout + runtime_.draw_duration(timeout / 2);
+  timer_start_time_ = runtime_.get_time();
   pre_vote_term_ = 0;
   heartbeat_deadline_ = Duration::max();
   has_deferred_election_ = false;
@@ -101,10 +102,25 @@ void Election::handle_message(const Cause& cause, const HeartbeatReply& message)
   start_election();
 }
 
+// A further candidate would void the votes that are being saved. The limit does not depend on the voter that
+// claims to save one, unless every quorum needs it.
+bool Election::is_waiting_for_vote_syncs() const {
+  const StorageStatus& storage = runtime_.status.storage;
+  const Duration max_duration =
+      std::min(storage.get_sync_allowance(),
+               runtime_.options.election_timeout * timeouts::max_election_sync_allowance);
+  return storage.is_vote_pending && runtime_.get_time() - timer_start_time_ < max_duration;
+}
+
 void Election::handle_tick() {
+  const Duration elapsed_time = runtime_.get_time() - std::exchange(tick_time_, runtime_.get_time());
   if (const auto max_delay = leader_monitor_.take_max_election_delay()) schedule_election(*max_delay);
   if (runtime_.get_time() >= heartbeat_deadline_)
     schedule_election(runtime_.options.election_timeout * timeouts::max_election_delay);
+  if (is_waiting_for_vote_syncs()) {
+    deadline_ += elapsed_time;
+    if (is_election_young()) claim_resume_time_ += elapsed_time;
+  }
   if (consensus_.is_leader()) {
     acknowledge_leader();
   } else if (runtime_.get_time() >= deadline_) {

@@ -104,6 +104,7 @@ class Election : public Component {
   void yield_learner_log(EntryId candidate_checkpoint);
   bool is_collecting_votes() const;
   bool is_election_young() const;
+  bool is_waiting_for_vote_syncs() const;
   void start_pre_vote();
   void send_requests();
   void send_vote_request(ReplicaId voter);
@@ -127,6 +128,8 @@ class Election : public Component {
   ClockReadings& clock_readings_;
 
   Duration deadline_{};
+  Duration timer_start_time_{};
+  Duration tick_time_{};
   Duration heartbeat_deadline_ = Duration::max();
   bool has_deferred_election_ = false;  // Since the last restart of the timer.
   Duration next_request_time_{};

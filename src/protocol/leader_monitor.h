@@ -42,6 +42,8 @@ class LeaderMonitor : public Component {
   // Tells the peers that the leader does not commit a forwarded batch. Call it for as long as that lasts.
   // A leader is distrusted only once a majority complains, so that a minority's complaints cost nothing.
   void send_complaint();
+  // The replicas that have recently complained in the current term.
+  ReplicaSet get_complainants() const;
   // Ignores the heartbeats of `replica` for a while, and refuses it votes for longer. A leader that a
   // majority distrusts loses its leadership.
   void distrust_replica(ReplicaId replica);
@@ -50,7 +52,7 @@ class LeaderMonitor : public Component {
 
  private:
   bool was_distrusted_within(ReplicaId replica, int election_timeout_count) const;
-  ReplicaSet get_complainants() const;
+
   void adopt_relay(ReplicaId relay);
   void forget_leader(Duration max_election_delay);
 

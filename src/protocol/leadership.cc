@@ -217,17 +217,19 @@ void Leadership::handle_tick() {
 void Leadership::check_health() {
   const Duration now = runtime_.get_time();
   const Duration election_timeout = runtime_.options.election_timeout;
+  const StorageStatus& storage = runtime_.status.storage;
   const LogIndex commit_index = consensus_.get_commit_id().index;
   if (std::exchange(last_commit_index_, commit_index) != commit_index ||
       commit_index == consensus_.get_last_checkpoint().id.index ||
-      runtime_.status.replication.is_commit_waiting_for_links) {
+      runtime_.status.replication.is_commit_waiting_for_links || storage.needed_full_voters != 0) {
     last_commit_time_ = now;
   }
   const Duration max_silence = election_timeout * timeouts::check_quorum;
   const bool has_lost_quorum =
       now - term_start_time_ > max_silence &&
       !consensus_.has_quorum(get_responsive_followers(max_silence) | to_replica_set(runtime_.get_self()));
-  if (has_lost_quorum || now - last_commit_time_ > election_timeout * timeouts::leader_commit) {
+  if (has_lost_quorum ||
+      now - last_commit_time_ > election_timeout * timeouts::leader_commit + storage.get_sync_allowance()) {
     spdlog::warn("stepping down in term {}: {}", consensus_.get_term(),
                  has_lost_quorum ? "no majority responds" : "checkpoints do not commit");
     runtime_.environment.increment_counter(has_lost_quorum ? "leader_lost_quorum" : "leader_commit_timeout");
@@ -260,8 +262,8 @@ void Leadership::check_health() {
   }
 
   // Hand over only to a follower that is better off, since a shared disk stalls or fills for all.
-  const bool is_disk_stalled =
-      runtime_.status.disk.log_stall_duration > election_timeout * timeouts::disk_stall;
+  const bool is_disk_stalled = runtime_.status.disk.log_stall_duration >
+                               election_timeout * timeouts::disk_stall + storage.get_sync_allowance();
   const bool is_disk_full = !runtime_.status.disk.has_space_for_writes;
   if (successor_ != no_replica || (!is_disk_stalled && !is_disk_full)) return;
   const ReplicaId successor = select_successor();

@@ -51,15 +51,18 @@ void Leadership::hand_over_leadership(ReplicaId target, Callback<ReplicaId> call
         Error(ErrorCode::unavailable, fmt::format("{} is {} entries behind; retry when it has caught up",
                                                   format_replica_name(target), lag)));
   }
-  handover_requests_.push_back({std::move(callback), runtime_.get_time() + runtime_.options.election_timeout *
-                                                                               timeouts::handover_request});
+  handover_requests_.push_back(
+      {std::move(callback), runtime_.get_time() +
+                                runtime_.options.election_timeout * timeouts::handover_request +
+                                runtime_.status.storage.get_sync_allowance() * 2});
   if (successor_ == no_replica) start_handover(successor);
 }
 
 void Leadership::start_handover(ReplicaId successor) {
   spdlog::info("handing term {} over to {}", consensus_.get_term(), format_replica_name(successor));
   successor_ = successor;
-  handover_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * timeouts::handover;
+  handover_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * timeouts::handover +
+                       runtime_.status.storage.get_sync_allowance();
   is_drained_ = false;
 }
 

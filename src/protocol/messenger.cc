@@ -25,7 +25,7 @@ bool is_election_message(const PeerMessage& message) {
 // Messages that concern the position in a frame stream travel in order with its frames.
 Channel select_channel(const PeerMessage& message) {
   if (holds_any<SnapshotChunk, HistoryReply, ConfigurationReply, CatalogOffer, AddressedBatch, BandwidthProbe,
-                BandwidthProbeReply, ForwardedProposal>(message))
+                BandwidthProbeReply, BroadcastProbe, ForwardedProposal>(message))
     return Channel::bulk;
   return holds_any<FrameDelivery, Divergence, SubscriptionEnd, BatchGroup, BlockDelivery, CompactFrame>(
              message)

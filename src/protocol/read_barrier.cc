@@ -117,7 +117,11 @@ void ReadBarrier::fail_reads(Duration deadline, const std::string& reason) {
 }
 
 void ReadBarrier::handle_tick() {
-  fail_reads(runtime_.get_time(),
+  // A retry would start a new barrier, and wait for a later checkpoint.
+  const Duration sync_allowance =
+      std::min(runtime_.status.storage.get_sync_allowance(),
+               runtime_.options.election_timeout * timeouts::max_read_sync_allowance);
+  fail_reads(runtime_.get_time() - sync_allowance,
              "no majority confirmed that this replica is up to date before the read timeout");
   checked_commit_id_.reset();
   if (!barriers_.empty() && runtime_.get_time() >= next_request_time_) send_requests(barriers_.back());

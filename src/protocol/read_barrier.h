@@ -33,8 +33,9 @@ class ReadBarrier : public Component {
         recovery_(recovery),
         last_nonce_(runtime.environment.draw_random_number() / 2) {}
 
-  // Fails after options.read_timeout or `min_timeout`, whichever is longer. The latter requires that
-  // `min_commit_index` has committed.
+  // Fails after options.read_timeout or `min_timeout`, whichever is longer, plus the allowance for slow
+  // syncs.
+  // `min_timeout` requires that `min_commit_index` has committed.
   void wait_for_barrier(LogIndex min_commit_index, ReadAction action, Duration min_timeout = {});
   void handle_message(const Cause& cause, const BarrierRequest& message);
   void handle_message(const Cause& cause, const BarrierReply& message);

@@ -11,6 +11,8 @@
 #include "ledger/ledger.h"
 #include "liveness/commit_lag.h"
 #include "liveness/leader_placement.h"
+#include "liveness/slow_leader_monitor.h"
+#include "liveness/storage_monitor.h"
 #include "maintenance/configuration_exchange.h"
 #include "maintenance/fork_monitor.h"
 #include "maintenance/removal_notifier.h"
@@ -101,6 +103,9 @@ struct ReplicaComponents final {
   BandwidthMonitor bandwidth_monitor{runtime, messenger};
   BacklogMonitor backlog_monitor{runtime, status.replication, consensus,    messenger,    leader_monitor,
                                  log,     commit_lag,         link_monitor, input_monitor};
+  StorageMonitor storage_monitor{runtime, status.storage, consensus, messenger, signer, link_monitor};
+  SlowLeaderMonitor slow_leader_monitor{runtime,        consensus,     messenger,
+                                        leader_monitor, input_monitor, backlog_monitor};
   CandidateRanking ranking{runtime, consensus, leader_monitor, link_monitor};
   Leadership leadership{runtime,        ledger,  consensus, configurations, ledger_clock, messenger,
                         leader_monitor, ranking, log,       pacer};
@@ -183,8 +188,8 @@ struct ReplicaComponents final {
   StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
-  ProposalForwarder proposal_forwarder{runtime,        ledger,          consensus, messenger,
-                                       leader_monitor, backlog_monitor, governance};
+  ProposalForwarder proposal_forwarder{runtime,        ledger,          consensus,       messenger,
+                                       leader_monitor, backlog_monitor, storage_monitor, governance};
   OpenBatches open_batches{runtime, ledger, consensus, frame_log, batch_answers};
   Intake intake{runtime,        frame_log,     ledger,       consensus,    messenger,
                 leader_monitor, log,           commit_lag,   leadership,   proposer,

@@ -9,6 +9,17 @@ constexpr Duration max_healthy_read_duration = std::chrono::seconds(2);
 constexpr Duration max_healthy_sync_duration = std::chrono::seconds(3);
 constexpr const char* full_disk_problem = "the data directory's disk is nearly full";
 
+std::string describe_quorum_disks(const StorageStatus& storage) {
+  std::string names;
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (contains_replica(storage.needed_full_voters, replica)) names += " " + format_replica_name(replica);
+  }
+  if (!names.empty()) return "; every majority needs one of the nearly full disks of" + names;
+  if (storage.quorum_sync_duration == Duration::zero()) return "";
+  return fmt::format("; every majority needs a disk whose syncs take about {} ms",
+                     storage.quorum_sync_duration / std::chrono::milliseconds(1));
+}
+
 }  // namespace
 
 std::string describe_write_problem(const ReplicaComponents& components) {
@@ -86,7 +97,8 @@ static std::string describe_replication_problem(const ReplicaComponents& compone
   const uint64_t lag_entry_count = components.commit_lag.get_entry_count();
   if (components.commit_lag.get_duration() > components.runtime.options.read_timeout ||
       lag_entry_count / max_healthy_lag_factor > components.runtime.options.max_uncommitted_entry_count) {
-    return fmt::format("the commit index is {} entries behind", lag_entry_count);
+    return fmt::format("the commit index is {} entries behind{}", lag_entry_count,
+                       describe_quorum_disks(components.status.storage));
   }
   return "";
 }

@@ -47,10 +47,12 @@ Replica::~Replica() = default;
 void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
   ReplicaComponents& components = *components_;
   components.messenger.receive_message(sender, message, [&](const Cause& cause, const PeerMessage& decoded) {
+    components.input_monitor.record_message(sender, select_channel(decoded), message.size());
     std::visit(
         [&](const auto& body) {
           dispatch_message(cause, body, components.leader_monitor, components.link_monitor,
-                           components.backlog_monitor, components.bandwidth_monitor, components.placement,
+                           components.backlog_monitor, components.storage_monitor,
+                           components.slow_leader_monitor, components.bandwidth_monitor, components.placement,
                            components.survey, components.fork_monitor, components.certifier,
                            components.election, components.heartbeat_handler, components.clock_readings,
                            components.branch_resolver, components.read_barrier, components.frame_sender,

@@ -26,6 +26,7 @@ struct LogStatus {
 // Written by LogWriter.
 struct DiskStatus {
   bool has_space_for_writes = true;
+  bool has_space_for_frames = true;
   Duration log_stall_duration{};  // The age of the running disk job at the last tick, or zero.
 };
 
@@ -62,6 +63,18 @@ struct ReplicationStatus {
   // This replica sees a cause of delay that another leader would not remove, or a slow link of the leader.
   // Entries that merely commit are none, since a leader can append them at will.
   bool is_busy = false;
+};
+
+// Written by StorageMonitor, in each tick.
+struct StorageStatus {
+  // The recent sync duration of the slowest voter in the fastest quorum. It includes syncs in progress.
+  Duration quorum_sync_duration{};
+  bool is_vote_pending = false;       // A voter with slow syncs is saving its vote.
+  ReplicaSet needed_full_voters = 0;  // The voters with full disks, if every responding quorum includes one.
+
+  // The extension of a timeout that waits for a commit or an election. Each needs two syncs in sequence, and
+  // either can queue behind an earlier one.
+  Duration get_sync_allowance() const { return quorum_sync_duration * 5; }
 };
 
 // Written by Snapshotter.
@@ -104,6 +117,7 @@ struct LocalStatus {
   SurveyStatus survey;
   LinkStatus links;
   ReplicationStatus replication;
+  StorageStatus storage;
   SnapshotBuildStatus snapshots;
   SnapshotFetchStatus fetch;
   ReplayStatus replay;

@@ -76,9 +76,18 @@ constexpr int block_lifetime = 2;
 constexpr int min_catch_up_check_interval = 16;
 static_assert(leader_commit < follower_commit, "a correct leader must step down before it is distrusted");
 
+// Slow disks. Commit timeouts have no such limits, since no other leader could use a disk that hangs.
+constexpr int max_election_sync_allowance = 64;
+constexpr int max_read_sync_allowance = 256;
+constexpr int max_slow_sync_lifetime = 64;             // How long a finished sync can extend timeouts.
+constexpr Fraction max_placement_sync_duration{1, 4};  // A handover pauses writes for up to eight syncs.
+
 // Slow links and bad peers.
-constexpr int max_slow_link_duration = 128;     // How long slow links may suspend a timeout of replication.
-constexpr int max_bulk_message_duration = 512;  // The same for a snapshot chunk or a history reply.
+constexpr int slow_frames = 16;  // After this long, followers compare their uplinks with the leader's.
+constexpr int slow_leader_memory = 128;  // The time without slow frames that resets a doubled slow_frames.
+// How long slow links may postpone the choice of a relay, a reference check, or the leader's own demotion.
+constexpr int max_slow_link_duration = 128;
+constexpr int max_bulk_message_duration = 512;  // The limit for a snapshot chunk or a history reply.
 // It spans the pauses in which TCP waits to retransmit.
 constexpr int slow_sender_duration = 3;
 constexpr int notice_lifetime = 3;

@@ -13,12 +13,22 @@ constexpr int min_send_count = 3;
 
 }  // namespace
 
-// Only the leader knows whether a new voter has caught up.
 bool ProposalForwarder::is_executable(const SignedProposal& signed_proposal) const {
   const ReplicaSet voters = signed_proposal.proposal.configuration.get_voters();
-  return !consensus_.is_leader() &&
-         (voters & ~ledger_.get_configuration_state()->configuration.get_voters()) == 0 &&
+  return !consensus_.is_leader() && consensus_.is_voter(runtime_.get_self()) &&
          contains_replica(voters, runtime_.get_self()) && governance_.is_proposal_valid(signed_proposal);
+}
+
+// A bad learner can look ready to the followers only, so a promotion replaces at most one leader.
+bool ProposalForwarder::may_leader_postpone_promotion(ReplicaSet voters) const {
+  const ReplicaSet learners = voters & ~proposal_->state->configuration.get_voters();
+  if (learners == 0) return false;
+  if (proposal_->accused_leader != no_replica && proposal_->accused_leader != leader_monitor_.get_leader())
+    return true;
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (contains_replica(learners, replica) && storage_monitor_.is_backfilling(replica)) return true;
+  }
+  return (learners & ~backlog_monitor_.get_current_replicas()) != 0;
 }
 
 // A leader can make its followers lag, so that excuses its own demotion only for max_slow_link_duration.
@@ -56,9 +66,10 @@ void ProposalForwarder::record_submission(const SignedProposal& signed_proposal)
                  .next_send_time = now + election_timeout * timeouts::proposal_send_interval};
   }
   proposal_->expiry_time = now + election_timeout * timeouts::proposal_lifetime;
-  if (now >= proposal_->next_send_time &&
-      !may_leader_postpone(signed_proposal.proposal.configuration.get_voters()))
-    forward_proposal(signed_proposal);
+  const ReplicaSet voters = signed_proposal.proposal.configuration.get_voters();
+  if (now < proposal_->next_send_time || may_leader_postpone(voters) || may_leader_postpone_promotion(voters))
+    return;
+  forward_proposal(signed_proposal);
 }
 
 void ProposalForwarder::forward_proposal(const SignedProposal& signed_proposal) {
@@ -110,8 +121,10 @@ void ProposalForwarder::handle_tick() {
   const bool is_sent = proposal_ && proposal_->leader == leader_monitor_.get_leader();
   timer_.advance_timer(is_sent && !consensus_.is_recovering());
   if (is_sent && proposal_->send_count >= min_send_count &&
-      timer_.get_duration() > runtime_.options.election_timeout * timeouts::proposal_complaint)
+      timer_.get_duration() > runtime_.options.election_timeout * timeouts::proposal_complaint) {
+    proposal_->accused_leader = proposal_->leader;
     leader_monitor_.send_complaint();
+  }
 }
 
 }  // namespace lemark

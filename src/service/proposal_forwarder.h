@@ -2,6 +2,7 @@
 
 #include "liveness/backlog_monitor.h"
 #include "liveness/omission_timer.h"
+#include "liveness/storage_monitor.h"
 #include "pipeline/governance.h"
 
 namespace lemark {
@@ -16,13 +17,14 @@ class ProposalForwarder : public Component {
  public:
   ProposalForwarder(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, Messenger& messenger,
                     LeaderMonitor& leader_monitor, const BacklogMonitor& backlog_monitor,
-                    Governance& governance)
+                    const StorageMonitor& storage_monitor, Governance& governance)
       : Component(runtime),
         ledger_(ledger),
         consensus_(consensus),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
         backlog_monitor_(backlog_monitor),
+        storage_monitor_(storage_monitor),
         governance_(governance),
         timer_(runtime, leader_monitor) {}
 
@@ -38,7 +40,8 @@ class ProposalForwarder : public Component {
     Duration expiry_time{};
     Duration next_send_time{};
     ReplicaId leader = no_replica;
-    int send_count = 0;  // To that leader.
+    int send_count = 0;                     // To that leader.
+    ReplicaId accused_leader = no_replica;  // The last that this replica has complained about.
   };
 
   // Whether a correct leader would append it, as far as this replica's state shows.
@@ -46,6 +49,8 @@ class ProposalForwarder : public Component {
   // Whether a correct leader could wait for a majority of `voters` to catch up. No copy is sent meanwhile, so
   // that time causes no complaint.
   bool may_leader_postpone(ReplicaSet voters) const;
+  // The same for the learners among `voters`, which must have caught up and have the whole history.
+  bool may_leader_postpone_promotion(ReplicaSet voters) const;
   void record_submission(const SignedProposal& signed_proposal);
   void forward_proposal(const SignedProposal& signed_proposal);
 
@@ -54,6 +59,7 @@ class ProposalForwarder : public Component {
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
   const BacklogMonitor& backlog_monitor_;
+  const StorageMonitor& storage_monitor_;
   Governance& governance_;
 
   std::optional<TimedProposal> proposal_;

@@ -432,6 +432,11 @@ void LogStore::sync_records() {
 
 LogIndex LogStore::get_synced_index() const { return std::max<LogIndex>(state_->synced_end_index, 1) - 1; }
 
+uint64_t LogStore::get_preallocated_bytes() const {
+  const uint64_t segment_bytes = state_->active_file ? state_->options.segment_bytes : 0;
+  return segment_bytes - std::min(segment_bytes, state_->written_offset + state_->buffer.size());
+}
+
 void LogStore::restart_at(LogIndex next_index) {
   State& state = *state_;
   state.run_mutation([&] {

@@ -46,6 +46,8 @@ class LogStore {
   void sync_records();
   // The last entry that is durable. Only the thread of the mutating methods may call it.
   LogIndex get_synced_index() const;
+  // The space of the last file that no record uses yet. The same thread calls it.
+  uint64_t get_preallocated_bytes() const;
 
   // Durably continues the log at `next_index`, which follows an installed snapshot. Keeps the older
   // frames that a stored certificate covers, and removes all others. Idempotent until the next append.

@@ -12,6 +12,7 @@
 #include "wire/catalog_messages.h"
 #include "wire/election.h"
 #include "wire/key_import_messages.h"
+#include "wire/liveness_messages.h"
 #include "wire/placement_messages.h"
 #include "wire/snapshot_messages.h"
 
@@ -524,7 +525,7 @@ using PeerMessage = std::variant<
     HandoverNotice, CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature,
     AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
     UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal, KeyImportRequest,
-    KeyImportSignature, ClockReport, CheckpointRequest, CheckpointReply, ForkNotice, ReplayNotice>;
+    KeyImportSignature, ClockReport, CheckpointRequest, CheckpointReply, ForkNotice, ReplayNotice, StorageNotice, BroadcastProbe>;
 
 struct Envelope {
   Stamp stamp;

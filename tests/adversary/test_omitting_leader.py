@@ -60,6 +60,15 @@ def test_followers_replace_a_leader_that_omits_a_reset_of_ledger_time(cluster):
         assert count_events(cluster, ["r0"], "attempted_postpone_proposals")
 
 
+def test_followers_replace_a_leader_that_omits_a_promotion(start_cluster):
+    cluster = start_cluster(replicas=4)
+    apply_change(cluster, "--demote-replica", "r3", "--allow-site-majority")
+    path = propose_change(cluster, "--promote-replica", "r3", "--allow-site-majority")
+    with lead_with_attack(cluster, "postpone_proposals"):
+        assert cluster.run_json("governance", "submit", path, "--timeout", 100)["configuration_number"] == 2
+        assert count_events(cluster, ["r0"], "attempted_postpone_proposals")
+
+
 def test_replica_cannot_feign_the_freeze_of_a_suspended_member(cluster):
     apply_change(cluster, "--suspend-member", "bank01")
     resumption_path = propose_change(cluster, "--resume-member", "bank01")

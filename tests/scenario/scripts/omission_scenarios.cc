@@ -39,6 +39,16 @@ Proposal make_unchanged_proposal(Script& script) {
   return make_replica_proposal(script.get_cluster(), five_replicas, 0);
 }
 
+// Returns the promotion of r5, which has caught up.
+Proposal start_cluster_with_learner(Script& script) {
+  script.start_cluster(5);
+  const ReplicaSet learner = make_set({5});
+  LEMARK_REQUIRE(
+      submit_to_followers(script, make_replica_proposal(script.get_cluster(), five_replicas, learner), 3s));
+  script.wait_until_converged();
+  return make_replica_proposal(script.get_cluster(), five_replicas | learner, 0);
+}
+
 }  // namespace
 
 LEMARK_SCENARIO(leader_that_commits_only_its_own_batches_is_replaced_like_an_idle_one, 3) {
@@ -160,6 +170,39 @@ LEMARK_SCENARIO(leader_that_waits_for_a_learner_stays, 2) {
   script.drop_messages<Subscribe, HeartbeatReply>(learner);
   const Proposal promotion = make_replica_proposal(script.get_cluster(), five_replicas | learner, 0);
   LEMARK_REQUIRE(!submit_to_followers(script, promotion, 25s) && script.get_counter("complaint_sent") == 0);
+}
+
+// r0 gets the proposal from no client, and ignores the followers' copies.
+LEMARK_SCENARIO(leader_that_omits_a_promotion_is_replaced, 2) {
+  const Proposal promotion = start_cluster_with_learner(script);
+  script.drop_messages<ForwardedProposal>(all_replicas, make_set({0}));
+  LEMARK_REQUIRE(submit_to_followers(script, promotion, 8s) && has_other_leader(script));
+}
+
+// The learner looks ready to the followers, but answers no leader.
+LEMARK_SCENARIO(bad_learner_deposes_only_one_leader, 2) {
+  const Proposal promotion = start_cluster_with_learner(script);
+  const Term term = script.get_status(0).term;
+  script.drop_messages<HeartbeatReply>(make_set({5}));
+  LEMARK_REQUIRE(!submit_to_followers(script, promotion, 25s) && script.get_status(0).term == term + 1);
+}
+
+LEMARK_SCENARIO(leader_that_waits_for_a_backfill_stays, 2) {
+  script.get_options().replica.snapshots = {.interval_entry_count = 300, .catch_up_entry_count = 100};
+  script.start_cluster(5);
+  run_own_load(
+      script, 30, [] { return false; }, 20);
+  const ReplicaSet learner = make_set({5});
+  script.drop_messages<HistoryRequest, Subscribe>(learner);
+  LEMARK_REQUIRE(
+      submit_to_followers(script, make_replica_proposal(script.get_cluster(), five_replicas, learner), 3s));
+  run_own_load(
+      script, 300, [&] { return script.get_status(5).history.missing_entry_count > 0; }, 20);
+  script.clear_message_rules();
+  script.drop_messages<HistoryRequest>(learner);
+  const Proposal promotion = make_replica_proposal(script.get_cluster(), five_replicas | learner, 0);
+  LEMARK_REQUIRE(!submit_to_followers(script, promotion, 12s) && script.get_counter("complaint_sent") == 0);
+  LEMARK_REQUIRE(script.get_status(5).commit_index + 30 > script.get_status(0).commit_index);
 }
 
 LEMARK_SCENARIO(leader_that_cannot_build_snapshots_hands_over, 2) {

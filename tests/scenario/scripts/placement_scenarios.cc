@@ -109,6 +109,20 @@ LEMARK_SCENARIO(leadership_avoids_draining_slow_and_lagging_replicas, 3) {
   LEMARK_REQUIRE(is_leader_in(script, make_set({0})));
 }
 
+LEMARK_SCENARIO(sixty_four_voters_elect_commit_and_fail_over, 1) {
+  script.start_replicas(64);
+  const SimulationContext& context = script.get_cluster().get_context();
+  const ReplicaId leader = wait_for_leader(script.get_cluster(), all_replicas);
+  script.commit_transfer();
+  LEMARK_REQUIRE(context.get_time() < 2s);
+  const Term term = script.get_status(leader).term;
+  script.run_for(300ms);
+  const Duration start_time = context.get_time();
+  script.get_network().isolate_group(to_replica_set(leader));
+  LEMARK_REQUIRE(script.commit_transfer(~to_replica_set(leader)).term == term + 1);
+  require_latency_at_most(context.get_time() - start_time, 500ms);
+}
+
 LEMARK_SCENARIO(leadership_stays_at_target_of_operator, 2) {
   start_three_sites(script, 0);
   script.run_for(200ms);

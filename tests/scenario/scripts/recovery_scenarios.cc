@@ -272,9 +272,12 @@ LEMARK_SCENARIO(replica_that_lags_for_full_disk_names_it_in_its_health, 2) {
   LEMARK_REQUIRE(script.get_status(2).health_detail.ends_with("disk is nearly full"));
 }
 
-// tests/known_issues runs it. The leader appends a frame just before the third of five disks fills.
-LEMARK_SCENARIO(DISABLED_suddenly_full_majority_stops_no_read, 1) {
+// The leader appends a frame just before the third of five disks fills. With seed 2, r2 has only its
+// preallocated log segment.
+LEMARK_SCENARIO(suddenly_full_majority_stops_no_read, 2) {
+  script.get_options().replica.log.segment_bytes = 2 << 20;
   script.start_cluster(5);
+  const Term term = script.get_status(0).term;
   const uint64_t available_bytes = script.get_options().replica.min_available_disk_bytes / 4;
   for (const ReplicaId replica : {3, 4}) script.get_host(replica).limit_available_bytes(available_bytes);
   script.run_for(1s);
@@ -282,10 +285,31 @@ LEMARK_SCENARIO(DISABLED_suddenly_full_majority_stops_no_read, 1) {
   script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
   script.append_batch(0, script.make_batch());
   script.get_host(2).limit_available_bytes(available_bytes);
+  if (script.get_options().seed == 2) {
+    for (const ReplicaId replica : {2, 3, 4}) script.get_host(replica).limit_available_bytes(0);
+  }
   script.run_for(500ms);
   script.clear_message_rules();
   script.run_for(1s);
-  require_condition(script.read_settled_count(1).has_value(), "r{} has free space, but serves no read", 1);
+  for (const ReplicaId replica : {0, 1, 2}) LEMARK_REQUIRE(script.read_settled_count(replica) == 3);
+  const auto record = script.submit_batch(0, script.make_batch());
+  script.run_for(10s);
+  LEMARK_REQUIRE(record->final_update && record->final_update->error && script.get_status(0).term == term);
+}
+
+// r2 may have completed a certificate of the frame, which the full disks cannot store.
+LEMARK_SCENARIO(leader_stays_and_names_the_disks_that_cannot_store_a_frame, 2) {
+  script.start_cluster(5);
+  const Term term = script.get_status(0).term;
+  for (const ReplicaId replica : {3, 4}) script.get_host(replica).limit_available_bytes(0);
+  script.run_for(1s);
+  script.crash_replicas(make_set({2}), CrashKind::kill);
+  const auto record = script.submit_batch(0, script.make_batch());
+  script.run_for(20s);
+  LEMARK_REQUIRE(script.get_status(0).role == "leader" && script.get_status(0).term == term);
+  LEMARK_REQUIRE(script.get_status(1).health_detail.ends_with("nearly full disks of r3 r4"));
+  script.get_host(3).clear_faults();
+  script.wait_until([&] { return record->has_receipts(); });
 }
 
 // A rollback in place keeps the file's identity, so after a reboot only a certificate reveals it.

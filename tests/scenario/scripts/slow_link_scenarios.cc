@@ -45,6 +45,22 @@ void commit_large_batch(Script& script, ReplicaId origin) {
                  0);
 }
 
+// Returns the uplink of r0.
+Bottleneck& limit_all_uplinks(Script& script, uint64_t bytes_per_second) {
+  for (const ReplicaId replica : list_replica_ids(script.get_cluster().get_replicas() & ~make_set({0})))
+    script.get_network().add_bottleneck(make_set({replica}), all_replicas, bytes_per_second);
+  return script.get_network().add_bottleneck(make_set({0}), all_replicas, bytes_per_second);
+}
+
+// r0 sends a frame slowly to `receivers`, although every other link is fast.
+void require_replacement_of_slow_leader(Script& script, ReplicaSet receivers, uint64_t bytes_per_second) {
+  Bottleneck& uplink = script.get_network().add_bottleneck(make_set({0}), receivers, bytes_per_second);
+  script.submit_batch(0, make_random_batch(script, 20));
+  LEMARK_REQUIRE(
+      run_until(script, 6s, [&] { return script.get_cluster().find_leader(~make_set({0})) != no_replica; }));
+  uplink.set_rate(1'000'000'000);
+}
+
 // The leader r0 claims slow links from all, and ignores `batch`.
 void require_receipts_despite_false_notices(Script& script, const SharedBatch& batch, Duration timeout) {
   script.drop_messages<BatchGroup, AddressedBatch>(all_replicas, make_set({0}));
@@ -103,17 +119,78 @@ void wait_for_certified_snapshot(Script& script) {
 // The frame needs 15 s, which exceeds the commit timeouts of the leader and of the followers.
 LEMARK_SCENARIO(large_frame_commits_over_slow_uplinks, 2) {
   start_direct_cluster(script, 7);
-  const Bottleneck& uplink = script.get_network().add_bottleneck(make_set({0}), all_replicas, 400'000);
+  const Bottleneck& uplink = limit_all_uplinks(script, 400'000);
   commit_large_batch(script, 0);
   LEMARK_REQUIRE(uplink.get_enqueued_bytes() < 6'500'000);
+}
+
+// Each frame needs 50 s. With seed 2, the downlinks are slow instead.
+LEMARK_SCENARIO(repeated_large_frames_on_slow_links_depose_no_leader, 2) {
+  start_direct_cluster(script, 3);
+  const Term term = script.get_status(0).term;
+  std::vector<Bottleneck*> links;
+  for (const ReplicaSet replica : {make_set({0}), make_set({1}), make_set({2})}) {
+    links.push_back(script.get_options().seed == 1
+                        ? &script.get_network().add_bottleneck(replica, all_replicas, 40'000)
+                        : &script.get_network().add_bottleneck(all_replicas, replica, 20'000));
+  }
+  for (int count = 0; count < 3; ++count) {
+    const auto large = script.submit_batch(0, make_random_batch(script, 20));
+    LEMARK_REQUIRE(run_until(script, 70s, [&] { return large->has_receipts(); }));
+  }
+  LEMARK_REQUIRE(script.get_status(0).term == term && script.get_counter("complaint_sent") == 0);
+  LEMARK_REQUIRE(script.get_counter("broadcast_probe_sent") > 0 &&
+                 script.get_counter("subscription_stalled") == 0);
+  for (Bottleneck* link : links) link->set_rate(1'000'000'000);
+}
+
+LEMARK_SCENARIO(leader_that_imitates_a_slow_link_is_replaced_within_six_seconds, 3) {
+  start_direct_cluster(script, 7);
+  require_replacement_of_slow_leader(script, all_replicas, 400'000);
+}
+
+// The three slow followers are no majority, but every majority needs one.
+LEMARK_SCENARIO(leader_that_trickles_to_a_blocking_minority_is_replaced, 2) {
+  start_direct_cluster(script, 7);
+  script.crash_replicas(make_set({6}));
+  require_replacement_of_slow_leader(script, make_set({3, 4, 5}), 200'000);
+}
+
+// r6 alone has a fast uplink, or makes its probes look fast.
+LEMARK_SCENARIO(one_fast_follower_deposes_no_leader, 2) {
+  start_direct_cluster(script, 7);
+  for (ReplicaId replica = 0; replica < 6; ++replica)
+    script.get_network().add_bottleneck(make_set({replica}), all_replicas, 400'000);
+  commit_large_batch(script, 0);
+}
+
+// r0 is as fast as any replica, but sends only frames that no subscription asked for.
+LEMARK_SCENARIO(leader_that_fills_its_uplink_with_useless_messages_is_replaced, 1) {
+  start_direct_cluster(script, 3);
+  Bottleneck& uplink = limit_all_uplinks(script, 8'000'000);
+  const Stamp stamp = script.get_cluster().get_trace_monitor().get_last_stamp(0);
+  auto [bytes, tail] = encode_envelope({stamp, FrameDelivery{.tail = SharedBytes(Bytes(1'000'000))}});
+  bytes.insert(bytes.end(), tail.data(), tail.data() + tail.size());
+  const SharedBytes message(std::move(bytes));
+  for (int count = 0; count < 100; ++count) {
+    for (const ReplicaId peer : {1, 2}) uplink.enqueue_packet({0, peer, Channel::frames, message});
+  }
+  script.submit_batch(0, script.make_batch());
+  LEMARK_REQUIRE(run_until(script, 15s, [&] {
+    return script.get_cluster().find_leader(make_set({1, 2})) != no_replica;
+  }));
+  uplink.set_rate(1'000'000'000);
 }
 
 LEMARK_SCENARIO(origin_sends_large_batch_once_over_slow_links, 2) {
   start_direct_cluster(script, 3);
   const Bottleneck& origin_uplink = script.get_network().add_bottleneck(make_set({1}), all_replicas, 100'000);
-  script.get_network().add_bottleneck(make_set({0}), all_replicas, 200'000);
+  for (const ReplicaId replica : {0, 2})
+    script.get_network().add_bottleneck(make_set({replica}), all_replicas, 200'000);
   commit_large_batch(script, 1);
-  LEMARK_REQUIRE(origin_uplink.get_enqueued_bytes() < 1'100'000);
+  // Each follower has broadcast one probe.
+  LEMARK_REQUIRE(script.get_counter("broadcast_probe_sent") == 2);
+  LEMARK_REQUIRE(origin_uplink.get_enqueued_bytes() < 1'100'000 + 2 * (64 << 10));
 }
 
 // Each group is small and arrives quickly, but waits for seconds behind the earlier ones.
@@ -133,8 +210,7 @@ LEMARK_SCENARIO(long_queues_on_the_uplinks_of_all_origins_depose_no_leader, 2) {
 
 LEMARK_SCENARIO(shared_block_commits_over_slow_links, 2) {
   start_cluster_with_blocks(script);
-  for (const ReplicaId replica : {0, 1})
-    script.get_network().add_bottleneck(make_set({replica}), all_replicas, 600'000);
+  limit_all_uplinks(script, 600'000);
   commit_large_batch(script, 1);
 }
 
@@ -156,7 +232,7 @@ LEMARK_SCENARIO(leader_that_trickles_few_bytes_is_replaced_like_a_mute_one, 2) {
   uplink.set_rate(1'000'000'000);
 }
 
-// Each frame arrives within 20 s and commits, so only the sum of the delays shows the fault.
+// Each frame arrives within 3 s and commits, so only the sum of the delays shows the fault.
 LEMARK_SCENARIO(leader_that_trickles_one_frame_after_another_is_replaced, 2) {
   start_direct_cluster(script, 3);
   const Term term = script.get_status(0).term;
@@ -164,9 +240,9 @@ LEMARK_SCENARIO(leader_that_trickles_one_frame_after_another_is_replaced, 2) {
   const Duration start_time = get_time(script);
   int commit_count = 0;
   for (; script.get_status(1).term == term; ++commit_count) {
-    const auto record = script.submit_batch(0, make_random_batch(script, 8));
-    run_until(script, 20s, [&] { return record->final_update || script.get_status(1).term != term; });
-    LEMARK_REQUIRE(get_time(script) - start_time < 45s);
+    const auto record = script.submit_batch(0, make_random_batch(script, 1));
+    run_until(script, 3s, [&] { return record->final_update || script.get_status(1).term != term; });
+    LEMARK_REQUIRE(get_time(script) - start_time < 8s);
   }
   LEMARK_REQUIRE(commit_count > 1);
   script.wait_until([&] { return script.get_cluster().find_leader(make_set({1, 2})) != no_replica; });
@@ -189,7 +265,7 @@ LEMARK_SCENARIO(follower_that_trickles_to_all_peers_deposes_no_leader, 2) {
   uplink.set_rate(1'000'000'000);
 }
 
-// After each slow frame, small ones commit promptly for 10 s.
+// After each slow frame of 4 s, small ones commit promptly for 4 s.
 LEMARK_SCENARIO(leader_that_alternates_trickling_and_commits_is_replaced, 2) {
   start_direct_cluster(script, 3);
   const Term term = script.get_status(0).term;
@@ -197,9 +273,9 @@ LEMARK_SCENARIO(leader_that_alternates_trickling_and_commits_is_replaced, 2) {
   const auto has_term_ended = [&] { return script.get_status(1).term != term; };
   for (int round = 0; !has_term_ended(); ++round) {
     LEMARK_REQUIRE(round < 4);
-    const auto record = script.submit_batch(0, make_random_batch(script, 8));
+    const auto record = script.submit_batch(0, make_random_batch(script, 2));
     run_until(script, 20s, [&] { return record->final_update || has_term_ended(); });
-    for (int count = 0; count < 20 && !has_term_ended(); ++count) {
+    for (int count = 0; count < 8 && !has_term_ended(); ++count) {
       script.submit_batch(0, script.make_batch());
       script.run_for(500ms);
     }
