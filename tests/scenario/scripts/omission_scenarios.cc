@@ -168,6 +168,7 @@ LEMARK_SCENARIO(leader_that_waits_for_a_learner_stays, 2) {
   LEMARK_REQUIRE(
       submit_to_followers(script, make_replica_proposal(script.get_cluster(), five_replicas, learner), 3s));
   script.drop_messages<Subscribe, HeartbeatReply>(learner);
+  script.drop_messages<FrameDelivery>(all_replicas, learner);
   const Proposal promotion = make_replica_proposal(script.get_cluster(), five_replicas | learner, 0);
   LEMARK_REQUIRE(!submit_to_followers(script, promotion, 25s) && script.get_counter("complaint_sent") == 0);
 }
