@@ -188,6 +188,7 @@ struct ReplicaStatus {
   bool is_healthy = false;
   std::string health_detail;  // Why the replica is not healthy.
   HistoryStatus history;
+  Duration queue_delay{};  // The recent mean wait of the batches that it is the origin of.
 };
 
 }  // namespace lemark

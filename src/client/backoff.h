@@ -11,6 +11,12 @@ namespace lemark {
 using Clock = std::chrono::steady_clock;
 using TimePoint = Clock::time_point;
 
+// Uniformly distributed, with both bounds included.
+inline Duration draw_duration(Duration min_duration, Duration max_duration) {
+  thread_local std::minstd_rand generator(std::random_device{}());
+  return Duration(std::uniform_int_distribution(min_duration.count(), max_duration.count())(generator));
+}
+
 // Exponential backoff with jitter, so that clients that failed together do not retry together.
 class Backoff {
  public:
@@ -19,8 +25,7 @@ class Backoff {
 
   // Returns between half of the current delay and all of it, and doubles the delay.
   Duration take_delay() {
-    thread_local std::minstd_rand generator(std::random_device{}());
-    const Duration delay(std::uniform_int_distribution(delay_.count() / 2, delay_.count())(generator));
+    const Duration delay = draw_duration(delay_ / 2, delay_);
     delay_ = std::min(2 * delay_, max_delay_);
     return delay;
   }

@@ -55,7 +55,7 @@ void BalanceMerger::finish_read(const Key& key, std::vector<Call> calls, TimePoi
     // A disaster recovery has revoked an index that the client had seen, so a replica must refuse it.
     if (error == nullptr && std::get<BalanceAnswer>(result).commit_index < call.min_commit_index) {
       reader_.read_balance({std::get<0>(key), std::get<1>(key), call.min_commit_index}, no_replica,
-                           call.callback);
+                           call.callback, call.deadline);
     } else {
       call.callback(result);
     }

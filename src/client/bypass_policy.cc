@@ -39,7 +39,7 @@ bool BypassPolicy::check_progress(ReplicaId origin, TimePoint now) {
     return false;
   }
 
-  tracker_.request_polls(now);
+  tracker_.request_polls(wait_time_);
   const ReplicaId leader = tracker_.get_confirmed_leader(now);
   if (leader == no_replica || origin == no_replica) return false;
   if (std::exchange(stalled_leader_, leader) != leader) {

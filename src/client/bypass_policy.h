@@ -12,6 +12,8 @@ class BypassPolicy {
 
   ReplicaSet get_bypassed_replicas() const { return bypassed_replicas_; }
   bool is_bypassing() const { return bypassed_replicas_ != 0; }
+  // For how long transfers have waited since the last receipt.
+  Duration get_wait_time() const { return wait_time_; }
 
   // Call it every few milliseconds while transfers wait. `origin` is no_replica if the client has none.
   // Returns true if the stream must be replaced.

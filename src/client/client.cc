@@ -274,12 +274,13 @@ Bytes Client::call_method(ReplicaId replica, std::string_view method, std::strin
                           Duration timeout) {
   return wait_for_result<Bytes>([&](const Callback<Bytes>& callback) {
     connections_->get_executor().post_task([=, this] {
-      connections_->start_encoded_call(replica, method, request, Clock::now() + timeout,
-                                       [callback](const Result<ByteView>& response) {
-                                         if (const auto* error = std::get_if<Error>(&response))
-                                           return callback(*error);
-                                         callback(to_bytes(std::get<ByteView>(response)));
-                                       });
+      connections_->start_encoded_call(
+          replica, method, request, Clock::now() + timeout,
+          [callback](const Result<ByteView>& response) {
+            if (const auto* error = std::get_if<Error>(&response)) return callback(*error);
+            callback(to_bytes(std::get<ByteView>(response)));
+          },
+          ConnectionSharing::forbidden);
     });
   });
 }

@@ -37,17 +37,6 @@ http2::TlsContext get_tls_context(const SigningKey& key) {
   return context;
 }
 
-// Returns `replica` and the other replicas of its site.
-ReplicaSet get_site_replicas(const Configuration& configuration, ReplicaId replica) {
-  ReplicaSet replicas = to_replica_set(replica);
-  const ReplicaRecord* record = configuration.find_replica(replica);
-  if (record == nullptr) return replicas;
-  for (const ReplicaRecord& other : configuration.replicas) {
-    if (other.site == record->site) replicas |= to_replica_set(other.id);
-  }
-  return replicas;
-}
-
 }  // namespace
 
 Connections::Connections(ClientContext& context, std::string name, const SigningKey& key,
@@ -59,6 +48,17 @@ Connections::Connections(ClientContext& context, std::string name, const Signing
       executor_(context.assign_event_loop()),
       spread_index_(context.get_tracker().take_spread_index()) {
   validate_party_name("name", name_);
+}
+
+ReplicaSet Connections::get_site_replicas(ReplicaId replica) const {
+  const auto configuration = context_.get_configuration();
+  ReplicaSet replicas = to_replica_set(replica);
+  const ReplicaRecord* record = configuration->find_replica(replica);
+  if (record == nullptr) return replicas;
+  for (const ReplicaRecord& other : configuration->replicas) {
+    if (other.site == record->site) replicas |= to_replica_set(other.id);
+  }
+  return replicas;
 }
 
 const std::shared_ptr<http2::ClientConnection>& Connections::get_connection(ReplicaId replica) {
@@ -100,24 +100,34 @@ http2::CallHeaders Connections::create_headers(std::string_view method,
   return {fmt::format("/lemark.v1.{}", method), deadline, context_.get_configuration()->number};
 }
 
-void Connections::start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
-                                     TimePoint deadline, Callback<ByteView> callback,
-                                     TimePoint idle_deadline) {
-  if (is_closed_) return callback(create_closed_error());
-  const auto connection = capture_error([&] { return get_connection(replica); });
-  if (const auto* error = std::get_if<Error>(&connection)) return callback(*error);
+UnaryCall Connections::start_encoded_call(ReplicaId replica, std::string_view method,
+                                          std::string_view request, TimePoint deadline,
+                                          Callback<ByteView> callback, ConnectionSharing sharing) {
+  const auto shared_connection =
+      sharing == ConnectionSharing::allowed ? find_shared_connection(replica) : nullptr;
+  const auto result = capture_error([&] {
+    if (is_closed_) throw create_closed_error();
+    return shared_connection ? shared_connection : get_connection(replica);
+  });
+  if (const auto* error = std::get_if<Error>(&result)) {
+    callback(*error);
+    return {};
+  }
   executor_.add_work_count(1);
-  const auto stream =
-      std::make_shared<http2::UnaryStream>([this, replica, callback = std::move(callback)](
-                                               const http2::Status& status, ByteView response) mutable {
+  const auto stream = std::make_shared<http2::UnaryStream>(
+      [this, replica, call_id = ++call_count_, callback = std::move(callback)](const http2::Status& status,
+                                                                               ByteView response) mutable {
+        borrowing_calls_.erase(call_id);
         std::exchange(callback, nullptr)(status.is_ok() ? Result<ByteView>(response)
                                                         : attribute_error(replica, http2::to_error(status)));
         executor_.add_work_count(-1);
       });
-  std::get<0>(connection)->start_call(create_headers(method, deadline), stream);
+  if (shared_connection) borrowing_calls_[call_count_] = stream;
+  const auto& connection = std::get<0>(result);
+  connection->start_call(create_headers(method, deadline), stream);
   stream->send_message(to_byte_view(request));
   stream->finish_output();
-  if (idle_deadline < deadline) schedule_idle_check(idle_deadline, replica, stream, *std::get<0>(connection));
+  return {stream, connection};
 }
 
 bool Connections::should_await_download(ReplicaId replica, const http2::ClientConnection& connection,
@@ -127,7 +137,7 @@ bool Connections::should_await_download(ReplicaId replica, const http2::ClientCo
   const ReplicaSet other_voters = context_.get_tracker().get_healthy_voters(now) & ~to_replica_set(replica);
   // The replicas of a site share its link, so only another site shows that the client's own link is slow.
   // If no other site is healthy, the replicas of this one are compared instead.
-  ReplicaSet suspected_replicas = get_site_replicas(*context_.get_configuration(), replica);
+  ReplicaSet suspected_replicas = get_site_replicas(replica);
   if ((other_voters & ~suspected_replicas) == 0) suspected_replicas = to_replica_set(replica);
   const auto is_other_slow = [&](const auto& entry) {
     return !contains_replica(suspected_replicas, entry.first) && now - entry.second < options_.timeout;
@@ -135,25 +145,11 @@ bool Connections::should_await_download(ReplicaId replica, const http2::ClientCo
   return std::ranges::any_of(slow_download_times_, is_other_slow) || other_voters == 0;
 }
 
-void Connections::schedule_idle_check(TimePoint time, ReplicaId replica,
-                                      const std::shared_ptr<http2::Stream>& stream,
-                                      const http2::ClientConnection& connection) {
-  if (!stream->is_open()) return;
-  // This object and `connection` exist for as long as `stream` is open.
-  stream->get_loop().schedule_task(time, [this, replica, weak_stream = std::weak_ptr(stream), &connection] {
-    const auto call = weak_stream.lock();
-    if (!call || !call->is_open()) return;
-    const TimePoint now = Clock::now();
-    if (should_await_download(replica, connection, now))
-      return schedule_idle_check(now + http2::upload_report_interval, replica, call, connection);
-    call->cancel_stream({http2::StatusCode::deadline_exceeded, "Deadline Exceeded"});
-  });
-}
-
 void Connections::request_replica_status(ReplicaId replica, TimePoint deadline,
                                          Callback<ReplicaStatus> callback) {
-  start_call<ReplicaStatus, v1::GetReplicaStatusResponse>(
-      replica, "Ledger/GetReplicaStatus", v1::GetReplicaStatusRequest(), deadline, std::move(callback));
+  start_call<ReplicaStatus, v1::GetReplicaStatusResponse>(replica, "Ledger/GetReplicaStatus",
+                                                          v1::GetReplicaStatusRequest(), deadline,
+                                                          std::move(callback), ConnectionSharing::forbidden);
 }
 
 void Connections::track_replicas(TimePoint now) {
@@ -253,6 +249,8 @@ void Connections::close_connections() {
   is_closed_ = true;
   for (const auto& [replica, endpoint] : endpoints_)
     endpoint.connection->close_connection(create_closed_error().what());
+  for (const auto& [call_id, stream] : borrowing_calls_)
+    stream->cancel_stream({http2::StatusCode::unavailable, create_closed_error().what()});
   executor_.expire_timers();
 }
 

@@ -18,6 +18,18 @@ constexpr size_t min_link_bytes_per_millisecond = 16;
 // Allows for a receipt with its own certificate and proof.
 constexpr size_t max_expected_receipt_bytes = 2048;
 
+// A unary call that has started. It is empty if the call has failed at once.
+struct UnaryCall {
+  std::weak_ptr<http2::Stream> stream;
+  std::weak_ptr<http2::ClientConnection> connection;
+
+  // Both objects exist while it holds.
+  bool is_open() const { return !stream.expired() && stream.lock()->is_open(); }
+};
+
+// Whether a call may use the connection of another client, which fails it by closing.
+enum class ConnectionSharing : uint8_t { allowed, forbidden };
+
 // One client's identity and its connections to the replicas.
 // Methods run on the executor's thread, unless they are marked as thread-safe.
 class Connections {
@@ -30,11 +42,11 @@ class Connections {
   const SigningKey& get_key() const { return key_; }
   const ClientOptions& get_options() const { return options_; }
   Executor& get_executor() { return executor_; }
-  // For how long responses of `byte_count` bytes may extend a timeout while they arrive. Half of the option
-  // `timeout` remains for other replicas.
+  // For how long responses of `byte_count` bytes may extend a timeout while they arrive. A third of the
+  // option `timeout` remains for other replicas.
   Duration get_download_allowance(size_t byte_count) const {
     return std::min<Duration>(std::chrono::milliseconds(byte_count / min_link_bytes_per_millisecond),
-                              options_.timeout / 2);
+                              options_.timeout * 2 / 3);
   }
   // The deadline of a call that starts now. All of its stages share it.
   TimePoint compute_deadline() const { return Clock::now() + options_.timeout; }
@@ -45,8 +57,10 @@ class Connections {
   uint64_t get_spread_index() const { return spread_index_; }
 
   // Returns whether a response is arriving slowly from `replica`, and no other replica would be faster. The
-  // first slow one is left, since its own link may be the cause.
+  // first slow site does not count, since its own link may be the cause.
   bool should_await_download(ReplicaId replica, const http2::ClientConnection& connection, TimePoint now);
+  // Returns `replica` and the other replicas of its site.
+  ReplicaSet get_site_replicas(ReplicaId replica) const;
   // Opens a connection if there is none. Throws Error(invalid_argument) unless the configuration has
   // `replica`.
   const std::shared_ptr<http2::ClientConnection>& get_connection(ReplicaId replica);
@@ -55,15 +69,15 @@ class Connections {
   std::shared_ptr<http2::ClientConnection> find_shared_connection(ReplicaId replica) const;
   // `method` is such as "Ledger/Submit".
   http2::CallHeaders create_headers(std::string_view method, std::optional<TimePoint> deadline = {}) const;
-  // Makes one call, and passes its encoded response or its error to `callback`. From `idle_deadline` until
-  // `deadline`, the call continues only while should_await_download holds.
-  void start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
-                          TimePoint deadline, Callback<ByteView> callback,
-                          TimePoint idle_deadline = TimePoint::max());
+  // Makes one call, and passes its encoded response or its error to `callback`.
+  UnaryCall start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
+                               TimePoint deadline, Callback<ByteView> callback, ConnectionSharing sharing);
   // The same with a converted response.
   template <typename Answer, typename Response>
-  void start_call(ReplicaId replica, std::string_view method, const google::protobuf::MessageLite& request,
-                  TimePoint deadline, Callback<Answer> callback, TimePoint idle_deadline = TimePoint::max());
+  UnaryCall start_call(ReplicaId replica, std::string_view method,
+                       const google::protobuf::MessageLite& request, TimePoint deadline,
+                       Callback<Answer> callback, ConnectionSharing sharing = ConnectionSharing::allowed);
+  // It uses this client's own connection, so the polling client keeps one to every voter for the others.
   void request_replica_status(ReplicaId replica, TimePoint deadline, Callback<ReplicaStatus> callback);
   // Call it while requests wait. One client of the context then polls the status of every voter.
   void track_replicas(TimePoint now);
@@ -95,8 +109,6 @@ class Connections {
     uint64_t max_configuration_number = 0;
   };
 
-  void schedule_idle_check(TimePoint time, ReplicaId replica, const std::shared_ptr<http2::Stream>& stream,
-                           const http2::ClientConnection& connection);
   void poll_replicas();
   void advance_refusal_check(ReplicaId replica, const Result<ReplicaStatus>& result);
 
@@ -108,6 +120,8 @@ class Connections {
   const uint64_t spread_index_;
   http2::TlsContext tls_context_;
   std::map<ReplicaId, Endpoint> endpoints_;
+  std::map<uint64_t, std::shared_ptr<http2::Stream>> borrowing_calls_;  // On other clients' connections.
+  uint64_t call_count_ = 0;
   std::array<TimePoint, max_replica_count> next_refresh_times_;
   std::map<ReplicaId, TimePoint> slow_download_times_;  // The latest of each replica.
   RefusalCheck refusal_check_;
@@ -117,9 +131,9 @@ class Connections {
 };
 
 template <typename Answer, typename Response>
-void Connections::start_call(ReplicaId replica, std::string_view method,
-                             const google::protobuf::MessageLite& request, TimePoint deadline,
-                             Callback<Answer> callback, TimePoint idle_deadline) {
+UnaryCall Connections::start_call(ReplicaId replica, std::string_view method,
+                                  const google::protobuf::MessageLite& request, TimePoint deadline,
+                                  Callback<Answer> callback, ConnectionSharing sharing) {
   auto convert_response = [replica, callback = std::move(callback)](const Result<ByteView>& response) {
     if (const auto* error = std::get_if<Error>(&response)) return callback(*error);
     Result<Answer> answer =
@@ -127,8 +141,8 @@ void Connections::start_call(ReplicaId replica, std::string_view method,
     if (const auto* error = std::get_if<Error>(&answer)) answer = create_bad_answer_error(replica, *error);
     callback(std::move(answer));
   };
-  start_encoded_call(replica, method, request.SerializeAsString(), deadline, std::move(convert_response),
-                     idle_deadline);
+  return start_encoded_call(replica, method, request.SerializeAsString(), deadline,
+                            std::move(convert_response), sharing);
 }
 
 }  // namespace lemark

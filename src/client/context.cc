@@ -4,6 +4,7 @@
 #include "client/fork_detector.h"
 #include "client/replica_tracker.h"
 #include "common/atomic.h"
+#include "common/file.h"
 #include "http2/event_loop.h"
 
 namespace lemark {
@@ -11,7 +12,7 @@ namespace {
 
 constexpr Duration configuration_reload_interval = std::chrono::milliseconds(10);
 constexpr Duration history_retry_interval = std::chrono::seconds(1);
-constexpr Duration max_event_poll_interval = std::chrono::microseconds(250);
+constexpr size_t max_cached_history_bytes = size_t{4} << 30;
 
 std::vector<ReplicaSet> group_voters_by_site(const Configuration& configuration) {
   std::map<std::string_view, ReplicaSet> voters_by_site;
@@ -38,16 +39,28 @@ bool has_new_recovery(const ConfigurationHistory& history, const ConfigurationHi
   return false;
 }
 
+std::vector<ClientThread> start_client_threads(size_t thread_count) {
+  std::vector<ClientThread> threads;
+  while (threads.size() < thread_count) threads.push_back(start_client_thread());
+  return threads;
+}
+
 }  // namespace
 
+ClientThread start_client_thread(Duration max_poll_interval) {
+  return std::make_shared<http2::EventLoop>("lemark-client", ThreadClass::relay, max_poll_interval);
+}
+
 ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count, SharedIndex commit_index)
+    : ClientContext(std::move(history), start_client_threads(thread_count), std::move(commit_index)) {}
+
+ClientContext::ClientContext(ConfigurationHistory history, std::vector<ClientThread> threads,
+                             SharedIndex commit_index)
     : view_{std::make_shared<const ConfigurationHistory>(std::move(history)), std::move(commit_index),
             std::make_shared<CertificateCache>(), std::make_shared<ForkDetector>()},
-      tracker_(std::make_unique<ReplicaTracker>(group_voters_by_site(view_.history->get_latest()))) {
-  if (thread_count == 0) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
-  while (event_loops_.size() < thread_count)
-    event_loops_.push_back(
-        std::make_unique<http2::EventLoop>("lemark-client", ThreadClass::relay, max_event_poll_interval));
+      tracker_(std::make_unique<ReplicaTracker>(group_voters_by_site(view_.history->get_latest()))),
+      threads_(std::move(threads)) {
+  if (threads_.empty()) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
 }
 
 ClientContext::~ClientContext() = default;
@@ -68,6 +81,19 @@ void ClientContext::extend_configurations(uint64_t first_number, const LinkPage&
   ConfigurationHistory history = *view_.history;
   history.append_page(first_number, page);
   adopt_configurations(std::move(history));
+  if (cache_path_.empty()) return;
+  describe_failure([this] { replace_file(cache_path_, format_configuration_history(*view_.history)); });
+}
+
+void ClientContext::cache_configurations(std::filesystem::path path) {
+  const std::lock_guard lock(configurations_mutex_);
+  cache_path_ = std::move(path);
+  ConfigurationHistory history = *view_.history;
+  describe_failure([&] { history.append_file_text(read_text_file(cache_path_, max_cached_history_bytes)); });
+  // Governors may have replaced a cached recovery with another.
+  uint64_t number = view_.history->get_latest().number;
+  while (number < history.get_latest().number && history.find_resume_checkpoint(number) == nullptr) ++number;
+  adopt_configurations(history.copy_prefix(number));
 }
 
 void ClientContext::adopt_configurations(ConfigurationHistory history) {
@@ -145,8 +171,6 @@ std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange
   return std::make_shared<const VerifiedRange>(VerifiedRange{std::move(range), std::move(configuration)});
 }
 
-http2::EventLoop& ClientContext::assign_event_loop() {
-  return *event_loops_[client_count_++ % event_loops_.size()];
-}
+http2::EventLoop& ClientContext::assign_event_loop() { return *threads_[client_count_++ % threads_.size()]; }
 
 }  // namespace lemark

@@ -20,6 +20,12 @@ class CertificateCache;
 class ForkDetector;
 class ReplicaTracker;
 
+// A thread that serves clients. Contexts that share one share no other state, and need fewer wakeups.
+using ClientThread = std::shared_ptr<http2::EventLoop>;
+
+// A thread with hundreds of connections serves them at intervals of up to `max_poll_interval`.
+ClientThread start_client_thread(Duration max_poll_interval = std::chrono::microseconds(250));
+
 // What the clients of one ledger share within a process: threads, verified certificates, the newest
 // receipted index and the distance and health of the replicas. Thread-safe.
 class ClientContext {
@@ -31,6 +37,9 @@ class ClientContext {
   // `commit_index` stores the value of get_commit_index. It may be in memory that processes share.
   explicit ClientContext(ConfigurationHistory history, size_t thread_count = 1,
                          SharedIndex commit_index = std::make_shared<std::atomic<LogIndex>>(0));
+  // The same with existing threads, of which there is at least one.
+  ClientContext(ConfigurationHistory history, std::vector<ClientThread> threads,
+                SharedIndex commit_index = std::make_shared<std::atomic<LogIndex>>(0));
   ~ClientContext();
 
   // The latest known configuration.
@@ -42,6 +51,10 @@ class ClientContext {
   // From now on, adopts a disaster recovery as soon as the history file at `path` has it. No replica can
   // report one, since all get new keys. `create_index` replaces the constructor's `commit_index` then.
   void follow_history_file(std::filesystem::path path, IndexFactory create_index = {});
+  // Adopts the later configurations that the file at `path` proves, and from now on saves there those that
+  // replicas report. So a later process finds the voters although its history file is old. The file is only
+  // a cache: it never supplies a disaster recovery, and its errors are ignored.
+  void cache_configurations(std::filesystem::path path);
 
   // Returns a verified certificate of the same checkpoint. Throws an Error if there is none.
   std::shared_ptr<const CommitCertificate> verify_certificate(const CommitCertificate& certificate);
@@ -77,14 +90,15 @@ class ClientContext {
 
   std::atomic<std::chrono::steady_clock::time_point> next_reload_time_ =
       std::chrono::steady_clock::time_point::max();
-  mutable std::mutex configurations_mutex_;  // Guards the next four.
+  mutable std::mutex configurations_mutex_;  // Guards the next five.
   LedgerView view_;
   std::filesystem::path history_path_;
   std::pair<std::filesystem::file_time_type, uintmax_t> history_file_version_;  // Its time and size.
   IndexFactory create_index_;
+  std::filesystem::path cache_path_;
   std::atomic<size_t> client_count_ = 0;
   std::unique_ptr<ReplicaTracker> tracker_;
-  std::vector<std::unique_ptr<http2::EventLoop>> event_loops_;  // Last, so that the threads stop first.
+  std::vector<ClientThread> threads_;  // Last, so that the threads stop first.
 };
 
 }  // namespace lemark

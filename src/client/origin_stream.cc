@@ -6,9 +6,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t probe_request_id = 0;
-constexpr Duration min_check_interval = 4ms;
-// After this long without a receipt for any client of the context, the replicas are polled.
-constexpr Duration suspicion_timeout = 100ms;
+// In between, the interval is this fraction of the client's wait, so that a backlog causes few wakeups.
+constexpr Duration min_check_interval = 5ms;
+constexpr Duration max_check_interval = 30ms;
+constexpr int check_interval_divisor = 16;
 // It grows with each failed replica, since a backlog of handshakes may be the cause.
 constexpr Duration probe_timeout = 1s;
 // A batch extends the answer timeout by 1 us for this many bytes.
@@ -27,7 +28,7 @@ OriginStream::OriginStream(Connections& connections, Handlers handlers)
 
 void OriginStream::maintain_stream(TimePoint now) {
   if (stream_ && !is_draining_ && now < next_check_time_) return;
-  next_check_time_ = now + min_check_interval;
+  next_check_time_ = now + min_check_interval / 2;
   connections_.track_replicas(now);
   if (is_uploading(now) || is_downloading(now)) {
     silence_start_time_ = now;
@@ -35,7 +36,7 @@ void OriginStream::maintain_stream(TimePoint now) {
   }
   if (bypass_.check_progress(last_replica_, now)) close_stream();
   if (stream_) check_stream(now);
-  if (is_searching_) tracker_.request_polls(now);
+  if (is_searching_) tracker_.request_polls(bypass_.get_wait_time());
   if (!stream_) open_stream(now);
 }
 
@@ -84,22 +85,26 @@ std::shared_ptr<SubmitStream> OriginStream::start_stream(ReplicaId replica, bool
   return stream;
 }
 
-bool OriginStream::is_responsive(TimePoint time) const {
-  return is_ready_ && !candidate_ && !is_searching_ && !is_suspect(time);
+TimePoint OriginStream::get_next_check_time(TimePoint now) const {
+  const TimePoint earliest_time = now + std::clamp(bypass_.get_wait_time() / check_interval_divisor,
+                                                   min_check_interval, max_check_interval);
+  if (!is_ready_ || candidate_ || is_searching_) return earliest_time;
+  const TimePoint silence_start_time = unanswered_count_ == 0 ? now : get_origin_silence_start();
+  return std::clamp(silence_start_time + suspicion_timeout_, earliest_time, now + max_check_interval);
 }
 
-bool OriginStream::is_suspect(TimePoint time) const {
-  if (unanswered_count_ == 0) return false;
-  const auto silence = time - silence_start_time_;
-  return silence >= answer_timeout_ / 2 ||
-         (silence >= suspicion_timeout &&
-          time - tracker_.get_receipt_time(last_replica_) >= suspicion_timeout);
+TimePoint OriginStream::get_origin_silence_start() const {
+  return std::max(silence_start_time_, tracker_.get_receipt_time(last_replica_));
 }
 
 void OriginStream::check_stream(TimePoint now) {
   answer_timeout_ =
       tracker_.get_answer_timeout(now) + Duration(max_unanswered_batch_bytes_ / bytes_per_microsecond);
-  if (is_suspect(now)) tracker_.request_polls(now);
+  suspicion_timeout_ = tracker_.get_suspicion_timeout(now);
+  if (unanswered_count_ > 0) {
+    const auto silence = now - get_origin_silence_start();
+    if (silence >= suspicion_timeout_) tracker_.request_polls(silence);
+  }
   if (!is_ready_ && stream_->has_started() &&
       now - silence_start_time_ >=
           probe_timeout * (1 + 2 * std::popcount(failed_replicas_)) + answer_timeout_) {
@@ -112,13 +117,13 @@ void OriginStream::check_stream(TimePoint now) {
 void OriginStream::check_origin(TimePoint now) {
   const bool is_overdue = unanswered_count_ > 0 && now - silence_start_time_ >= answer_timeout_;
   // If the next origin is as slow, the cause is elsewhere.
-  if (is_ready_ && is_overdue && !has_reported_delay_)
-    has_reported_delay_ = tracker_.record_delay(last_replica_, silence_start_time_, now);
+  if (is_ready_ && is_overdue && !has_left_slow_origin_)
+    tracker_.record_delay(last_replica_, silence_start_time_, now);
   const ReplicaId nearest =
       tracker_.find_nearest_replica(connections_.get_spread_index(), bypass_.get_bypassed_replicas(), now);
   if (nearest == no_replica || (nearest == last_replica_ && stream_->has_own_connection()))
     return close_candidate();
-  const bool is_failing = tracker_.is_failing(last_replica_, now);
+  const bool is_failing = tracker_.is_failing(last_replica_, connections_.get_spread_index(), now);
   if (!is_failing && (is_overdue || !is_ready_)) return close_candidate();
   if (!is_ready_) return close_stream();
 
@@ -129,6 +134,7 @@ void OriginStream::check_origin(TimePoint now) {
   }
   is_draining_ = is_failing || is_candidate_ready_;
   if (!is_candidate_ready_ || (!is_failing && unanswered_count_ > 0)) return;
+  has_left_slow_origin_ |= is_overdue && tracker_.is_suspended(last_replica_, now);
   auto candidate = std::exchange(candidate_, nullptr);
   if (!is_failing && !connections_.is_polling()) stream_->release_connection();
   close_stream();
@@ -162,7 +168,7 @@ void OriginStream::send_batch(SubmitStream::Request request) {
 std::optional<FormatVersion> OriginStream::find_format_version() {
   if (format_version_ >= format_version_4) return format_version_4;
   const std::optional<FormatVersion> version = tracker_.confirm_format_version(last_replica_);
-  if (!version) tracker_.request_polls(Clock::now());
+  if (!version) tracker_.request_polls(bypass_.get_wait_time());
   return version;
 }
 
@@ -203,12 +209,13 @@ void OriginStream::handle_response(const v1::SubmitResponse& response) {
     if (response.request_id() == probe_request_id) return handle_probe_update(update);
     if (!is_ready_) throw_error(ErrorCode::invalid_argument, "response to a request that was not sent");
     const std::optional<Error> error = update.error;
-    handlers_.on_update(response.request_id(), std::move(update),
-                        std::chrono::milliseconds(response.error().retry_delay_ms()));
+    handlers_.on_update(
+        response.request_id(), std::move(update),
+        {std::chrono::milliseconds(response.error().retry_delay_ms()), Duration(response.queue_delay_us())});
     if (!error && response.is_final()) {
       reconnect_backoff_.reset_delay();
       has_had_answer_ = true;
-      has_reported_delay_ = has_reconnected_ = false;
+      has_left_slow_origin_ = has_reconnected_ = false;
       failed_replicas_ = 0;
       failure_message_.clear();
     } else if (error && error->get_code() == ErrorCode::not_leader) {

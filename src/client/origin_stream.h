@@ -9,26 +9,30 @@ namespace lemark {
 // Every method runs on the executor's thread.
 //
 // A new stream carries only a probe until its replica accepts it, so that a search does not resend batches.
-// A failing origin is left at once. One that is only farther first answers its batches, which keeps their
-// order.
-// A failover may use another client's connection, which the stream later leaves in the same way.
+// An origin that fails for this client is left at once. One that is only farther first answers its batches,
+// which keeps their order. A failover may use another client's connection, which the stream later leaves in
+// the same way.
 class OriginStream {
  public:
+  // What the origin reports about its load with an update.
+  struct Delays {
+    Duration retry_delay;
+    Duration queue_delay;
+  };
   struct Handlers {
     // A stream is ready. Requests sent on earlier streams will get no answer.
     std::function<void()> on_ready;
     // Throws an Error if the update is wrong, which closes the stream.
-    std::function<void(uint64_t request_id, SubmitUpdate, Duration retry_delay)> on_update;
+    std::function<void(uint64_t request_id, SubmitUpdate, Delays)> on_update;
     // The stream has closed.
     std::function<void(const Error&)> on_failure;
   };
 
   OriginStream(Connections& connections, Handlers handlers);
 
-  // Opens, checks or replaces the stream. Call it every few milliseconds while requests wait.
+  // Opens, checks or replaces the stream. While requests wait, call it again by get_next_check_time.
   void maintain_stream(TimePoint now);
-  // Whether the stream is ready, and will not be suspected by `time` even if it stays silent.
-  bool is_responsive(TimePoint time) const;
+  TimePoint get_next_check_time(TimePoint now) const;
   bool is_ready() const { return is_ready_; }
   bool accepts_batches() const { return is_ready_ && !is_draining_; }
   // These three require is_ready(). `request.id` is not 0.
@@ -57,7 +61,8 @@ class OriginStream {
   bool is_uploading(TimePoint now) const;
   // Whether its receipts are still arriving, on a slow link.
   bool is_downloading(TimePoint now) const;
-  bool is_suspect(TimePoint time) const;
+  // Since then the origin has left this client's requests unanswered, and has sent no other client a receipt.
+  TimePoint get_origin_silence_start() const;
   void check_stream(TimePoint now);
   void check_origin(TimePoint now);
   void handle_candidate_result(bool is_accepted);
@@ -84,10 +89,11 @@ class OriginStream {
   TimePoint silence_start_time_;
   TimePoint wait_start_time_;  // Unlike silence_start_time_, it ignores the progress of an upload.
   Duration answer_timeout_{};
+  Duration suspicion_timeout_{};
   TimePoint next_check_time_;
   bool is_searching_ = false;
   // The next three are reset by a successful update.
-  bool has_reported_delay_ = false;
+  bool has_left_slow_origin_ = false;
   bool has_reconnected_ = true;
   ReplicaSet failed_replicas_ = 0;  // A stream to one of these waits for reconnect_time_.
   Term failure_term_ = 0;           // An election clears failed_replicas_.

@@ -7,8 +7,6 @@ namespace {
 
 // The resolution of the attempts' timeouts.
 constexpr Duration tick_interval = std::chrono::milliseconds(10);
-// After this silence, status polls find the replicas that are up, so that a retry goes to one of them.
-constexpr Duration read_suspicion_timeout = std::chrono::milliseconds(30);
 // A client changes to the next of the nearest replicas after this many queries.
 constexpr uint64_t queries_per_replica = 512;
 constexpr Duration probe_interval = std::chrono::milliseconds(100);
@@ -129,13 +127,16 @@ void ReadBatcher::handle_tick() {
   is_tick_scheduled_ = false;
   const TimePoint now = Clock::now();
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
+  // After this silence, status polls find the replicas that are up, so that a retry goes to one of them.
+  const Duration suspicion_timeout = tracker.get_suspicion_timeout(now);
   for (const auto& [replica, stream] : std::map(streams_)) {
-    const bool is_silent = stream->get_silence(now) >= read_suspicion_timeout;
-    const bool is_failing = is_silent && tracker.is_failing(replica, now) &&
+    const auto silence = stream->get_silence(now);
+    const bool is_silent = silence >= suspicion_timeout;
+    const bool is_failing = is_silent && tracker.is_failing(replica, connections_.get_spread_index(), now) &&
                             tracker.find_nearest_replica(0, 0, now) != no_replica;
     if (!stream->expire_attempts(now, is_failing)) continue;
     schedule_tick();
-    if (is_silent) tracker.request_polls(now);
+    if (is_silent) tracker.request_polls(silence);
   }
   for (auto& [route, queue] : queues_) {
     const auto unexpired =

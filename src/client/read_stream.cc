@@ -49,10 +49,8 @@ bool ReadStream::expire_attempts(TimePoint now, bool is_failing) {
         query.max_silence && (is_failing || now - silence_start_time_ >= *query.max_silence);
     const bool is_expired =
         has_download ? now >= query.download_deadline : now >= query.deadline || is_silent;
-    if (query.handle_answer && is_expired) {
-      handlers.push_back(std::exchange(query.handle_answer, {}));
-    }
-    has_attempt = has_attempt || query.handle_answer;
+    if (is_expired && !std::exchange(query.is_overdue, true)) handlers.push_back(query.handle_answer);
+    has_attempt = has_attempt || !query.is_overdue;
     if (!has_attempt) first_attempt_id_ = id + 1;
   }
   for (const auto& handle_answer : handlers) {
@@ -81,7 +79,6 @@ void ReadStream::accept_answer(const v1::ReadResponse::Answer& message) {
         (std::min(latency, max_read_latency_sample) - smoothed_latency_) / latency_smoothing_divisor;
   }
   const auto& handle_answer = query.mapped().handle_answer;
-  if (!handle_answer) return;
   Result<ReadAnswer> answer = capture_error([&] { return from_proto(message); });
   if (const auto* error = std::get_if<Error>(&answer)) {
     return handle_answer(replica_, create_bad_answer_error(replica_, *error));
@@ -93,7 +90,7 @@ void ReadStream::accept_answer(const v1::ReadResponse::Answer& message) {
 
 void ReadStream::handle_end(const Error& error) {
   for (const auto& [id, query] : std::exchange(open_queries_, {})) {
-    if (query.handle_answer) query.handle_answer(replica_, bad_answer_error_.value_or(error));
+    if (!query.is_overdue) query.handle_answer(replica_, bad_answer_error_.value_or(error));
   }
   handle_progress_();
 }

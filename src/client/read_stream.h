@@ -12,6 +12,7 @@ struct ReadAttempt {
   ReadQuery query;
   Duration timeout{};  // From the moment it is sent.
   TimePoint deadline;  // Of the read, with all its attempts.
+  // After the error of a timeout, it runs again if the replica still answers.
   std::function<void(ReplicaId replica, ReadAnswer answer)> handle_answer;
 };
 
@@ -28,8 +29,8 @@ class ReadStream final : public StreamCall<v1::ReadResponse> {
   // Requires 1 to max_read_query_count attempts, and at most get_free_query_count.
   // With `has_other_replica`, a timeout also counts the stream's silence before the attempt.
   void send_attempts(std::vector<ReadAttempt> attempts, bool has_other_replica);
-  // Fails the attempts whose timeout has passed and, if `is_failing`, those that another replica can answer.
-  // Returns true if others remain.
+  // Reports a timeout to the attempts whose own has passed and, if `is_failing`, to those that another
+  // replica can answer. Returns true if others remain.
   bool expire_attempts(TimePoint now, bool is_failing);
 
   size_t get_free_query_count() const { return max_open_query_count - open_queries_.size(); }
@@ -44,7 +45,8 @@ class ReadStream final : public StreamCall<v1::ReadResponse> {
     TimePoint deadline;
     TimePoint download_deadline;  // The only limit while answers are arriving slowly.
     std::optional<Duration> max_silence;
-    decltype(ReadAttempt::handle_answer) handle_answer;  // Empty after a timeout.
+    decltype(ReadAttempt::handle_answer) handle_answer;
+    bool is_overdue = false;
   };
 
   void handle_response(const v1::ReadResponse& response) override;

@@ -150,6 +150,12 @@ struct Reader::Read {
   std::map<ErrorCode, ReplicaSet> refusing_replicas;
   ReplicaSet unconfirmed_replicas = 0;  // They are asked again only once the others have been.
   size_t confirmation_count = 0;
+  uint64_t attempt_count = 0;
+  bool has_current_attempt = false;     // Its number is attempt_count.
+  uint64_t outdated_attempt_count = 0;  // These had another query.
+  std::vector<OpenCall> calls;
+  bool is_comparing_balances = false;  // `answers` must not change meanwhile.
+  bool is_finished = false;
 
   // The latest replica to answer is options.unconfirmed_replica.
   ReplicaSet get_excluded_replicas() const {
@@ -229,31 +235,37 @@ void Reader::admit_read(std::shared_ptr<ReadType> read) {
 template <typename ReadType>
 void Reader::start_attempt(std::shared_ptr<ReadType> read) {
   using Query = decltype(ReadType::query);
+  if (read->is_finished || std::exchange(read->has_current_attempt, true)) return;
   read->configuration_number = connections_.get_context().get_configuration()->number;
+  const Attempt attempt{++read->attempt_count,
+                        std::min(read->deadline, Clock::now() + read->attempt_timeout)};
   if constexpr (std::is_convertible_v<Query, ReadQuery>) {
     using Answer = std::conditional_t<std::is_same_v<Query, BalanceQuery>, BalanceAnswer, StatusAnswer>;
-    auto handle_answer = [this, read, deadline = Clock::now() + read->attempt_timeout](ReplicaId replica,
-                                                                                       ReadAnswer answer) {
-      handle_result(read, replica, deadline, extract_answer<Answer>(replica, std::move(answer)));
+    auto handle_answer = [this, read, attempt](ReplicaId replica, ReadAnswer answer) {
+      handle_result(read, attempt, replica, extract_answer<Answer>(replica, std::move(answer)));
     };
     batcher_.add_attempt(read->options.replica, read->get_excluded_replicas(),
                          {read->query, read->attempt_timeout, read->deadline, std::move(handle_answer)});
+  } else if (should_await_calls(read->calls, Clock::now())) {
+    // An earlier call stands in for this one.
+    schedule_call_timeout(read, {attempt.number, TimePoint::max()}, no_replica, Clock::now());
   } else {
-    start_call(std::move(read));
+    start_call(read, attempt);
   }
 }
 
 template <typename ReadType>
-void Reader::start_call(std::shared_ptr<ReadType> read) {
+void Reader::start_call(const std::shared_ptr<ReadType>& read, Attempt attempt) {
   using Call = ReadCall<decltype(read->query)>;
   auto query = read->query;
   Duration download_allowance{};
   if constexpr (std::is_same_v<ReadType, FeedRead>) {
     download_allowance = connections_.get_download_allowance(query.max_count * max_expected_receipt_bytes);
     // The history can gain a disaster recovery between two attempts.
-    read->cursor_codec.emplace(*connections_.get_context().get_configurations());
+    const CursorCodec codec(*connections_.get_context().get_configurations());
+    if (std::exchange(read->cursor_codec, codec) != codec) read->outdated_attempt_count = attempt.number - 1;
     try {
-      if (query.cursor) query.cursor = read->cursor_codec->decode_cursor(*query.cursor);
+      if (query.cursor) query.cursor = codec.decode_cursor(*query.cursor);
     } catch (const Error& error) {
       return finish_read(*read, error);
     }
@@ -267,18 +279,51 @@ void Reader::start_call(std::shared_ptr<ReadType> read) {
                                 ? read->options.replica
                                 : tracker.select_read_replica(connections_.get_spread_index() + call_count_++,
                                                               read->get_excluded_replicas(), now);
-  const TimePoint deadline = std::min(read->deadline, now + read->attempt_timeout);
-  connections_.start_call<typename Call::Answer, typename Call::Response>(
-      replica, Call::method, to_proto(query), std::min(read->deadline, deadline + download_allowance),
-      [this, read, replica, deadline](Result<typename Call::Answer> result) {
-        handle_result(read, replica, deadline, std::move(result));
-      },
-      /*idle_deadline=*/deadline);
+  UnaryCall call = connections_.start_call<typename Call::Answer, typename Call::Response>(
+      replica, Call::method, to_proto(query), read->deadline,
+      [this, read, attempt, replica](Result<typename Call::Answer> result) {
+        std::erase_if(read->calls, [](const OpenCall& open) { return !open.call.is_open(); });
+        handle_result(read, attempt, replica, std::move(result));
+      });
+  if (!call.is_open()) return;
+  read->calls.push_back({replica, std::move(call), attempt.deadline + download_allowance});
+  schedule_call_timeout(read, attempt, replica, attempt.deadline);
+}
+
+bool Reader::should_await_calls(const std::vector<OpenCall>& calls, TimePoint now) {
+  // It asks about every call, so that Connections learns of each slow site.
+  return std::ranges::count_if(calls, [&](const OpenCall& open) {
+           return now < open.download_deadline && open.call.is_open() &&
+                  connections_.should_await_download(open.replica, *open.call.connection.lock(), now);
+         }) > 0;
+}
+
+template <typename ReadType>
+void Reader::schedule_call_timeout(const std::shared_ptr<ReadType>& read, Attempt attempt, ReplicaId replica,
+                                   TimePoint time) {
+  connections_.get_executor().schedule_task(time, [this, read, attempt, replica] {
+    if (read->is_finished || attempt.number != read->attempt_count || !read->has_current_attempt) return;
+    const TimePoint now = Clock::now();
+    if (!connections_.is_closed() && should_await_calls(read->calls, now))
+      return schedule_call_timeout(read, attempt, replica, now + http2::upload_report_interval);
+    // The replicas of a site share its link.
+    for (const OpenCall& open : read->calls) {
+      if (open.call.is_open() && open.call.connection.lock()->get_download_progress().is_active(now))
+        read->failed_replicas |= connections_.get_site_replicas(open.replica);
+    }
+    const Error error(ErrorCode::unavailable, "the read timed out");
+    handle_result<ReadType, typename ReadCall<decltype(read->query)>::Answer>(
+        read, attempt, replica, replica == no_replica ? error : attribute_error(replica, error));
+  });
 }
 
 template <typename ReadType, typename Answer>
-void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId replica,
-                           TimePoint attempt_deadline, Result<Answer> result) {
+void Reader::handle_result(const std::shared_ptr<ReadType>& read, Attempt attempt, ReplicaId replica,
+                           Result<Answer> result) {
+  const bool is_current =
+      attempt.number == read->attempt_count && std::exchange(read->has_current_attempt, false);
+  if (read->is_finished || read->is_comparing_balances || attempt.number <= read->outdated_attempt_count)
+    return;
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
   if (auto* answer = std::get_if<0>(&result)) {
     try {
@@ -305,13 +350,14 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId repl
       is_final ? finish_read(*read, error) : retry_read(read, error);
     });
   }
+  if (!is_current) return;
   if (error.get_code() == ErrorCode::unavailable && replica != no_replica) {
     tracker.record_failure(replica, Clock::now());
     // The answer may name a new configuration, or a new configuration may have removed the replica.
     connections_.refresh_configurations(replica);
     connections_.refresh_configurations(tracker.select_replica(to_replica_set(replica), Clock::now()));
   }
-  if (Clock::now() >= attempt_deadline) {
+  if (Clock::now() >= attempt.deadline) {
     read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);
   }
   if (read->options.replica == no_replica) read->failed_replicas |= to_excluded_set(replica);
@@ -367,8 +413,14 @@ void Reader::retry_read(std::shared_ptr<ReadType> read, const Error& error) {
 
 template <typename ReadType, typename Value>
 void Reader::finish_read(ReadType& read, Value result) {
+  if (std::exchange(read.is_finished, true)) return;
   --read_count_;
-  [&]() noexcept { read.callback(std::move(result)); }();  // Its exception is not the replica's error.
+  for (const OpenCall& open : std::exchange(read.calls, {})) {
+    if (open.call.is_open()) open.call.stream.lock()->cancel_stream();
+  }
+  read.answers = {};
+  // An exception of the callback is not the replica's error.
+  [&]() noexcept { std::exchange(read.callback, nullptr)(std::move(result)); }();
 }
 
 void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica,
@@ -376,10 +428,12 @@ void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId r
   if (!needs_confirmation(*read)) return finish_read(*read, answer);
   std::erase_if(read->answers, [replica](const auto& entry) { return entry.first == replica; });
   read->answers.emplace_back(replica, answer);
+  read->is_comparing_balances = true;
   compare_balances(read, read->answers.size() - 1);
 }
 
 void Reader::compare_balances(const std::shared_ptr<BalanceRead>& read, size_t end_offset) {
+  if (read->is_finished) return;
   const auto [replica, answer] = read->answers.back();
   if (end_offset > 0) {
     return advance_comparison(read, end_offset - 1,
@@ -390,6 +444,7 @@ void Reader::compare_balances(const std::shared_ptr<BalanceRead>& read, size_t e
     return entry.second.sequence != sequence;
   };
   if (std::ranges::any_of(read->answers, has_other_sequence)) read->answers.clear();
+  read->is_comparing_balances = false;
   request_confirmation(read, replica, create_unconfirmed_error(replica, "balance"));
 }
 
@@ -474,6 +529,8 @@ void Reader::accept_answer(const std::shared_ptr<PaymentRead>& read, ReplicaId r
     return finish_read(*read, std::move(*page));
   }
   read->query.first_index = page->searched_id.index + 1;
+  read->outdated_attempt_count = read->attempt_count;
+  read->has_current_attempt = false;
   confirmation = {};
   read->unconfirmed_replicas = 0;
   read->confirmation_count = 0;

@@ -15,6 +15,10 @@ struct FormatQuery {
 // Runs one client's reads, with retries on other replicas. Public methods are thread-safe.
 //
 // Whatever no receipt proves, a refusal too, must come from two replicas.
+//
+// A read has at most one current attempt, whose failure or timeout starts the next. An attempt that has timed
+// out stays open until the read ends, and its answer counts like any other. So a read finishes at the pace of
+// the fastest replicas, however slow those are.
 class Reader {
  public:
   struct StatusOptions {
@@ -41,6 +45,16 @@ class Reader {
   void close_streams() { batcher_.close_streams(); }
 
  private:
+  struct Attempt {
+    uint64_t number = 0;  // Within its read, from 1 on.
+    TimePoint deadline;
+  };
+  // The attempt of a read that is no ReadQuery.
+  struct OpenCall {
+    ReplicaId replica = no_replica;
+    UnaryCall call;
+    TimePoint download_deadline;
+  };
   template <typename Query, typename Answer>
   struct Read;
   using BalanceRead = Read<BalanceQuery, BalanceAnswer>;
@@ -56,9 +70,15 @@ class Reader {
   template <typename ReadType>
   void start_attempt(std::shared_ptr<ReadType> read);
   template <typename ReadType>
-  void start_call(std::shared_ptr<ReadType> read);
+  void start_call(const std::shared_ptr<ReadType>& read, Attempt attempt);
+  // Calls handle_result with a timeout at `time`, or later while a response is worth waiting for.
+  template <typename ReadType>
+  void schedule_call_timeout(const std::shared_ptr<ReadType>& read, Attempt attempt, ReplicaId replica,
+                             TimePoint time);
+  // Whether the response to one of `calls` is arriving, and a further call would only share its link.
+  bool should_await_calls(const std::vector<OpenCall>& calls, TimePoint now);
   template <typename ReadType, typename Answer>
-  void handle_result(const std::shared_ptr<ReadType>& read, ReplicaId replica, TimePoint attempt_deadline,
+  void handle_result(const std::shared_ptr<ReadType>& read, Attempt attempt, ReplicaId replica,
                      Result<Answer> result);
   template <typename ReadType>
   bool needs_confirmation(const ReadType& read) const;

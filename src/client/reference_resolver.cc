@@ -42,10 +42,12 @@ ReferenceResolver::ReferenceResolver(Connections& connections, Reader& reader, S
     : connections_(connections),
       reader_(reader),
       submitter_(submitter),
-      merger_(connections.get_options().max_queue_bytes,
+      merger_(connections, /*has_created_at=*/true,
               [this](const TransferRequest& transfer, Callback<TransferAnswer> callback, TimePoint deadline) {
                 send_transfer(transfer, {std::move(callback), deadline});
-              }) {}
+              }),
+      reference_merger_(connections, /*has_created_at=*/false,
+                        std::bind_front(&ReferenceResolver::send_with_current_time, this)) {}
 
 void ReferenceResolver::submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback) {
   if (is_normalized_reference(transfer.reference))
@@ -57,8 +59,13 @@ void ReferenceResolver::submit_transfer(const TransferRequest& transfer, Callbac
 
 void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback) {
   transfer.reference = normalize_reference(transfer.reference);
+  transfer.created_at = 0;
+  reference_merger_.submit_transfer(transfer, std::move(callback), connections_.compute_deadline());
+}
+
+void ReferenceResolver::send_with_current_time(TransferRequest transfer, Callback<TransferAnswer> callback,
+                                               TimePoint deadline) {
   transfer.created_at = get_current_timestamp();
-  const TimePoint deadline = connections_.compute_deadline();
   // An outage can outlast a short duplicate window. If a second attempt expires too, the clock is wrong.
   auto retry_if_expired = [this, transfer, deadline,
                            callback = std::move(callback)](Result<TransferAnswer> result) mutable {

@@ -25,6 +25,8 @@ class ReferenceResolver {
     bool has_created_at = true;  // Otherwise the library has chosen it.
   };
 
+  void send_with_current_time(TransferRequest transfer, Callback<TransferAnswer> callback,
+                              TimePoint deadline);
   void send_transfer(const TransferRequest& transfer, Call call);
   void find_original(const TransferAnswer& skipped, Call call);
   void answer_with_original(TransferRequest transfer, const Receipt& original, Call call);
@@ -33,6 +35,7 @@ class ReferenceResolver {
   Reader& reader_;
   Submitter& submitter_;
   TransferMerger merger_;
+  TransferMerger reference_merger_;  // Of the calls without created_at.
 };
 
 }  // namespace lemark

@@ -5,15 +5,18 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// While a client waits for a silent replica. It doubles after poll_slowdown_time.
+// While a client waits for a silent replica, the interval is this fraction of its wait, within the next two.
+constexpr int poll_interval_divisor = 8;
 constexpr Duration min_poll_interval = 18ms;
-constexpr Duration poll_slowdown_time = 1s;
+constexpr Duration max_requested_poll_interval = 100ms;
+// While a replica answers, but may be slow.
+constexpr Duration suspicion_poll_interval = 45ms;
 constexpr Duration max_poll_interval = 500ms;
 // These follow each other closely. The first includes the TLS handshakes.
 constexpr uint64_t initial_poll_round_count = 5;
 constexpr Duration idle_timeout = 2s;
 constexpr Duration min_answer_timeout = 70ms;
-constexpr Duration overload_answer_timeout = 1500ms;
+constexpr Duration max_suspicion_timeout = 100ms;
 constexpr int answer_timeout_factor = 3;
 // Bounds the timeout that a replica gains by answering slowly.
 constexpr Duration max_latency_sample = 500ms;
@@ -31,6 +34,12 @@ constexpr Duration trial_interval = 500ms;
 ReplicaId select_member(ReplicaSet replicas, uint64_t index) {
   for (index %= std::popcount(replicas); index > 0; --index) replicas &= replicas - 1;
   return static_cast<ReplicaId>(std::countr_zero(replicas));
+}
+
+// Multiplying by the golden ratio spreads the clients of each replica evenly over the groups.
+int get_client_group(uint64_t spread_index) {
+  const uint64_t fraction = spread_index * 0x9e37'79b9'7f4a'7c15 >> 32;
+  return client_group_count - 1 - static_cast<int>(fraction * client_group_count >> 32);
 }
 
 }  // namespace
@@ -90,14 +99,21 @@ bool ReplicaTracker::record_activity(TimePoint now) {
 
 bool ReplicaTracker::is_idle(TimePoint now) const { return now - activity_time_.load() > idle_timeout; }
 
+void ReplicaTracker::request_polls(Clock::duration wait_duration) {
+  const Duration interval = std::clamp(std::chrono::ceil<Duration>(wait_duration / poll_interval_divisor),
+                                       min_poll_interval, max_requested_poll_interval);
+  const std::lock_guard lock(mutex_);
+  requested_poll_interval_ = std::min(requested_poll_interval_, interval);
+}
+
 std::vector<ReplicaId> ReplicaTracker::start_polls(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  const bool is_urgent = poll_request_time_.load() >= last_poll_time_ ||
-                         poll_round_count_ < initial_poll_round_count || health_.has_unconfirmed_lag(now);
-  const Duration urgent_interval =
-      min_poll_interval * (now - search_start_time_ < poll_slowdown_time ? 1 : 2);
-  if (now - last_poll_time_ < (is_urgent ? urgent_interval : max_poll_interval)) return {};
-  if (now - std::exchange(last_poll_time_, now) > report_lifetime) search_start_time_ = now;
+  const Duration interval = poll_round_count_ < initial_poll_round_count ? min_poll_interval
+                            : health_.has_suspected_replica(now)         ? suspicion_poll_interval
+                                                                         : max_poll_interval;
+  if (now - last_poll_time_ < std::min(interval, requested_poll_interval_)) return {};
+  last_poll_time_ = now;
+  requested_poll_interval_ = Duration::max();
   std::vector<ReplicaId> due_replicas;
   const ReplicaSet replicas = health_.start_polls(compute_answer_timeout(now) / 2, now);
   visit_replicas(replicas, [&](ReplicaId replica) { due_replicas.push_back(replica); });
@@ -165,6 +181,10 @@ Duration ReplicaTracker::get_answer_timeout(TimePoint now) const {
   return compute_answer_timeout(now);
 }
 
+Duration ReplicaTracker::get_suspicion_timeout(TimePoint now) const {
+  return std::min(get_answer_timeout(now) / 2, max_suspicion_timeout);
+}
+
 Duration ReplicaTracker::compute_answer_timeout(TimePoint now) const {
   std::optional<Duration> latency;
   visit_replicas(voters_, [&](ReplicaId replica) {
@@ -172,9 +192,7 @@ Duration ReplicaTracker::compute_answer_timeout(TimePoint now) const {
     if (now - state.receipt_time < latency_lifetime)
       latency = std::min(latency.value_or(Duration::max()), state.smoothed_latency);
   });
-  const bool is_overloaded = now - overload_time_.load() < overload_answer_timeout;
-  return std::max(is_overloaded ? overload_answer_timeout : min_answer_timeout,
-                  answer_timeout_factor * latency.value_or(Duration()));
+  return std::max(min_answer_timeout, answer_timeout_factor * latency.value_or(Duration()));
 }
 
 bool ReplicaTracker::reserve_move(TimePoint now) {
@@ -194,13 +212,20 @@ void ReplicaTracker::record_refusal(ReplicaId replica, TimePoint now) {
   health_.record_refusal(replica, now);
 }
 
-bool ReplicaTracker::record_delay(ReplicaId replica, TimePoint start_time, TimePoint now) {
+void ReplicaTracker::record_delay(ReplicaId replica, TimePoint start_time, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  return health_.record_delay(replica, start_time, now);
+  health_.record_delay(replica, start_time, replicas_[replica].receipt_time, now);
 }
 
-bool ReplicaTracker::is_failing(ReplicaId replica, TimePoint now) const {
-  return !contains_replica(get_healthy_voters(now), replica);
+bool ReplicaTracker::is_failing(ReplicaId replica, uint64_t spread_index, TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return !contains_replica(voters_ & ~health_.get_failing_voters(now, get_client_group(spread_index)),
+                           replica);
+}
+
+bool ReplicaTracker::is_suspended(ReplicaId replica, TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return health_.is_suspended(replica, now);
 }
 
 ReplicaSet ReplicaTracker::get_healthy_voters(TimePoint now) const {
@@ -216,7 +241,8 @@ ReplicaId ReplicaTracker::find_nearest_replica(uint64_t spread_index, ReplicaSet
 
 ReplicaId ReplicaTracker::select_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas,
                                                  TimePoint now) {
-  const ReplicaSet candidates = voters_ & ~excluded_replicas & ~health_.get_failing_voters(now);
+  const ReplicaSet candidates =
+      voters_ & ~excluded_replicas & ~health_.get_failing_voters(now, get_client_group(spread_index));
   Duration min_round_trip = Duration::max();
   for (const ReplicaSet site : sites_) {
     if ((site & candidates) != 0) min_round_trip = std::min(min_round_trip, health_.get_round_trip(site));

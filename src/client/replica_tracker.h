@@ -32,8 +32,9 @@ class ReplicaTracker {
   bool record_activity(TimePoint now);
   bool is_idle(TimePoint now) const;
   void release_polling() { has_poller_ = false; }
-  // Raises the rate of polls for a short time.
-  void request_polls(TimePoint now) { poll_request_time_.store(now, std::memory_order_relaxed); }
+  // Requests an early round of polls for a client that has waited for `wait_duration`. The rate falls as that
+  // grows, so that waiting clients do not add to an overload.
+  void request_polls(Clock::duration wait_duration);
   // Returns the replicas whose status the caller must request now, and report to finish_poll.
   std::vector<ReplicaId> start_polls(TimePoint now);
   // `status` is null if the request failed.
@@ -51,20 +52,24 @@ class ReplicaTracker {
   TimePoint get_receipt_time(ReplicaId replica) const;
   // How long an origin may be silent: a multiple of the latency at the fastest origin in use.
   Duration get_answer_timeout(TimePoint now) const;
-  // A client has dropped transfers that the busy ledger could not take. Slow answers are then normal.
-  void record_overload(TimePoint now) { overload_time_.store(now, std::memory_order_relaxed); }
+  // After this silence of a replica, a client requests polls.
+  Duration get_suspicion_timeout(TimePoint now) const;
   // Whether a client may leave a healthy origin now. Moves are spaced, since each costs a TLS handshake.
   bool reserve_move(TimePoint now);
   // A connection is lost. The handshakes that restore service go first.
   void postpone_moves(TimePoint now);
   // As in ReplicaHealth.
   void record_refusal(ReplicaId replica, TimePoint now);
-  bool record_delay(ReplicaId replica, TimePoint start_time, TimePoint now);
-  bool is_failing(ReplicaId replica, TimePoint now) const;
+  void record_delay(ReplicaId replica, TimePoint start_time, TimePoint now);
+  // Whether the client with `spread_index` must leave `replica`.
+  bool is_failing(ReplicaId replica, uint64_t spread_index, TimePoint now) const;
+  bool is_suspended(ReplicaId replica, TimePoint now) const;
+  // Those that at least some clients use.
   ReplicaSet get_healthy_voters(TimePoint now) const;
 
   // A healthy voter of the nearest site that has one outside `excluded_replicas`, or no_replica. Sites at
   // about the same distance count as one. A failure within a site moves only the clients of that replica.
+  // `spread_index` 0 is among the last to avoid a slow replica.
   ReplicaId find_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas, TimePoint now);
   // The next voter in turn, preferring those that have not failed lately. Returns one of
   // `excluded_replicas` only if there is no other.
@@ -93,9 +98,7 @@ class ReplicaTracker {
 
   std::atomic<uint64_t> next_spread_index_;
   std::atomic<bool> has_poller_ = false;
-  std::atomic<TimePoint> overload_time_{};
   std::atomic<TimePoint> activity_time_;
-  std::atomic<TimePoint> poll_request_time_;
   mutable std::mutex mutex_;  // Guards the rest.
   std::vector<ReplicaSet> sites_;
   ReplicaSet voters_ = 0;
@@ -105,8 +108,8 @@ class ReplicaTracker {
   Term majority_term_ = 0;
   ReplicaId confirmed_leader_ = no_replica;
   TimePoint confirmation_expiry_time_;
-  TimePoint search_start_time_;
   TimePoint last_poll_time_;
+  Duration requested_poll_interval_ = Duration::max();  // The least since last_poll_time_.
   TimePoint next_move_time_;
   uint64_t poll_round_count_ = 0;
   ReplicaId last_selected_ = 0;

@@ -6,70 +6,73 @@
 namespace lemark {
 namespace {
 
-constexpr size_t min_window_batch_count = 3;
-// An unused window shrinks to this, or thousands of clients would start a surge with seconds of work.
-constexpr size_t idle_window_batch_count = 12;
-constexpr size_t max_window_batch_count = 4096;
-constexpr Duration min_target_latency = std::chrono::milliseconds(120);
-constexpr Duration refusal_effect_duration = std::chrono::milliseconds(500);
-constexpr int target_latency_factor = 3;
-constexpr int base_latency_smoothing = 32;
+constexpr double min_window_batch_count = 2;
+// A limit grows once per round trip, which is too slow if commits have since become slow. So it expires,
+// unless the origin still has a queue.
+constexpr Duration window_limit_lifetime = std::chrono::seconds(2);
+// A refusal costs the uploads behind it, so the limit then grows by only this fraction per round trip.
+constexpr double growth_after_refusal = 1.0 / 8;
+constexpr int window_latency_smoothing = 8;
+
+double divide_durations(Duration dividend, Duration divisor) {
+  return static_cast<double>(dividend.count()) / static_cast<double>(divisor.count());
+}
 
 }  // namespace
 
-Duration SendWindow::get_target_latency() const {
-  return std::max(min_target_latency, target_latency_factor * base_latency_.value_or(Duration()));
+bool SendWindow::has_capacity(size_t open_batch_count, TimePoint now) const {
+  return !is_enabled_ || now >= limit_expiry_time_ ||
+         static_cast<double>(std::max(open_batch_count, requests_.size()) + 1) <= max_batch_count_;
 }
 
-void SendWindow::update_base_latency(Duration latency) {
-  Duration base_latency = std::min(base_latency_.value_or(latency), latency);
-  // If the least window cannot grow, the ledger has become slower.
-  if (max_batch_count_ == min_window_batch_count && 3 * latency > 2 * get_target_latency())
-    base_latency += (latency - base_latency) / base_latency_smoothing;
-  base_latency_ = base_latency;
-}
+void SendWindow::record_response(uint64_t request_id, const Response& response, TimePoint now) {
+  const auto node = requests_.extract(request_id);
+  if (!node) return;
+  const Request& request = node.mapped();
+  answer_time_ = now;
+  if (response.is_refusal) {
+    refusal_time_ = now;
+    return lower_limit(request, 0.5, now);
+  }
+  if (!response.queue_delay) return;
+  const Duration latency = std::max(std::chrono::ceil<Duration>(now - request.send_time), Duration(1));
+  smoothed_latency_ += (latency - smoothed_latency_) / window_latency_smoothing;
 
-void SendWindow::record_overload(uint64_t request_id, TimePoint now) {
-  const auto request = requests_.find(request_id);
-  if (request == requests_.end() || request->second.send_time <= refusal_time_) return;
-  refusal_time_ = now;
-  max_batch_count_ =
-      std::max(min_window_batch_count, std::min(max_batch_count_, request->second.batch_count) / 2);
-}
-
-// By Little's law. One stall delays only batches that were sent before its end, so it shrinks nothing.
-void SendWindow::record_response(uint64_t request_id, bool has_committed, TimePoint now) {
-  const auto request = requests_.extract(request_id);
-  if (!request) return;
-  const auto [batch_count, send_time] = request.mapped();
-  const Duration latency = std::max(std::chrono::ceil<Duration>(now - send_time), Duration(1));
-  const bool may_grow = has_committed && now - refusal_time_ > refusal_effect_duration;
-  if (may_grow) update_base_latency(latency);
-  if (now - std::exchange(answer_time_, now) > get_max_gap()) overload_start_time_ = now;
-
-  const size_t target_batch_count = batch_count * get_target_latency() / latency;
-  if (latency <= get_target_latency()) {
-    if (!may_grow) return;
-    congestion_start_time_.reset();
-    if (max_batch_count_ > idle_window_batch_count && 2 * target_batch_count < max_batch_count_)
-      --max_batch_count_;
-    max_batch_count_ = std::clamp(target_batch_count, max_batch_count_, max_window_batch_count);
-  } else if (!congestion_start_time_) {
-    congestion_start_time_ = now;
-  } else if (send_time >= *congestion_start_time_) {
-    max_batch_count_ = std::clamp(target_batch_count, min_window_batch_count, max_batch_count_);
+  if (now < limit_expiry_time_ && *response.queue_delay > target_queue_delay / 2)
+    limit_expiry_time_ = now + window_limit_lifetime;
+  const Duration excess_delay = *response.queue_delay - target_queue_delay;
+  if (excess_delay <= Duration::zero()) {
+    queueing_start_time_.reset();
+    max_batch_count_ += now - refusal_time_ < window_limit_lifetime
+                            ? growth_after_refusal
+                            : divide_durations(-excess_delay, target_queue_delay);
+  } else if (!queueing_start_time_) {
+    // One stall delays only the batches that were sent before its end, so it lowers nothing.
+    queueing_start_time_ = now;
+  } else if (request.send_time >= *queueing_start_time_) {
+    // By Little's law, this fraction of the batches has the same throughput without the excess delay.
+    lower_limit(request, std::max(0.5, 1 - divide_durations(excess_delay, latency)), now);
   }
 }
 
-Duration SendWindow::get_drop_margin(Duration timeout, TimePoint now) const {
-  if (!is_enabled_ || now - answer_time_ > get_max_gap()) return {};
-  const bool is_overloaded =
-      now - drop_time_ <= get_max_gap() && now - overload_start_time_ > 2 * get_max_gap();
-  return is_overloaded ? timeout - timeout / 10 : std::min(2 * get_target_latency(), timeout / 4);
+void SendWindow::lower_limit(const Request& request, double factor, TimePoint now) {
+  if (request.send_time < decrease_time_) return;
+  decrease_time_ = now;
+  limit_expiry_time_ = now + window_limit_lifetime;
+  max_batch_count_ = std::max(min_window_batch_count, factor * static_cast<double>(request.batch_count));
 }
 
-void SendWindow::record_drop(TimePoint now) {
-  if (now - std::exchange(drop_time_, now) > get_max_gap()) overload_start_time_ = now;
+Duration SendWindow::get_max_gap(Duration timeout) const { return 2 * smoothed_latency_ + timeout / 30; }
+
+Duration SendWindow::get_drop_margin(Duration timeout, TimePoint now) const {
+  const Duration max_gap = get_max_gap(timeout);
+  if (!is_enabled_ || now - answer_time_ > max_gap) return {};
+  const bool is_overloaded = now - drop_time_ <= max_gap && now - drop_start_time_ > 2 * max_gap;
+  return is_overloaded ? timeout - timeout / 10 : std::min(max_gap, timeout / 4);
+}
+
+void SendWindow::record_drop(Duration timeout, TimePoint now) {
+  if (now - std::exchange(drop_time_, now) > get_max_gap(timeout)) drop_start_time_ = now;
 }
 
 }  // namespace lemark

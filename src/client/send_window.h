@@ -1,34 +1,35 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
-#include <unordered_map>
 
 #include "client/backoff.h"
 
 namespace lemark {
 
-// One client's congestion control. It limits the unanswered batches to what the ledger answers within a
-// target latency, so that a backlog waits in the client, unsigned, and takes no bandwidth from replication.
+// The time that a batch may wait at its origin before that counts as congestion.
+constexpr Duration target_queue_delay = std::chrono::milliseconds(20);
+
+// One client's congestion control. It limits the unanswered batches, so that a backlog waits in the client,
+// unsigned. Only the origin's refusals and its reports of queueing set a limit, never the latency: a slow
+// disk or a long link needs more batches in flight, not fewer.
 class SendWindow {
  public:
+  struct Response {
+    std::optional<Duration> queue_delay;  // Only if the batch has created an entry.
+    bool is_refusal = false;
+  };
+
   explicit SendWindow(bool is_enabled = true) : is_enabled_(is_enabled) {}
 
-  size_t get_max_batch_count() const { return max_batch_count_; }
-  // A request occupies the window until the replica responds, even after its batch has timed out. So does a
-  // batch that waits for a retry: `open_batch_count` includes those.
-  bool has_capacity(size_t open_batch_count) const {
-    return !is_enabled_ || std::max(open_batch_count, requests_.size()) < max_batch_count_;
-  }
-  // A multiple of the latency of an idle ledger.
-  Duration get_target_latency() const;
-
+  // A request occupies the window until the replica responds, even after its batch has timed out.
+  // `open_batch_count` also includes the batches that wait for a retry.
+  bool has_capacity(size_t open_batch_count, TimePoint now) const;
   void record_request(uint64_t request_id, TimePoint now) {
     requests_[request_id] = {requests_.size() + 1, now};
   }
-  // `has_committed` is false for a replay or a refusal, whose speed says nothing about the ledger's capacity.
-  void record_response(uint64_t request_id, bool has_committed, TimePoint now);
-  // Call it before record_response if the replica has answered `overloaded`.
-  void record_overload(uint64_t request_id, TimePoint now);
+  void record_response(uint64_t request_id, const Response& response, TimePoint now);
   // The stream was replaced.
   void clear_requests() { requests_.clear(); }
 
@@ -36,7 +37,7 @@ class SendWindow {
   // outage, and most of `timeout` once batches have kept expiring although the ledger answers: otherwise
   // every batch would be sent too late to be of use.
   Duration get_drop_margin(Duration timeout, TimePoint now) const;
-  void record_drop(TimePoint now);
+  void record_drop(Duration timeout, TimePoint now);
 
  private:
   struct Request {
@@ -44,19 +45,22 @@ class SendWindow {
     TimePoint send_time;
   };
 
+  // Lowers the limit to `factor` of the batches that `request` was sent with, at most once per round trip.
+  void lower_limit(const Request& request, double factor, TimePoint now);
   // The longest gap within a continuous series of answers or drops.
-  Duration get_max_gap() const { return 3 * get_target_latency(); }
-  void update_base_latency(Duration latency);
+  Duration get_max_gap(Duration timeout) const;
 
   bool is_enabled_;
-  std::unordered_map<uint64_t, Request> requests_;
-  size_t max_batch_count_ = 64;
-  std::optional<Duration> base_latency_;
-  std::optional<TimePoint> congestion_start_time_;  // Every answer since then has exceeded the target.
-  TimePoint refusal_time_;                          // Of the last one that has shrunk the window.
+  absl::flat_hash_map<uint64_t, Request> requests_;
+  double max_batch_count_ = 0;
+  TimePoint limit_expiry_time_;
+  TimePoint decrease_time_;
+  TimePoint refusal_time_;
+  std::optional<TimePoint> queueing_start_time_;  // Every queue delay since then has exceeded the target.
+  Duration smoothed_latency_{};
   TimePoint answer_time_;
   TimePoint drop_time_;
-  TimePoint overload_start_time_;  // Answers and drops have both been continuous since then.
+  TimePoint drop_start_time_;  // Of the series of drops that ends at drop_time_.
 };
 
 }  // namespace lemark

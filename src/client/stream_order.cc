@@ -9,6 +9,13 @@ void StreamOrder::add_waiting_batch(uint64_t batch_id) {
   waiting_ids_.insert(batch_id);
 }
 
+bool StreamOrder::follows_failed_attempt(uint64_t batch_id) const {
+  const auto position = sequences_.find(batch_id);
+  if (position == sequences_.end() || position == sequences_.begin()) return false;
+  return (!waiting_ids_.empty() && *waiting_ids_.begin() < batch_id) ||
+         std::prev(position)->second > position->second;
+}
+
 std::optional<uint64_t> StreamOrder::find_next_batch() const {
   if (waiting_ids_.empty() || !can_follow_predecessor(sequences_.find(*waiting_ids_.begin())))
     return std::nullopt;

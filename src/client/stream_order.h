@@ -21,9 +21,7 @@ class StreamOrder {
   // Whether a new batch would get a position at once.
   bool accepts_new_batch() const { return waiting_ids_.empty() && can_follow_predecessor(sequences_.end()); }
   // Whether the latest attempt of `batch_id` follows one that has failed.
-  bool follows_waiting_batch(uint64_t batch_id) const {
-    return !waiting_ids_.empty() && *waiting_ids_.begin() < batch_id;
-  }
+  bool follows_failed_attempt(uint64_t batch_id) const;
   // Registers a new batch, or one whose attempt has failed, as waiting for a position.
   void add_waiting_batch(uint64_t batch_id);
   // The only batch that can get a position now, if any.

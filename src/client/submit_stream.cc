@@ -30,16 +30,16 @@ SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, Handlers
 
 void SubmitStream::encode_request(const Request& request, const ClientOptions& options,
                                   v1::SubmitRequest& message) {
-  const auto& [request_id, batch, deadline] = request;
+  const auto& [request_id, batch, submission_time, deadline] = request;
   message.set_request_id(request_id);
   message.set_compact_receipts(true);
   message.set_forward(true);
   message.set_omit_pending(!options.on_pending);
-  if (deadline) {
-    message.set_timeout_ms(
-        std::clamp<int64_t>((*deadline - Clock::now()) / std::chrono::milliseconds(1) + 1, 1, UINT32_MAX));
-  }
   if (!batch) return;
+  const TimePoint now = Clock::now();
+  constexpr std::chrono::milliseconds unit(1);
+  message.set_age_ms(std::clamp<int64_t>((now - submission_time) / unit, 0, UINT32_MAX));
+  message.set_timeout_ms(std::clamp<int64_t>((deadline - now) / unit + 1, 1, UINT32_MAX));
   set_batch(message, batch->encoded.get_view(), options.compress_batches);
   // Before format version 4, execution takes another spelling for another reference.
   if (batch->get_version() < format_version_4)

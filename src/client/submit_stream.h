@@ -12,7 +12,9 @@ class SubmitStream final : public StreamCall<v1::SubmitResponse> {
   struct Request {
     uint64_t id = 0;
     SharedBatch batch;
-    std::optional<TimePoint> deadline;
+    // These two apply only with `batch`.
+    TimePoint submission_time;  // Of its oldest transfer.
+    TimePoint deadline;
   };
   struct Handlers {
     std::function<void(const v1::SubmitResponse&)> on_response;

@@ -9,12 +9,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How often deadlines, retries and the origin's silence are checked while transfers wait.
-constexpr Duration check_interval = 5ms;
-// The same while the origin responds and no batch waits for a retry.
-constexpr Duration relaxed_check_interval = 30ms;
+// A backlog is signed in parts of this many batches, so that the loop reads a refusal in between.
+constexpr int max_iteration_batch_count = 128;
 // Bounds the effect of one replica's retry_delay_ms.
 constexpr Duration max_retry_delay = 1s;
+constexpr Duration min_refusal_delay = 20ms;
 // A replica executes a transfer that is up to 5 s ahead of ledger time. One that it has refused further ahead
 // of this host's clock than the first value is sent again only at this interval.
 constexpr Duration min_postdating = 5s;
@@ -100,7 +99,7 @@ Submitter::Submitter(Connections& connections, Reader& reader)
       reader_(reader),
       queue_(connections.get_name(), options_),
       order_(generate_stream_id()),
-      stream_(connections, {.on_ready = [this] { resend_batches(); },
+      stream_(connections, {.on_ready = [this] { handle_stream_start(); },
                             .on_update = std::bind_front(&Submitter::handle_update, this),
                             .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
 
@@ -129,14 +128,11 @@ void Submitter::advance_state() {
   connections_.get_context().reload_configurations();
   stream_.maintain_stream(now);
   if (now >= next_check_time_) {
+    next_check_time_ = stream_.get_next_check_time(now);
     check_deadlines(now);
-    const bool is_relaxed =
-        stream_.is_responsive(now + relaxed_check_interval) && now >= resume_time_ &&
-        std::ranges::none_of(batches_, [](const auto& entry) { return entry.second.builder.has_value(); });
-    next_check_time_ = now + (is_relaxed ? relaxed_check_interval : check_interval);
   }
-  send_ordered_batches(now);
-  if (stream_.accepts_batches() && now >= resume_time_) send_waiting_transfers(now);
+  send_batches(now);
+  if (resume_time_ > now) schedule_wakeup(resume_time_);
   const TimePoint partial_time = get_next_partial_time();
   schedule_wakeup(partial_time > now && !queue_.is_empty() ? std::min(partial_time, next_check_time_)
                                                            : next_check_time_);
@@ -179,8 +175,7 @@ void Submitter::drop_late_batches(TimePoint now) {
   const Duration margin = window_.get_drop_margin(options_.timeout, now);
   if (margin == Duration::zero()) return;
   while (auto batch = queue_.take_overdue_batch(now + margin)) {
-    window_.record_drop(now);
-    connections_.get_context().get_tracker().record_overload(now);
+    window_.record_drop(options_.timeout, now);
     fail_queued_batch(*batch, error);
   }
 }
@@ -188,7 +183,10 @@ void Submitter::drop_late_batches(TimePoint now) {
 void Submitter::check_deadlines(TimePoint now) {
   fail_overdue_batches(now);
   for (auto position = batches_.begin(); position != batches_.end(); ++position) {
-    if (position->second.builder && !order_.contains_batch(position->first)) try_start_attempt(position, now);
+    const Batch& batch = position->second;
+    if (!batch.builder) continue;
+    if (batch.retry_time > now) next_check_time_ = std::min(next_check_time_, batch.retry_time);
+    if (!order_.contains_batch(position->first)) try_start_attempt(position, now);
   }
 }
 
@@ -197,18 +195,44 @@ TimePoint Submitter::get_next_partial_time() const {
   return last_batch_time_ + pacer_.get_interval(options_);
 }
 
-void Submitter::send_waiting_transfers(TimePoint now) {
+bool Submitter::is_paused(TimePoint now) const {
+  return options_.uses_congestion_control && (now < resume_time_ || !resend_ids_.empty());
+}
+
+void Submitter::send_batches(TimePoint now) {
+  if (!stream_.accepts_batches()) return;
+  if (now >= resume_time_) resend_attempts(now);
+  send_ordered_batches(now);
   drop_late_batches(now);
-  while (order_.accepts_new_batch() && in_flight_bytes_ - postdated_bytes_ < options_.max_in_flight_bytes &&
-         window_.has_capacity(batches_.size() - postdated_batch_count_)) {
+  if (!is_paused(now)) send_waiting_transfers(now);
+}
+
+// An attempt stays unchanged if it can, so that the origin and the leader recognise a copy.
+void Submitter::resend_attempts(TimePoint now) {
+  while (!resend_ids_.empty() && window_.has_capacity(0, now)) {
+    const auto position = batches_.find(resend_ids_.extract(resend_ids_.begin()).value());
+    const bool is_outdated = order_.follows_failed_attempt(position->first) ||
+                             position->second.signed_batch->get_version() != stream_.find_format_version();
+    is_outdated ? prepare_attempt(position, {}) : send_attempt(position);
+  }
+}
+
+void Submitter::send_waiting_transfers(TimePoint now) {
+  for (int count = 0;
+       order_.accepts_new_batch() && in_flight_bytes_ - postdated_bytes_ < options_.max_in_flight_bytes &&
+       window_.has_capacity(batches_.size() - postdated_batch_count_, now);
+       ++count) {
+    if (count == max_iteration_batch_count) return schedule_wakeup(Clock::now());
     std::optional<TransferBatch> queued = queue_.take_batch(now >= get_next_partial_time());
     if (!queued) return;
-    const auto position = batches_.emplace_hint(batches_.end(), ++last_request_id_,
-                                                Batch{.builder = std::move(queued->builder),
-                                                      .has_checked_transfer = queued->has_checked_transfer,
-                                                      .callbacks = std::move(queued->callbacks),
-                                                      .byte_count = queued->byte_count,
-                                                      .deadline = queued->deadline});
+    const auto position =
+        batches_.emplace_hint(batches_.end(), ++last_request_id_,
+                              Batch{.builder = std::move(queued->builder),
+                                    .has_checked_transfer = queued->has_checked_transfer,
+                                    .callbacks = std::move(queued->callbacks),
+                                    .byte_count = queued->byte_count,
+                                    .submission_time = queued->first_deadline - options_.timeout,
+                                    .deadline = queued->deadline});
     in_flight_bytes_ += queued->byte_count;
     last_batch_time_ = now;
     // Any other batch creates no entry now, and its answer can wait for its created_at or for an archive.
@@ -228,7 +252,8 @@ void Submitter::send_ordered_batches(TimePoint now) {
 
 bool Submitter::try_start_attempt(BatchMap::iterator position, TimePoint now) {
   auto& [batch_id, batch] = *position;
-  if (!batch.builder || now < batch.retry_time || !stream_.accepts_batches() || !window_.has_capacity(0))
+  if (!batch.builder || now < batch.retry_time || !stream_.accepts_batches() || is_paused(now) ||
+      !window_.has_capacity(0, now))
     return false;
   const std::optional<FormatVersion> version = stream_.find_format_version();
   if (!version) {
@@ -259,23 +284,16 @@ void Submitter::send_attempt(BatchMap::iterator position) {
   auto& [batch_id, batch] = *position;
   batch.send_time = Clock::now();
   window_.record_request(batch_id, batch.send_time);
-  stream_.send_batch({batch_id, batch.signed_batch, batch.deadline});
+  stream_.send_batch({batch_id, batch.signed_batch, batch.submission_time, batch.deadline});
 }
 
-// An attempt stays unchanged if it can, so that the leader recognises a copy that it has already ordered.
-void Submitter::resend_batches() {
+void Submitter::handle_stream_start() {
   window_.clear_requests();
-  fail_overdue_batches(Clock::now());
-  for (auto next = batches_.begin(); next != batches_.end();) {
-    const auto position = next++;
-    auto& [batch_id, batch] = *position;
+  for (auto& [batch_id, batch] : batches_) {
     batch.retry_time = {};
-    if (!batch.signed_batch || batch.is_confirming) continue;
-    const bool is_outdated = order_.follows_waiting_batch(batch_id) ||
-                             batch.signed_batch->get_version() != stream_.find_format_version();
-    is_outdated ? prepare_attempt(position, {}) : send_attempt(position);
+    if (batch.signed_batch && !batch.is_confirming) resend_ids_.insert(resend_ids_.end(), batch_id);
   }
-  next_check_time_ = {};
+  resume_time_ = next_check_time_ = {};
   schedule_wakeup({});
 }
 
@@ -291,19 +309,18 @@ void Submitter::handle_stream_failure(const Error& error) {
   schedule_wakeup({});
 }
 
-void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration retry_delay) {
+void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, OriginStream::Delays delays) {
+  const bool is_refusal = update.error && update.error->get_code() == ErrorCode::overloaded;
   if (update.is_final) {
-    if (update.error && update.error->get_code() == ErrorCode::overloaded)
-      window_.record_overload(request_id, Clock::now());
-    window_.record_response(request_id,
-                            !update.error && !std::ranges::all_of(update.receipts, &ReceiptRun::is_replay),
-                            Clock::now());
-    if (!queue_.is_empty()) schedule_wakeup({});
+    const bool has_entry = !update.error && !std::ranges::all_of(update.receipts, &ReceiptRun::is_replay);
+    window_.record_response(
+        request_id, {has_entry ? std::optional(delays.queue_delay) : std::nullopt, is_refusal}, Clock::now());
+    if (!queue_.is_empty() || !resend_ids_.empty()) schedule_wakeup({});
   }
   const auto position = batches_.find(request_id);
   if (position == batches_.end()) return;  // It has timed out.
   Batch& batch = position->second;
-  if (!batch.signed_batch || batch.is_confirming)
+  if (!batch.signed_batch || batch.is_confirming || resend_ids_.contains(request_id))
     throw_error(ErrorCode::invalid_argument, "request {} already has a final response", request_id);
   if (options_.on_pending) report_pending_runs(batch, update.pending);
   if (!update.is_final) return;
@@ -321,10 +338,12 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
     erase_batch(position);
   } else if (update.error && !is_retryable(*update.error)) {
     fail_batch(position, *update.error);
+  } else if (is_refusal) {
+    handle_refusal(position, *update.error, delays.retry_delay);
   } else if (update.error) {
     // After not_leader, the next origin gets the same attempt.
     if (update.error->get_code() != ErrorCode::not_leader)
-      prepare_retry(position, *update.error, retry_delay);
+      prepare_retry(position, *update.error, delays.retry_delay);
   } else if (std::ranges::count(update.skipped_transfers, SkipReason::out_of_order,
                                 &SkippedTransfer::reason) == 0) {
     throw_error(ErrorCode::invalid_argument, "final response has an unanswered transfer and no error");
@@ -335,6 +354,22 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
   }
   if (!queue_.is_empty() || order_.find_next_batch()) return schedule_wakeup({});
   if (batches_.empty()) cancel_wakeup();
+}
+
+void Submitter::handle_refusal(BatchMap::iterator position, const Error& error, Duration retry_delay) {
+  auto& [batch_id, batch] = *position;
+  const TimePoint now = Clock::now();
+  const Duration delay = std::clamp(retry_delay, min_refusal_delay, max_retry_delay);
+  // The first refusal of a pause adds the jitter, so that clients do not resume together.
+  resume_time_ = now < resume_time_ ? std::max(resume_time_, now + std::min(retry_delay, max_retry_delay))
+                                    : now + draw_duration(delay, delay * 5 / 4);
+  batch.failure_message = error.what();
+  if (count_unanswered_transfers(batch.callbacks) < batch.callbacks.size()) {
+    prepare_attempt(position, resume_time_);
+  } else {
+    resend_ids_.insert(batch_id);
+  }
+  schedule_wakeup(resume_time_);
 }
 
 void Submitter::report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const {
@@ -423,7 +458,8 @@ void Submitter::start_confirmation(BatchMap::iterator position, const Skips& ski
             : start_confirmation(current, skips, std::min(2 * timeout, options_.timeout));
   };
   v1::SubmitRequest request;
-  SubmitStream::encode_request({position->first, batch.signed_batch, batch.deadline}, options_, request);
+  SubmitStream::encode_request({position->first, batch.signed_batch, batch.submission_time, batch.deadline},
+                               options_, request);
   request.set_omit_pending(true);
   connections_.start_call<SubmitUpdate, v1::SubmitResponse>(replica, "Ledger/Submit", request, now + timeout,
                                                             std::move(handle_result));
@@ -507,8 +543,6 @@ void Submitter::prepare_retry(BatchMap::iterator position, const Error& error, D
   prepare_attempt(position, Clock::now() + delay);
   set_postdated(batch, is_postdated);
   batch.failure_message = error.what();
-  if (error.get_code() == ErrorCode::overloaded && options_.uses_congestion_control)
-    resume_time_ = std::max(resume_time_, batch.retry_time);
 }
 
 void Submitter::set_postdated(Batch& batch, bool is_postdated) {
@@ -528,6 +562,7 @@ void Submitter::erase_batch(BatchMap::iterator position) {
   in_flight_bytes_ -= position->second.byte_count;
   queue_.release_bytes(position->second.byte_count);
   order_.remove_batch(position->first);
+  resend_ids_.erase(position->first);
   batches_.erase(position);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/batch_pacer.h"
 #include "client/origin_stream.h"
@@ -18,6 +19,9 @@ namespace lemark {
 // A transfer leaves at once if no batch is in flight or its batch is large. Otherwise batches are paced, and
 // each takes whatever is waiting: batches grow with the load.
 //
+// A refusal for overload pauses the whole stream. The refused attempts are then sent again, unchanged and in
+// order, before any other.
+//
 // A batch stays in the StreamOrder until a receipt proves that it has executed, or it has failed, or two
 // replicas report that execution has skipped it. So no single replica can make a later batch pass it.
 class Submitter {
@@ -33,12 +37,13 @@ class Submitter {
 
  private:
   struct Batch {
-    // Exactly one of these two is set: the next attempt, or the one in flight.
+    // Exactly one of these two is set: the next attempt, or the one that is in flight or to be resent.
     std::optional<BatchBuilder> builder;
     SharedBatch signed_batch;
     bool has_checked_transfer = false;
     std::vector<Callback<TransferAnswer>> callbacks;  // One per transfer; null once it is answered.
     size_t byte_count = 0;
+    TimePoint submission_time;  // Of its oldest transfer.
     TimePoint deadline;
     TimePoint send_time;
     TimePoint retry_time;  // `builder` is not sent before it.
@@ -62,16 +67,21 @@ class Submitter {
   void fail_overdue_batches(TimePoint now);
   void drop_late_batches(TimePoint now);
   void check_deadlines(TimePoint now);
+  void send_batches(TimePoint now);
+  void resend_attempts(TimePoint now);
   void send_waiting_transfers(TimePoint now);
   TimePoint get_next_partial_time() const;
   void send_ordered_batches(TimePoint now);
   // Signs and sends `builder`. Returns false if it must wait for its retry_time, or for a format version.
   bool try_start_attempt(BatchMap::iterator position, TimePoint now);
   void send_attempt(BatchMap::iterator position);
+  // Whether an attempt must wait for the end of a refusal, or for the resends before it.
+  bool is_paused(TimePoint now) const;
 
-  void resend_batches();
+  void handle_stream_start();
   void handle_stream_failure(const Error& error);
-  void handle_update(uint64_t request_id, SubmitUpdate update, Duration retry_delay);
+  void handle_update(uint64_t request_id, SubmitUpdate update, OriginStream::Delays delays);
+  void handle_refusal(BatchMap::iterator position, const Error& error, Duration retry_delay);
   void report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const;
   // Answers the transfers that have a receipt in `update`. Throws an Error if `update` is wrong.
   Skips deliver_update(BatchMap::iterator position, ReplicaId replica, SubmitUpdate& update);
@@ -97,14 +107,15 @@ class Submitter {
   StreamOrder order_;
   OriginStream stream_;
   SendWindow window_{options_.uses_congestion_control};
-  BatchMap batches_;  // By request ID.
+  BatchMap batches_;               // By request ID.
+  std::set<uint64_t> resend_ids_;  // Their signed attempts are not in flight on the current stream.
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;
   size_t postdated_batch_count_ = 0;
   size_t postdated_bytes_ = 0;  // A part of in_flight_bytes_.
   BatchPacer pacer_;
   TimePoint last_batch_time_;
-  TimePoint resume_time_;  // No new batch is sent before it, after the origin reported overload.
+  TimePoint resume_time_;  // The end of the origin's refusal.
   TimePoint next_check_time_;
   TimePoint wakeup_time_ = TimePoint::max();
   Executor::Timer wakeup_timer_;  // Valid unless wakeup_time_ is the maximum.

@@ -5,22 +5,24 @@
 #include <mutex>
 #include <vector>
 
-#include "client/transfer_queue.h"
+#include "client/connections.h"
 
 namespace lemark {
 
-// Lets a transfer that one client submits again, while it is unanswered, wait for the first call's receipt.
-// Thread-safe.
+// Joins a transfer that one client submits again, while it is unanswered, to the open request. Thread-safe.
 class TransferMerger {
  public:
   using SendFunction =
       std::function<void(const TransferRequest&, Callback<TransferAnswer>, TimePoint deadline)>;
 
-  // Beyond `max_bytes` of waiting transfers, each further one is sent.
-  TransferMerger(size_t max_bytes, SendFunction send_transfer)
-      : max_bytes_(max_bytes), send_transfer_(std::move(send_transfer)) {}
+  // Without `has_created_at`, `send_transfer` chooses that field. Beyond max_queue_bytes of waiting
+  // transfers, each further one is sent.
+  TransferMerger(Connections& connections, bool has_created_at, SendFunction send_transfer)
+      : connections_(connections),
+        has_created_at_(has_created_at),
+        send_transfer_(std::move(send_transfer)) {}
 
-  // If the first call ends without a receipt, `transfer` is sent after all, with its own `deadline`.
+  // If the open request ends without a receipt, `transfer` is sent after all.
   void submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback,
                        TimePoint deadline);
 
@@ -32,12 +34,18 @@ class TransferMerger {
   };
   struct Entry {
     Callback<TransferAnswer> callback;
+    TimePoint deadline;
     std::vector<Repetition> repetitions;
   };
 
   void deliver_result(uint64_t key, Result<TransferAnswer> result);
+  bool is_receipt_of(const Receipt& receipt, const TransferRequest& transfer) const;
+  // Fails the repetitions of `key` that are overdue at `deadline`, if their open request outlasts it.
+  void schedule_timeout(uint64_t key, TimePoint deadline);
+  void fail_overdue_repetitions(uint64_t key);
 
-  const size_t max_bytes_;
+  Connections& connections_;
+  const bool has_created_at_;
   const SendFunction send_transfer_;
   std::mutex mutex_;
   size_t repetition_bytes_ = 0;

@@ -37,6 +37,7 @@ struct TransferRequest {
     return {operation,        reference,    created_at, debtor_account,
             creditor_account, amount_minor, currency,   to_byte_view(payload)};
   }
+  bool operator==(const TransferRequest&) const = default;
 };
 
 // The answer to a submission (`committed` with a receipt, or `expired`) or to a status query.

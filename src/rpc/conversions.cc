@@ -407,6 +407,7 @@ v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status) {
   message.set_trace_event_count(status.trace_event_count);
   message.set_is_healthy(status.is_healthy);
   message.set_health_detail(status.health_detail);
+  message.set_queue_delay_us(std::clamp<int64_t>(status.queue_delay.count(), 0, UINT32_MAX));
   return message;
 }
 
@@ -424,7 +425,8 @@ ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message) {
           .is_upgraded = message.is_upgraded(),
           .trace_event_count = message.trace_event_count(),
           .is_healthy = message.is_healthy(),
-          .health_detail = message.health_detail()};
+          .health_detail = message.health_detail(),
+          .queue_delay = Duration(message.queue_delay_us())};
 }
 
 v1::GetHistoryResponse to_proto(const LinkPage& page) {

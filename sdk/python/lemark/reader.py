@@ -190,7 +190,9 @@ def _query_replica(
     def cancel_after_timeout() -> None:
         if is_finished.wait(timeout):
             return
-        if get_remaining_seconds() > 0 and not tracker.record_slow_download(replica):
+        if get_remaining_seconds() <= 0:
+            tracker.record_silent_download(replica)
+        elif not tracker.record_slow_download(replica):
             while (seconds := get_remaining_seconds()) > 0:
                 if is_finished.wait(seconds):
                     return

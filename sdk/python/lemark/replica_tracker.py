@@ -1,6 +1,9 @@
 """Finds the nearest healthy replicas with status polls, and cancels calls to a failing one.
 
 A replica fails only in comparison with a majority, so a ledger that is slow or electing gets no retries.
+
+A client leaves an origin that is only slow after a delay of its own. So a tenth of the clients move at a
+time, and the others stay if that was enough.
 """
 
 import math
@@ -29,6 +32,11 @@ _MIN_TIMEOUT_SECONDS = 0.08
 _MAX_SUSPICION_SECONDS = 0.2
 _FAILURE_SECONDS = 0.5
 _SUSPENSION_SECONDS = 8.0
+# The first tenth of the clients leave a slow origin after this time, and the others at the interval.
+_MIN_SLOWNESS_SECONDS = 0.3
+_DEPARTURE_INTERVAL_SECONDS = 0.05
+# A longer wait at an origin counts as congestion.
+_TARGET_QUEUE_DELAY_US = 20_000
 # An unanswered call counts against its replica once the ledger has committed in this many polls in a row.
 _PROGRESS_POLL_COUNT = 3
 # The round trip is the least sample, since queueing only adds to one. It can double in this time.
@@ -74,6 +82,15 @@ class _TrackedCall:
     is_cancelled: bool = False
 
 
+@dataclass(slots=True)
+class _Slowness:
+    """A series of observations that the origin is slow."""
+
+    origin: Replica
+    start_time: float
+    end_time: float
+
+
 class ReplicaTracker:
     """Affects only where requests go, never whether an answer is accepted. Thread-safe."""
 
@@ -96,6 +113,11 @@ class ReplicaTracker:
         self._failure_deadlines: dict[Replica, float] = {}
         self._suspension_deadline = 0.0
         self._origin: Replica | None = None
+        self._departure_seconds = _MIN_SLOWNESS_SECONDS + random.randrange(10) * _DEPARTURE_INTERVAL_SECONDS
+        self._slowness: _Slowness | None = None
+        self._has_backlog = False  # The origin is healthy only until _departure_seconds have passed.
+        self._is_overloaded = False  # Most replicas have a queue, and the origin's is no longer.
+        self._commit_times: dict[Replica, tuple[int, float]] = {}  # Each commit index, and since when.
 
     def find_nearest_replica(self, excluded: Collection[Replica | None] = ()) -> Replica | None:
         """A random healthy replica of the nearest site. It stays the same for as long as it qualifies."""
@@ -142,24 +164,31 @@ class ReplicaTracker:
     def record_slow_download(self, replica: Replica) -> bool:
         """Returns whether to cancel the call to `replica`, whose site then counts as failed.
 
-        A call continues if a second site is slow too, since the client's own link is then the likely cause.
-        If only one site is healthy, its replicas are compared instead.
+        A call continues once every healthy site has been slow, since the client's own link is then the likely
+        cause. If only one site is healthy, two of its replicas suffice.
         """
         now = time.monotonic()
         with self._lock:
             self._slow_download_deadlines[replica] = now + _SLOW_DOWNLOAD_SECONDS
+            slow_replicas = {other for other, expiry in self._slow_download_deadlines.items() if now < expiry}
             candidates = self._healthy_replicas - self._unreachable_replicas
-            others = {other for other in candidates if other.site != replica.site} or candidates - {replica}
-            suspected_replicas = (candidates - others) | {replica}
-            is_other_slow = any(
-                now < deadline and (other.site != replica.site or other in others)
-                for other, deadline in self._slow_download_deadlines.items()
-            )
-            if is_other_slow or not others - {_excluded_replica.get()}:
+            if any(other.site != replica.site for other in candidates):
+                slow_sites = {other.site for other in slow_replicas}
+                alternatives = {other for other in candidates if other.site not in slow_sites}
+                suspected_replicas = {other for other in candidates if other.site == replica.site}
+            else:
+                alternatives = set() if (slow_replicas - {replica}) & candidates else candidates - {replica}
+                suspected_replicas = set()
+            if not alternatives - {_excluded_replica.get()}:
                 return False
-            for suspected_replica in suspected_replicas:
+            for suspected_replica in suspected_replicas | {replica}:
                 self.record_failure(suspected_replica, _SUSPENSION_SECONDS)
             return True
+
+    def record_silent_download(self, replica: Replica) -> None:
+        """A site that answers polls but no reads must not keep a client from awaiting the others."""
+        with self._lock:
+            self._slow_download_deadlines[replica] = time.monotonic() + _SLOW_DOWNLOAD_SECONDS
 
     def get_busy_seconds(self, replica: Replica) -> float:
         """For how long the large calls to `replica` may still occupy its connection."""
@@ -229,7 +258,7 @@ class ReplicaTracker:
                         return
                     delay = max((now - item.due_time for item in self._calls.values()), default=0)
                 timeout = max(_MIN_TIMEOUT_SECONDS, 3 * self._smoothed_latency)
-                if delay < min(timeout / 2, _MAX_SUSPICION_SECONDS):
+                if delay < min(timeout / 2, _MAX_SUSPICION_SECONDS) and not self._has_backlog:
                     self._progress_count = 0
                     if self._poll_count >= _INITIAL_POLL_COUNT and now < self._poll_time + _MAX_POLL_SECONDS:
                         continue
@@ -260,11 +289,47 @@ class ReplicaTracker:
             self._round_trips = {site: growth * seconds for site, seconds in self._round_trips.items()}
             for replica, _, seconds in answers:
                 self._round_trips[replica.site] = min(seconds, self._round_trips.get(replica.site, math.inf))
-            self._healthy_replicas = {
-                replica
+            statuses = {
+                replica: status
                 for replica, status, _ in answers
-                if status.commit_index >= required_index and (status.HasField("leader_id") or not has_leader)
+                if status.HasField("leader_id") or not has_leader
             }
+            queue_delay_us = sorted(status.queue_delay_us for _, status, _ in answers)[-1 - minority_count]
+            self._update_health(statuses, required_index, queue_delay_us, start_time)
+
+    def _update_health(
+        self,
+        statuses: dict[Replica, ledger_pb2.GetReplicaStatusResponse],
+        required_index: int,
+        queue_delay_us: int,
+        now: float,
+    ) -> None:
+        """`required_index` and `queue_delay_us` are the majority's."""
+        max_queue_delay_us = 2 * max(queue_delay_us, _TARGET_QUEUE_DELAY_US)
+        self._healthy_replicas, self._has_backlog, self._is_overloaded = set(), False, False
+        for replica, status in statuses.items():
+            commit_index, commit_time = self._commit_times.get(replica, (-1, now))
+            if status.commit_index != commit_index:
+                self._commit_times[replica] = status.commit_index, (commit_time := now)
+            is_lagging = status.commit_index < required_index
+            has_longer_queue = status.queue_delay_us > max_queue_delay_us
+            if replica == self._origin:
+                self._is_overloaded = queue_delay_us > _TARGET_QUEUE_DELAY_US and not has_longer_queue
+            if is_lagging or has_longer_queue:
+                is_stalled = is_lagging and now - commit_time >= _MIN_SLOWNESS_SECONDS
+                if replica != self._origin or is_stalled or self._record_slowness(replica, now, now):
+                    continue
+                self._has_backlog = not self._is_overloaded
+            self._healthy_replicas.add(replica)
+
+    def _record_slowness(self, origin: Replica, start_time: float, now: float) -> bool:
+        """`origin` has been slow since `start_time`. Returns whether this client must leave it."""
+        slowness = self._slowness
+        min_end_time = start_time - _MIN_SLOWNESS_SECONDS
+        if not slowness or slowness.origin != origin or slowness.end_time < min_end_time:
+            slowness = self._slowness = _Slowness(origin, start_time, now)
+        slowness.end_time = now
+        return now - slowness.start_time >= self._departure_seconds and not self._is_overloaded
 
     def _cancel_calls(self, overdue_time: float) -> None:
         now = time.monotonic()
@@ -277,6 +342,8 @@ class ReplicaTracker:
                 if (replica := item.replica) in busy_replicas:
                     continue
                 is_slow = item.due_time < overdue_time and self._progress_count >= _PROGRESS_POLL_COUNT
+                if is_slow and replica == self._origin:
+                    is_slow = self._record_slowness(replica, item.due_time, now)
                 # If a second replica is as slow, the cause is elsewhere.
                 if is_slow and now >= self._suspension_deadline:
                     self._failure_deadlines[replica] = self._suspension_deadline = now + _SUSPENSION_SECONDS

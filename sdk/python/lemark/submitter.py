@@ -4,6 +4,7 @@ A batch stays in the StreamOrder until a receipt proves that it has executed, or
 replicas report that execution has skipped it. So no single replica can make a later batch pass it.
 """
 
+import random
 import struct
 import threading
 import time
@@ -53,6 +54,9 @@ _MAX_CLOCK_SKEW_SECONDS = 5
 # After this long without an answer, batches avoid the replica, and for that long.
 _STALL_SECONDS = 3.0
 _BYPASS_SECONDS = 10.0
+# Bounds the effect of one replica's retry_delay_ms.
+_MAX_RETRY_DELAY_SECONDS = 1.0
+_MAX_AGE_MS = (1 << 32) - 1
 _TRANSFER_LEAF_PREFIX = LEAF_TAG + bytes([EntryKind.TRANSFER])
 _pack_leaf_header = struct.Struct("<QQQ").pack
 _pack_leaf_result = struct.Struct("<BQQq").pack
@@ -81,6 +85,7 @@ class _Batch:
     deadline: float
     open_batch: OpenBatch
     attempts: BatchAttempts = field(default_factory=BatchAttempts)
+    start_time: float = field(default_factory=time.monotonic)
 
 
 def _restore_leaves(batch: _Batch, run: ledger_pb2.SubmitResponse.ReceiptRun) -> None:
@@ -242,7 +247,9 @@ class Submitter:
                     self._record_failure(target)
                 if refusal.message:
                     schedule.last_failure = f"{target.name}: {refusal.message}"
-                self._connections.is_closed.wait(min(refusal.retry_delay_ms / 1000, timeout))
+                # The later batches wait for this one. The jitter keeps clients from resuming together.
+                delay_seconds = min(refusal.retry_delay_ms / 1000, _MAX_RETRY_DELAY_SECONDS, timeout)
+                self._connections.is_closed.wait(delay_seconds * random.uniform(1, 1.25))
             batch.submissions = [item for item in batch.submissions if not item.is_answered]
             self._last_failure = schedule.last_failure if batch.submissions else ""
             if not batch.submissions:
@@ -300,7 +307,7 @@ class Submitter:
         order, open_batch = self._order, batch.open_batch
         if not order.wait_for_predecessor(open_batch, Stage.JOINED):
             return None
-        timeout = self._set_timeout(request, timeout, batch.deadline)
+        timeout = self._set_times(request, timeout, batch)
         if self._stream and (exchange := self._stream.try_send(replica, request)):
             order.set_stage(open_batch, Stage.JOINED)
         elif order.wait_for_predecessor(open_batch, Stage.ORDERED):
@@ -310,10 +317,12 @@ class Submitter:
             return None
         return self._read_responses(replica, batch, exchange, len(request.batch), timeout)
 
-    def _set_timeout(self, request: ledger_pb2.SubmitRequest, timeout: float, deadline: float) -> float:
+    def _set_times(self, request: ledger_pb2.SubmitRequest, timeout: float, batch: _Batch) -> float:
         """Returns `timeout` with an allowance for the upload."""
         timeout += self._connections.tracker.estimate_transfer_seconds(len(request.batch))
-        timeout = min(timeout, max(deadline - time.monotonic(), 0))
+        now = time.monotonic()
+        timeout = min(timeout, max(batch.deadline - now, 0))
+        request.age_ms = min(int(1000 * (now - batch.start_time)), _MAX_AGE_MS)
         request.timeout_ms = int(1000 * timeout) + 1
         return timeout
 
@@ -341,7 +350,7 @@ class Submitter:
 
         def send_copy(replica: Replica, timeout: float) -> _Skips:
             copy = deepcopy(request)
-            timeout = self._set_timeout(copy, timeout, batch.deadline)
+            timeout = self._set_times(copy, timeout, batch)
             exchange = SubmitStream(self._connections, replica, copy, timeout).first_exchange
             response = self._read_responses(replica, batch, exchange, len(copy.batch), timeout)
             skips = self._deliver_receipts(replica, batch, response)

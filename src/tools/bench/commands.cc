@@ -26,7 +26,7 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
                   "identities, confirmed reads. bank: also one "
                   "signature per transfer, 2,000 connections, mixed payloads, bursts and resubmission");
   command.add_flag("--independent-members", options.has_independent_members,
-                   "Members share no threads, verified certificates or knowledge of the leader");
+                   "Members share no verified certificates or knowledge of the replicas");
   command.add_flag("--uuid-references", options.has_uuid_references,
                    "References are UUIDs, which execution checks against the whole history");
   command.add_flag("--identities", options.has_identities,
@@ -106,7 +106,7 @@ void register_bench_commands(CLI::App& app) {
   add_bounded_option(command, "--connections", options->connection_count, 0, 100'000,
                      "Submitting connections in all, at least one per member");
   add_bounded_option(command, "--threads", options->thread_count, 0, 256,
-                     "Client threads, for each independent member; 0 derives the count from the rate");
+                     "Client threads in all; 0 derives the count from the rate");
   command.add_option("--members", options->member_names, "Members to act as (default: all that have a key)")
       ->delimiter(',');
   add_traffic_options(command, *options);

@@ -13,20 +13,50 @@ constexpr double intervals_per_attempt = 4;
 // One thread serves a connection, and needs about half a core for this many transfers per second.
 constexpr double max_connection_rate = 40'000;
 
+// A wakeup costs as much as a third of a transfer, so each serves several. The delay counts as latency.
+constexpr Duration thread_poll_interval = std::chrono::microseconds(600);
+
 // The threads that `rate` transfers per second need, if each stays under half a core.
-size_t estimate_thread_count(const BenchOptions& options, double rate, size_t connection_count,
-                             size_t min_count) {
-  if (options.thread_count != 0) return options.thread_count;
+double estimate_thread_count(const BenchOptions& options, double rate, size_t connection_count) {
   constexpr double messages_per_connection_second = 100;
   const double paced_rate = messages_per_connection_second * static_cast<double>(connection_count);
   const double read_rate = rate * options.read_fraction / (1 - options.read_fraction);
   const double batch_rate =
       std::max(rate / static_cast<double>(options.transfers_per_signature), std::min(rate, paced_rate));
-  const size_t count =
-      min_count + static_cast<size_t>(rate / max_connection_rate + read_rate / 8000 + batch_rate / 3000);
-  const unsigned max_count = std::thread::hardware_concurrency() / (options.has_independent_members ? 1 : 2);
-  return std::min<size_t>(count, std::max(1U, max_count));
+  return rate / max_connection_rate + read_rate / 8000 + batch_rate / 5000;
 }
+
+std::vector<ClientThread> start_threads(const BenchOptions& options, double estimated_count) {
+  const size_t max_count = std::max(1U, std::thread::hardware_concurrency() / 2);
+  std::vector<ClientThread> threads(options.thread_count != 0
+                                        ? options.thread_count
+                                        : std::min(2 + static_cast<size_t>(estimated_count), max_count));
+  for (ClientThread& thread : threads) thread = start_client_thread(thread_poll_interval);
+  return threads;
+}
+
+// Gives each member few threads, which keeps its state in their caches, and balances the threads' loads.
+class ThreadAssigner {
+ public:
+  explicit ThreadAssigner(const std::vector<ClientThread>& threads) {
+    for (const ClientThread& thread : threads) loads_.emplace_back(0, thread);
+  }
+
+  // Both arguments are results of estimate_thread_count. A member's peak takes at most half of each thread.
+  std::vector<ClientThread> assign_threads(double mean_count, double peak_count) {
+    std::ranges::stable_sort(loads_, {}, [](const auto& entry) { return entry.first; });
+    const size_t count = std::min(1 + static_cast<size_t>(2 * peak_count), loads_.size());
+    std::vector<ClientThread> threads;
+    for (auto& [load, thread] : std::span(loads_).first(count)) {
+      load += mean_count / static_cast<double>(count);
+      threads.push_back(thread);
+    }
+    return threads;
+  }
+
+ private:
+  std::vector<std::pair<double, ClientThread>> loads_;
+};
 
 std::vector<Identity> load_identities(const BenchOptions& options, const Configuration& configuration) {
   const ConnectionOptions& connection = options.connection;
@@ -89,18 +119,30 @@ void MemberPool::assign_rates(const BenchOptions& options) {
 }
 
 void MemberPool::create_contexts(const BenchOptions& options, const ConfigurationHistory& history) {
-  std::shared_ptr<ClientContext> shared_context;
+  const size_t member_connection_count = connection_count_ / members_.size();
+  const auto estimate_count = [&](const Member& member, double burst_factor = 1) {
+    return estimate_thread_count(options, member.rate.base_rate * burst_factor + member.rate.surge_rate,
+                                 member_connection_count);
+  };
+  // Its backlog must not delay the others inside this process.
+  const auto has_own_threads = [&](const Member& member) {
+    return options.has_independent_members && member.record->name == options.surge_member;
+  };
+  double total_count = 0;
+  for (const Member& member : members_) total_count += has_own_threads(member) ? 0 : estimate_count(member);
+  const std::vector<ClientThread> threads = start_threads(options, total_count);
   if (!options.has_independent_members) {
-    double rate = 0;
-    for (const Member& member : members_) rate += member.rate.base_rate + member.rate.surge_rate;
-    shared_context = std::make_shared<ClientContext>(
-        history, estimate_thread_count(options, rate, std::max<size_t>(connection_count_, 40), 2));
+    const auto context = std::make_shared<ClientContext>(history, threads);
+    for (Member& member : members_) member.context = context;
+    return;
   }
+  ThreadAssigner assigner(threads);
   for (Member& member : members_) {
-    const double peak_rate = member.rate.base_rate * options.burst_factor + member.rate.surge_rate;
-    const size_t thread_count =
-        estimate_thread_count(options, peak_rate, connection_count_ / members_.size(), 1);
-    member.context = shared_context ? shared_context : std::make_shared<ClientContext>(history, thread_count);
+    member.context = std::make_shared<ClientContext>(
+        history,
+        has_own_threads(member)
+            ? start_threads(options, estimate_count(member))
+            : assigner.assign_threads(estimate_count(member), estimate_count(member, options.burst_factor)));
   }
 }
 

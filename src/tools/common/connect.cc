@@ -1,5 +1,6 @@
 #include "tools/common/connect.h"
 
+#include "common/text.h"
 #include "presentation/formats.h"
 #include "tools/common/commit_index_file.h"
 
@@ -25,6 +26,12 @@ std::unique_ptr<Client> connect_client(const ConnectionOptions& options, std::st
   const Identity identity = load_identity(options, default_party);
   auto context = std::make_shared<ClientContext>(history, 1, open_commit_index(options, history));
   context->follow_history_file(get_history_path(options), std::bind_front(open_commit_index, options));
+  // open_commit_index has reported a missing state directory.
+  describe_failure([&] {
+    const Digest digest = compute_configuration_digest(history.get_genesis());
+    if (!history.is_drill())
+      context->cache_configurations(get_state_directory(options) / (to_hex(digest) + ".history"));
+  });
   return std::make_unique<Client>(std::move(context), identity.name, identity.key,
                                   ClientOptions{.timeout = options.get_timeout()});
 }

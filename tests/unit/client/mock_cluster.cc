@@ -87,7 +87,10 @@ class MockCluster::Service {
     } else if (behavior.is_silent) {
       return false;
     } else if (path.ends_with("/Read")) {
-      stream.send_proto(answer_reads(http2::parse_proto<v1::ReadRequest>(encoded)));
+      stream.get_loop().schedule_task(
+          http2::Clock::now() + behavior.read_delay,
+          [self = stream.shared_from_this(), response = answer_reads(http2::parse_proto<v1::ReadRequest>(
+                                                 encoded))] { self->send_proto(response); });
     } else if (path.ends_with("/Watch") && behavior.on_watch) {
       behavior.on_watch();
       v1::WatchResponse response;

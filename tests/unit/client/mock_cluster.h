@@ -14,6 +14,7 @@ struct MockBehavior {
   bool is_silent = false;  // Reads requests and answers none.
   bool ignores_batches = false;
   Duration status_delay{};
+  Duration read_delay{};
   bool sends_compact_leaves = false;
   std::optional<ReplicaId> reported_leader;
   std::optional<FormatVersion> reported_format_version;

@@ -137,6 +137,38 @@ TEST_F(OriginTest, MergedTransferOutlivesTheTimeoutOfTheFirstCall) {
   EXPECT_EQ(count_sent_copies("b"), 0);
 }
 
+TEST_F(OriginTest, TransferWithoutCreatedAtIsMerged) {
+  cluster_.set_leader(no_replica);
+  const auto client = cluster_.create_client();
+  std::array<std::promise<Result<TransferAnswer>>, 3> promises;
+  for (auto& promise : promises) {
+    client->submit_by_reference_async(make_transfer("a"), [&promise](Result<TransferAnswer> result) {
+      promise.set_value(std::move(result));
+    });
+  }
+  cluster_.set_leader(0);
+  size_t original_count = 0;
+  for (auto& promise : promises)
+    original_count += std::get<TransferAnswer>(promise.get_future().get()).is_replay ? 0 : 1;
+  EXPECT_EQ(original_count, 1);
+  EXPECT_EQ(cluster_.list_batches().back()->items.size(), 1);
+}
+
+TEST_F(OriginTest, NextRequestOfAMergedTransferHasTheLatestDeadlineAndEarlierCallsKeepTheirs) {
+  cluster_.set_leader(no_replica);
+  const auto client = cluster_.create_client({.timeout = 4s});
+  const TransferRequest transfer = make_transfer("a");
+  auto first = start_transfer(*client, transfer);
+  std::this_thread::sleep_for(300ms);
+  auto second = start_transfer(*client, transfer);
+  std::this_thread::sleep_for(3200ms);
+  auto third = start_transfer(*client, transfer);
+  EXPECT_TRUE(std::holds_alternative<Error>(first.get()));
+  EXPECT_THAT(std::get<Error>(second.get()).what(), testing::HasSubstr("a later call still retries"));
+  cluster_.set_leader(0);
+  EXPECT_FALSE(std::get<TransferAnswer>(third.get()).is_replay);
+}
+
 TEST_F(OriginTest, RetryWaitsForTheRequestedDelay) {
   std::vector<TimePoint> arrival_times;
   cluster_.set_behavior(2, {.refuse_batch = [&]() -> std::optional<Error> {

@@ -82,6 +82,17 @@ TEST_F(ReadTest, RetriesAddLittleLoadToASilentReplica) {
   EXPECT_LE(cluster_.get_log(0).min_commit_indexes.size(), read_count + 2 * max_open_query_count);
 }
 
+// Each replica answers only one query, long after the timeout of its attempt.
+TEST_F(ReadTest, OverdueAttemptsStayOpenAndConfirmEachOther) {
+  for (ReplicaId replica = 0; replica < replica_count; ++replica) {
+    cluster_.set_behavior(replica, {.read_delay = std::chrono::seconds(3),
+                                    .edit_read_response = [is_first = true](auto& response) mutable {
+                                      if (!std::exchange(is_first, false)) response.clear_answers();
+                                    }});
+  }
+  EXPECT_EQ(client_->get_balance({"bank01", "EUR"}).balance_minor, -100);
+}
+
 TEST_F(ReadTest, StaleAnswerIsRejected) {
   cluster_.set_behavior(
       1, {.edit_balance_response = [](v1::GetBalanceResponse& response) { response.Clear(); }});

@@ -20,10 +20,11 @@ class ReplicaTrackerTest : public testing::Test {
   void run_polls(Duration duration, const std::function<bool(ReplicaStatus&)>& edit_status = {}) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 20ms) {
       commit_index_ += is_committing_ ? 1 : 0;
-      tracker_.request_polls(now_);
+      tracker_.request_polls({});
       for (const ReplicaId replica : tracker_.start_polls(now_)) open_polls_ |= to_replica_set(replica);
       visit_replicas(open_polls_, [&](ReplicaId replica) {
         ReplicaStatus status{.id = replica, .term = 1, .leader = 4, .commit_index = commit_index_};
+        status.last_index = commit_index_ + uncommitted_count_;
         if (edit_status && !edit_status(status)) return;
         open_polls_ &= ~to_replica_set(replica);
         tracker_.finish_poll(replica, &status, now_ + std::array{2ms, 5ms, 10ms}[replica / 2]);
@@ -38,7 +39,25 @@ class ReplicaTrackerTest : public testing::Test {
     return origins;
   }
 
+  // Of 100 clients.
+  size_t count_leaving_clients(ReplicaId replica) {
+    size_t count = 0;
+    for (uint64_t index = 0; index < 100; ++index) count += tracker_.is_failing(replica, index, now_) ? 1 : 0;
+    return count;
+  }
+
+  // For `duration`, r0 answers some batches, and has always left another unanswered for `delay`.
+  void run_delays(Duration duration, Duration delay,
+                  const std::function<bool(ReplicaStatus&)>& edit_status = {}) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      run_polls(20ms, edit_status);
+      tracker_.record_receipt(0, delay, now_);
+      tracker_.record_delay(0, now_ - delay, now_);
+    }
+  }
+
   LogIndex commit_index_ = 100;
+  LogIndex uncommitted_count_ = 0;
   bool is_committing_ = true;
   ReplicaSet open_polls_ = 0;
   ReplicaTracker tracker_{{0b00011, 0b01100, 0b10000}};
@@ -91,26 +110,77 @@ TEST_F(ReplicaTrackerTest, BriefLagsAndDelaysMoveNoClient) {
   for (int count = 0; count < 3; ++count) {
     run_polls(1s);
     run_polls(200ms, report_lag_of_r1);
-    EXPECT_FALSE(tracker_.record_delay(1, now_ - 200ms, now_));
-    EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));
+    tracker_.record_delay(1, now_ - 200ms, now_);
+    EXPECT_EQ(count_leaving_clients(1), 0);
   }
 }
 
-TEST_F(ReplicaTrackerTest, SeriesOfBriefDelaysSuspendsReplica) {
+TEST_F(ReplicaTrackerTest, SlowOriginLosesATenthOfItsClientsAtATimeAndAllWithinASecond) {
   run_polls(1s);
-  for (const bool is_suspended : {false, false, true}) {
-    run_polls(120ms);
-    EXPECT_EQ(tracker_.record_delay(1, now_ - 100ms, now_), is_suspended);
+  size_t count = 0;
+  for (int step = 0; step < 45; ++step) {  // The first delay began 100 ms earlier.
+    run_delays(20ms, 100ms);
+    const size_t previous_count = std::exchange(count, count_leaving_clients(0));
+    EXPECT_LE(count, previous_count + 12);
+  }
+  EXPECT_EQ(count, 100);
+}
+
+TEST_F(ReplicaTrackerTest, ClientsLeaveALongQueueOnlyUntilItIsShort) {
+  run_polls(1s);
+  run_polls(3s, [&](ReplicaStatus& status) {
+    if (status.id == 0 && count_leaving_clients(0) < 25) status.queue_delay = 100ms;
+    return true;
+  });
+  EXPECT_NEAR(count_leaving_clients(0), 30, 2);
+}
+
+TEST_F(ReplicaTrackerTest, OverloadOfAllOriginsMovesNoClient) {
+  run_delays(3s, 400ms, [](ReplicaStatus& status) {
+    status.queue_delay = status.id == 0 ? 300ms : 200ms;
+    return true;
+  });
+  EXPECT_EQ(count_leaving_clients(0), 0);
+}
+
+TEST_F(ReplicaTrackerTest, SlowCommitsMoveNoClient) {
+  uncommitted_count_ = 50;  // Those of one second.
+  run_delays(5s, 1100ms);
+  EXPECT_EQ(count_leaving_clients(0), 0);
+}
+
+TEST_F(ReplicaTrackerTest, AllClientsLeaveAReplicaThatDoesNotCommit) {
+  run_polls(1s);
+  run_polls(420ms, [commit_index = commit_index_](ReplicaStatus& status) {
+    if (status.id == 1) status.commit_index = commit_index;
+    return true;
+  });
+  EXPECT_EQ(count_leaving_clients(1), 100);
+}
+
+TEST_F(ReplicaTrackerTest, LaggingReplicaIsAvoidedForLongerEachTimeAndClientsReturnGradually) {
+  for (const Duration suspension : {4s, 8s}) {
+    run_polls(1s, report_lag_of_r1);
+    run_polls(suspension - 100ms);
+    EXPECT_THAT(list_origins(), ElementsAre(0, 0, 0, 0));
+    run_polls(1s);
+    EXPECT_NEAR(count_leaving_clients(1), 50, 2);
+    run_polls(1s);
+    EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));
   }
 }
 
-TEST_F(ReplicaTrackerTest, LaggingReplicaIsAvoidedForLongerEachTime) {
-  for (const Duration suspension : {4s, 8s}) {
-    run_polls(500ms, report_lag_of_r1);
-    run_polls(suspension - 300ms);
-    EXPECT_THAT(list_origins(), ElementsAre(0, 0, 0, 0));
-    run_polls(400ms);
-    EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));
+TEST_F(ReplicaTrackerTest, PollsBecomeRarerAsClientsWaitLonger) {
+  run_polls(1s);
+  for (const auto& [wait_duration, expected_count] : {std::pair(50ms, 50), {400ms, 20}, {60'000ms, 10}}) {
+    int round_count = 0;
+    for (const TimePoint end_time = now_ + 1s; now_ < end_time; now_ += 10ms) {
+      tracker_.request_polls(wait_duration);
+      const std::vector<ReplicaId> replicas = tracker_.start_polls(now_);
+      for (const ReplicaId replica : replicas) tracker_.cancel_poll(replica);
+      round_count += replicas.empty() ? 0 : 1;
+    }
+    EXPECT_NEAR(round_count, expected_count, 1);
   }
 }
 
@@ -136,13 +206,18 @@ TEST_F(ReplicaTrackerTest, DelayCountsOnlyWhileTheLedgerCommitsAndForFewReplicas
   const TimePoint start_time = now_;
   is_committing_ = false;
   run_polls(400ms);
-  EXPECT_FALSE(tracker_.record_delay(0, start_time, now_));
+  const auto is_left_after_delay = [&](ReplicaId replica) {
+    tracker_.record_delay(replica, start_time, now_);
+    return count_leaving_clients(replica) == 100;
+  };
+  EXPECT_FALSE(is_left_after_delay(0));
   is_committing_ = true;
   run_polls(200ms);
-  EXPECT_FALSE(tracker_.record_delay(0, start_time, now_));
+  EXPECT_FALSE(is_left_after_delay(0));
   run_polls(400ms);
-  EXPECT_TRUE(tracker_.record_delay(0, start_time, now_));
-  EXPECT_FALSE(tracker_.record_delay(1, start_time, now_));
+  EXPECT_TRUE(is_left_after_delay(0));
+  EXPECT_TRUE(is_left_after_delay(2));
+  EXPECT_FALSE(is_left_after_delay(1));
   EXPECT_THAT(list_origins(), ElementsAre(1, 1, 1, 1));
 }
 

@@ -9,92 +9,93 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr size_t backlog_batch_count = 1000;
+
 class SendWindowTest : public testing::Test {
  protected:
-  // A full window is sent, and answered after `latency`.
-  void run_round_trip(Duration latency, bool has_committed = true) {
-    uint64_t request_count = 0;
-    while (window_.has_capacity(0)) window_.record_request(request_count++, now_);
+  // Sends as much of a backlog as the window allows, and answers it after `latency`. Returns the count.
+  size_t run_round_trip(Duration latency, const SendWindow::Response& response = {0us}) {
+    size_t request_count = 0;
+    while (request_count < backlog_batch_count && window_.has_capacity(0, now_))
+      window_.record_request(request_count++, now_);
     now_ += latency;
-    for (uint64_t request_id = 0; request_id < request_count; ++request_id)
-      window_.record_response(request_id, has_committed, now_);
+    for (size_t index = request_count; index-- > 0;) window_.record_response(index, response, now_);
+    return request_count;
   }
 
   SendWindow window_;
   TimePoint now_ = TimePoint() + 1h;
 };
 
-// The ledger serves one batch per `service_time`, and a round trip takes another 20 ms.
-TEST_F(SendWindowTest, KeepsTheLedgerBusyWithinTheTargetLatency) {
-  std::deque<TimePoint> response_times;
-  uint64_t request_count = 0;
-  for (const Duration service_time : {1ms, 10ms, 2ms}) {
-    for (const TimePoint end_time = now_ + 10s; now_ < end_time;) {
-      while (window_.has_capacity(0)) {
-        window_.record_request(request_count++, now_);
-        response_times.push_back(
-            std::max(now_ + 20ms, response_times.empty() ? now_ : response_times.back()) + service_time);
+// The origin passes on one batch per `service_time`, and a commit takes another `commit_time`.
+TEST_F(SendWindowTest, KeepsTheOriginBusyWithAShortQueueAtAnyCommitTime) {
+  struct Answer {
+    TimePoint time;
+    Duration queue_delay;
+  };
+  for (const Duration commit_time : {5ms, 50ms, 400ms}) {
+    const Duration service_time = 1ms;
+    SendWindow window;
+    std::deque<Answer> answers;
+    uint64_t request_count = 0;
+    TimePoint departure_time;
+    std::vector<Duration> queue_delays;
+    const TimePoint start_time = now_;
+    while (now_ < start_time + 30s) {
+      while (answers.size() < backlog_batch_count && window.has_capacity(0, now_)) {
+        window.record_request(request_count++, now_);
+        departure_time = std::max(now_, departure_time) + service_time;
+        answers.push_back({departure_time + commit_time, std::chrono::ceil<Duration>(departure_time - now_)});
       }
-      now_ = response_times.front();
-      window_.record_response(request_count - response_times.size(), true, now_);
-      response_times.pop_front();
+      now_ = answers.front().time;
+      window.record_response(request_count - answers.size(), {answers.front().queue_delay}, now_);
+      if (now_ >= start_time + 10s) queue_delays.push_back(answers.front().queue_delay);
+      answers.pop_front();
     }
-    const size_t target_batch_count = window_.get_target_latency() / service_time;
-    EXPECT_GE(window_.get_max_batch_count(), target_batch_count);
-    EXPECT_LE(window_.get_max_batch_count(), target_batch_count + 1);
+    std::ranges::sort(queue_delays);
+    EXPECT_GE(queue_delays.size(), 19s / service_time) << commit_time.count();
+    EXPECT_LE(queue_delays[queue_delays.size() / 2], 3 * target_queue_delay) << commit_time.count();
   }
 }
 
-TEST_F(SendWindowTest, OneStallShrinksNothing) {
-  run_round_trip(30ms);
-  const size_t batch_count = window_.get_max_batch_count();
-  run_round_trip(10s);
-  EXPECT_EQ(window_.get_max_batch_count(), batch_count);
+TEST_F(SendWindowTest, LatencyWithoutQueueingSetsNoLimit) {
+  for (const Duration latency : {5ms, 400ms, 400ms, 10'000ms, 5ms})
+    EXPECT_EQ(run_round_trip(latency), backlog_batch_count);
 }
 
-TEST_F(SendWindowTest, ReplaysAndRefusalsOnlyShrinkTheWindow) {
-  const size_t batch_count = window_.get_max_batch_count();
-  run_round_trip(1ms, /*has_committed=*/false);
-  EXPECT_EQ(window_.get_max_batch_count(), batch_count);
-  for (int count = 0; count < 2; ++count) run_round_trip(1200ms, /*has_committed=*/false);
-  EXPECT_LE(window_.get_max_batch_count(), batch_count / 10);
+TEST_F(SendWindowTest, OneStallSetsNoLimit) {
+  run_round_trip(1s, {900ms});
+  EXPECT_EQ(run_round_trip(30ms), backlog_batch_count);
 }
 
-TEST_F(SendWindowTest, OverloadHalvesTheWindowOncePerRoundTripAndSuspendsGrowth) {
-  const size_t batch_count = window_.get_max_batch_count();
-  for (uint64_t request_id = 0; request_id < batch_count; ++request_id)
-    window_.record_request(request_id, now_);
-  now_ += 1ms;
-  for (uint64_t request_id = batch_count; request_id-- > 0;) {
-    window_.record_overload(request_id, now_);
-    window_.record_response(request_id, /*has_committed=*/false, now_);
-  }
-  run_round_trip(30ms);
-  EXPECT_EQ(window_.get_max_batch_count(), batch_count / 2);
-  now_ += 1s;
-  run_round_trip(30ms);
-  EXPECT_GT(window_.get_max_batch_count(), batch_count);
+TEST_F(SendWindowTest, RefusalHalvesTheWindowOncePerRoundTripAndSlowsItsGrowth) {
+  run_round_trip(1ms, {.is_refusal = true});
+  EXPECT_EQ(run_round_trip(1ms, {.is_refusal = true}), 500);
+  EXPECT_EQ(run_round_trip(1ms, {/*a replay*/}), 250);
+  EXPECT_EQ(run_round_trip(30ms), 250);
+  EXPECT_EQ(run_round_trip(30ms), 281);
 }
 
-TEST_F(SendWindowTest, ReopensOnALedgerThatHasBecomeSlow) {
-  run_round_trip(5ms);
-  for (int count = 0; count < 60; ++count) run_round_trip(400ms);
-  EXPECT_GT(window_.get_max_batch_count(), 100);
+TEST_F(SendWindowTest, LimitExpiresIfCommitsBecomeSlowAfterAnOverload) {
+  for (int count = 0; count < 20; ++count) run_round_trip(1ms, {.is_refusal = true});
+  EXPECT_EQ(run_round_trip(3s), 2);
+  EXPECT_EQ(run_round_trip(3s), backlog_batch_count);
 }
 
 TEST_F(SendWindowTest, ShortensTheQueueOnlyDuringSustainedOverload) {
   EXPECT_EQ(window_.get_drop_margin(10s, now_), 0s);
   run_round_trip(30ms);
-  window_.record_drop(now_);
-  EXPECT_EQ(window_.get_drop_margin(10s, now_), 240ms);
+  window_.record_drop(10s, now_);
+  EXPECT_GT(window_.get_drop_margin(10s, now_), 30ms);
+  EXPECT_LT(window_.get_drop_margin(10s, now_), 500ms);
   for (int count = 0; count < 30; ++count) {
     run_round_trip(30ms);
-    window_.record_drop(now_);
+    window_.record_drop(10s, now_);
   }
   EXPECT_EQ(window_.get_drop_margin(10s, now_), 9s);
   EXPECT_EQ(window_.get_drop_margin(10s, now_ + 1s), 0s) << "during an outage";
   for (int count = 0; count < 30; ++count) run_round_trip(30ms);
-  EXPECT_EQ(window_.get_drop_margin(10s, now_), 240ms);
+  EXPECT_LT(window_.get_drop_margin(10s, now_), 500ms);
 }
 
 }  // namespace

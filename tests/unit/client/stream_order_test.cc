@@ -100,6 +100,27 @@ TEST_F(SignedStreamTest, RefusedBatchIsNotOvertaken) {
   EXPECT_LE(cluster_.list_batches().size(), 2 * 40);
 }
 
+TEST_F(SignedStreamTest, RefusedBatchesAreResentUnchangedAndInOrder) {
+  constexpr size_t batch_count = 6;
+  cluster_.set_leader(no_replica);
+  const auto refuse_batch = [&, count = size_t{0}]() mutable {
+    return ++count <= batch_count ? std::optional(Error(ErrorCode::overloaded, "busy")) : std::nullopt;
+  };
+  for (const ReplicaId replica : {0, 1, 2}) cluster_.set_behavior(replica, {.refuse_batch = refuse_batch});
+  const auto client = cluster_.create_client({.max_batch_size = 1});
+  std::vector<std::future<Result<TransferAnswer>>> futures;
+  for (const TransferRequest& transfer : make_payments(batch_count))
+    futures.push_back(start_transfer(*client, transfer));
+  cluster_.set_leader(0);
+  uint64_t sequence = 0;
+  for (auto& future : futures)
+    EXPECT_EQ(std::get<TransferAnswer>(future.get()).receipt->get_transfer().result.debtor_sequence,
+              ++sequence);
+  std::set<Digest> commitments;
+  for (const SharedBatch& batch : cluster_.list_batches()) commitments.insert(batch->signature_commitment);
+  EXPECT_EQ(commitments.size(), batch_count);
+}
+
 TEST_F(SignedStreamTest, FalselyExpiredBatchIsNotOvertaken) {
   refuse_third_batch([](v1::SubmitResponse& response) {
     response.clear_error();
