@@ -2,13 +2,14 @@
 
 #include <memory>
 #include <mutex>
+#include <vector>
 
-#include "common/lru_cache.h"
 #include "receipt/checkpoint.h"
 
 namespace lemark {
 
-// The most recently verified commit certificates. Thread-safe.
+// Recently verified commit certificates. It is direct-mapped, because most lookups are of a new certificate,
+// for which a search and an eviction would be a large part of the cost. Thread-safe.
 class CertificateCache {
  public:
   using SharedCertificate = std::shared_ptr<const CommitCertificate>;
@@ -20,12 +21,12 @@ class CertificateCache {
   SharedCertificate verify_certificate(const Configuration& configuration, SharedCertificate certificate);
 
  private:
-  struct Entry {
+  struct Slot {
     std::mutex mutex;
-    SharedCertificate certificate;  // Null until one verifies.
+    SharedCertificate certificate;  // Verified, or null.
   };
 
-  LruCache<std::tuple<EntryId, Digest, uint64_t>, Entry> entries_;  // By every field of the checkpoint.
+  std::vector<Slot> slots_;
 };
 
 }  // namespace lemark

@@ -27,6 +27,12 @@ bool is_shareable(const std::shared_ptr<http2::ClientConnection>& connection) {
   return connection && !connection->is_closed() && connection->get_stream_count() < max_shared_stream_count;
 }
 
+// Of the calling thread, whose transfers then wait for no handshake of another connection.
+http2::EventLoop& get_handshake_loop() {
+  thread_local http2::EventLoop loop("lemark-tls", ThreadClass::computation);
+  return loop;
+}
+
 // The clients of one thread that have the same key share a context.
 http2::TlsContext get_tls_context(const SigningKey& key) {
   thread_local std::map<PublicKey, std::weak_ptr<SSL_CTX>> contexts;
@@ -78,7 +84,8 @@ const std::shared_ptr<http2::ClientConnection>& Connections::get_connection(Repl
                                                         {.address = record->client_address,
                                                          .server_key = record->public_key,
                                                          .tls_context = tls_context_,
-                                                         .keepalive_interval = keepalive_interval});
+                                                         .keepalive_interval = keepalive_interval,
+                                                         .handshake_loop = &get_handshake_loop()});
   if (auto& slot = get_shared_slot(key_.get_public_key(), replica_key); !is_shareable(slot.lock()))
     slot = connection;
   return connection;

@@ -21,6 +21,8 @@ constexpr int answer_timeout_factor = 3;
 // Bounds the timeout that a replica gains by answering slowly.
 constexpr Duration max_latency_sample = 500ms;
 constexpr Duration move_postponement = 3s;
+// After an overdue batch, since the handshakes of optional moves would add to an overload.
+constexpr Duration delay_move_postponement = 250ms;
 constexpr Duration latency_lifetime = 2s;
 // A site is near if its round trip is within a quarter and this much of the least. It stays so within twice
 // as much.
@@ -214,6 +216,7 @@ void ReplicaTracker::record_refusal(ReplicaId replica, TimePoint now) {
 
 void ReplicaTracker::record_delay(ReplicaId replica, TimePoint start_time, TimePoint now) {
   const std::lock_guard lock(mutex_);
+  next_move_time_ = std::max(next_move_time_, now + delay_move_postponement);
   health_.record_delay(replica, start_time, replicas_[replica].receipt_time, now);
 }
 

@@ -38,7 +38,7 @@ void SendWindow::record_response(uint64_t request_id, const Response& response, 
   const Duration latency = std::max(std::chrono::ceil<Duration>(now - request.send_time), Duration(1));
   smoothed_latency_ += (latency - smoothed_latency_) / window_latency_smoothing;
 
-  if (now < limit_expiry_time_ && *response.queue_delay > target_queue_delay / 2)
+  if (now<limit_expiry_time_&& * response.queue_delay> target_queue_delay / 2)
     limit_expiry_time_ = now + window_limit_lifetime;
   const Duration excess_delay = *response.queue_delay - target_queue_delay;
   if (excess_delay <= Duration::zero()) {

@@ -44,6 +44,7 @@ std::shared_ptr<ClientConnection> ClientConnection::open_connection(EventLoop& l
 ClientConnection::ClientConnection(EventLoop& loop, ClientOptions options)
     : Connection(loop, *options.tls_context, TlsRole::client, options.keepalive_interval),
       options_(std::move(options)) {
+  handshake_loop_ = options_.handshake_loop;
   tls_.set_application_data(&options_.server_key);
 }
 

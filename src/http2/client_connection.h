@@ -15,6 +15,9 @@ struct ClientOptions {
   // It must outlast the handshakes of thousands of simultaneous clients, or all of them time out and repeat.
   Clock::duration handshake_timeout = std::chrono::seconds(20);
   Clock::duration keepalive_interval = std::chrono::seconds(5);
+  // If set, it runs the cryptography of the handshake, which takes milliseconds. It outlives the connection's
+  // loop.
+  EventLoop* handshake_loop = nullptr;
 };
 
 // One attempt to connect, and the resulting connection. The loop keeps it alive until it is closed. To

@@ -176,6 +176,7 @@ void Connection::acknowledge_input(const Stream& stream, size_t byte_count) {
 }
 
 void Connection::handle_events(uint32_t events) {
+  if (is_in_handshake_step_) return;
   if ((events & EPOLLOUT) != 0) flush_output();
   if (!is_closed()) read_socket();
 }
@@ -186,14 +187,36 @@ void Connection::read_socket() {
   if (size == 0) return close_connection("the peer closed the connection");
   if (size < 0 && errno != EAGAIN && errno != EINTR)
     return close_connection(std::generic_category().message(errno));
-  tls_.set_input(std::span(ciphertext).first(std::max<ssize_t>(size, 0)));
-  if (is_established_) return process_input();
-  const Result<bool> is_complete = capture_error([this] { return tls_.continue_handshake(); });
+  const ByteView input = std::span(ciphertext).first(std::max<ssize_t>(size, 0));
+  if (!is_established_) return start_handshake_step(input);
+  tls_.set_input(input);
+  process_input();
+}
+
+void Connection::start_handshake_step(ByteView input) {
+  if (handshake_loop_ == nullptr) return finish_handshake_step(run_handshake_step(input));
+  is_in_handshake_step_ = true;
+  loop_->set_socket_events(descriptor_, events_ = EPOLLONESHOT);  // An error is reported at most once.
+  handshake_loop_->post_task(
+      [this, self = shared_from_this(), bytes = to_bytes(input), post_task = loop_->create_task_poster()] {
+        post_task([this, self, is_complete = run_handshake_step(bytes)] {
+          is_in_handshake_step_ = false;
+          if (!is_closed()) finish_handshake_step(is_complete);
+        });
+      });
+}
+
+Result<bool> Connection::run_handshake_step(ByteView input) {
+  tls_.set_input(input);
+  Result<bool> is_complete = capture_error([this] { return tls_.continue_handshake(); });
+  early_input_ = to_bytes(tls_.get_input());
+  return is_complete;
+}
+
+void Connection::finish_handshake_step(const Result<bool>& is_complete) {
   flush_output();
   if (const auto* error = std::get_if<Error>(&is_complete)) return close_connection(error->what());
-  if (is_closed() || !std::get<bool>(is_complete)) return;
-  early_input_ = to_bytes(tls_.get_input());
-  handle_handshake();
+  if (!is_closed() && std::get<bool>(is_complete)) handle_handshake();
 }
 
 void Connection::process_input() {

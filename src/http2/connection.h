@@ -81,6 +81,7 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
   void submit_call(const CallHeaders& headers, const std::shared_ptr<Stream>& stream);
 
   EventLoop* loop_;
+  EventLoop* handshake_loop_ = nullptr;  // If set, it runs the cryptography of the handshake.
   TlsSession tls_;
   int descriptor_ = -1;
   std::shared_ptr<Quota> quota_;  // Only on a server.
@@ -100,6 +101,10 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
   void remove_stream(int32_t stream_id, const Status& status);
   void receive_call(int32_t stream_id);
   void read_socket();
+  void start_handshake_step(ByteView input);
+  // Uses only tls_ and early_input_, so it may run on handshake_loop_.
+  Result<bool> run_handshake_step(ByteView input);
+  void finish_handshake_step(const Result<bool>& is_complete);
   void process_input();
   void report_upload_progress(bool is_input_incomplete);
   void throttle_input();
@@ -117,6 +122,7 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
   CallHeaders incoming_headers_;
   std::optional<std::string> close_reason_;
   EventLoop::TimerId timer_;
+  bool is_in_handshake_step_ = false;
   Bytes early_input_;  // Ciphertext that arrived with the end of the handshake.
   UploadProgress upload_progress_;
   UploadProgress download_progress_;

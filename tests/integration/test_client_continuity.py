@@ -11,7 +11,7 @@ from support.client_proxy import start_client_proxies
 from support.gateway import Gateway
 from support.governance import apply_change, generate_party_key, run_transfer, sign_proposal
 from support.payments import CSV_HEADER, get_current_time
-from support.programs import find_free_ports, run_lemark, wait_until
+from support.programs import TIMEOUT_SECONDS, find_free_ports, run_lemark, wait_until
 from support.recovery import back_up_replica, create_replica, finish_recovery, recover_ledger
 
 
@@ -140,3 +140,19 @@ def test_clients_replace_half_open_connections(cluster, tmp_path):
             gateway_answer.result()
         assert read_gateway_balance(gateway) == -300
         cluster.stop_all()
+
+
+def test_command_finds_the_majority_without_a_history_file(cluster):
+    for name in ("r0", "r1"):
+        cluster.stopped_names.add(name)
+        cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
+    history_path = cluster.directory / "history.txt"
+    history_text = history_path.read_text()
+    arguments = ("balance", "--account", "bank01", "--currency", "EUR")
+    history_path.unlink()
+    cluster.run_command(*arguments)
+    cluster.stop_replica("r2")
+    result = cluster.run_command(*arguments, check=False)
+    history_path.write_text(history_text)
+    cluster.run_command(*arguments)
+    assert result.returncode == 0, result.stderr

@@ -34,6 +34,21 @@ def test_backlog_is_read_at_3_mbit_per_second(cluster, tmp_path):
         assert len(set(result.stdout.splitlines())) == result.stdout.count("\n") == len(references)
 
 
+def test_slow_link_carries_no_discarded_pages(start_cluster, tmp_path):
+    """A page takes 3 s. A read needs it from two replicas, and used to request it from almost all seven."""
+    cluster = start_cluster(replicas=7, settings={"segment_bytes": 1 << 20})
+    path = tmp_path / "payments.csv"
+    path.write_text(format_payments(f"INV-{index}" for index in range(1800)))
+    cluster.run_command("submit", path, "--member", "bank01")
+    with ExitStack() as stack:
+        proxies = limit_member_link(stack, cluster, BYTES_PER_MEGABIT).values()
+        gateway = Gateway(cluster, "bank02", tmp_path / "token")
+        status, page = gateway.send_request("GET", "/v1/incoming-payments?cursor=0&limit=2048")
+        assert status == 200, page
+        min_page_bytes = 1800 * 100
+        assert sum(proxy.response_bytes > min_page_bytes for proxy in proxies) == 2
+
+
 def test_backlog_does_not_wait_for_the_only_slow_replica(cluster, tmp_path):
     """A page from r0 takes 25 s, and `--timeout` would allow it."""
     path = tmp_path / "payments.csv"

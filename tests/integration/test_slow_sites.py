@@ -54,6 +54,23 @@ def test_lookups_leave_a_slow_site(cluster):
         assert time.monotonic() - start_time < 15
 
 
+def test_lookups_leave_two_slow_sites(cluster):
+    """The lookups take over 20 s at r0 or r1. r2 is fast, and has the longest round trip."""
+    transfers = create_transfers(1000)
+    cluster.connect_client("bank01").submit_transfers(transfers)
+    with ExitStack() as stack:
+        proxies = start_client_proxies(stack, cluster)
+        cluster.wait_until_healthy()
+        for proxy in proxies.values():
+            proxy.is_duplex = True
+        proxies["r2"].delay_seconds = 0.02
+        client = connect_to_nearest_site(cluster)
+        for name in ("r0", "r1"):
+            proxies[name].bytes_per_second = 32_000
+        assert all(answer.is_settled and answer.is_replay for answer in client.submit_transfers(transfers))
+        assert proxies["r2"].response_bytes > max(proxies[name].response_bytes for name in ("r0", "r1"))
+
+
 def test_lookups_leave_a_half_open_connection(cluster):
     """gRPC's keepalive closes the connection only after 6 to 7 s."""
     with ExitStack() as stack:

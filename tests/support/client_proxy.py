@@ -21,6 +21,7 @@ class ClientProxy(socketserver.ThreadingTCPServer):
     bytes_per_second = math.inf
     # Without it, a connection carries nothing from the replica for as long as the client has bytes to send.
     is_duplex = False
+    response_bytes = 0  # Sent to the clients so far.
 
     def __init__(self, address, target_port):
         host, port = address.split(":")
@@ -45,6 +46,7 @@ class ClientProxy(socketserver.ThreadingTCPServer):
                 time.sleep(self.delay_seconds)
                 with self.link_lock:
                     time.sleep(len(data) / self.bytes_per_second)
+                    self.response_bytes += len(data) if reader is target else 0
                 if generation == self.generation:
                     (target if reader is source else source).sendall(data)
 
@@ -62,12 +64,13 @@ def start_client_proxies(stack, cluster):
 
 
 def limit_member_link(stack, cluster, bytes_per_second):
-    """All connections of all clients share one link with this rate, until `stack` ends."""
+    """All connections of all clients share one link with this rate until `stack` ends. Returns the proxies."""
     proxies = start_client_proxies(stack, cluster)
     cluster.wait_until_healthy()
     for proxy in proxies.values():
         proxy.bytes_per_second, proxy.link_lock = bytes_per_second, proxies["r0"].link_lock
         proxy.is_duplex = True
+    return proxies
 
 
 def start_peer_proxy(stack, cluster, name):

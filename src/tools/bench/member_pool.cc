@@ -23,7 +23,7 @@ double estimate_thread_count(const BenchOptions& options, double rate, size_t co
   const double read_rate = rate * options.read_fraction / (1 - options.read_fraction);
   const double batch_rate =
       std::max(rate / static_cast<double>(options.transfers_per_signature), std::min(rate, paced_rate));
-  return rate / max_connection_rate + read_rate / 8000 + batch_rate / 5000;
+  return rate / max_connection_rate + read_rate / 8000 + batch_rate / 3500;
 }
 
 std::vector<ClientThread> start_threads(const BenchOptions& options, double estimated_count) {
