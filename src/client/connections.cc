@@ -107,9 +107,9 @@ http2::CallHeaders Connections::create_headers(std::string_view method,
   return {fmt::format("/lemark.v1.{}", method), deadline, context_.get_configuration()->number};
 }
 
-UnaryCall Connections::start_encoded_call(ReplicaId replica, std::string_view method,
-                                          std::string_view request, TimePoint deadline,
-                                          Callback<ByteView> callback, ConnectionSharing sharing) {
+CallHandle Connections::start_encoded_call(ReplicaId replica, std::string_view method,
+                                           std::string_view request, TimePoint deadline,
+                                           Callback<ByteView> callback, ConnectionSharing sharing) {
   const auto shared_connection =
       sharing == ConnectionSharing::allowed ? find_shared_connection(replica) : nullptr;
   const auto result = capture_error([&] {

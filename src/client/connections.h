@@ -19,7 +19,7 @@ constexpr size_t min_link_bytes_per_millisecond = 16;
 constexpr size_t max_expected_receipt_bytes = 2048;
 
 // A unary call that has started. It is empty if the call has failed at once.
-struct UnaryCall {
+struct CallHandle {
   std::weak_ptr<http2::Stream> stream;
   std::weak_ptr<http2::ClientConnection> connection;
 
@@ -70,13 +70,13 @@ class Connections {
   // `method` is such as "Ledger/Submit".
   http2::CallHeaders create_headers(std::string_view method, std::optional<TimePoint> deadline = {}) const;
   // Makes one call, and passes its encoded response or its error to `callback`.
-  UnaryCall start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
-                               TimePoint deadline, Callback<ByteView> callback, ConnectionSharing sharing);
+  CallHandle start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
+                                TimePoint deadline, Callback<ByteView> callback, ConnectionSharing sharing);
   // The same with a converted response.
   template <typename Answer, typename Response>
-  UnaryCall start_call(ReplicaId replica, std::string_view method,
-                       const google::protobuf::MessageLite& request, TimePoint deadline,
-                       Callback<Answer> callback, ConnectionSharing sharing = ConnectionSharing::allowed);
+  CallHandle start_call(ReplicaId replica, std::string_view method,
+                        const google::protobuf::MessageLite& request, TimePoint deadline,
+                        Callback<Answer> callback, ConnectionSharing sharing = ConnectionSharing::allowed);
   // It uses this client's own connection, so the polling client keeps one to every voter for the others.
   void request_replica_status(ReplicaId replica, TimePoint deadline, Callback<ReplicaStatus> callback);
   // Call it while requests wait. One client of the context then polls the status of every voter.
@@ -131,9 +131,9 @@ class Connections {
 };
 
 template <typename Answer, typename Response>
-UnaryCall Connections::start_call(ReplicaId replica, std::string_view method,
-                                  const google::protobuf::MessageLite& request, TimePoint deadline,
-                                  Callback<Answer> callback, ConnectionSharing sharing) {
+CallHandle Connections::start_call(ReplicaId replica, std::string_view method,
+                                   const google::protobuf::MessageLite& request, TimePoint deadline,
+                                   Callback<Answer> callback, ConnectionSharing sharing) {
   auto convert_response = [replica, callback = std::move(callback)](const Result<ByteView>& response) {
     if (const auto* error = std::get_if<Error>(&response)) return callback(*error);
     Result<Answer> answer =

@@ -279,7 +279,7 @@ void Reader::start_call(const std::shared_ptr<ReadType>& read, Attempt attempt) 
                                 ? read->options.replica
                                 : tracker.select_read_replica(connections_.get_spread_index() + call_count_++,
                                                               read->get_excluded_replicas(), now);
-  UnaryCall call = connections_.start_call<typename Call::Answer, typename Call::Response>(
+  CallHandle call = connections_.start_call<typename Call::Answer, typename Call::Response>(
       replica, Call::method, to_proto(query), read->deadline,
       [this, read, attempt, replica](Result<typename Call::Answer> result) {
         std::erase_if(read->calls, [](const OpenCall& open) { return !open.call.is_open(); });

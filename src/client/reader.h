@@ -52,7 +52,7 @@ class Reader {
   // The attempt of a read that is no ReadQuery.
   struct OpenCall {
     ReplicaId replica = no_replica;
-    UnaryCall call;
+    CallHandle call;
     TimePoint download_deadline;
   };
   template <typename Query, typename Answer>

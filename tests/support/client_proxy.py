@@ -64,7 +64,7 @@ def start_client_proxies(stack, cluster):
 
 
 def limit_member_link(stack, cluster, bytes_per_second):
-    """All connections of all clients share one link with this rate until `stack` ends. Returns the proxies."""
+    """All clients share one link with this rate until `stack` ends. Returns the proxies by replica name."""
     proxies = start_client_proxies(stack, cluster)
     cluster.wait_until_healthy()
     for proxy in proxies.values():
