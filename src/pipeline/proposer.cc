@@ -99,13 +99,6 @@ QueuedGroup Proposer::pop_group() {
   return group;
 }
 
-void Proposer::handle_message(const Cause& cause, const NonceRequest& message) {
-  Duration& next_nonce_time = next_nonce_times_.at(cause.sender);
-  if (!consensus_.is_leader() || runtime_.get_time() < next_nonce_time) return;
-  next_nonce_time = runtime_.get_time() + runtime_.options.election_timeout / 2;
-  append_nonce(cause.sender, message.nonce, cause);
-}
-
 LogIndex Proposer::append_nonce(ReplicaId requester, uint64_t nonce, const Cause& cause) {
   frame_log_.flush_executed_frames();
   const LogIndex index = consensus_.get_last_id().index + 1;

@@ -53,7 +53,8 @@ class Proposer : public Component {
   size_t get_queued_bytes(ReplicaId sender) const { return queued_bytes_.at(sender); }
   // The bytes of the transfers from `sender` that were skipped, or dropped as copies, since the last call.
   uint64_t take_skipped_bytes(ReplicaId sender) { return std::exchange(skipped_bytes_.at(sender), 0); }
-  void handle_message(const Cause& cause, const NonceRequest& message);
+  // Returns the index of the entry. Requires leadership.
+  LogIndex append_nonce(ReplicaId requester, uint64_t nonce, const Cause& cause);
   // Appends `entry` at once, first in a frame that ends with a checkpoint. Requires leadership.
   // Throws Error(invalid_argument), and appends nothing, if the ledger refuses the entry.
   void append_control_entry(ControlEntry entry);
@@ -63,8 +64,6 @@ class Proposer : public Component {
   void make_progress() override;
 
  private:
-  // Returns the index of the entry.
-  LogIndex append_nonce(ReplicaId requester, uint64_t nonce, const Cause& cause);
   struct PendingFrame {
     FramePreparation preparation;
     std::vector<QueuedGroup> groups;
@@ -108,7 +107,6 @@ class Proposer : public Component {
   Duration next_checkpoint_time_{};
   WakeupTimer timer_;
   std::array<uint64_t, max_replica_count> skipped_bytes_{};
-  std::array<Duration, max_replica_count> next_nonce_times_{};
 };
 
 }  // namespace lemark

@@ -24,6 +24,7 @@
 #include "pipeline/group_inbox.h"
 #include "pipeline/group_sender.h"
 #include "pipeline/log_writer.h"
+#include "pipeline/nonce_forwarder.h"
 #include "pipeline/proposer.h"
 #include "protocol/answer_steps.h"
 #include "protocol/branch_resolver.h"
@@ -141,6 +142,7 @@ struct ReplicaComponents final {
                            leader_monitor, link_monitor, backlog_monitor, block_cache};
   FrameAssembler frame_assembler{runtime, messenger, backlog_monitor, block_cache, frame_receiver};
   Proposer proposer{runtime, ledger, consensus, leader_monitor, log, leadership, log_writer, frame_log};
+  NonceForwarder nonce_forwarder{runtime, consensus, messenger, leader_monitor, log, frame_log, proposer};
   Governance governance{runtime, ledger, consensus, log, leadership, proposer};
   GroupInbox group_inbox{runtime, ledger, consensus, messenger, leadership, proposer};
   GroupSender group_sender{runtime, messenger, block_router, proposer};

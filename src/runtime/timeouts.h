@@ -103,7 +103,7 @@ constexpr int max_throttle_duration = 128;
 // After this long without a barrier, a peer that was silent may have returned.
 constexpr int barrier_silence_lifetime = 4;
 
-// A leader that omits a batch, a proposal, a snapshot or an advance of ledger time.
+// A leader that omits a batch, a proposal, a nonce, a snapshot or an advance of ledger time.
 constexpr int origin_leader_wait = 3;
 constexpr int batch_resend_interval = 3;
 constexpr int min_batch_forward_interval = batch_resend_interval - 1;
@@ -116,6 +116,9 @@ constexpr int min_proposal_receive_interval = proposal_send_interval - 1;
 constexpr int proposal_complaint = 16;
 // After the last submission.
 constexpr int proposal_lifetime = 64;
+constexpr int nonce_forward_interval = 3;
+constexpr int nonce_complaint = 16;
+constexpr Fraction min_nonce_interval{1, 2};
 constexpr int snapshot_handover = 7;
 constexpr int snapshot_complaint = 32;
 // It equals batch_complaint for a busy leader.

@@ -1,11 +1,12 @@
 #pragma once
 
-// The peer messages that tell slow replicas from failed ones. They never affect safety.
+// The peer messages that tell slow replicas from failed or bad ones. They never affect safety.
 
 #include <string_view>
 #include <tuple>
 
 #include "common/bytes.h"
+#include "common/types.h"
 #include "receipt/format_version.h"
 
 namespace lemark {
@@ -35,6 +36,16 @@ struct BroadcastProbe {
   SharedBytes tail;
 
   static auto tie_fields(auto& self) { return std::tie(self.nonce, self.tail); }
+};
+
+// A NonceRequest that a follower passes on to the leader.
+struct ForwardedNonce {
+  static constexpr std::string_view name = "forwarded_nonce";
+  static constexpr FormatVersion min_version = format_version_4;
+  ReplicaId requester = 0;
+  uint64_t nonce = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.requester, self.nonce); }
 };
 
 }  // namespace lemark

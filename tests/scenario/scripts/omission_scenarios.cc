@@ -173,6 +173,26 @@ LEMARK_SCENARIO(leader_that_waits_for_a_learner_stays, 2) {
   LEMARK_REQUIRE(!submit_to_followers(script, promotion, 25s) && script.get_counter("complaint_sent") == 0);
 }
 
+LEMARK_SCENARIO(leader_that_omits_a_nonce_is_replaced, 2) {
+  script.start_cluster(5);
+  script.drop_messages<NonceRequest, ForwardedNonce>(all_replicas, make_set({0}));
+  script.crash_replicas(make_set({4}));
+  script.start_processes(make_set({4}));
+  run_own_load(script, 80, [&] { return script.get_status(4).is_healthy; });
+  LEMARK_REQUIRE(script.get_status(4).is_healthy && has_other_leader(script));
+}
+
+// r4 tells the leader other nonces than the followers, as fast as the leader takes them.
+LEMARK_SCENARIO(bad_nonce_requester_deposes_no_leader, 2) {
+  script.start_cluster(5);
+  for (uint64_t number = 1; number < 500; ++number) {
+    for (const ReplicaId peer : {0, 1, 2, 3}) script.forge_message(4, peer, NonceRequest{number * 4 + peer});
+    script.run_for(20ms);
+  }
+  LEMARK_REQUIRE(script.get_counter("complaint_sent") == 0);
+  LEMARK_REQUIRE(script.get_step_count(0, Step::append_nonce) < 120);
+}
+
 // r0 gets the proposal from no client, and ignores the followers' copies.
 LEMARK_SCENARIO(leader_that_omits_a_promotion_is_replaced, 2) {
   const Proposal promotion = start_cluster_with_learner(script);
