@@ -87,7 +87,16 @@ class FrameBenchmark {
 
   void execute_batches(std::span<const SharedBatch> batches) {
     BatchLookup lookup;
-    FrameInput input{1, test_time, {}, batches, true, SaltKey{}, &lookup, nullptr, /*defers_leaves=*/true};
+    FrameInput input{1,
+                     test_time,
+                     {},
+                     batches,
+                     true,
+                     SaltKey{},
+                     &lookup,
+                     nullptr,
+                     /*defers_leaves=*/true,
+                     max_format_version};
     measure_stage("prepare", [&] {
       input.prepared = prepare_transfers(ledger_.get_preparation_basis(), batches);
       lookup = look_up_batches(nullptr, batches);
@@ -135,7 +144,8 @@ class FrameBenchmark {
                                                    "BANKDEFFXXX", "BANKFRPPXXX", random_);
       builder.add_transfer(request.get_view());
     }
-    return std::move(builder).sign_batch(test_origin, keys_[member_index], max_format_version);
+    return std::move(builder).sign_batch(test_origin, keys_[member_index], max_format_version,
+                                         StreamPosition{1, reference_count_});
   }
 
   std::string make_reference() { return fmt::format("payment-{}", ++reference_count_); }
