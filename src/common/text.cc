@@ -93,13 +93,15 @@ std::string_view strip_white_space(std::string_view text) {
 }
 
 std::string normalize_text_file(std::string_view text) {
+  const std::string_view stripped = strip_white_space(text);
   std::string normalized;
-  normalized.reserve(text.size() + 1);
-  for (const char character : strip_white_space(text)) {
-    while (character == '\n' && normalized.ends_with('\r')) normalized.pop_back();
-    normalized.push_back(character);
+  normalized.reserve(stripped.size() + 1);
+  for (size_t begin = 0; begin <= stripped.size();) {
+    const std::string_view line = stripped.substr(begin, stripped.find('\n', begin) - begin);
+    normalized.append(line.substr(0, line.find_last_not_of('\r') + 1));
+    normalized.push_back('\n');
+    begin += line.size() + 1;
   }
-  normalized.push_back('\n');
   return normalized;
 }
 

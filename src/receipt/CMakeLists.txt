@@ -1,1 +1,1 @@
-lemark_add_library(receipt lemark_crypto lemark_operations)
+lemark_add_library(receipt lemark_crypto lemark_operations absl::flat_hash_set)

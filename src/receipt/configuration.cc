@@ -1,9 +1,10 @@
 #include "receipt/configuration.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <set>
+#include <deque>
 
 #include "common/codec.h"
 #include "common/text.h"
@@ -47,7 +48,8 @@ void validate_address(std::string_view field_name, std::string_view address) {
   require_condition(port >= 1 && port <= UINT16_MAX, "{} port {} is outside 1 to 65535", field_name, port);
 }
 
-// A key identifies one party in TLS, and a shared key would count twice toward a quorum.
+// A key identifies one party in TLS, and a shared key would count twice toward a quorum. The arguments must
+// outlive the checker.
 class UniquenessChecker {
  public:
   void add_value(std::string_view field_name, std::string_view value) {
@@ -56,16 +58,21 @@ class UniquenessChecker {
   }
   void add_party(std::string_view name, const PublicKey& public_key) {
     add_value("name", name);
-    add_value("public_key", to_base64(public_key));
+    if (!values_.emplace("public_key", to_string_view(public_key)).second)
+      throw_error(ErrorCode::invalid_argument, "public_key {} appears more than once", to_base64(public_key));
+  }
+  void add_replica(const ReplicaRecord& replica) {
+    add_party(replica_names_.emplace_back(format_replica_name(replica.id)), replica.public_key);
   }
 
  private:
-  std::set<std::pair<std::string, std::string>> values_;
+  absl::flat_hash_set<std::pair<std::string_view, std::string_view>> values_;
+  std::deque<std::string> replica_names_;
 };
 
 void validate_replica(const ReplicaRecord& replica, UniquenessChecker& checker) {
   validate_replica_record(replica);
-  checker.add_party(format_replica_name(replica.id), replica.public_key);
+  checker.add_replica(replica);
   checker.add_value("key name", replica.key_name);
   checker.add_value("address", replica.peer_address);
   checker.add_value("address", replica.client_address);
@@ -79,13 +86,16 @@ void validate_member(const Configuration& configuration, const MemberRecord& mem
     validate_bic(member.name, member.bic);
     checker.add_value("bic", member.bic);
   }
+  absl::flat_hash_set<std::string_view> currencies;
   for (const DebitCap& cap : member.debit_caps) {
-    require_condition(configuration.find_currency(cap.currency) != nullptr,
-                      "{} debit_caps currency {} is not in currencies", member.name,
-                      quote_text(cap.currency));
+    if (configuration.find_currency(cap.currency) == nullptr) {
+      throw_error(ErrorCode::invalid_argument, "{} debit_caps currency {} is not in currencies", member.name,
+                  quote_text(cap.currency));
+    }
     require_condition(cap.amount_minor <= max_amount_minor, "{} debit_caps amount_minor {} exceeds {}",
                       member.name, cap.amount_minor, max_amount_minor);
-    checker.add_value(member.name + " debit_caps currency", cap.currency);
+    require_condition(currencies.insert(cap.currency).second,
+                      "{} debit_caps currency {} appears more than once", member.name, cap.currency);
   }
 }
 
@@ -96,7 +106,14 @@ const ReplicaRecord* Configuration::find_replica(ReplicaId id) const {
 }
 
 const MemberRecord* Configuration::find_member(std::string_view name) const {
-  return find_record(members, name, &MemberRecord::name);
+  // Each batch needs its member, and a scan of thousands costs as much as its signature check. Callers edit
+  // `members` freely, so there is no index to maintain: a thread remembers where it last found each name.
+  thread_local std::array<uint16_t, 4 * max_record_count> index_hints{};
+  uint16_t& hint = index_hints[std::hash<std::string_view>()(name) % index_hints.size()];
+  if (hint < members.size() && members[hint].name == name) return &members[hint];
+  const MemberRecord* member = find_record(members, name, &MemberRecord::name);
+  if (member != nullptr) hint = static_cast<uint16_t>(member - members.data());
+  return member;
 }
 
 const CurrencyRecord* Configuration::find_currency(std::string_view code) const {
@@ -134,8 +151,9 @@ void validate_party_name(std::string_view field_name, std::string_view name) {
 }
 
 void validate_bic(std::string_view member_name, std::string_view bic) {
-  require_condition((bic.size() == 8 || bic.size() == 11) && std::ranges::all_of(bic, absl::ascii_isalnum),
-                    "{} bic {} must have 8 or 11 letters or digits", member_name, quote_text(bic));
+  if ((bic.size() != 8 && bic.size() != 11) || !std::ranges::all_of(bic, absl::ascii_isalnum))
+    throw_error(ErrorCode::invalid_argument, "{} bic {} must have 8 or 11 letters or digits", member_name,
+                quote_text(bic));
 }
 
 void validate_currency_code(std::string_view code) {

@@ -1,5 +1,7 @@
 #include "receipt/proposal.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <set>
 
@@ -71,8 +73,10 @@ void validate_retained_records(const Configuration& base, const Configuration& n
       throw_error(ErrorCode::invalid_argument, "currency {} cannot be changed or removed", currency.code);
     }
   }
+  absl::flat_hash_set<std::string_view> next_names(next.members.size());
+  for (const MemberRecord& member : next.members) next_names.insert(member.name);
   for (const MemberRecord& member : base.members) {
-    if (next.find_member(member.name) == nullptr) {
+    if (!next_names.contains(member.name)) {
       throw_error(ErrorCode::invalid_argument, "member {} cannot be removed; suspend it instead",
                   member.name);
     }
