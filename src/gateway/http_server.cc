@@ -1,11 +1,14 @@
 #include "gateway/http_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 #include <deque>
 #include <thread>
 
+#include "common/file.h"
 #include "gateway/http_session.h"
 
 namespace lemark {
@@ -15,25 +18,70 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr std::chrono::milliseconds accept_retry_delay{10};
+constexpr std::chrono::seconds tls_reload_interval{1};
+constexpr size_t max_tls_file_bytes = size_t{1} << 20;
 
-std::optional<asio::ssl::context> load_tls_context(const HttpServerOptions& options) {
-  if (options.certificate_path.empty()) return std::nullopt;
-  asio::ssl::context context(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  try {
-    context.use_certificate_chain_file(options.certificate_path.string());
-    context.use_private_key_file(options.private_key_path.string(), asio::ssl::context::pem);
-  } catch (const boost::system::system_error& error) {
-    throw_error(ErrorCode::invalid_argument, "cannot load the TLS certificate {} and key {}: {}",
-                options.certificate_path.string(), options.private_key_path.string(), error.what());
+// The certificate and key of new connections. Tools such as certbot renew both files while the server runs.
+class TlsFiles {
+ public:
+  explicit TlsFiles(const HttpServerOptions& options)
+      : certificate_path_(options.certificate_path),
+        key_path_(options.private_key_path),
+        contents_(read_files()),
+        context_(create_context(/*may_prompt=*/true)) {}
+
+  // A connection keeps what it needs of the result.
+  asio::ssl::context& get_context() { return context_; }
+
+  // Keeps the previous files while the new ones are unusable, as between the writes of the two.
+  void reload_files() {
+    // A pipe can be read only once.
+    if (std::error_code error; is_fifo(certificate_path_, error) || is_fifo(key_path_, error)) return;
+    const std::string failure = describe_failure([this] {
+      auto contents = read_files();
+      if (contents == contents_) return;
+      contents_ = std::move(contents);
+      context_ = create_context(/*may_prompt=*/false);
+      spdlog::info("loaded the changed TLS certificate {}", certificate_path_.string());
+    });
+    if (std::exchange(last_failure_, failure) != failure && !failure.empty())
+      spdlog::warn("{}; the previous certificate stays in use", failure);
   }
-  // Loading compares them only if their algorithms are equal.
-  if (SSL_CTX_check_private_key(context.native_handle()) != 1) {
-    throw_error(ErrorCode::invalid_argument, "the TLS key {} does not belong to the certificate {}",
-                options.private_key_path.string(), options.certificate_path.string());
+
+ private:
+  std::pair<std::string, std::string> read_files() const {
+    return {read_text_file(certificate_path_, max_tls_file_bytes),
+            read_text_file(key_path_, max_tls_file_bytes)};
   }
-  return context;
-}
+
+  asio::ssl::context create_context(bool may_prompt) const {
+    asio::ssl::context context(asio::ssl::context::tls_server);
+    SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+    // A prompt for the passphrase of a renewed key would block an HTTP thread.
+    if (!may_prompt)
+      SSL_CTX_set_default_passwd_cb(context.native_handle(), [](char*, int, int, void*) { return -1; });
+    try {
+      context.use_certificate_chain(asio::buffer(contents_.first));
+      context.use_private_key(asio::buffer(contents_.second), asio::ssl::context::pem);
+    } catch (const boost::system::system_error& error) {
+      throw_error(ErrorCode::invalid_argument, "cannot load the TLS certificate {} and key {}: {}",
+                  certificate_path_.string(), key_path_.string(), error.what());
+    }
+    // Loading compares them only if their algorithms are equal.
+    if (SSL_CTX_check_private_key(context.native_handle()) != 1) {
+      ERR_clear_error();
+      throw_error(ErrorCode::invalid_argument, "the TLS key {} does not belong to the certificate {}",
+                  key_path_.string(), certificate_path_.string());
+    }
+    return context;
+  }
+
+  std::filesystem::path certificate_path_;
+  std::filesystem::path key_path_;
+  std::pair<std::string, std::string> contents_;  // Of the last attempt.
+  asio::ssl::context context_;
+  std::string last_failure_;
+};
 
 tcp::endpoint parse_endpoint(const HttpServerOptions& options) {
   beast::error_code error;
@@ -51,8 +99,8 @@ tcp::endpoint parse_endpoint(const HttpServerOptions& options) {
 
 class HttpServer::Implementation {
  public:
-  explicit Implementation(const HttpServerOptions& options)
-      : tls_context_(load_tls_context(options)), io_contexts_(options.thread_count) {
+  explicit Implementation(const HttpServerOptions& options) : io_contexts_(options.thread_count) {
+    if (!options.certificate_path.empty()) tls_files_.emplace(options);
     session_context_.token_digest = compute_sha256({to_byte_view(options.bearer_token)});
     session_context_.count_response = options.count_response;
     // An io_context opens its descriptors with its first timer or socket, and throws if none is free.
@@ -67,7 +115,7 @@ class HttpServer::Implementation {
 
   std::string get_url() const {
     std::ostringstream url;
-    url << (tls_context_ ? "https://" : "http://") << acceptor_.local_endpoint();
+    url << (tls_files_ ? "https://" : "http://") << acceptor_.local_endpoint();
     return url.str();
   }
 
@@ -77,6 +125,7 @@ class HttpServer::Implementation {
       for (asio::io_context& io_context : io_contexts_) io_context.stop();
     });
     accept_connection();
+    if (tls_files_) schedule_tls_reload();
     std::vector<std::jthread> threads;
     threads.reserve(io_contexts_.size());
     for (asio::io_context& io_context : io_contexts_) {
@@ -88,6 +137,14 @@ class HttpServer::Implementation {
   }
 
  private:
+  void schedule_tls_reload() {
+    reload_timer_.expires_after(tls_reload_interval);
+    reload_timer_.async_wait([this](beast::error_code /*error*/) {
+      tls_files_->reload_files();
+      schedule_tls_reload();
+    });
+  }
+
   void accept_connection() {
     asio::io_context& io_context = io_contexts_[accepted_count_++ % io_contexts_.size()];
     acceptor_.async_accept(io_context, [this](beast::error_code error, PlainStream::socket_type socket) {
@@ -99,8 +156,8 @@ class HttpServer::Implementation {
       }
       socket.set_option(tcp::no_delay(true), error);
       PlainStream stream(std::move(socket));
-      if (tls_context_) {
-        start_session(TlsStream(std::move(stream), *tls_context_));
+      if (tls_files_) {
+        start_session(TlsStream(std::move(stream), tls_files_->get_context()));
       } else {
         start_session(std::move(stream));
       }
@@ -116,10 +173,11 @@ class HttpServer::Implementation {
   }
 
   HttpSessionContext session_context_;
-  std::optional<asio::ssl::context> tls_context_;
+  std::optional<TlsFiles> tls_files_;  // Only the thread of the first io_context uses it.
   std::deque<asio::io_context> io_contexts_;
   tcp::acceptor acceptor_{io_contexts_.front()};
   asio::steady_timer retry_timer_{io_contexts_.front()};
+  asio::steady_timer reload_timer_{io_contexts_.front()};
   asio::signal_set signals_{io_contexts_.front(), SIGINT, SIGTERM};
   size_t accepted_count_ = 0;
 };

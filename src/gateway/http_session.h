@@ -135,19 +135,24 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     const auto respond = [self = this->shared_from_this(),
                           executor = stream_.get_executor()](std::function<HttpResponse()> build_response) {
       boost::asio::post(executor, [self, build_response = std::move(build_response)] {
-        self->run_or_report_error([&] { self->write_response(build_response(), self->is_persistent()); });
+        self->run_or_report_error(
+            [&] { self->write_response(build_response(), self->parser_->keep_alive()); });
       });
     };
     run_or_report_error([&] {
-      context_.handler({std::string(message.method_string()), std::string(message.target()),
-                        std::move(media_type), std::move(message.body())},
+      context_.handler({get_routed_method(), std::string(message.target()), std::move(media_type),
+                        std::move(message.body())},
                        respond);
     });
   }
 
-  // A response to HEAD has a body here, which must not be read as the start of the next response.
-  bool is_persistent() const {
-    return parser_->keep_alive() && parser_->get().method() != beast::http::verb::head;
+  // HEAD is GET without the body. OPTIONS is the default method of HAProxy's health check.
+  std::string get_routed_method() const {
+    const auto& message = parser_->get();
+    const bool is_get =
+        message.method() == beast::http::verb::head ||
+        (message.method() == beast::http::verb::options && std::string(message.target()) == health_target);
+    return is_get ? "GET" : std::string(message.method_string());
   }
 
   template <typename Function>
@@ -155,7 +160,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     try {
       function();
     } catch (const std::exception& exception) {
-      write_response(make_error_response(exception), is_persistent());
+      write_response(make_error_response(exception), parser_->keep_alive());
     }
   }
 
@@ -190,6 +195,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     }
     response_.keep_alive(keep_alive);
     response_.prepare_payload();
+    if (parser_->get().method() == beast::http::verb::head) response_.body().clear();
     beast::get_lowest_layer(stream_).expires_after(socket_timeout);
     beast::http::async_write(stream_, response_, bind_step(&HttpSession::finish_response));
   }

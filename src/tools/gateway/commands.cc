@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
+#include <csignal>
 #include <thread>
 
 #include "common/file.h"
@@ -54,6 +55,8 @@ std::string load_or_create_token(const std::filesystem::path& path) {
 
 void run_gateway(GatewayOptions& options) {
   raise_file_limit();
+  // Operators send SIGHUP to reload certificates, which the server does without it.
+  std::signal(SIGHUP, SIG_IGN);
   options.server.bearer_token = load_or_create_token(options.token_path);
   GatewayMonitor monitor;
   options.server.count_response = std::bind_front(&GatewayMonitor::count_response, &monitor);
