@@ -36,6 +36,22 @@ SigningKey parse_key_from_source(std::string_view pem, std::string_view source_n
   return SigningKey(seed);
 }
 
+// True if the file and each directory above it permit that to other users.
+bool is_world_readable(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  std::error_code error;
+  const auto permits = [&](const std::filesystem::path& entry, perms permission) {
+    return (status(entry, error).permissions() & permission) != perms::none && !error;
+  };
+  std::filesystem::path entry = canonical(path, error);
+  if (error || !permits(entry, perms::others_read)) return false;
+  while (entry.has_relative_path()) {
+    entry = entry.parent_path();
+    if (!permits(entry, perms::others_exec)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 SigningKey parse_signing_key(std::string_view pem) { return parse_key_from_source(pem, "the key"); }
@@ -54,7 +70,11 @@ std::string format_signing_key(const SigningKey& key) {
 }
 
 SigningKey load_signing_key(const std::filesystem::path& path) {
-  return parse_key_from_source(read_text_file(path, max_key_file_bytes), path.string());
+  SigningKey key = parse_key_from_source(read_text_file(path, max_key_file_bytes), path.string());
+  if (is_world_readable(path))
+    fmt::print(stderr, "warning: every user can read the private key in {}; run chmod o-r on it\n",
+               path.string());
+  return key;
 }
 
 void save_signing_key(const std::filesystem::path& path, const SigningKey& key) {

@@ -14,6 +14,7 @@ struct CallHeaders {
   // The latest that the client knows, so that a lagging replica does not mistake a new key for an
   // unauthorised one. 0 if the client stated none.
   uint64_t configuration_number = 0;
+  bool has_grpc_content_type = false;  // Only a server sets it.
 };
 
 // While a message takes longer than upload_report_interval to arrive, a server reports its bytes with a

@@ -14,6 +14,9 @@ constexpr int32_t connection_window_bytes = 1 << 30;
 constexpr size_t frame_cost_bytes = 512;
 constexpr size_t header_cost_bytes = 64;
 constexpr size_t call_cost_bytes = 8192;
+// A client resets each call that reaches its deadline, and beyond nghttp2's default of 33 a second it would
+// lose its connection. The quota slows a flood of calls, reset or not, before it reaches this rate.
+constexpr uint64_t max_resets_per_second = 1'000'000;
 
 // nghttp2 copies both strings.
 nghttp2_nv create_header(std::string_view name, std::string_view value) {
@@ -52,10 +55,15 @@ std::optional<TimePoint> parse_timeout(std::string_view text) {
 void encode_response_headers(const Status& status, const auto& submit_headers) {
   const std::string code = std::to_string(static_cast<int>(status.code));
   const std::string message = encode_status_message(status.message);
-  const std::array headers = {create_header(":status", "200"),
-                              create_header("content-type", "application/grpc"),
-                              create_header("grpc-status", code), create_header("grpc-message", message)};
-  submit_headers(std::span(headers).first(message.empty() ? 3 : 4));
+  std::array<nghttp2_nv, 5> headers = {create_header(":status", "200"),
+                                       create_header("content-type", "application/grpc"),
+                                       create_header("grpc-status", code)};
+  size_t count = 3;
+  if (!message.empty()) headers[count++] = create_header("grpc-message", message);
+  // A compressed message gets this code, and gRPC requires the list of encodings with it.
+  if (status.code == StatusCode::unimplemented)
+    headers[count++] = create_header("grpc-accept-encoding", "identity");
+  submit_headers(std::span(headers).first(count));
 }
 constexpr size_t response_header_count = 2;
 
@@ -85,6 +93,7 @@ nghttp2_session* SessionCallbacks::create_session(Connection& connection) {
   nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, handle_stream_close);
   nghttp2_option_set_no_auto_window_update(options, 1);
   nghttp2_option_set_no_closed_streams(options, 1);
+  nghttp2_option_set_stream_reset_rate_limit(options, max_resets_per_second, max_resets_per_second);
   nghttp2_session* session = nullptr;
   const bool is_server = connection.quota_ != nullptr;
   const int result = (is_server ? nghttp2_session_server_new2 : nghttp2_session_client_new2)(
@@ -144,6 +153,7 @@ int SessionCallbacks::handle_header(nghttp2_session* /*session*/, const nghttp2_
   if (is_request(*frame)) {
     CallHeaders& headers = connection.incoming_headers_;
     if (name == ":path") headers.path = value;
+    if (name == "content-type") headers.has_grpc_content_type = value.starts_with("application/grpc");
     if (name == "grpc-timeout") headers.deadline = parse_timeout(value);
     if (name == configuration_number_header) headers.configuration_number = parse_number(value).value_or(0);
     return 0;
@@ -171,7 +181,13 @@ int SessionCallbacks::handle_received_frame(nghttp2_session* session, const nght
                                             void* context) {
   Connection& connection = to_connection(context);
   const int32_t stream_id = frame->hd.stream_id;
-  if (is_request(*frame)) connection.receive_call(stream_id);
+  if (is_request(*frame) && connection.incoming_headers_.has_grpc_content_type) {
+    connection.receive_call(stream_id);
+  } else if (is_request(*frame)) {
+    // Every gRPC error has status 200, which any other client, such as a health check, takes for success.
+    const nghttp2_nv status = create_header(":status", "415");
+    nghttp2_submit_response(session, stream_id, &status, 1, nullptr);
+  }
   if (frame->hd.type == NGHTTP2_WINDOW_UPDATE && stream_id == 0 &&
       frame->window_update.window_size_increment == upload_report_increment)
     connection.upload_progress_.record_report(Clock::now());

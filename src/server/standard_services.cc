@@ -13,27 +13,47 @@ using google::protobuf::DescriptorPool;
 using google::protobuf::FileDescriptor;
 
 constexpr size_t max_request_bytes = 1024;
+constexpr auto health_poll_interval = std::chrono::milliseconds(500);
 constexpr std::array service_names = {"lemark.v1.Ledger", "lemark.v1.Operator", "grpc.health.v1.Health",
                                       "grpc.reflection.v1.ServerReflection"};
 
-class HealthCheck final : public http2::Stream {
+// Answers Check, or Watch, which stays open and reports each change.
+class HealthCall final : public http2::Stream {
  public:
-  explicit HealthCheck(const RpcServer& server) : Stream(max_request_bytes), server_(server) {}
+  HealthCall(const RpcServer& server, bool is_watch)
+      : Stream(max_request_bytes), server_(server), is_watch_(is_watch) {}
 
  private:
+  using Response = health::HealthCheckResponse;
+
   void handle_message(ByteView message) override {
-    if (!http2::parse_proto<health::HealthCheckRequest>(message).service().empty()) {
-      throw_error(ErrorCode::not_found, "only the whole server has a status");
-    }
-    health::HealthCheckResponse response;
-    response.set_status(server_.is_ready() ? health::HealthCheckResponse::SERVING
-                                           : health::HealthCheckResponse::NOT_SERVING);
-    send_proto(response);
-    finish_output();
+    discard_input();
+    const std::string name = http2::parse_proto<health::HealthCheckRequest>(message).service();
+    if (name.empty() || std::ranges::count(service_names, name) > 0) return report_status();
+    if (!is_watch_) throw_error(ErrorCode::not_found, "the server has no such service");
+    send_status(Response::SERVICE_UNKNOWN);
   }
   void handle_input_end() override { throw_error(ErrorCode::invalid_argument, "the call has no request"); }
 
+  void report_status() {
+    send_status(server_.is_ready() ? Response::SERVING : Response::NOT_SERVING);
+    if (!is_watch_) return finish_output();
+    get_loop().schedule_task(http2::Clock::now() + health_poll_interval,
+                             [call = std::weak_ptr(share_as<HealthCall>())] {
+                               if (const auto self = call.lock(); self && self->is_open())
+                                 self->report_status();
+                             });
+  }
+  void send_status(Response::ServingStatus status) {
+    if (std::exchange(sent_status_, status) == status) return;
+    Response response;
+    response.set_status(status);
+    send_proto(response);
+  }
+
   const RpcServer& server_;
+  const bool is_watch_;
+  Response::ServingStatus sent_status_ = Response::UNKNOWN;
 };
 
 // Adds `file` and the files that it imports.
@@ -90,8 +110,11 @@ class ReflectionStream final : public http2::Stream {
 }  // namespace
 
 void add_standard_services(RpcServer& server) {
-  server.add_public_method("/grpc.health.v1.Health/Check",
-                           [&server](const auto& /*call*/) { return std::make_shared<HealthCheck>(server); });
+  for (const bool is_watch : {false, true}) {
+    server.add_public_method(
+        fmt::format("/grpc.health.v1.Health/{}", is_watch ? "Watch" : "Check"),
+        [&server, is_watch](const auto& /*call*/) { return std::make_shared<HealthCall>(server, is_watch); });
+  }
   // The two versions have the same encoding.
   for (const char* version : {"v1", "v1alpha"}) {
     server.add_public_method(

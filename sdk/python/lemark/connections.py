@@ -50,6 +50,7 @@ _CHANNEL_OPTIONS = (
     # These close a half-open connection. Between calls, gRPC reads the answer to a ping only every 5 s.
     ("grpc.keepalive_time_ms", 1000),
     ("grpc.keepalive_timeout_ms", 6000),
+    ("grpc.http2.ping_timeout_ms", 6000),  # Current versions of grpcio use it instead, and default to 60 s.
     ("grpc.http2.max_pings_without_data", 0),
 )
 _PERMANENT_ERRORS = {

@@ -1,5 +1,7 @@
 """Ed25519 keys, and the TLS certificates that derive from them."""
 
+import stat
+import warnings
 from datetime import datetime
 from pathlib import Path
 
@@ -17,14 +19,24 @@ _ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
 _SMALL_ORDER_Y = (0, 1, _FIELD_PRIME - 1, _ORDER_8_Y, _FIELD_PRIME - _ORDER_8_Y)
 
 
+def _is_world_readable(path: Path) -> bool:
+    """Whether the file and each directory above it permit that to other users."""
+    path = path.resolve()
+    if not path.is_file() or not path.stat().st_mode & stat.S_IROTH:
+        return False
+    return all(directory.stat().st_mode & stat.S_IXOTH for directory in path.parents)
+
+
 def load_signing_key(path: str | Path) -> Ed25519PrivateKey:
-    """Reads an unencrypted PKCS#8 PEM file."""
+    """Reads an unencrypted PKCS#8 PEM file. Warns if every user can read it."""
     try:
         key = serialization.load_pem_private_key(Path(path).read_bytes(), password=None)
     except (TypeError, ValueError):
         key = None
     if not isinstance(key, Ed25519PrivateKey):
         raise InvalidArgumentError(f"{path} is not an unencrypted Ed25519 key in PKCS#8 PEM format")
+    if _is_world_readable(Path(path)):
+        warnings.warn(f"every user can read the private key in {path}; run chmod o-r on it", stacklevel=2)
     return key
 
 

@@ -1,11 +1,14 @@
 #include "common/error.h"
 #include "common/file.h"
 #include "server/daemon.h"
-#include "tls/certificates.h"
+#include "tls/pkcs12.h"
 #include "tools/operations/commands.h"
 
 namespace lemark {
 namespace {
+
+// Java requires one. As for tls-key.pem, only the file's mode protects the key.
+constexpr const char* key_store_password = "lemark";
 
 struct TlsOptions {
   ConnectionOptions connection;
@@ -26,14 +29,18 @@ void run_export(const TlsOptions& options) {
   }
   const ConfigurationHistory history = load_configurations(options.connection);
   const std::vector<ReplicaRecord>& replicas = history.get_latest().replicas;
-  write_identity(options.output_directory, create_party_identity(load_identity(options.connection, "").key));
+  const TlsIdentity identity = create_party_identity(load_identity(options.connection, "").key);
+  write_identity(options.output_directory, identity);
+  replace_file(options.output_directory / "identity.p12", format_pkcs12(identity, key_store_password));
   std::string anchors;
   for (const ReplicaRecord& replica : replicas) anchors += create_trust_anchor(replica.public_key);
   replace_file(options.output_directory / "ca.pem", anchors, public_file_mode);
   fmt::print(
-      "Wrote ca.pem, certificate.pem and tls-key.pem, which is the party's private key. For example:\n"
+      "Wrote ca.pem, certificate.pem and tls-key.pem, which is the party's private key.\n"
+      "For Java, identity.p12 holds the last two, with the password {3}. For example:\n"
       "grpcurl -cacert {0}/ca.pem -cert {0}/certificate.pem -key {0}/tls-key.pem -authority {1} {2} list\n",
-      options.output_directory.string(), tls_server_name, replicas.front().client_address);
+      options.output_directory.string(), tls_server_name, replicas.front().client_address,
+      key_store_password);
 }
 
 void run_issue(const TlsOptions& options) {
