@@ -86,6 +86,7 @@ struct S3Options {
   std::function<S3Credentials()> get_credentials;
   // A request fails if it stalls for this long, or at its deadline.
   unsigned timeout_seconds = 10;
+  std::filesystem::path ca_path;  // Unless it is empty, its PEM certificates replace the system's.
 };
 
 // Throws Error(invalid_argument) if options.url is malformed. Sends no request.

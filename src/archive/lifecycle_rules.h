@@ -17,7 +17,8 @@ struct ExpirationRule {
 };
 
 // Returns the rules of a GetBucketLifecycleConfiguration response that can delete the current version of an
-// object. Throws Error(unavailable) if `response_body` is no such response.
+// object, or move it to a storage class that is not known to be readable at once. Throws Error(unavailable)
+// if `response_body` is no such response.
 std::vector<ExpirationRule> parse_expiration_rules(ByteView response_body);
 
 }  // namespace lemark

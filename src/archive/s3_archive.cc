@@ -74,18 +74,20 @@ std::string parse_error_code(const HttpResponse& response) {
 // True for a transient failure after which the server cannot apply the request.
 bool is_transient_rejection(const HttpResponse& response) {
   const std::string code = response.status >= 400 ? parse_error_code(response) : "";
-  return response.curl_code == CURLE_SSL_CONNECT_ERROR || response.status == 409 || response.status == 429 ||
-         code == "SlowDown" || code == "RequestTimeout";
+  constexpr std::array unsent_codes{CURLE_COULDNT_RESOLVE_HOST, CURLE_COULDNT_RESOLVE_PROXY,
+                                    CURLE_SSL_CONNECT_ERROR};
+  return std::ranges::count(unsent_codes, response.curl_code) > 0 || response.status == 409 ||
+         response.status == 429 || code == "SlowDown" || code == "RequestTimeout";
 }
 
 // The client's timeout or a refused connection is left to the caller, which has another copy.
 bool is_transient_failure(const HttpResponse& response) {
-  constexpr std::array transient_codes{CURLE_SEND_ERROR,   CURLE_RECV_ERROR,       CURLE_GOT_NOTHING,
-                                       CURLE_PARTIAL_FILE, CURLE_SEND_FAIL_REWIND, CURLE_SSL_CONNECT_ERROR};
-  constexpr std::array<long, 7> transient_statuses{408, 409, 429, 500, 502, 503, 504};
-  return std::ranges::count(transient_codes, response.curl_code) > 0 ||
-         std::ranges::count(transient_statuses, response.status) > 0 ||
-         (response.status == 400 && parse_error_code(response) == "RequestTimeout");
+  constexpr std::array transient_codes{
+      CURLE_SEND_ERROR, CURLE_RECV_ERROR,   CURLE_GOT_NOTHING, CURLE_PARTIAL_FILE, CURLE_SEND_FAIL_REWIND,
+      CURLE_HTTP2,      CURLE_HTTP2_STREAM, CURLE_HTTP3,       CURLE_AGAIN};
+  constexpr std::array<long, 7> transient_statuses{408, 500, 502, 503, 504, 522, 524};
+  return is_transient_rejection(response) || std::ranges::count(transient_codes, response.curl_code) > 0 ||
+         std::ranges::count(transient_statuses, response.status) > 0;
 }
 
 CurlHeaders build_headers(const HttpRequest& request, const S3Credentials& credentials) {
@@ -219,10 +221,10 @@ class S3Archive final : public Archive {
     }
     for (const ExpirationRule& rule : rules) {
       if (!(key_prefix_ + name).starts_with(rule.key_prefix)) continue;
-      throw_error(
-          ErrorCode::unavailable,
-          "the lifecycle rule {} may delete {}; remove its expiration, or give it a prefix outside {}",
-          quote_text(rule.id), name, get_location());
+      throw_error(ErrorCode::unavailable,
+                  "the lifecycle rule {} may delete {}, or move it to offline storage; remove its expiration "
+                  "and such transitions, or give it a prefix outside {}",
+                  quote_text(rule.id), name, get_location());
     }
   }
 
@@ -308,6 +310,10 @@ class S3Archive final : public Archive {
   void set_common_options(CURL* handle, size_t body_bytes) const {
     const auto timeout_seconds = static_cast<long>(options_.timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options_.region).c_str());
+    if (!options_.ca_path.empty()) {
+      curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_path.c_str());
+      curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+    }
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(handle, CURLOPT_FILETIME, 1L);
     curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, timeout_seconds);
@@ -357,6 +363,10 @@ class S3Archive final : public Archive {
     response.curl_code = curl_easy_perform(handle.get());
     curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
     if (response.curl_code != CURLE_OK) return response;
+    // A server that fails after it has sent the status reports that in the body. No object is an XML error.
+    if (response.status == 200 && response.body.size() <= max_error_body_bytes &&
+        !parse_error_code(response).empty())
+      response.status = 500;
     curl_easy_getinfo(handle.get(), CURLINFO_FILETIME_T, &response.modification_time);
     curl_header* header = nullptr;
     response.has_expiration =

@@ -117,6 +117,11 @@ std::shared_ptr<Archive> read_s3_archive(TomlReader& table, const std::filesyste
   S3Options options{.get_credentials = read_credentials_source(table, base_directory),
                     .timeout_seconds = timeout_seconds};
   options.region = table.get_string("region", options.region);
+  if (table.has_key("ca_file")) {
+    options.ca_path = read_unresolved_path(table, "ca_file", base_directory);
+    if (std::error_code error; !is_regular_file(options.ca_path, error))
+      table.throw_key_error("ca_file", "is not a file");
+  }
   return table.parse_string("url", [&](const std::string& url) {
     options.url = url;
     return make_s3_archive(options);

@@ -1,6 +1,8 @@
 """Archives on a mock of S3 that applies rules of Amazon's service which the real test server lacks."""
 
 import json
+import ssl
+import subprocess
 import time
 from datetime import datetime, timezone
 
@@ -246,3 +248,27 @@ def test_upgrade_fills_a_bucket_whose_server_sends_no_last_modified(s3_mock, sta
     del s3_mock.objects[key]
     cluster.start_replica("r0")
     wait_until(lambda: key in s3_mock.objects, "the bucket is filled", 30)
+
+
+def test_bucket_with_a_private_authority_and_errors_of_status_200(s3_mock, start_cluster, tmp_path):
+    request = "req -x509 -newkey ed25519 -nodes -subj /CN=s3 -addext subjectAltName=IP:127.0.0.1"
+    command = ["openssl", *request.split(), "-keyout", "key.pem", "-out", "ca.pem"]
+    subprocess.run(command, cwd=tmp_path, check=True, capture_output=True)
+    s3_mock.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    s3_mock.tls_context.load_cert_chain(tmp_path / "ca.pem", tmp_path / "key.pem")
+    path = tmp_path / "credentials.toml"
+    path.write_text('access_key_id = "id"\nsecret_access_key = "s"\nsession_token = "first-token"\n')
+    url = s3_mock.url.replace("http:", "https:")
+    settings = {"credentials_file": str(path), "ca_file": str(tmp_path / "ca.pem")}
+    archives = [{"url": f"{url}/bucket/{prefix}", **settings} for prefix in "ab"]
+    cluster = start_cluster(format_archives_option(*archives), replicas=1, settings=SMALL_HISTORY)
+    client = cluster.connect_client("bank01")
+    history = submit_history(client, "first", batch_count=7)
+    wait_until_evicted(cluster)
+
+    s3_mock.throttling_response = 200, "InternalError"
+    check_receipts(cluster, "r0", history)
+    history += submit_history(client, "second", batch_count=3)
+    wait_until_evicted(cluster)
+    check_receipts(cluster, "r0", history)
+    assert cluster.get_metric("r0", "lemark_events_total", event="archive_step_failed") == 0

@@ -18,6 +18,11 @@ from support.history import format_archives_option
 class RequestHandler(BaseHTTPRequestHandler):
     """Has Object Lock, requires the current session token, and throttles. All buckets are one."""
 
+    def setup(self):
+        if self.server.tls_context:
+            self.request = self.server.tls_context.wrap_socket(self.request, server_side=True)
+        super().setup()
+
     def log_message(self, *arguments):
         pass
 
@@ -80,7 +85,7 @@ class RequestHandler(BaseHTTPRequestHandler):
         status, body = self.build_response(
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
         )
-        if status >= 400:
+        if isinstance(body, str):
             body = f"<Error><Code>{body}</Code></Error>".encode()
         self.send_response(status)
         self.send_header("Content-Length", len(body))
@@ -105,7 +110,7 @@ def s3_mock():
         server.gateway_timeout_pattern, server.write_counts = None, Counter()
         server.expiring_suffix = None  # A lifecycle rule selects the keys that end with it.
         server.lifecycle_response = 404, "NoSuchLifecycleConfiguration"
-        server.read_delay_seconds = 0
+        server.read_delay_seconds, server.tls_context = 0, None
         server.throttling_response = 503, "SlowDown"
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever).start()

@@ -1,0 +1,1 @@
+lemark_add_test(archive lemark_archive)
