@@ -243,6 +243,7 @@ class RowParser {
       : header_(header), checker_(checker), options_(checker.get_options()) {}
 
   void parse_row(const CsvRow& row, TransferRequest& transfer) {
+    check_total_row(row);
     check_field_count(header_, row.fields);
     check_unnamed_fields(row);
     transfer.reference = get_required_field(row, reference);
@@ -281,6 +282,19 @@ class RowParser {
     const std::string& field = get_field(row, column);
     if (field.empty()) throw_error(ErrorCode::invalid_argument, "{} is empty", column_names[column]);
     return field;
+  }
+
+  // The label of a total can be in any column.
+  void check_total_row(const CsvRow& row) const {
+    const auto is_empty = [&](Column column) { return get_field(row, column).empty(); };
+    if (is_empty(amount) ||
+        std::ranges::count_if(std::array{reference, created_at, debtor_account, creditor_account}, is_empty) <
+            3)
+      return;
+    throw_error(ErrorCode::invalid_argument,
+                "the row has the amount {} but no payment, like a total; delete it, and pass a total as "
+                "--control-sum",
+                quote_text(get_field(row, amount)));
   }
 
   // check_field_count covers the fields after the amount.

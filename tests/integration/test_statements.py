@@ -10,6 +10,7 @@ from xml.etree import ElementTree
 import pytest
 
 from lemark import Operation, Transfer, Verifier, verify_statement
+from support.governance import apply_change, run_transfer
 from support.payments import create_transfers, format_pacs008, load_bics
 from support.programs import run_lemark, run_lemark_json
 
@@ -92,6 +93,8 @@ def test_statement_exports_as_camt053_and_csv(shared_cluster, statement_director
     assert list_amounts("Bal") == [Decimal("0.03"), Decimal("-12.41")]
     assert list_amounts("Ntry") == [Decimal(row[1]) for row in rows]
     assert camt.findall(".//{*}Ustrd")[-1].text == MARKUP_REFERENCE
+    assert camt.findtext(".//{*}ElctrncSeqNb") == report["closing"]["transaction_id"].split(".")[1]
+    assert {element.text for element in camt.iterfind(".//{*}SubFmlyCd")} == {"FICT"}
 
 
 @pytest.mark.parametrize(
@@ -269,3 +272,20 @@ def test_camt053_has_totals_and_the_identifiers_of_each_message(cluster, tmp_pat
     assert entries[0].findtext("{*}ValDt/{*}Dt") == entries[0].findtext("{*}BookgDt/{*}DtTm")[:10]
     totals = list(camt.find(".//{*}TxsSummry").itertext())
     assert totals == ["41", "60.01", "59.99", "CRDT", "40", "60.00", "1", "0.01"]
+    assert {entry.findtext(".//{*}SubFmlyCd") for entry in entries} == {"OTHR"}
+
+
+def test_camt053_has_only_bics_that_its_schema_permits(cluster, tmp_path):
+    """A public file can be edited, and an earlier release kept the letter case of `keygen --bic`."""
+    for name, bic in (("lower", "exmpdeff"), ("digits", "12345678")):
+        path = tmp_path / f"{name}.toml"
+        key_options = ("--key", tmp_path / f"{name}.pem", "--output", path)
+        run_lemark("keygen", "member", "--name", name, "--bic", bic, *key_options)
+        assert bic.upper() in path.read_text()
+        path.write_text(path.read_text().replace(bic.upper(), bic))
+    apply_change(cluster, "--add", tmp_path / "lower.toml", "--add", tmp_path / "digits.toml")
+    for name in ("lower", "digits"):
+        run_transfer(cluster, "bank02", name, check=True)
+    export_statement(cluster, tmp_path / "statement", "--camt053", tmp_path / "camt.xml")
+    agents = ElementTree.parse(tmp_path / "camt.xml").iterfind(".//{*}CdtrAgt")
+    assert [agent.findtext(".//{*}BICFI") for agent in agents] == ["EXMPDEFF", None]

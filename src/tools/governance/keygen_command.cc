@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+
 #include "common/file.h"
 #include "crypto/key_file.h"
 #include "presentation/formats.h"
@@ -51,7 +53,7 @@ void generate_party_key(const KeygenOptions& options, std::vector<PartyRecord> C
   const SigningKey key = SigningKey::generate_key();
   Configuration records;
   if (parties == nullptr) {
-    records.members.push_back({options.name, options.bic, key.get_public_key()});
+    records.members.push_back({options.name, absl::AsciiStrToUpper(options.bic), key.get_public_key()});
   } else {
     (records.*parties).push_back({options.name, key.get_public_key()});
   }

@@ -1,5 +1,7 @@
 #include "tools/statement/statement_reports.h"
 
+#include <absl/strings/ascii.h>
+
 #include "api/reference.h"
 #include "payload/payload_check.h"
 #include "payments/iso20022_schema.h"
@@ -67,19 +69,31 @@ std::string format_camt_remittance(const XmlNode& transaction) {
   return unstructured + structured;
 }
 
+// A configuration permits any 8 or 11 letters or digits, but the schema needs upper case and a country code.
+std::string format_camt_bic(std::string bic) {
+  absl::AsciiStrToUpper(&bic);
+  return bic.size() >= 6 && absl::ascii_isupper(bic[4]) && absl::ascii_isupper(bic[5]) ? bic : "";
+}
+
 struct EntryDetails {
   std::string references;
   std::string remittance;
+  bool is_interbank = false;  // It is known to be a transfer between financial institutions.
 };
 
 EntryDetails format_camt_details(const StatementEntry& entry, std::string_view payload_text) {
-  EntryDetails details{format_camt_references(entry, nullptr), ""};
+  const TransferFields& fields = entry.fields;
+  const auto is_settlement_account = [](std::string_view name) { return get_account_owner(name) == name; };
+  EntryDetails details{format_camt_references(entry, nullptr), "",
+                       !has_payload(fields) && is_settlement_account(fields.debtor_account) &&
+                           is_settlement_account(fields.creditor_account)};
   if (payload_text.find('<') != std::string_view::npos) {
     // A payload need not be an ISO 20022 message.
     const auto result = capture_error([&] {
       const PaymentPayload payload(payload_text);
       return EntryDetails{format_camt_references(entry, &payload.get_transaction()),
-                          format_camt_remittance(payload.get_transaction())};
+                          format_camt_remittance(payload.get_transaction()),
+                          get_message_type(payload.get_message().name) == "pacs.009"};
     });
     if (const auto* payload_details = std::get_if<EntryDetails>(&result)) details = *payload_details;
   }
@@ -177,11 +191,11 @@ std::string StatementReports::format_camt_header(const BalanceEntry& opening, co
       "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n"
       "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:camt.053.001.08\"><BkToCstmrStmt>\n"
       "<GrpHdr><MsgId>{0}</MsgId><CreDtTm>{1}</CreDtTm></GrpHdr>\n"
-      "<Stmt><Id>{0}</Id><CreDtTm>{1}</CreDtTm><FrToDt><FrDtTm>{2}</FrDtTm><ToDtTm>{1}</ToDtTm></"
-      "FrToDt>\n{3}\n{4}{5}",
+      "<Stmt><Id>{0}</Id><ElctrncSeqNb>{6}</ElctrncSeqNb><CreDtTm>{1}</CreDtTm>"
+      "<FrToDt><FrDtTm>{2}</FrDtTm><ToDtTm>{1}</ToDtTm></FrToDt>\n{3}\n{4}{5}",
       format_transaction_id(closing.id), format_timestamp(end_time), format_timestamp(start_time),
       format_camt_account("Acct", closing.account, currency_.code), format_balance("OPBD", opening),
-      format_balance("CLBD", closing));
+      format_balance("CLBD", closing), closing.id.index);
 }
 
 std::string StatementReports::format_camt_agent(std::string_view element_name,
@@ -189,7 +203,7 @@ std::string StatementReports::format_camt_agent(std::string_view element_name,
   const std::string_view owner = get_account_owner(account);
   const MemberRecord* member = configuration_.find_member(owner);
   std::string xml = fmt::format("<{}><FinInstnId>", element_name);
-  if (member != nullptr) append_xml_element(xml, "BICFI", member->bic);
+  if (member != nullptr) append_xml_element(xml, "BICFI", format_camt_bic(member->bic));
   append_xml_element(xml, "Nm", owner);
   return xml + fmt::format("</FinInstnId></{}>", element_name);
 }
@@ -219,12 +233,13 @@ std::string StatementReports::format_camt_entry(const StatementEntry& entry, std
   return fmt::format(
       "<Ntry><NtryRef>{}</NtryRef><Amt Ccy=\"{}\">{}</Amt><CdtDbtInd>{}</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>"
       "<BookgDt><DtTm>{}</DtTm></BookgDt><ValDt><Dt>{:.10}</Dt></ValDt>"
-      "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>{}</Cd><SubFmlyCd>FICT</SubFmlyCd></Fmly></Domn></BkTxCd>"
+      "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>{}</Cd><SubFmlyCd>{}</SubFmlyCd></Fmly></Domn></BkTxCd>"
       "<NtryDtls><TxDtls>{}<RltdPties>{}{}</RltdPties><RltdAgts>{}{}</RltdAgts><RmtInf>{}</RmtInf></TxDtls></"
       "NtryDtls></Ntry>\n",
       entry.sequence, currency_.code, format_signed_amount(static_cast<int64_t>(fields.amount_minor)),
       entry.is_credit ? "CRDT" : "DBIT", ledger_time, ledger_time, entry.is_credit ? "RCDT" : "ICDT",
-      details.references, format_camt_account("DbtrAcct", fields.debtor_account, ""),
+      details.is_interbank ? "FICT" : "OTHR", details.references,
+      format_camt_account("DbtrAcct", fields.debtor_account, ""),
       format_camt_account("CdtrAcct", fields.creditor_account, ""),
       format_camt_agent("DbtrAgt", fields.debtor_account),
       format_camt_agent("CdtrAgt", fields.creditor_account), details.remittance);
