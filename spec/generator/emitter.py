@@ -157,6 +157,8 @@ class Emitter:
         if not isinstance(designator.type, syntax.ScalarType):
             return code
         if self.is_explaining and (self.is_observing_locals or not isinstance(designator, syntax.Variable)):
+            if designator.type.name in ("Root", "Nonce", "Reference"):
+                return f"observe_hash(observations, {self.emit_path(designator)}, {code})"
             member_names = ", ".join(map(quote_string, designator.type.member_names))
             return f"observe_value(observations, {self.emit_path(designator)}, {code}, {{{member_names}}})"
         return code if isinstance(designator, syntax.Variable) else f"Value{{{code}}}"

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cstdint>
 #include <stdexcept>
 #include <string>
@@ -87,6 +88,15 @@ inline std::string format_value(Value value, const std::vector<std::string_view>
                                                         const std::vector<std::string_view>& member_names) {
   const std::string line = name + " = " + format_value(value, member_names);
   if (std::ranges::find(observations, line) == observations.end()) observations.push_back(line);
+  return value;
+}
+
+// In hexadecimal, like the arguments of an event.
+[[gnu::cold, gnu::noinline]] inline Value observe_hash(Observations& observations, const std::string& name,
+                                                       Value value) {
+  std::array<char, 18> text = {'0', 'x'};
+  const char* text_end = std::to_chars(&text[2], text.data() + text.size(), value, 16).ptr;
+  observe_value(observations, name, 0, {std::string_view(text.data(), text_end)});
   return value;
 }
 

@@ -85,6 +85,7 @@ def test_status_page_shows_load_and_failures(cluster, browser, tmp_path):
     cluster.kill_replicas("r1")
     wait_until(lambda: get_text(browser, "#availability strong") == "no leader", "the page shows the outage")
     wait_for_card(browser, "#availability.bad", "1 of 3 voters answer, and a majority is 2")
+    wait_for_card(browser, "#latency", "no receipts")
     cluster.kill_replicas("r2")
     wait_for_card(browser, "#availability.bad", "no replica answers")
     server.terminate()

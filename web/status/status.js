@@ -81,6 +81,7 @@ function renderAvailability(status) {
   const [headline, cause, stateClass] = assessAvailability(status, voters, healthyCount);
   const summary = `${healthyCount} of ${voters.length} voters healthy, ${status.leader ?? "no replica"} leads`;
   renderCard("availability", headline, cause ? `${cause} · ${summary}` : summary, stateClass);
+  return headline;
 }
 
 function renderValidator({ verdict, event_count, lag_ms, violations = [] }) {
@@ -159,10 +160,12 @@ function renderStatus(status) {
   document.getElementById("ledger").textContent =
     `${status.origin} · configuration ${status.configuration_number} · ` +
     `commit index ${formatNumber(status.commit_index)} · ${formatTime(status.time)}`;
-  renderAvailability(status);
+  const availability = renderAvailability(status);
   renderValidator(status.validator);
   renderCard("throughput", formatNumber(latest.transfers_per_second), "receipted transfers per second");
-  if (latest.p99_ms === null) renderCard("latency", "–", latest.submitted_batch_count > 0 ? "no receipts" : "no traffic");
+  // Without a majority, replicas refuse clients before they count a batch.
+  const isIdle = latest.submitted_batch_count === 0 && ["healthy", "degraded"].includes(availability);
+  if (latest.p99_ms === null) renderCard("latency", "–", isIdle ? "no traffic" : "no receipts");
   else renderCard("latency", `${formatNumber(latest.p99_ms, 1)} ms`, `median ${formatNumber(latest.p50_ms, 1)} ms`);
   const sites = Map.groupBy(status.replicas, (replica) => replica.site);
   document.getElementById("sites").replaceChildren(...[...sites].map(createSiteCard));

@@ -18,6 +18,7 @@ body { font: 15px system-ui, sans-serif; margin: 2em; color: #1b1f24; }
 pre { background: #f4f5f7; padding: 1em; overflow-x: auto; font-size: 12px; }
 svg text { font: 12px system-ui, sans-serif; paint-order: stroke; stroke: white; stroke-width: 3px; }
 svg .replica { font-weight: bold; font-size: 15px; text-anchor: middle; }
+svg.names { display: block; position: sticky; top: 0; background: white; }
 .timeline { stroke: #c5cad1; }
 .message { stroke: #5b87b8; marker-end: url(#arrow); }
 .follower { fill: #6b7480; } .candidate { fill: #d18b00; } .leader { fill: #1a7f37; }
@@ -54,7 +55,12 @@ class DiagramLayout {
       rows[time] = 0;
       columns_[step.replica] = 0;
     }
-    for (auto& [replica, x] : columns_) x = std::exchange(size_.x, size_.x + column_width);
+    // The charged replica has the first column, which is visible without scrolling.
+    if (charged_replica != no_replica)
+      columns_[charged_replica] = std::exchange(size_.x, size_.x + column_width);
+    for (auto& [replica, x] : columns_) {
+      if (replica != charged_replica) x = std::exchange(size_.x, size_.x + column_width);
+    }
     for (auto& [time, y] : rows) y = size_.y += row_height;
     for (size_t index = 0; index < steps.size(); ++index) {
       const ReplicaId replica = steps[index].replica;
@@ -103,29 +109,46 @@ std::string format_node(const TraceEvent& event, Point point, bool is_illegal) {
       point);
 }
 
-std::string format_svg(const Violation& violation) {
-  std::vector<ReplicaStep> steps = violation.preceding_steps;
-  steps.push_back({violation.replica, *violation.record});
+// `steps` ends with the violation's own. Returns their end if the charged replica has not recorded its step.
+std::vector<ReplicaStep>::const_iterator find_charged_step(const Violation& violation,
+                                                           const std::vector<ReplicaStep>& steps) {
+  if (violation.charged_replica == violation.replica) return steps.end() - 1;
+  const Cause& cause = steps.back().record.event.cause;
+  return std::ranges::find_if(steps, [&](const ReplicaStep& step) {
+    const Stamp& stamp = step.record.event.stamp;
+    return step.replica == violation.charged_replica && step.replica == cause.sender &&
+           stamp.incarnation == cause.stamp.incarnation && stamp.sequence == cause.stamp.sequence;
+  });
+}
+
+// Precedes the report, which starts with the step of the replica that has received the message.
+std::string format_sender_summary(const Violation& violation, const std::vector<ReplicaStep>& steps) {
+  if (violation.charged_replica == violation.replica || violation.charged_replica == no_replica) return "";
+  const auto step = find_charged_step(violation, steps);
+  return fmt::format(
+      "<p>r{} sent a message that its trace does not explain. Its step:</p>\n<pre>{}</pre>\n"
+      "<p>r{} received that message:</p>\n",
+      violation.charged_replica,
+      step == steps.end() ? "not recorded, or no longer retained"
+                          : escape_html(format_event(step->record.event)),
+      violation.replica);
+}
+
+std::string format_svg(const Violation& violation, const std::vector<ReplicaStep>& steps) {
   const DiagramLayout layout(steps, violation.charged_replica);
   const Point size = layout.get_size();
-  std::string svg = fmt::format("<svg width=\"{}\" height=\"{}\" role=\"img\">\n", size.x, size.y);
-  for (const auto& [replica, x] : layout.get_columns()) {
+  std::string svg = fmt::format("<svg class=\"names\" width=\"{}\" height=\"{}\">\n", size.x, margin);
+  for (const auto& [replica, x] : layout.get_columns())
     svg += fmt::format("<text class=\"replica\" x=\"{}\" y=\"{}\">r{}</text>\n", x, margin - 10, replica);
+  svg += fmt::format("</svg><svg width=\"{}\" height=\"{}\" role=\"img\">\n", size.x, size.y);
+  for (const auto& [replica, x] : layout.get_columns()) {
     const bool has_step = std::ranges::count(steps, replica, &ReplicaStep::replica) > 0;
-    svg += format_line(has_step ? "timeline" : "timeline missing", {x, margin}, {x, size.y});
+    svg += format_line(has_step ? "timeline" : "timeline missing", {x, 0}, {x, size.y});
   }
   const ReplicaId charged_replica = violation.charged_replica;
-  const TraceEvent& last_event = violation.record->event;
+  const TraceEvent& last_event = steps.back().record.event;
   std::string nodes;
-  auto illegal_step = steps.end() - 1;
-  if (charged_replica != violation.replica) {
-    illegal_step = std::ranges::find_if(steps, [&](const ReplicaStep& step) {
-      const Stamp& stamp = step.record.event.stamp;
-      const Cause& cause = last_event.cause;
-      return step.replica == charged_replica && step.replica == cause.sender &&
-             stamp.incarnation == cause.stamp.incarnation && stamp.sequence == cause.stamp.sequence;
-    });
-  }
+  const auto illegal_step = find_charged_step(violation, steps);
   if (illegal_step == steps.end() && charged_replica != no_replica) {
     const Point point{layout.get_columns().at(charged_replica), margin + 4};
     svg += format_line("message missing", point, *layout.find_point(violation.replica, last_event.stamp));
@@ -150,11 +173,13 @@ std::string format_diagram(const std::vector<Violation>& violations) {
   for (const Violation& violation : violations) {
     const std::string replica_name =
         violation.is_unattributed() ? "no replica" : fmt::format("r{}", violation.charged_replica);
-    page += fmt::format("<h1>Violation charged to {}</h1>\n<pre>{}</pre>\n", replica_name,
+    std::vector<ReplicaStep> steps = violation.preceding_steps;
+    if (violation.record) steps.push_back({violation.replica, *violation.record});
+    page += fmt::format("<section><h1>Violation charged to {}</h1>\n{}<pre>{}</pre>\n", replica_name,
+                        violation.record ? format_sender_summary(violation, steps) : "",
                         escape_html(format_violation(violation)));
-    if (!violation.record) continue;
-    page += legend;
-    page += format_svg(violation);
+    if (violation.record) page += std::string(legend) + format_svg(violation, steps);
+    page += "</section>\n";
   }
   return page + "</body></html>\n";
 }
