@@ -25,8 +25,9 @@ bool FrameState::has_currency(std::string_view code) {
   return true;
 }
 
-std::optional<AccountView> FrameState::find_account(const HashedAccountName& account,
-                                                    std::string_view currency) const {
+// Inlining the lookup offsets the virtual calls of each transfer (journal/one-file-per-operation.md).
+[[gnu::flatten]] std::optional<AccountView> FrameState::find_account(const HashedAccountName& account,
+                                                                     std::string_view currency) const {
   const AccountId id = accounts_.find_account(account.hash, account.name, currency);
   if (id == no_account) return std::nullopt;
   const Account& found = accounts_.get_account(id);

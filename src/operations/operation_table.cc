@@ -19,6 +19,12 @@ constexpr std::array listed_operations = {
     &close_statement_operation,
 };
 
+// Equals get_account_owner(account_name) == member, since no member's name has a '/', and saves its search.
+bool is_account_owner(std::string_view member, std::string_view account_name) {
+  return account_name.starts_with(member) &&
+         (account_name.size() == member.size() || account_name[member.size()] == '/');
+}
+
 }  // namespace
 
 constinit const std::span<const OperationDefinition* const> operation_table = listed_operations;
@@ -29,7 +35,7 @@ void throw_unknown_operation(Operation operation) {
 
 ExecutionResult execute_operation(OperationState& state, const OperationFields& fields) {
   // Ownership comes first, so that no outcome reveals anything about another member's account.
-  if (get_account_owner(fields.debtor_account.name) != fields.member) return {Outcome::forbidden};
+  if (!is_account_owner(fields.member, fields.debtor_account.name)) return {Outcome::forbidden};
   if (!state.has_currency(fields.currency)) return {Outcome::invalid_currency};
   return get_operation_definition(fields.operation).execute_request(state, fields);
 }

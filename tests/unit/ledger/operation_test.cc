@@ -55,6 +55,13 @@ class FrameStateTest : public testing::Test {
   FrameState state_{genesis_, accounts_, tables_, movements_};
 };
 
+TEST_F(FrameStateTest, MemberOwnsOnlyItsNameAndItsLabels) {
+  for (const char* name : {"bank01", "bank01/", "bank01/a/b"})
+    EXPECT_EQ(execute_request(Operation::open_account, name).outcome, Outcome::settled) << name;
+  for (const char* name : {"bank0", "bank011", "bank011/a", "bank02/bank01", "/bank01"})
+    EXPECT_EQ(execute_request(Operation::open_account, name).outcome, Outcome::forbidden) << name;
+}
+
 TEST_F(FrameStateTest, SavepointUndoesLaterChangesOfAccountsAndTables) {
   KeyedTable<StreamSlot>& streams = state_.get_table<StreamSlot>();
   const PermanentKey key{1, 2};
