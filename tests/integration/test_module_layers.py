@@ -1,7 +1,9 @@
 """The includes under src/ agree with the module table of docs/architecture.md."""
 
+import ast
 import re
 from graphlib import TopologicalSorter
+from importlib.util import resolve_name
 
 from support.programs import SOURCE_DIRECTORY
 
@@ -41,7 +43,7 @@ def test_checkers_and_checked_code_are_independent():
     replica_modules |= COMPONENT_MODULES
     assert (dependencies["client"] | dependencies["validator"]) & replica_modules == set()
     assert [name for name in replica_modules if "model" in dependencies[name]] == []
-    assert dependencies["execution_model"] & replica_modules == set()
+    assert dependencies["execution_model"] & (replica_modules | {"operations"}) == set()
     assert [name for name in dependencies if "execution_model" in dependencies[name]] == ["audit"]
 
 
@@ -57,10 +59,24 @@ def test_only_commands_parse_arguments():
     assert modules == {"tools"}
 
 
+def list_imported_names(path, package):
+    """Yields the absolute name of everything that the file imports, also inside a function."""
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            module = resolve_name("." * node.level + (node.module or ""), package)
+            yield from (module, *(f"{module}.{alias.name}" for alias in node.names))
+
+
 def test_python_modules_have_no_cycle():
-    paths = (SOURCE_DIRECTORY / "sdk/python/lemark").glob("*.py")
-    dependencies = {path.stem: re.findall(r"from \.(\w+)", path.read_text()) for path in paths}
-    assert "submitter" in dependencies["client"]
+    root = SOURCE_DIRECTORY / "sdk/python"
+    dependencies = {}
+    for path in (root / "lemark").rglob("*.py"):
+        package = ".".join(path.parent.relative_to(root).parts)
+        module = package if path.stem == "__init__" else f"{package}.{path.stem}"
+        dependencies[module] = set(list_imported_names(path, package)) - {module}
+    assert {"lemark.submitter", "lemark.v1.ledger_pb2"} <= dependencies["lemark.client"]
     TopologicalSorter(dependencies).prepare()
 
 
