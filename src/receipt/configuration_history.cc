@@ -163,12 +163,15 @@ std::map<uint64_t, ReplicaSet> ConfigurationHistory::list_reassigned_ids() const
 const Configuration& ConfigurationHistory::get_certifying_configuration(const Checkpoint& checkpoint) const {
   const Configuration* configuration = find_configuration(checkpoint.configuration_number);
   if (configuration == nullptr) {
+    const bool has_recovery = std::ranges::any_of(
+        records_, [](const SharedRecord& record) { return record->resume_checkpoint.has_value(); });
     throw_error(ErrorCode::not_found,
                 "checkpoint names configuration {}, but the history {} {}; `lemark history export` "
-                "writes a newer one",
+                "writes a newer one{}",
                 checkpoint.configuration_number,
                 checkpoint.configuration_number > get_latest().number ? "ends at" : "omits it before",
-                get_latest().number);
+                get_latest().number,
+                has_recovery ? ", unless a disaster recovery has discarded that configuration" : "");
   }
   for (auto record = find_lower_bound(configuration->number) + 1; record != records_.end(); ++record) {
     const std::optional<Checkpoint>& resume = (*record)->resume_checkpoint;

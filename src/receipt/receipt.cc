@@ -61,6 +61,14 @@ CommitCertificate verify_signed_note(const ConfigurationHistory& history, std::s
   const Checkpoint checkpoint = parse_note_checkpoint(select_note_origin(history, note), note);
   const Configuration& configuration = history.get_certifying_configuration(checkpoint);
   CommitCertificate certificate{checkpoint, parse_note_signatures(configuration, note)};
+  for (uint64_t number = configuration.number; certificate.signatures.empty() && number > 0; --number) {
+    if (history.find_resume_checkpoint(number - 1) == nullptr) continue;
+    throw_error(
+        ErrorCode::bad_signature,
+        "no replica of configuration {} has signed it; it may be from entries that the disaster recovery to "
+        "configuration {} discarded",
+        configuration.number, number);
+  }
   verify_commit_certificate(configuration, certificate);
   return certificate;
 }

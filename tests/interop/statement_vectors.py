@@ -53,6 +53,7 @@ def format_statement(changed_leaves=None, signers=MAJORITY, configuration_number
         5: encode_balance(5, 4, 300),
     }
     leaves = list((leaves_by_index | (changed_leaves or {})).values())
+    last_index = len(leaves) - 1
     hashes = list(map(hash_leaf, leaves))
     tree = RangeTree(hashes, 0, len(hashes), [])
     text = Checkpoint(len(hashes), tree.root, TERM, configuration_number).format_text(ORIGIN)
@@ -63,15 +64,15 @@ def format_statement(changed_leaves=None, signers=MAJORITY, configuration_number
         extra = to_base64(leaves[index])
         return f"c2sp.org/tlog-proof@v1\nextra {extra}\nindex {index}\n{proof}\n{note}".encode()
 
-    encoded_leaves = encode_list(leaves[2:5], lambda leaf: encode_integer(len(leaf), 4) + leaf)
+    encoded_leaves = encode_list(leaves[2:last_index], lambda leaf: encode_integer(len(leaf), 4) + leaf)
     lines = {
         "opening": encode_receipt(1),
-        "closing": encode_receipt(closing[0] if closing else 5),
+        "closing": encode_receipt(closing[0] if closing else last_index),
         **({"balance": encode_string(closing[1]) + struct.pack("<q", closing[2])} if closing else {}),
         "checkpoint": note.encode(),
         "entries": encode_integer(2, 8)
         + encoded_leaves
-        + encode_list([compute_root(hashes[:2]), hashes[5]], bytes),
+        + encode_list([compute_root(hashes[:2]), hashes[last_index]], bytes),
     }
     header = f"lemark/statement/v{2 if closing else 1}\n"
     return header + "".join(f"{name} {to_base64(value)}\n" for name, value in lines.items())

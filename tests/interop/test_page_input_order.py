@@ -1,5 +1,6 @@
 """No later, stray or partial input makes the browser verifier's verdicts wrong or misleading."""
 
+import re
 from dataclasses import replace
 from datetime import timedelta
 from itertools import permutations
@@ -18,9 +19,9 @@ from interop.receipt_vectors import (
     format_receipt,
     sign_proposal,
 )
-from interop.statement_vectors import STATEMENT_VECTORS, UETR
+from interop.statement_vectors import STATEMENT_VECTORS, UETR, encode_balance, encode_entry, format_statement
 from interop.verifier_page import VerifierPage
-from lemark import EntryKind
+from lemark import EntryKind, Transfer
 from lemark.encoding import encode_integer
 
 RECEIPT = format_receipt()
@@ -133,16 +134,40 @@ def test_payload_shows_control_characters_and_invalid_bytes(page, add_files):
 def test_file_in_a_pasted_mail_verifies(page, add_files, name, verdict, line_format):
     add_files("genesis.toml")
     quoted_text = "\n".join(map(line_format.format, TEXTS[name].splitlines()))
-    result = page.paste_text(f"Dear auditor,\n\n{quoted_text}\n\nKind regards\n\u2014 Alice\n")
-    assert page.get_verdicts() == ["invalid", "invalid", verdict]
-    assert 'its first line is "Kind regards"' in result
+    page.paste_text(f"Dear auditor,\n\n{quoted_text}\n\nKind regards\n\u2014 Alice\n")
+    assert page.get_verdicts() == [verdict]
+
+
+def test_pasted_receipt_without_its_header_is_no_greeting(page, add_files):
+    add_files("genesis.toml")
+    page.paste_text(RECEIPT.split("\n", 1)[1] + "\n" + RECEIPT)
+    assert page.get_verdicts() == ["invalid", "settled"]
+
+
+@pytest.mark.parametrize("name", ["good.receipt", "evidence"])
+def test_saved_mail_verifies_or_asks_for_an_attachment(page, add_files, tmp_path, name):
+    text, path = TEXTS[name], tmp_path / "mail.eml"
+    assert "attachment" not in add_files("genesis.toml", "altered.receipt")
+    path.write_text(f"Subject: Payment\n\nDear auditor,\n\n{text}\nKind regards\n")
+    page.add_files(path)
+    assert page.get_verdicts() == ["settled"]
+    wrapped_text = re.sub("(.{76})(?=.)", "\\1\n", text)
+    for altered_text in (f"{text}\nKind regards\n", text.replace("\n", " \n"), wrapped_text):
+        path.write_text(altered_text)
+        result = page.add_files(path)
+        assert page.get_verdicts() == ["settled"] or "as an attachment" in result
+
+
+def test_page_names_the_checkpoint_that_fails_evidence(add_files):
+    add_files("genesis.toml", "cut.txt")
+    assert "remove cut.txt from Checkpoint" in add_files("evidence")
 
 
 def test_history_in_a_pasted_mail_stays_whole(page, add_files):
     add_files("genesis.toml")
     vector = VECTORS["new_voters"]
     page.paste_text(f"Dear auditor,\n\n{vector.history}\n{vector.receipt}")
-    assert page.get_verdicts() == ["invalid", "settled"]
+    assert page.get_verdicts() == ["settled"]
     page.paste_text(f"{TEXTS['revoked.receipt']}\n{RECOVERY_HISTORY}\nKind regards\n")
     assert "revoked this checkpoint" in page.wait_for_result()
 
@@ -155,8 +180,33 @@ def test_statement_search_ignores_what_the_command_line_ignores(page, add_files)
         field.clear()
         field.send_keys(query)
         assert "1 of 3 transfers" in page.wait_for_result(), query
+    for query in ("\u6771\u4eac", "\u6771\u4eac1", "?"):
+        field.clear()
+        field.send_keys(query)
+        assert "0 of 3 transfers" in page.wait_for_result(), query
 
 
 def test_statement_shows_a_later_reset_of_ledger_time(add_files):
     assert "was reset" not in add_files("genesis.toml", "statement")
     assert "3.00 EUR before ledger time was reset to 2027-01-04 09:30:00" in add_files("reset_history")
+
+
+def test_every_row_of_a_long_statement_is_visible_on_a_phone(page, add_files, tmp_path):
+    entry_count = 451  # The closing balance is then a subtree of the range proof.
+    transfers = (Transfer(f"INV-{number}", "bank01", "bank02", 1, "EUR") for number in range(entry_count))
+    leaves = {index: encode_entry(index, transfer, index) for index, transfer in enumerate(transfers, 2)}
+    leaves[entry_count + 2] = encode_balance(entry_count + 2, entry_count + 1, -100 - entry_count)
+    (tmp_path / "long").write_text(format_statement(leaves))
+    metrics = {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": True}
+    page.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    try:
+        result = add_files("genesis.toml", "long")
+        assert page.driver.execute_script("return document.documentElement.scrollWidth") == 360
+        next_button = page.driver.find_element(By.XPATH, "//button[.='Next']")
+        while next_button.is_enabled():
+            next_button.click()
+            result += page.wait_for_result()
+        page.driver.save_screenshot(str(tmp_path / "page.png"))
+    finally:
+        page.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    assert re.findall(r"INV-(\d+)", result) == list(map(str, range(entry_count)))

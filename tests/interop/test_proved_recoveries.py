@@ -10,7 +10,7 @@ import pytest
 from lemark import UnknownRecoveryWarning, Verifier, verify_evidence, verify_statement
 from support.governance import apply_change, run_transfer
 from support.history import submit_history
-from support.programs import SOURCE_DIRECTORY, run_lemark
+from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, run_lemark
 from support.recovery import back_up_replica, recover_ledger
 
 WARNING = "the history lacks the disaster recovery"
@@ -75,6 +75,22 @@ def check_python(cluster, files, empty_history_path):
         assert verify_text(current, path.read_text()).unknown_recoveries == ()
 
 
+def check_single_file(files):
+    """The outdated history has another configuration with the number of the recovery."""
+    python_command = (sys.executable, "-m", "lemark")
+    for kind in ("evidence", "statement"):
+        path = getattr(files.new, kind)
+        for command in ((BIN_DIRECTORY / "lemark", kind, "verify"), python_command):
+            for argument in (path, "/dev/stdin"):
+                output = subprocess.check_output(
+                    [*command, argument, *files.options],
+                    input=path.read_text(),
+                    cwd=SOURCE_DIRECTORY / "sdk/python",
+                    text=True,
+                )
+                assert WARNING in output
+
+
 def check_browser(cluster, files, page):
     for proof in (files.new.evidence, files.new.statement):
         page.driver.refresh()
@@ -82,7 +98,7 @@ def check_browser(cluster, files, page):
         assert page.get_verdicts() == ["settled"]
         result = page.add_files(files.revoked.receipt, files.kept.receipt, proof)
         assert page.get_verdicts()[:2] == ["invalid", "settled"]
-        assert result.count("but your history lacks a recovery") == 2
+        assert result.partition("\n")[2].count("but your history lacks a recovery") == 2
         # The next drop replaces the proof, but not its recovery.
         assert "revoked this checkpoint" in page.add_files(files.revoked.receipt)
         assert "lacks a recovery" not in page.add_files(cluster.directory / "history.txt", proof)
@@ -93,4 +109,5 @@ def test_proved_recovery_applies_to_every_input(cluster, files, page, tmp_path):
     empty_history_path.write_text("lemark/history/v1\n")
     check_command_line(cluster, files, empty_history_path)
     check_python(cluster, files, empty_history_path)
+    check_single_file(files)
     check_browser(cluster, files, page)

@@ -55,6 +55,29 @@ def test_page_lists_every_file_with_failures_first(page, add_files, tmp_path):
         assert name in article.text
 
 
+def test_page_counts_outcomes_and_lists_a_rejection_first(page, add_files):
+    result = add_files("genesis.toml", "majority", "receipt.toml", "insufficient_funds")
+    assert result.startswith("All 3 inputs are authentic. Outcomes: 1 rejected; 2 settled.")
+    assert page.get_verdicts() == ["rejected", "settled", "settled"]
+
+
+@pytest.mark.parametrize("configuration_number", [1, 2])
+def test_verifiers_name_the_recovery_that_lost_a_configuration(
+    add_files, directory, tmp_path, configuration_number
+):
+    path = tmp_path / "lost.receipt"
+    path.write_text(format_receipt(configuration_number=configuration_number))
+    arguments = [path, "--genesis", directory / "genesis.toml", "--history", directory / "recovery_history"]
+    python_command = [sys.executable, "-m", "lemark", *arguments]
+    python_directory = SOURCE_DIRECTORY / "sdk/python"
+    for output in (
+        run_lemark("receipt", "verify", *arguments, check=False).stderr,
+        subprocess.run(python_command, cwd=python_directory, capture_output=True, text=True).stderr,
+        add_files("genesis.toml", "recovery_history", path),
+    ):
+        assert "disaster recovery" in output and "another ledger" not in output
+
+
 def test_page_keeps_files_that_wait_for_genesis(page, add_files):
     for name in ("amount_altered", "majority", "genesis.toml"):
         add_files(name)

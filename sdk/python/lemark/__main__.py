@@ -54,8 +54,7 @@ def describe_statement(statement: Statement) -> str:
     )
 
 
-def verify_file(verifier: Verifier, path: Path, checkpoint_path: Path | None) -> str:
-    text = read_text_file(path)
+def verify_text(verifier: Verifier, text: str, checkpoint_path: Path | None) -> str:
     header = get_header_line(text)
     if header not in EVIDENCE_HEADERS and checkpoint_path is not None:
         raise InvalidArgumentError("only an evidence file can prove consistency with --checkpoint")
@@ -73,10 +72,13 @@ def verify_file(verifier: Verifier, path: Path, checkpoint_path: Path | None) ->
 def print_verdicts(verifier: Verifier, paths: list[Path], checkpoint_path: Path | None) -> int:
     """Returns the number of files that do not verify."""
     current = verifier
-    # A pipe can be read only once.
-    for path in filter(Path.is_file, paths if len(paths) > 1 else []):
+    pipe_texts: dict[Path, str] = {}  # A pipe can be read only once.
+    for path in paths:
         with suppress(LemarkError, OSError):
-            current = apply_proved_recoveries(current, read_text_file(path))
+            text = read_text_file(path)
+            if not path.is_file():
+                pipe_texts[path] = text
+            current = apply_proved_recoveries(current, text)
     notices = [describe_unknown_recovery(recovery) for recovery in current.list_unknown_recoveries(verifier)]
     failure_count = 0
     for path in paths:
@@ -84,7 +86,8 @@ def print_verdicts(verifier: Verifier, paths: list[Path], checkpoint_path: Path 
         try:
             with warnings.catch_warnings(record=True) as caught:
                 warnings.simplefilter("always", UnknownRecoveryWarning)
-                verdict = verify_file(current, path, checkpoint_path)
+                text = pipe_texts[path] if path in pipe_texts else read_text_file(path)
+                verdict = verify_text(current, text, checkpoint_path)
             verdict = f"DRILL: {verdict}" if current.is_drill else verdict
             messages = [*notices, *(warning.message for warning in caught)]
             print(prefix + verdict, *(f"WARNING: {message}" for message in messages), sep="\n", flush=True)

@@ -95,7 +95,7 @@ def _read_enumerator(reader: ByteReader, enumeration: type[Enumeration]) -> Enum
 def _read_result(reader: ByteReader, operation: Operation) -> dict[str, Any]:
     """Omits the leaf's salt, which occupies the field that the entry does not use."""
     outcome = _read_enumerator(reader, Outcome)
-    uses_detail = outcome == Outcome.DUPLICATE or operation == Operation.CLOSE_STATEMENT
+    uses_detail = outcome == Outcome.DUPLICATE or operation.has_detail
     return {
         "outcome": outcome,
         "debtor_sequence": reader.read_integer(8),

@@ -48,6 +48,11 @@ class Operation(IntEnum):
     OPEN_ACCOUNT = 2  # Opens debtor_account. creditor_account is empty and amount_minor is 0.
     CLOSE_STATEMENT = 3  # Records the balance of debtor_account. Same unused fields as OPEN_ACCOUNT.
 
+    @property
+    def has_detail(self) -> bool:
+        """Whether the `detail` of its entries has a value."""
+        return self == Operation.CLOSE_STATEMENT
+
 
 @dataclass(slots=True)
 class Transfer:

@@ -188,9 +188,11 @@ class Verifier:
         number = checkpoint.configuration_number
         if not (configuration := self.find_configuration(number)):
             relation = "ends at" if number > self.configuration.number else "omits it before"
+            has_recovery = bool(self.list_recoveries())
+            exception = ", unless a disaster recovery has discarded that configuration" * has_recovery
             raise UnknownConfigurationError(
                 f"the checkpoint names configuration {number}, but the history {relation} "
-                f"{self.configuration.number}; `lemark history export` writes a newer one"
+                f"{self.configuration.number}; `lemark history export` writes a newer one{exception}"
             )
         for proposal in self._proposals[self._count_through(number) :]:
             resumed = proposal.resume_checkpoint
@@ -217,7 +219,14 @@ class Verifier:
             require_origin(origin, self.configuration)
         configuration = self.get_signing_configuration(checkpoint)
         require_origin(origin, configuration)
-        return Certificate(configuration, checkpoint, read_signatures(configuration, checkpoint, reader))
+        signatures = read_signatures(configuration, checkpoint, reader)
+        for recovery in [] if signatures else reversed(self.list_recoveries()):
+            if recovery.configuration.number <= configuration.number:
+                raise VerificationError(
+                    f"no replica of configuration {configuration.number} has signed it; it may be from entries"
+                    f" that the disaster recovery to configuration {recovery.configuration.number} discarded"
+                )
+        return Certificate(configuration, checkpoint, signatures)
 
     def verify_checkpoint(self, text: str) -> Checkpoint:
         """Verifies a signed checkpoint, or a receipt for the sake of its checkpoint."""

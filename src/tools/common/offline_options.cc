@@ -1,6 +1,9 @@
 #include "tools/common/offline_options.h"
 
+#include <fstream>
+
 #include "common/file.h"
+#include "common/temporary_directory.h"
 #include "receipt/line_reader.h"
 #include "receipt/proof_file.h"
 
@@ -11,12 +14,46 @@ std::string describe_file_failure(const std::filesystem::path& path, const Error
   return fmt::format("{} does not verify: {}", path.string(), error.what());
 }
 
+// Each input is read twice, first for the recoveries that it proves, and a pipe can be read only once.
+class RereadableInputs {
+ public:
+  explicit RereadableInputs(std::vector<std::filesystem::path> paths) : paths_(std::move(paths)) {
+    for (size_t index = 0; index < paths_.size(); ++index) {
+      if (std::error_code error; is_fifo(paths_[index], error)) paths_[index] = copy_pipe(index);
+    }
+  }
+
+  const std::vector<std::filesystem::path>& get_paths() const { return paths_; }
+
+ private:
+  std::filesystem::path copy_pipe(size_t index) {
+    if (!directory_) directory_.emplace();
+    std::filesystem::path copy_path = directory_->get_path() / std::to_string(index);
+    std::ifstream input = open_input_file(paths_[index]);
+    std::ofstream output(copy_path);
+    std::string chunk(size_t{1} << 16, '\0');
+    for (size_t byte_count = 0; input && output;) {
+      input.read(chunk.data(), std::ssize(chunk));
+      if ((byte_count += input.gcount()) > max_pipe_bytes)
+        throw_error(ErrorCode::invalid_argument, "the pipe {} exceeds {} bytes; save it as a file",
+                    paths_[index].string(), max_pipe_bytes);
+      output.write(chunk.data(), input.gcount());
+    }
+    if (input.bad() || !output.flush())
+      throw_error(ErrorCode::io_failure, "cannot copy {} to {}", paths_[index].string(), copy_path.string());
+    return copy_path;
+  }
+
+  static constexpr size_t max_pipe_bytes = size_t{1} << 30;
+
+  std::optional<TemporaryDirectory> directory_;
+  std::vector<std::filesystem::path> paths_;
+};
+
 ConfigurationHistory apply_recoveries_of_files(ConfigurationHistory history,
                                                const std::vector<std::filesystem::path>& paths) {
   for (const std::filesystem::path& path : paths) {
-    // A pipe can be read only once.
-    if (std::error_code error; paths.size() > 1 && is_regular_file(path, error))
-      history = apply_proved_recoveries(path, history);
+    if (std::error_code error; is_regular_file(path, error)) history = apply_proved_recoveries(path, history);
   }
   return history;
 }
@@ -56,15 +93,17 @@ void verify_files(const OfflineOptions& options, const std::vector<std::filesyst
   ConfigurationHistory current;
   Json reports = Json::array();
   std::vector<std::string> failures;
-  for (const std::filesystem::path& path : paths) {
+  const RereadableInputs inputs(paths);
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const std::filesystem::path& path = paths[index];
     Json report = has_one_file ? Json::object() : Json{{"file", path.string()}};
     try {
       if (!known) {
         known = load_offline_configurations(options);
-        current = apply_recoveries_of_files(*known, paths);
+        current = apply_recoveries_of_files(*known, inputs.get_paths());
       }
       ConfigurationHistory history = current;
-      report.update(verify_file(history, path));
+      report.update(verify_file(history, inputs.get_paths()[index]));
       // Comparing the last configurations spares a directory of receipts the parsing of every link.
       const std::vector<Recovery> unknown_recoveries = &history.get_latest() == &known->get_latest()
                                                            ? std::vector<Recovery>()

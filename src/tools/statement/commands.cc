@@ -144,8 +144,10 @@ void print_statement_report(const Json& report, const StatementOptions& options)
 void check_distinct_paths(const std::filesystem::path& statement_path, const StatementOptions& options) {
   std::set<std::filesystem::path> paths;
   for (const auto& path : {statement_path, options.camt_path, options.csv_path}) {
-    if (!path.empty() &&
-        !paths.insert(std::filesystem::weakly_canonical(std::filesystem::absolute(path))).second) {
+    if (path.empty()) continue;
+    std::error_code error;  // A pipe such as /dev/stdin has no canonical path.
+    const std::filesystem::path canonical_path = weakly_canonical(absolute(path), error);
+    if (!paths.insert(error ? path : canonical_path).second) {
       throw_error(ErrorCode::invalid_argument, "{} is named for two files", path.string());
     }
   }

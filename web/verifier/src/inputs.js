@@ -2,7 +2,7 @@
 
 import { decodeText, encodeText, normalizeTextFile } from "./encoding.js";
 import { parseGenesis } from "./genesis.js";
-import { proofHeaders, splitPastedText } from "./pasted_text.js";
+import { hasEmbeddedFile, proofHeaders, splitPastedText } from "./pasted_text.js";
 import { getHeaderLine } from "./proof_file.js";
 import { historyHeader } from "./verifier.js";
 
@@ -35,7 +35,7 @@ async function classifyInput(name, text, bytes) {
   }
 }
 
-export async function readInput(file) {
+async function readInput(file) {
   const { name } = file;
   try {
     if (file.size > maxInputBytes) throw new Error(`it exceeds ${maxInputBytes} bytes; use the command line`);
@@ -47,15 +47,23 @@ export async function readInput(file) {
   }
 }
 
+const splitIntoFiles = (name, text) =>
+  splitPastedText(text).map(
+    (part, index, parts) =>
+      new File([encodeText(part)], parts.length > 1 ? `${name}, part ${index + 1}` : name),
+  );
+
+// Returns the input of `file`, or those of the files in a saved mail.
+export async function readInputs(file) {
+  const input = await readInput(file);
+  const isMail =
+    /\.(eml|txt)$/i.test(file.name) && input.slot === "receipt" && hasEmbeddedFile(input.text ?? "");
+  return isMail ? Promise.all(splitIntoFiles(file.name, input.text).map(readInput)) : [input];
+}
+
 // Returns the files of a drop or a paste, or else its text as files.
 export function listTransferredFiles(dataTransfer) {
   const text = dataTransfer.getData("text/plain");
   if (dataTransfer.files.length > 0 || text === "") return [...dataTransfer.files];
-  return splitPastedText(text).map(
-    (part, index, parts) =>
-      new File(
-        [encodeText(part)],
-        parts.length > 1 ? `${pastedTextName}, part ${index + 1}` : pastedTextName,
-      ),
-  );
+  return splitIntoFiles(pastedTextName, text);
 }

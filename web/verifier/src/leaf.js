@@ -15,7 +15,24 @@ const kindNames = [
   "configuration",
   "key import",
 ];
-export const operationNames = [undefined, "transfer", "open account", "close statement"];
+// Indexed by the operation. `describeEntry` states what a settled entry did, from its fields and `detail`.
+export const operations = [
+  undefined,
+  {
+    name: "transfer",
+    describeEntry: ({ debtorAccount, creditorAccount, amountMinor }, formatMoney) =>
+      `${debtorAccount} paid ${formatMoney(amountMinor)} to ${creditorAccount}.`,
+  },
+  {
+    name: "open account",
+    describeEntry: ({ debtorAccount, currency }) => `The ${currency} account ${debtorAccount} was opened.`,
+  },
+  {
+    name: "close statement",
+    describeEntry: ({ debtorAccount, detail }, formatMoney) =>
+      `The balance of ${debtorAccount} was ${formatMoney(detail)}.`,
+  },
+];
 // Indexed by the outcome. Outcome 0 is "settled".
 export const rejectionReasons = [
   null,
@@ -63,7 +80,7 @@ export function parseLeaf(encoded) {
   reader.expectEnd();
   if (
     kind === "transfer" &&
-    (!operationNames[body.fields.operation] || body.outcome >= rejectionReasons.length)
+    (!operations[body.fields.operation] || body.outcome >= rejectionReasons.length)
   ) {
     throw new Error(
       `the leaf has an unknown operation (${body.fields.operation}) or outcome (${body.outcome})`,

@@ -3,7 +3,7 @@
 import { computeSha256 } from "./crypto.js";
 import { toHex } from "./encoding.js";
 import { evidenceHeaders } from "./evidence.js";
-import { listTransferredFiles, readInput } from "./inputs.js";
+import { listTransferredFiles, readInputs } from "./inputs.js";
 import { getHeaderLine } from "./proof_file.js";
 import { createElement } from "./report.js";
 import { createVerdicts, listUnusableInputVerdicts, loadVerifier } from "./verdicts.js";
@@ -55,7 +55,7 @@ function removeReportedInputs(slot, isReplaced = () => true) {
 
 async function storeFiles(files) {
   const inputs = [];
-  for (const file of files) inputs.push(await readInput(file));
+  for (const file of files) inputs.push(...(await readInputs(file)));
   const [geneses, proofs, histories, checkpoints] = Object.keys(slots).map((id) =>
     inputs.filter((input) => input.slot === id),
   );
@@ -85,22 +85,40 @@ async function showSlots() {
     bytes && crypto.subtle ? `SHA-256 ${toHex(await computeSha256(bytes))}` : "";
 }
 
-// Failures come first, so that no valid input hides one. Checkpoints, which prove no payment, are next.
+// The heading of a report without its reason, such as "rejected" or "settled, in a DRILL".
+function getOutcome({ elements: [banner] }) {
+  const [heading] = banner.querySelector("h2").textContent.split(":");
+  return heading[0].toLowerCase() + heading.slice(1);
+}
+
+const needsAttention = ({ elements: [banner] }) => banner.classList.contains("rejected");
+
+function formatOutcomeCounts(proofs) {
+  const counts = new Map();
+  for (const outcome of proofs.map(getOutcome)) counts.set(outcome, (counts.get(outcome) ?? 0) + 1);
+  return [...counts].map(([outcome, count]) => `${count} ${outcome}`).join("; ");
+}
+
+// Failures come first, so that no valid input hides one. Checkpoints, which prove no payment, are next, and
+// then rejections.
 function listVerdictElements(verdicts) {
   const failures = verdicts.filter(({ isValid }) => !isValid);
   const checkpoints = verdicts.filter(({ isValid, isCheckpoint }) => isValid && isCheckpoint);
   const proofs = verdicts.filter(({ isValid, isCheckpoint }) => isValid && !isCheckpoint);
+  proofs.sort((left, right) => needsAttention(right) - needsAttention(left));
   const articles = [...failures, ...checkpoints, ...proofs].map(({ elements }) =>
     createElement("article", "", ...elements),
   );
   if (verdicts.length < 2) return articles;
-  const [className, summary] =
+  const className = failures.length > 0 ? "invalid" : proofs.some(needsAttention) ? "rejected" : "";
+  const summary =
     failures.length > 0
-      ? ["summary invalid", `${failures.length} of ${verdicts.length} inputs failed verification.`]
+      ? `${failures.length} of ${verdicts.length} inputs failed verification.`
       : checkpoints.length > 0
-        ? ["summary", `${checkpoints.length} of ${verdicts.length} inputs can only serve as your checkpoint.`]
-        : ["summary", `All ${verdicts.length} inputs are authentic. Each one's outcome follows.`];
-  return [createElement("p", className, summary), ...articles];
+        ? `${checkpoints.length} of ${verdicts.length} inputs can only serve as your checkpoint.`
+        : `All ${verdicts.length} inputs are authentic.`;
+  const counts = proofs.length > 0 ? ` Outcomes: ${formatOutcomeCounts(proofs)}.` : "";
+  return [createElement("p", `summary ${className}`, summary + counts), ...articles];
 }
 
 // Returns the elements of the result panel, and the inputs on which they give a verdict.

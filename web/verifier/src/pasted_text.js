@@ -8,6 +8,7 @@ import { historyHeader, receiptHeader, recoveryHeader } from "./verifier.js";
 
 export const proofHeaders = [receiptHeader, ...evidenceHeaders, ...statementHeaders];
 const fileHeaders = [historyHeader, ...proofHeaders];
+const minWrappedLength = 60;
 
 const removeQuoting = (line) => stripWhiteSpace(line.replace(/^[>\s]+/, ""));
 const isSignatureLine = (line) => line.startsWith("\u2014 ");
@@ -36,7 +37,30 @@ function countFileLines(lines) {
   return signatureIndex < 0 || endIndex < 0 ? lines.length : endIndex;
 }
 
-// Text outside a file is a part too, since it can be a file that lost its header.
+// A greeting has no encoded value, but a file that lost its header does.
+const isProse = (lines) =>
+  !lines.some((line) => fileHeaders.includes(line) || /[A-Za-z0-9+/]{40}/.test(line));
+
+// True if a file starts after other text, or is quoted.
+export function hasEmbeddedFile(text) {
+  const lines = stripWhiteSpace(text).split("\n");
+  return (
+    !fileHeaders.includes(stripWhiteSpace(lines[0])) &&
+    lines.some((line) => fileHeaders.includes(removeQuoting(line)))
+  );
+}
+
+// True if `text` has a file, and what a mail program does to one: other text, trailing spaces or wrapped lines.
+export function isAlteredByMail(text) {
+  const lines = stripWhiteSpace(text).split(/\r*\n/);
+  if (!lines.some((line) => proofHeaders.includes(removeQuoting(line)))) return false;
+  const isWrapped = lines.some(
+    (line, index) => line.length >= minWrappedLength && /^[A-Za-z0-9+/=]{45}/.test(lines[index + 1] ?? ""),
+  );
+  return isWrapped || splitPastedText(text).join("") !== `${lines.join("\n")}\n`;
+}
+
+// Text outside a file is a part too, unless it is prose.
 export function splitPastedText(text) {
   const lines = text.split("\n").map(removeQuoting);
   if (!lines.some((line) => fileHeaders.includes(line))) return [text];
@@ -51,6 +75,6 @@ export function splitPastedText(text) {
       const lineCount = countFileLines(segment);
       return [segment.slice(0, lineCount), segment.slice(lineCount)];
     })
-    .filter((part) => part.some(Boolean))
+    .filter((part) => !isProse(part))
     .map((part) => `${part.join("\n")}\n`);
 }

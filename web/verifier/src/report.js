@@ -1,7 +1,7 @@
 // Builds the result panel. Text enters the page only through Element.append, never as markup.
 
 import { toHex } from "./encoding.js";
-import { operationNames, rejectionReasons } from "./leaf.js";
+import { operations, rejectionReasons } from "./leaf.js";
 import { appendVisibleBytes, appendVisibleText } from "./visible_text.js";
 
 const duplicateOutcome = 4;
@@ -61,22 +61,18 @@ export function addReservation([banner], title, explanation) {
 
 function createTransferBanner(configuration, { fields, outcome, detail }) {
   const { debtorAccount, creditorAccount, currency } = fields;
-  const operation = operationNames[fields.operation];
-  const amount = formatAmount(configuration, fields.amountMinor, currency);
+  const { name: operation, describeEntry } = operations[fields.operation];
+  const formatMoney = (amountMinor) => formatAmount(configuration, amountMinor, currency);
   if (outcome !== 0) {
     const request =
       operation === "transfer"
-        ? `pay ${amount} from ${debtorAccount} to ${creditorAccount}`
+        ? `pay ${formatMoney(fields.amountMinor)} from ${debtorAccount} to ${creditorAccount}`
         : `${operation} ${debtorAccount}`;
     const verdict = `Rejected: ${rejectionReasons[outcome]}`;
     return createBanner("rejected", verdict, `The ledger refused to ${request}. This entry moved no money.`);
   }
-  const summaries = {
-    transfer: `${debtorAccount} paid ${amount} to ${creditorAccount}.`,
-    "open account": `The ${currency} account ${debtorAccount} was opened.`,
-    "close statement": `The balance of ${debtorAccount} was ${formatAmount(configuration, detail, currency)}.`,
-  };
-  return createBanner("settled", operation === "transfer" ? "Settled" : "Recorded", summaries[operation]);
+  const summary = describeEntry({ ...fields, detail }, formatMoney);
+  return createBanner("settled", operation === "transfer" ? "Settled" : "Recorded", summary);
 }
 
 function listTransferRows(configuration, { fields, outcome, detail }) {

@@ -3,7 +3,7 @@
 import { computeRootFromRange, hashLeaf } from "./crypto.js";
 import * as codec from "./encoding.js";
 import { LineReader, areBytesEqual, decodeText, decodeValue } from "./encoding.js";
-import { operationNames, parseLeaf } from "./leaf.js";
+import { operations, parseLeaf } from "./leaf.js";
 import { ProofFileReader, getHeaderLine } from "./proof_file.js";
 
 export const statementHeaders = ["lemark/statement/v1", "lemark/statement/v2"];
@@ -18,7 +18,7 @@ const entryRangeCodec = codec.defineRecord({
 const initialBalance = { leaf: null, sequence: 0n, balanceMinor: 0n };
 
 const isSettled = ({ kind, body }, operationName) =>
-  kind === "transfer" && body.outcome === 0 && operationNames[body.fields.operation] === operationName;
+  kind === "transfer" && body.outcome === 0 && operations[body.fields.operation].name === operationName;
 
 async function verifyBalance(verifier, receiptBytes) {
   const receipt = await verifier.verifyReceipt(decodeText(receiptBytes));

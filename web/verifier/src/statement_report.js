@@ -10,14 +10,25 @@ import {
   formatTime,
 } from "./report.js";
 
-const maxRowCount = 200;
+const pageRowCount = 200;
 const columnNames = ["Ledger time", "Reference", "Counterparty", "Amount", "Balance"];
 
 const createRow = (cellTagName, texts) =>
   createElement("tr", "", ...texts.map((text) => createElement(cellTagName, "", text)));
 
-// Like `lemark statement verify --reference`, a search compares only ASCII letters and digits, in any case.
-const toSearchKey = (text) => text.replace(/urn:uuid:|[^a-z0-9]/gi, "").toLowerCase();
+// Like `lemark statement verify --reference`, a search compares only letters and digits, in any case.
+const toSearchKey = (text) => text.replace(/urn:uuid:|[^\p{L}\p{N}]/giu, "").toLowerCase();
+
+// Whole references come first. A query of only punctuation is compared as it is.
+function findEntries(entries, query) {
+  const getReference = ({ leaf }) => leaf.body.fields.reference;
+  const key = toSearchKey(query);
+  if (!key) return entries.filter((entry) => getReference(entry).includes(query.trim()));
+  const getKey = (entry) => toSearchKey(getReference(entry));
+  return entries
+    .filter((entry) => getKey(entry).includes(key))
+    .sort((left, right) => (getKey(right) === key) - (getKey(left) === key));
+}
 
 function createEntryTable(entries, formatMoney) {
   const searchField = createElement("input");
@@ -38,22 +49,32 @@ function createEntryTable(entries, formatMoney) {
       formatMoney(balanceMinor),
     ]);
   };
-  const showMatches = () => {
-    const key = toSearchKey(searchField.value);
-    const getKey = ({ leaf }) => toSearchKey(leaf.body.fields.reference);
-    const matches = entries.filter((entry) => getKey(entry).includes(key));
-    // Whole references come first, so that the row limit does not hide one.
-    if (key) matches.sort((left, right) => (getKey(right) === key) - (getKey(left) === key));
-    const limitText = matches.length > maxRowCount ? `; the first ${maxRowCount} are listed` : "";
+  const [previousButton, nextButton] = ["Previous", "Next"].map((label) =>
+    createElement("button", "", label),
+  );
+  let matches = entries;
+  let firstIndex = 0;
+  const showPage = (index) => {
+    firstIndex = index;
+    const rows = matches.slice(firstIndex, firstIndex + pageRowCount);
+    const hasPages = matches.length > pageRowCount;
+    const rangeText = hasPages ? `; rows ${firstIndex + 1} to ${firstIndex + rows.length} are listed` : "";
     table.replaceChildren(
-      createElement("caption", "hint", `${matches.length} of ${entries.length} transfers${limitText}`),
+      createElement("caption", "hint", `${matches.length} of ${entries.length} transfers${rangeText}`),
       createRow("th", columnNames),
-      ...matches.slice(0, maxRowCount).map(createEntryRow),
+      ...rows.map(createEntryRow),
     );
+    Object.assign(previousButton, { hidden: !hasPages, disabled: firstIndex === 0 });
+    Object.assign(nextButton, { hidden: !hasPages, disabled: firstIndex + rows.length === matches.length });
   };
-  searchField.addEventListener("input", showMatches);
-  showMatches();
-  return [searchField, table];
+  previousButton.addEventListener("click", () => showPage(firstIndex - pageRowCount));
+  nextButton.addEventListener("click", () => showPage(firstIndex + pageRowCount));
+  searchField.addEventListener("input", () => {
+    matches = findEntries(entries, searchField.value);
+    showPage(0);
+  });
+  showPage(0);
+  return [createElement("div", "table-controls", searchField, previousButton, nextButton), table];
 }
 
 function formatBalanceTime(verifier, leaf) {

@@ -3,6 +3,7 @@
 import { LineReader, areBytesEqual, normalizeTextFile, quoteText } from "./encoding.js";
 import { evidenceHeaders, verifyEvidence } from "./evidence.js";
 import { parseGenesis } from "./genesis.js";
+import { isAlteredByMail } from "./pasted_text.js";
 import { applyProvedRecoveries, getHeaderLine } from "./proof_file.js";
 import { addReservation, createCheckpointReport, createErrorReport, createReceiptReport } from "./report.js";
 import { statementHeaders, verifyStatement } from "./statement.js";
@@ -17,7 +18,10 @@ async function createVerdict(input, verifyInput) {
   } catch ({ name, message }) {
     const cause =
       name === "NotSupportedError" ? "this browser lacks Ed25519; use a current version" : message;
-    return { isValid: false, elements: createErrorReport(input.name, cause) };
+    const advice = isAlteredByMail(input.text ?? "")
+      ? ". A mail program may have changed it; ask for the file as an attachment"
+      : "";
+    return { isValid: false, elements: createErrorReport(input.name, cause + advice) };
   }
 }
 
@@ -81,8 +85,10 @@ async function verifyProof(verifier, { name, text }, ownCheckpoints) {
   const { checkpoint, linkedCheckpoint } = evidence;
   const validCheckpoints = await ownCheckpoints.verifyAll(verifier);
   if (!linkedCheckpoint || !validCheckpoints.some((own) => areCheckpointsEqual(own, linkedCheckpoint))) {
+    const names = ownCheckpoints.inputs.map((input) => input.name).join(", ");
     throw new Error(
-      "it has no consistency proof to your checkpoint; ask for `lemark evidence export --checkpoint`",
+      `it has no consistency proof to your checkpoint; remove ${names} from Checkpoint if that is not yours, ` +
+        "or ask for `lemark evidence export --checkpoint`",
     );
   }
   return createReceiptReport(

@@ -113,6 +113,12 @@ export class Verifier {
     return configuration.number === number && resumeCheckpoint !== null;
   }
 
+  #findRecoveryThrough(number) {
+    return this.#proposals
+      .slice(0, this.#countThrough(number))
+      .findLast(({ resumeCheckpoint }) => resumeCheckpoint !== null);
+  }
+
   // Returns a verifier whose further links do not affect this one.
   copyHistory() {
     const verifier = new Verifier(this.#proposals[0].configuration);
@@ -261,7 +267,10 @@ export class Verifier {
       const relation = number > latestNumber ? "ends at" : "omits it before";
       throw new Error(
         `the checkpoint names configuration ${number}, but the history ${relation} ${latestNumber}; ` +
-          "add the file that `lemark history export` writes",
+          "add the file that `lemark history export` writes" +
+          (this.#findRecoveryThrough(number)
+            ? ", unless a disaster recovery has discarded that configuration"
+            : ""),
       );
     }
     for (const { configuration, resumeCheckpoint } of this.#proposals.slice(this.#countThrough(number))) {
@@ -285,6 +294,13 @@ export class Verifier {
     const configuration = this.#getSigningConfiguration(checkpoint);
     requireOrigin(origin, configuration);
     const signers = await verifySignatureLines(configuration, signedText, reader);
+    const recovery = signers.size === 0 && this.#findRecoveryThrough(configuration.number);
+    if (recovery) {
+      throw new Error(
+        `no replica of configuration ${configuration.number} has signed it; it may be from entries that ` +
+          `the disaster recovery to configuration ${recovery.configuration.number} discarded`,
+      );
+    }
     const voters = configuration.replicas.filter((replica) => replica.isVoter);
     const signerCount = voters.filter((replica) => signers.has(replica)).length;
     if (2 * signerCount <= voters.length) {
