@@ -61,6 +61,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [certified-catalog](certified-catalog.md) | Adopting archived history, and sharing its verification |
 | [storage-identity](storage-identity.md) | Detecting wrong archives and directories |
 | [hung-storage](hung-storage.md) | Archives and disks that do not respond |
+| [one-file-per-operation](one-file-per-operation.md) | Operations in one table, and undo and snapshots written once for all state tables |
 | [memory-corruption](memory-corruption.md) | Checksums of the state in memory |
 | [leads-on-lost-data](leads-on-lost-data.md) | Suspected losses of data, and what became of each |
 | [bucket-lifecycle-rules](bucket-lifecycle-rules.md) | A bucket's lifecycle rules are read |
@@ -86,6 +87,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [receipt-formats](receipt-formats.md) | Hashing and encoding of transfers |
 | [proof-confidentiality](proof-confidentiality.md) | Hiding other payments from the holder of a proof |
 | [verifier-rules](verifier-rules.md) | One set of rules for three verifiers |
+| [outside-programs](outside-programs.md) | Load balancers, gRPC clients, schemas and mails; governance with thousands of members |
 | [safe-defaults](safe-defaults.md) | Safe defaults of the scripts and the command line |
 
 ## Speed

@@ -32,7 +32,7 @@ def call_health_service(client, method, service_name):
 def test_health_service_knows_service_names_and_reports_changes(start_cluster):
     cluster = start_cluster(replicas=3)
     client = RawClient(cluster, "r0", "bank01")
-    wait_until(lambda: list(call_health_service(client, "Check", "lemark.v1.Ledger")) == [SERVING], "r0 serves")
+    wait_until(lambda: SERVING in call_health_service(client, "Check", "lemark.v1.Ledger"), "r0 serves")
     assert call_health_service(client, "Check", "other").code() == grpc.StatusCode.NOT_FOUND
     unknown_watch = call_health_service(client, "Watch", "other")
     assert next(unknown_watch) == SERVICE_UNKNOWN
@@ -66,7 +66,7 @@ def test_client_port_gives_no_success_to_other_protocols(shared_cluster, tls_dir
 
 
 def test_refused_compression_lists_the_accepted_encoding(shared_cluster, tls_directory):
-    options = ("-H", "content-type: application/grpc+proto", "-H", "grpc-encoding: gzip", "--data-binary", "@-")
+    options = "-H content-type:application/grpc+proto -H grpc-encoding:gzip --data-binary @-".split()
     path, compressed_message = "/grpc.health.v1.Health/Check", b"\x01" + bytes(4)
     headers = fetch_headers(shared_cluster, tls_directory, path, *options, body=compressed_message)
     assert "grpc-status: 12" in headers and "grpc-accept-encoding: identity" in headers
@@ -75,15 +75,17 @@ def test_refused_compression_lists_the_accepted_encoding(shared_cluster, tls_dir
 CANCELLING_CLIENT = """
 const fs = require("fs"), http2 = require("http2");
 const [ca, cert, key] = ["ca.pem", "certificate.pem", "tls-key.pem"].map((name) => fs.readFileSync(name));
-const session = http2.connect(`https://${process.argv[1]}`, { ca, cert, key, servername: "server.lemark.invalid" });
-const headers = { ":method": "POST", ":path": "/grpc.health.v1.Health/Watch", "content-type": "application/grpc" };
+const servername = "server.lemark.invalid", path = "/grpc.health.v1.Health/Watch";
+const session = http2.connect(`https://${process.argv[1]}`, { ca, cert, key, servername });
+const headers = { ":method": "POST", ":path": path, "content-type": "application/grpc" };
 const cancelCall = () => new Promise((resolve) => {
   const call = session.request(headers).on("close", resolve);
   call.once("data", () => call.close(http2.constants.NGHTTP2_CANCEL)).end(Buffer.alloc(5));
 });
 (async () => {
   let count = 0;
-  for (; count < 5000 && !session.closed; count += 100) await Promise.all(Array.from({ length: 100 }, cancelCall));
+  for (; count < 5000 && !session.closed; count += 100)
+    await Promise.all(Array.from({ length: 100 }, cancelCall));
   console.log(JSON.stringify({ count, is_closed: session.closed }));
   session.destroy();
 })();
@@ -112,14 +114,15 @@ def test_key_that_every_user_can_read_causes_a_warning(shared_cluster, recwarn):
         config_path.write_text(
             f'name = "bank01"\nkey = "key.pem"\ngenesis = "{shared_cluster.genesis_path}"\n'
         )
-        for directory_mode, file_mode, is_readable in ((0o755, 0o644, 1), (0o700, 0o644, 0), (0o755, 0o640, 0)):
+        cases = ((0o755, 0o644, 1), (0o700, 0o644, 0), (0o755, 0o640, 0))
+        for directory_mode, file_mode, warning_count in cases:
             directory.chmod(directory_mode)
             key_path.chmod(file_mode)
             result = run_lemark("tls", "export", "--config", config_path, "--output", directory / "tls")
-            assert result.stderr.count("every user can read") == is_readable
+            assert result.stderr.count("every user can read") == warning_count
             recwarn.clear()
             load_signing_key(key_path)
-            assert sum("every user can read" in str(warning.message) for warning in recwarn) == is_readable
+            assert sum("every user can read" in str(warning.message) for warning in recwarn) == warning_count
 
 
 def test_gateway_answers_head_and_the_health_check_of_haproxy(shared_cluster, tmp_path):

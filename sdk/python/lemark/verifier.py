@@ -223,8 +223,9 @@ class Verifier:
         for recovery in [] if signatures else reversed(self.list_recoveries()):
             if recovery.configuration.number <= configuration.number:
                 raise VerificationError(
-                    f"no replica of configuration {configuration.number} has signed it; it may be from entries"
-                    f" that the disaster recovery to configuration {recovery.configuration.number} discarded"
+                    f"no replica of configuration {configuration.number} has signed it; it may be from "
+                    "entries that the disaster recovery to configuration "
+                    f"{recovery.configuration.number} discarded"
                 )
         return Certificate(configuration, checkpoint, signatures)
 

@@ -1,0 +1,68 @@
+# One file per operation, and state tables written once
+
+## Problem
+
+`close_statement` moves no money, yet release 1.2.0 names it in 17 source files. Validation, the leaf parser, the salt's field, the JSON form and execution
+each had a case per operation. Format version 4 had added `StateTable` for undo and checksums, but it could not erase a record. Each table also had its own piece encoder, restore and
+lines in the snapshot builder, and the replica thread copied the streams table whole at each snapshot point. Open payments (131,072 per member) could not have used that.
+
+| Files for | Before | After |
+|---|---|---|
+| An operation like `close_statement`, without the five files of statements that use it | 13: `batch.h`, `batch.cc`, `leaf.h`, `leaf.cc`, `leaf_salt.cc`, `operations.cc`, `formats.cc`, `receipt_report.cc`, the model, and two each in Python and JavaScript | 6: its number, its file, its line in the table, and one each in the model, Python and JavaScript |
+| A table, besides its record | 3, in nine places: `ledger_tables.h`, `ledger_tables.cc`, `snapshot_store.cc`. The header rebuilt the whole replica | 1, in one place. It rebuilds only `ledger/` |
+
+The last three files of an operation are independent implementations, and stay.
+
+## Operations
+
+The batch parser needs an operation's validation, so `operations/` lies below `receipt/`, far below the accounts.
+
+| Option | Judgement |
+|---|---|
+| Templates over the state's type | No cost, but every rule is in a header, which the mutants cannot replace |
+| Move the account table below `receipt/` | No cost, but each offline verifier would link the ledger's state |
+| A virtual `OperationState` (chosen) | Five indirect calls per transfer |
+
+Instructions per transfer in `frame_benchmark`'s `batched` case, by callgrind, since the host was loaded and had no hardware counters:
+
+| Step | `execute_operation` |
+|---|---|
+| Before | 530 |
+| The interface, with the last currency cached | 596 |
+| Inlining the account lookup | 574 |
+| Comparing the owner as a prefix, without a search for `/` | OWN |
+
+The first step cost `execute_frame` 55 of about 2,100 instructions, not counting the growth of its hash tables. Parsing and leaves changed by under 0.1%.
+The benchmark had measured frames of version 1, which have no permanent keys or streams, so it was changed first, on both sides.
+
+The five structs with a transfer's fields stay. `Transfer` and `TransferRequest` are the library's API, `TransferFields` is what members sign, `LeafFields` is a stored format, and
+`OperationFields` is packed for the cache. None has a field per operation.
+
+## Tables
+
+| Option for a table with erasure | Judgement |
+|---|---|
+| Change records in place, with a log of its own | A second implementation of undo |
+| Segments with tombstones, compacted when they accumulate | A pause of the table's size on the replica thread |
+| A `StateTable` of changes over the merged records (chosen) | Undo stays in one class. The sealed segment is the snapshot's delta, and each later commit merges 1,024 of its records |
+
+A snapshot stores such a table as pages of 1 MiB in key order, and rewrites those with a change. The builder keeps the pages in memory, as it does the balances, which doubles the table's memory.
+Reading them from the previous snapshot would not, but a damaged piece would then stop all snapshots until a peer repairs it. The manifest did not change.
+
+Accounts keep their own table, since a movement is 16 bytes and a replaced account 128. `FrameSavepoint` covers both, and undoing a frame is a rollback to its first savepoint.
+
+TRIAL
+
+A resident table has no committed view for reads, no iteration, and no hook for a secondary index. No table needs one yet, and the queue will need all three.
+
+## Not built: events, and entries that execution appends
+
+They could not be tested end to end without the feature. A payment ends in exactly one transfer leaf, so the entry of a payment that waits must be an event. The origin and both libraries
+take every answer for a transfer leaf, and what they should return instead is the API of open payments. For that work:
+
+- Leaf kind 8 is the key import, so events need 9. A body of bytes passes through history's leaf blocks unchanged, but `server/callers.cc` lets every party read any leaf other than a transfer.
+- The results of a frame have four bits for the outcome, and 11 values are used.
+- A command can be an operation whose typed body is the payload, whose digest is signed and in the leaf. Batches, retries and evidence then need no change.
+- Appended entries directly before the checkpoint leave every mapping from results to indexes valid. Entries between requests, as an accepted hold needs, change that mapping in
+  `build_frame_leaves`, `list_signed_items`, `list_entry_payments`, `History::read_transfer`, `OpenBatches` and `BatchAnswers`.
+- No root covers a `request_index` in the results, so a backfill must check it against the leaf's fields.
