@@ -447,6 +447,7 @@ def test_violation_is_explained_and_drawn(traces, tmp_path):
     page = (tmp_path / "violation.html").read_text()
     illegal_x = page.split('<g class="illegal">')[1].split('cx="')[1].split('"')[0]
     assert f'x="{illegal_x}" y="30">r0<' in page
+    assert page.index("r0 sent a message") < page.index("illegal step") and illegal_x == "40"
 
 
 def test_streaming_resumes_after_a_rotation_of_the_validator_key(cluster, tmp_path):

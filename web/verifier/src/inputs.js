@@ -56,8 +56,7 @@ const splitIntoFiles = (name, text) =>
 // Returns the input of `file`, or those of the files in a saved mail.
 export async function readInputs(file) {
   const input = await readInput(file);
-  const isMail =
-    /\.(eml|txt)$/i.test(file.name) && input.slot === "receipt" && hasEmbeddedFile(input.text ?? "");
+  const isMail = /\.eml$/i.test(file.name) && input.slot === "receipt" && hasEmbeddedFile(input.text ?? "");
   return isMail ? Promise.all(splitIntoFiles(file.name, input.text).map(readInput)) : [input];
 }
 

@@ -39,7 +39,7 @@ function countFileLines(lines) {
 
 // A greeting has no encoded value, but a file that lost its header does.
 const isProse = (lines) =>
-  !lines.some((line) => fileHeaders.includes(line) || /[A-Za-z0-9+/]{40}/.test(line));
+  !lines.some((line) => [...fileHeaders, recoveryHeader].includes(line) || /[A-Za-z0-9+/]{40}/.test(line));
 
 // True if a file starts after other text, or is quoted.
 export function hasEmbeddedFile(text) {
