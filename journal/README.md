@@ -438,7 +438,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [records-beyond-a-trace-cut](bug-records-beyond-a-trace-cut.md) | A crash during the start after a power loss charged the replica |
 | [reused-id-inherits-charge](bug-reused-id-inherits-charge.md) | The live validator charged the new holder of a replica ID with a process of the earlier one |
 | [reused-id-with-silent-peers](bug-reused-id-with-silent-peers.md) | The live validator charged the new holder of a replica ID while its peers were silent |
-| [restored-machine-is-charged](bug-restored-machine-is-charged.md) | The validator charges a replica whose machine is restored from a snapshot (open) |
+| [restored-machine-is-charged](bug-restored-machine-is-charged.md) | The validator charges a replica whose machine is restored from a snapshot |
 | [restored-validator-lowers-permit](bug-restored-validator-lowers-permit.md) | A restored validator lowered a replica's pruning permit |
 | [rollback-unseen-by-a-link](bug-rollback-unseen-by-a-link.md) | A rollback to 1.0.0 still charged a correct replica |
 | [shortened-trace-edit](bug-shortened-trace-edit.md) | The adversary's edit of a trace's end sometimes removed an event instead |

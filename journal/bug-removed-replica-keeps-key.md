@@ -15,7 +15,9 @@ A removed replica stops connecting. `lemarkd` erases a key that its history show
 if they returned. Such a start is refused and keeps the key. `test_abandoned_recovery_erases_no_key` shows it.
 
 **Remains.** A replica that can reach none of the replicas it knows learns of its removal only from a history file, at its next start.
-So does one whose ID has passed to a new replica, as a third independent tester (a model) found: see `test_removal_of_reused_id.py`. The transport has one connection per ID, so a notice would displace the new holder's. No fix was tried.
+
+**Reused IDs.** A third independent tester (a model) found that no notice reached an ID's earlier holder, because the transport had one link per ID. Notices now have their own links, by key.
+They end with the link of the removal, so the receiver never sees its ID with another key. `test_removal_of_reused_id.py` shows it.
 
 **Test.** `test_replica_that_missed_its_removal_erases_its_key` in `tests/integration/test_replica_replacement.py`.
 

@@ -12,7 +12,15 @@
 
 **Cost.** One checkpoint per removal, and one at each start of the validator of a ledger that has had a removal.
 
-**Still open.** A validator that is down at the replica's last stop has never read those events, so `partial` is true, and `valid` would not be. Delivering them needs a stream without the replica's key, which is a change of the protocol.
-An offline run with that trace is `valid`. `tests/known_issues/test_replacement_without_validator.py` shows it.
+**A validator that is down** at the replica's last stop has never read those events.
+
+| Option | Result |
+|---|---|
+| Keep the key until the validator has the trace | An outage of the validator would keep old keys alive |
+| An operator copies the trace to the validator | A manual step, and the validator's host gets no anchor |
+| The key signs a stream key before its erasure | Chosen. `lemarkd` streams with it at its next start, and exits |
+
+The trace of a replica that was killed has no closing seal, so its delivery supplies the cited events, but the verdict stays `partial`.
+`test_new_holder_is_not_charged_with_a_process_of_the_earlier_one[before_reuse]` expected `partial`, and now expects `valid`.
 
 **Test.** `test_verdict_stays_valid_if_the_validator_is_killed_after_a_replacement` fails without the fix. With a kill directly after `cluster replace`, six of six runs were `partial` before, and none after.

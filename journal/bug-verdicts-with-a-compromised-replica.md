@@ -1,13 +1,16 @@
 # What the validator misses or misjudges with a compromised replica
 
-The fault suite and the design of the bounded tails recorded these five limits. All remain.
+The fault suite and the design of the bounded tails recorded these five limits.
 
-## No trace is pruned after a violation: kept as promised
+## No trace is pruned after a violation: fixed
 
 One bad replica can so fill every replica's trace disk, unless operators answer the alert.
 
 **Attempt.** Replicas hard-linked their segments into a subdirectory at the first pruning after a violation, and then pruned as usual. That worked, but an independent tester (a model) of it noted that it broke the documented promise
 that nothing is removed after a violation: only the segments present at that moment survived. I undid it. `test_violation_stops_pruning_and_outlasts_the_loss_of_the_checkpoint` checks the promise.
+
+**Fix.** The same links, but pruning resumes only below twice the disk's reserve. So nothing goes while there is room, and the segments up to the violation never go.
+Moving the later ones to the archives lost: a ledger may have none, and those events got only the local checks, whose results the checkpoint keeps.
 
 ## Only local checks after a violation: open
 
@@ -16,11 +19,11 @@ that nothing is removed after a violation: only the segments present at that mom
 The illegal step, and the messages that are rebuilt for it, enter the history. Correct replicas that have acted on them then contradict it. A limit to later terms does not help, by reading: a key holder can write any future term into the history first.
 The verdict is `invalid` by then, so the loss is only the name of a second bad replica. Expected failure: `test_second_bad_replica_is_charged_after_a_violation`.
 
-## `valid` although a replica sent forgeries: no fix within the requirements
+## `valid` although a replica sent forgeries: reported
 
 A refused forgery has no valid signature, so it proves nothing to a third party. Take a run in which r1 sends r0 a forged co-signature and omits that from its trace, and one in which r0 invents the refusal. The traces are the same, so a charge hits a correct replica in one of them.
 A lower verdict without a charge is possible, but the project requires that forged messages never commit *and* that the traces of such runs pass validation. `valid` says that every step was legal, and a refusal is a legal step.
-Expected failure: `test_verdict_is_not_valid_after_a_replica_has_sent_forgeries`.
+So the report lists the sender and the receiver of each refusal, and an alert fires. `test_report_names_the_sender_of_refused_forgeries` replaces the expected failure that asked for another verdict.
 
 ## A feigned power loss hides answers: open
 

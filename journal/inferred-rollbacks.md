@@ -23,8 +23,21 @@ The simulator infers nothing, because it knows when it rolls a replica back. Its
 - **Citations still name an ID, not a key.** Only a replica that was removed before an ID passed on can cite the earlier holder late, and the configuration history shows which those are.
   The live validator lets gaps of those IDs explain their events. That needs no new trace format, but the wait before an ID passes on remains.
 
-## Not done
+## A restored trace volume
 
-- A notice of removal cannot reach the earlier holder of a used ID, because the transport has one link per ID.
-- A removed replica cannot stream its last events, and forgeries that peers refuse are not in the report.
-- A trace volume that is restored without the signer directory is still charged. It equals a host that removes synced events.
+A trace volume that was restored without the signer directory ends before its anchor, exactly as after a host has removed synced events. That was charged.
+
+| Option | Result |
+|---|---|
+| Refuse to start, as without a volume | A replica with intact promises would stay down for its log's sake |
+| An operator declares the restore | The default still charges a correct replica |
+| Report a lost tail, if the anchor is intact | Chosen. A host gains nothing new: an unreadable block or a withheld stream already gave it `partial` |
+
+A host that also removes, replaces or rolls back the anchor is still charged, and so is any edit.
+Three tests asserted the charge, and now assert `partial` with an unbounded tail: `test_a_trace_that_is_dropped_before_a_restart_is_never_valid`,
+`test_host_that_removes_synced_steps_in_a_feigned_power_loss_loses_the_verdict` and `TakesTheRemovalOfSyncedRecordsForAnUnboundedLoss`. They cannot be as strict, since their files are those of the restore.
+
+## A stream that precedes its process
+
+An independent tester (a model) had a restored replica charged in 7 of 12 runs under load. Its stream connects before its first event, and only the second shows that it is unconfirmed.
+In between, the validator took the trace for complete, and missed a co-signature of the abandoned tail. Such an answer now counts as none. `JudgesARestoredReplicaOnlyAfterItsSecondEvent` has the sequence.

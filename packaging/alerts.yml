@@ -21,6 +21,12 @@ groups:
         annotations:
           summary: A leader has signed conflicting checkpoints in one term.
           runbook: operations.md#lemarkleaderequivocated
+      - alert: LemarkMessagesRefused
+        expr: increase(lemark_validator_refused_messages_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Peers have refused messages of {{ $labels.replica }} as forged or malformed."
+          runbook: operations.md#lemarkmessagesrefused
       - alert: LemarkTraceLost
         expr: delta(lemark_validator_lost_windows[1h]) > 0
         labels: {severity: warning}

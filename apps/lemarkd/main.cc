@@ -7,6 +7,7 @@
 #include "receipt/weak_keys.h"
 #include "server/certificate_source.h"
 #include "server/daemon.h"
+#include "server/removed_replica.h"
 #include "startup/directory_identity.h"
 #include "startup/history_config.h"
 
@@ -39,8 +40,9 @@ int run_command(int argument_count, char** arguments) {
   adopt_command->add_option("location", archive_location, "The archive's directory or URL")->required();
   CLI11_PARSE(app, argument_count, arguments);
 
-  if (app.get_subcommands().empty()) run_daemon(load_config_for_start(config_path));
+  if (app.get_subcommands().empty()) finish_removal(load_membership_config(config_path));
   const ServerConfig config = load_server_config(config_path);
+  if (app.get_subcommands().empty()) run_daemon(config);
   if (adopt_command->parsed()) {
     adopt_configured_archive(config.replica, archive_location);
     fmt::print("{} now counts the archive at {} as a copy.\n", format_replica_name(config.replica.id),

@@ -23,36 +23,42 @@ void RemovalNotifier::handle_refused_key(const PublicKey& public_key) {
 }
 
 void RemovalNotifier::start_notice(KnownReplica& replica) {
-  const ReplicaId id = replica.record.id;
-  if (id == runtime_.get_self() || configurations_.has_replica(id) || receivers_.contains(id)) return;
+  const bool is_removed = replica.last_number + 1 < indexed_count_;
+  if (!is_removed || !configurations_.has_replica(runtime_.get_self()) ||
+      receivers_.contains(replica.record.public_key))
+    return;
   replica.deadline =
       runtime_.get_time() + runtime_.options.election_timeout * timeouts::first_removal_notice_duration *
                                 (1 << std::min(replica.notice_count++, max_duration_doubling_count));
-  receivers_[id] = &replica;
+  receivers_[replica.record.public_key] = &replica;
   announce_receivers();
 }
 
 void RemovalNotifier::announce_receivers() {
   std::vector<ReplicaRecord> records;
-  for (const auto& [id, replica] : receivers_) records.push_back(replica->record);
+  for (const auto& [key, replica] : receivers_) records.push_back(replica->record);
   runtime_.environment.connect_removed_replicas(records);
 }
 
 // The receiver's latest configuration is unknown, so the pages cycle through all that it can lack.
 void RemovalNotifier::handle_tick() {
   const Duration now = runtime_.get_time();
-  const auto has_ended = [&](const auto& entry) {
-    return now >= entry.second->deadline || configurations_.has_replica(entry.first);
-  };
+  const auto has_ended = [&](const auto& entry) { return now >= entry.second->deadline; };
   if (std::erase_if(receivers_, has_ended) > 0) announce_receivers();
   if (receivers_.empty() || now < next_send_time_) return;
   next_send_time_ = now + runtime_.options.election_timeout / 4;
-  for (const auto& [id, replica] : receivers_) {
+  for (const auto& [key, replica] : receivers_) {
     if (replica->next_number > replica->last_number + 1) replica->next_number = replica->first_number + 1;
     ConfigurationReply reply{replica->next_number, configurations_.get_configurations()->get_page(
                                                        replica->next_number, notice_target_bytes)};
+    // The notice ends with the removal. A later link could give the ID to another replica.
+    reply.page.latest_number = replica->last_number + 1;
+    reply.page.links.resize(
+        std::min<uint64_t>(reply.page.links.size(), reply.page.latest_number + 1 - reply.first_number));
     replica->next_number += reply.page.links.size();
-    messenger_.send_message(id, std::move(reply));
+    EncodedEnvelope encoded = encode_envelope({consensus_.get_stamp(), std::move(reply)});
+    runtime_.environment.send_removal_notice(replica->record, std::move(encoded.head),
+                                             std::move(encoded.tail));
   }
 }
 

@@ -4,19 +4,17 @@
 
 #include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
-#include "protocol/messenger.h"
 #include "runtime/runtime.h"
 
 namespace lemark {
 
 // Sends a removed replica the links that prove its removal, so that it erases its key. The leader does so at
 // the removal, and every replica whenever that key tries to connect. The removed replica's own connections
-// stay refused.
+// stay refused. Notices are addressed by key, since the ID may have a new holder.
 class RemovalNotifier : public Component {
  public:
-  RemovalNotifier(Runtime& runtime, const Consensus& consensus, const ConfigurationChain& configurations,
-                  Messenger& messenger)
-      : Component(runtime), consensus_(consensus), configurations_(configurations), messenger_(messenger) {}
+  RemovalNotifier(Runtime& runtime, const Consensus& consensus, const ConfigurationChain& configurations)
+      : Component(runtime), consensus_(consensus), configurations_(configurations) {}
 
   // Reports that the holder of `public_key` has tried to connect.
   void handle_refused_key(const PublicKey& public_key);
@@ -39,11 +37,10 @@ class RemovalNotifier : public Component {
 
   const Consensus& consensus_;
   const ConfigurationChain& configurations_;
-  Messenger& messenger_;
 
   std::map<PublicKey, KnownReplica> replicas_;
   uint64_t indexed_count_ = 0;  // replicas_ covers the configurations below it.
-  std::map<ReplicaId, KnownReplica*> receivers_;
+  std::map<PublicKey, KnownReplica*> receivers_;
   Duration next_send_time_{};
 };
 

@@ -148,7 +148,7 @@ struct ReplicaComponents final {
   GroupSender group_sender{runtime, messenger, block_router, proposer};
 
   ConfigurationExchange configuration_exchange{runtime, configurations, messenger, leader_monitor, signer};
-  RemovalNotifier removal_notifier{runtime, consensus, configurations, messenger};
+  RemovalNotifier removal_notifier{runtime, consensus, configurations};
   ReplayCheck replay_check{runtime, status.replay, ledger, consensus};
   MemoryScrub memory_scrub{runtime, ledger, consensus};
   Snapshotter snapshotter{runtime,        status.snapshots, ledger,   consensus,   messenger,

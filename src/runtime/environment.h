@@ -71,8 +71,12 @@ class Environment {
                                     const Bytes& /*message*/, FormatVersion /*version*/) {}
   // Announces the peers and clients to accept: once at start, and after each change.
   virtual void apply_configuration(std::shared_ptr<const Configuration> configuration) = 0;
-  // Replaces the removed replicas to which send_message also delivers. Nothing is received from them.
+  // Replaces the removed replicas to which send_removal_notice delivers. Nothing is received from them.
   virtual void connect_removed_replicas(const std::vector<ReplicaRecord>& /*replicas*/) {}
+  // Sends on the bulk channel, to the holder of the record's key. Its ID may have passed to another replica.
+  virtual void send_removal_notice(const ReplicaRecord& replica, Bytes head, SharedBytes tail) {
+    send_message(replica.id, Channel::bulk, std::move(head), std::move(tail), min_peer_protocol_version);
+  }
   // Lets the signatures of the parties of `configuration` be checked faster. It authorizes nothing.
   virtual void register_keys(const Configuration& /*configuration*/) {}
   // The latest version that `replica` reads, as of its last connection, or 0 if it has not connected.

@@ -63,9 +63,11 @@ class Daemon {
       return;
     }
     trace_streamer_.emplace(
-        TraceStreamerOptions{config.trace_directory, get_anchor_path(config_.replica.signer_directory),
-                             config.validator_address, [this] { return host_.get_configurations(); },
-                             config.trace_retention_bytes},
+        TraceStreamerOptions{config.trace_directory,
+                             get_anchor_path(config_.replica.signer_directory),
+                             config.validator_address,
+                             [this] { return host_.get_configurations(); },
+                             {config.trace_retention_bytes, 2 * config.replica.min_available_disk_bytes}},
         key);
   }
 
@@ -101,15 +103,13 @@ class Daemon {
     }
     host_.stop_replica();
     trace_recorder_.close_trace();
-    flush_trace();
+    if (flush_trace()) remove_stream_key(get_posix_file_system(), config_.replica.signer_directory);
     spdlog::info("stopped");
   }
 
  private:
   // Until the log is replayed, the history file can name a later configuration than the replica.
-  void flush_trace() {
-    if (trace_streamer_) trace_streamer_->flush_events();
-  }
+  bool flush_trace() { return trace_streamer_ && trace_streamer_->flush_events(); }
 
   // Without a majority, neither a handover nor a request can finish.
   bool is_majority_connected() const {

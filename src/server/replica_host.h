@@ -54,6 +54,9 @@ class ReplicaHost : private Environment {
   void connect_removed_replicas(const std::vector<ReplicaRecord>& replicas) override {
     transport_.connect_removed_replicas(replicas);
   }
+  void send_removal_notice(const ReplicaRecord& replica, Bytes head, SharedBytes tail) override {
+    transport_.send_removal_notice(replica.public_key, head, std::move(tail));
+  }
   Duration get_monotonic_time() override;
   Timestamp get_wall_time() override;
   FormatVersion get_announced_version(ReplicaId replica) override {

@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "crypto/key_file.h"
+#include "signer/stream_key.h"
 #include "signer/volatile_record.h"
 
 namespace lemark {
@@ -39,6 +40,8 @@ SigningKey Signer::load_key(FileSystem& file_system, const std::filesystem::path
 void Signer::erase_key(FileSystem& file_system, const std::filesystem::path& directory) {
   const std::filesystem::path key_path = directory / key_file_name;
   if (!file_system.has_path(key_path)) return;
+  // Neither a full disk nor a key that an interrupted call has overwritten may prevent the erasure.
+  describe_failure([&] { save_stream_key(file_system, directory, load_key(file_system, directory)); });
   const auto key_file = file_system.open_file(key_path, OpenMode::read_write);
   key_file->write_at(0, Bytes(key_file->get_size()));
   key_file->sync_data();

@@ -15,7 +15,7 @@ class Signer {
   static void initialize_directory(FileSystem& file_system, const std::filesystem::path& directory,
                                    const SigningKey& key);
   static SigningKey load_key(FileSystem& file_system, const std::filesystem::path& directory);
-  // Overwrites and removes the key file, if there is one.
+  // Overwrites and removes the key file, if there is one, and leaves a StreamKey.
   static void erase_key(FileSystem& file_system, const std::filesystem::path& directory);
   // Loads the key and the state, and renews the state file's identity. Throws if there is no key.
   // `volatile_file` is that of its VolatileRecord.

@@ -173,15 +173,10 @@ ServerConfig load_server_config(const std::filesystem::path& path) {
   return parse_server_config(TomlReader::load_file(path), std::filesystem::absolute(path).parent_path());
 }
 
-ServerConfig load_config_for_start(const std::filesystem::path& path) {
+ServerConfig load_membership_config(const std::filesystem::path& path) {
   TomlReader file = TomlReader::load_file(path);
-  const std::filesystem::path base_directory = std::filesystem::absolute(path).parent_path();
-  ServerConfig config = read_membership(file, base_directory);
-  if (erase_removed_key(get_posix_file_system(), config.replica)) {
-    throw_error(ErrorCode::invalid_argument, "erased the key {}: governors have removed it",
-                config.get_key_path().string());
-  }
-  read_settings(file, base_directory, config);
+  ServerConfig config = read_membership(file, std::filesystem::absolute(path).parent_path());
+  read_address(file, "validator_address", config.validator_address);
   return config;
 }
 

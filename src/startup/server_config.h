@@ -50,9 +50,8 @@ struct ServerConfig {
 
 // Relative paths are relative to the file. Throws an Error that names the file, the key and the cause.
 ServerConfig load_server_config(const std::filesystem::path& path);
-// The same, for the replica's own start. If the history shows that its key was removed, erases the key and
-// throws.
-ServerConfig load_config_for_start(const std::filesystem::path& path);
+// Reads only the ID, the paths, the history and validator_address, which a removed replica has too.
+ServerConfig load_membership_config(const std::filesystem::path& path);
 ServerConfig parse_server_config(TomlReader file, const std::filesystem::path& base_directory);
 
 }  // namespace lemark

@@ -15,17 +15,16 @@ Bytes encode_signed_message(const PruningPermit& permit) {
   return encode_fields(std::string_view("lemark pruning permit v1"), permit);
 }
 
-// Returns 0 if `signed_permit` is malformed.
-uint64_t read_file_number(ByteView signed_permit) {
-  PruningPermit permit;
-  return describe_failure([&] { ByteReader(signed_permit).read_fields(permit); }).empty() ? permit.file_number
-                                                                                          : 0;
-}
-
 }  // namespace
 
 Bytes PruningPermit::sign_permit(const SigningKey& validator_key) const {
   return encode_fields(*this, validator_key.sign_message(encode_signed_message(*this)));
+}
+
+PruningPermit parse_pruning_permit(ByteView signed_permit) {
+  PruningPermit permit;
+  return describe_failure([&] { ByteReader(signed_permit).read_fields(permit); }).empty() ? permit
+                                                                                          : PruningPermit{};
 }
 
 std::optional<PruningPermit> verify_pruning_permit(ByteView signed_permit,
@@ -53,7 +52,8 @@ Bytes load_pruning_permit(const std::filesystem::path& trace_directory) {
 }
 
 void save_pruning_permit(const std::filesystem::path& trace_directory, ByteView signed_permit) {
-  if (read_file_number(signed_permit) < read_file_number(load_pruning_permit(trace_directory))) return;
+  const PruningPermit stored_permit = parse_pruning_permit(load_pruning_permit(trace_directory));
+  if (parse_pruning_permit(signed_permit).file_number < stored_permit.file_number) return;
   replace_file(get_posix_file_system(), trace_directory / permit_file_name, signed_permit);
 }
 

@@ -8,6 +8,8 @@
 namespace lemark {
 
 constexpr std::string_view permit_file_name = "pruning-permit";
+// The subdirectory of a trace directory with the segments that existed at the first violation.
+constexpr std::string_view evidence_directory_name = "evidence";
 
 // The validator's signed statement that its checkpoint covers a replica's segments below `file_number`. The
 // replica stores it before it prunes, to show a validator without that checkpoint that the removal was legal.
@@ -22,6 +24,8 @@ struct PruningPermit {
   }
 };
 
+// Does not verify the signature. Returns a permit that covers nothing if `signed_permit` is malformed.
+PruningPermit parse_pruning_permit(ByteView signed_permit);
 // Returns nothing unless one of `validator_keys` has signed `signed_permit`.
 std::optional<PruningPermit> verify_pruning_permit(ByteView signed_permit,
                                                    const std::vector<PublicKey>& validator_keys);

@@ -45,6 +45,12 @@ class TraceDecoder {
   uint64_t get_incarnation() const {
     return context_.common_values[TraceFileContext::incarnation_value_index];
   }
+  // Whether the current file starts a process that has yet to record its second event. Only that event shows
+  // whether its machine may have been restored, which would explain events that the trace lacks.
+  bool is_process_starting() const {
+    return has_seal_ && header_.previous_end != TraceFileEnd::rotated && end_ == TraceFileEnd::none &&
+           context_.common_values[TraceFileContext::sequence_value_index] < 2;
+  }
   const TraceFileHeader& get_header() const { return header_; }
   // The kind of the last seal of the current file.
   TraceFileEnd get_end() const { return end_; }

@@ -33,9 +33,9 @@ enum class TraceFileEnd : uint8_t {
   rotated,      // The same process continues in the next file.
   stopped,      // The process closed the trace.
   killed,       // The process died, and every event that it recorded is in the file.
-  lost,         // The page cache was lost, so later events may have existed.
+  lost,         // The page cache was lost or the volume restored, so later events may have existed.
   damaged,      // The next process found the file altered.
-  dropped,      // The next process found less trace than its anchor states to be durable.
+  dropped,      // The next process found less trace than was durable, and no intact anchor.
   unconfirmed,  // Nothing seems lost, but the next process had no current anchor to confirm that.
   bounded,      // As `lost`, but every event before the last save of the signer state is in the file.
 };
@@ -80,6 +80,7 @@ struct TraceFileContext {
   static constexpr size_t cause_value_count = 3;
   static constexpr size_t value_count = max_event_argument_count + common_value_count + cause_value_count;
   static constexpr size_t incarnation_value_index = 5;
+  static constexpr size_t sequence_value_index = 6;
   // The last common value is the sender of the cause, or max_replica_count for none.
   static constexpr size_t sender_value_index = common_value_count - 1;
 

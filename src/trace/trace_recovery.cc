@@ -126,6 +126,10 @@ TracePosition get_required_position(const RestoredBackups& restored) {
   return restored.end.value_or(restored.synced_position);
 }
 
+bool is_anchor_intact(const std::optional<TraceAnchor>& anchor, const RestoredBackups& restored) {
+  return anchor && !anchor->is_copy && anchor->synced_position >= restored.synced_position;
+}
+
 // Refines `end`, which classify_end has returned, with what the signer's backups prove.
 TraceFileEnd apply_backups(TraceFileEnd end, const TraceFileScan& scan,
                            const std::optional<TraceAnchor>& anchor, TracePosition volatile_position,
@@ -133,7 +137,7 @@ TraceFileEnd apply_backups(TraceFileEnd end, const TraceFileScan& scan,
   if (end == TraceFileEnd::damaged || restored.is_trace_edited) return TraceFileEnd::damaged;
   if (scan.decoder.get_position() < get_required_position(restored)) return TraceFileEnd::dropped;
   if (!restored.end || (end != TraceFileEnd::lost && end != TraceFileEnd::unconfirmed)) return end;
-  if (!anchor || anchor->is_copy || anchor->synced_position < restored.synced_position) return end;
+  if (!is_anchor_intact(anchor, restored)) return end;
   // A power loss of the machine cannot take the end of the trace and leave both of these intact.
   const bool has_kept_memory =
       volatile_position.file_number != 0 && anchor->written_position >= volatile_position;
@@ -286,8 +290,13 @@ TraceFileHeader recover_trace(const std::filesystem::path& directory,
   header.previous_end = apply_backups(header.previous_end, scan, anchor, volatile_position, restored);
   const bool has_extra_record = header.previous_end == TraceFileEnd::killed && anchor &&
                                 anchor->written_position < scan.decoder.get_position();
-  if (header.previous_end == TraceFileEnd::lost || header.previous_end == TraceFileEnd::bounded ||
-      has_extra_record) {
+  if (header.previous_end == TraceFileEnd::dropped && is_anchor_intact(anchor, restored)) {
+    // A restore of the trace volume alone leaves such a prefix. The backups do not continue it.
+    header.previous_end = TraceFileEnd::lost;
+    scan = scan_file(directory, scan.sealed_position);
+    cut_trace(directory, scan.sealed_position);
+  } else if (header.previous_end == TraceFileEnd::lost || header.previous_end == TraceFileEnd::bounded ||
+             has_extra_record) {
     // The next seal would sign whatever is kept, so only authenticated records may stay.
     TracePosition end = std::max(scan.sealed_position, restored.end.value_or(TracePosition{}));
     if (anchor && holds_written_position(scan, anchor)) end = std::max(end, anchor->written_position);

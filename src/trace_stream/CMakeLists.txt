@@ -1,1 +1,1 @@
-lemark_add_library(trace_stream lemark_trace lemark_http2 lemark_proto lemark_receipt spdlog::spdlog nlohmann_json::nlohmann_json)
+lemark_add_library(trace_stream lemark_trace lemark_signer lemark_http2 lemark_proto lemark_receipt spdlog::spdlog nlohmann_json::nlohmann_json)

@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
+#include <future>
 
 #include "http2/blocking_stream.h"
 #include "lemark/v1/validator.pb.h"
 #include "trace/pruning_permit.h"
 #include "trace/trace_anchor.h"
-#include "trace_stream/trace_pruning.h"
 #include "trace_stream/validator_status.h"
 
 namespace lemark {
@@ -16,6 +16,7 @@ namespace {
 
 constexpr auto reconnect_interval = std::chrono::milliseconds(100);
 constexpr auto flush_timeout = std::chrono::seconds(1);
+constexpr auto registration_timeout = std::chrono::seconds(5);
 constexpr size_t chunk_bytes = size_t{32} << 10;
 constexpr int max_answer_chunk_count = 16;
 constexpr size_t target_link_bytes = size_t{256} << 10;
@@ -66,11 +67,17 @@ class TraceStreamer::State {
     changed_.notify_all();
   }
 
-  void flush_events() {
+  bool flush_events() {
     std::unique_lock lock(mutex_);
     const uint64_t first_poll = poll_count_ + 1;
     changed_.wait_for(lock, flush_timeout,
                       [&] { return !is_connected_ || acknowledged_poll_ >= first_poll; });
+    return acknowledged_poll_ >= first_poll;
+  }
+
+  void wait_for_delivery() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return acknowledged_poll_ > 0 || is_key_refused_; });
   }
 
  private:
@@ -87,17 +94,29 @@ class TraceStreamer::State {
         spdlog::warn("no trace stream to the validator at {}: {}", options_.validator_address, failure);
       }
       previous_failure = failure;
+      is_key_refused_ = error != nullptr && error->get_code() == ErrorCode::permission_denied;
       is_connected_ = false;
       changed_.notify_all();
       changed_.wait_for(lock, reconnect_interval, [this] { return is_stopping_; });
     }
   }
 
-  // Returns why the stream ended. Throws if the configuration names no validator.
+  static void register_stream_key(const http2::ClientOptions& validator, const StreamKeyGrant& grant) {
+    v1::RegisterStreamKeyRequest request;
+    request.set_replica_key(grant.replica_key.data(), grant.replica_key.size());
+    request.set_signature(grant.signature.data(), grant.signature.size());
+    http2::call_method(validator,
+                       {"/lemark.v1.Validator/RegisterStreamKey", http2::Clock::now() + registration_timeout},
+                       request.SerializeAsString());
+  }
+
+  // Returns why the stream ended. Throws if the configuration names no validator, or the registration fails.
   std::string run_stream() {
     const PublicKey pinned_key = get_latest_validator_key();
-    const auto stream = http2::BlockingStream::open_call(
-        loop_, {options_.validator_address, pinned_key, tls_context_}, {"/lemark.v1.Validator/StreamTrace"});
+    const http2::ClientOptions validator{options_.validator_address, pinned_key, tls_context_};
+    if (options_.grant) register_stream_key(validator, *options_.grant);
+    const auto stream =
+        http2::BlockingStream::open_call(loop_, validator, {"/lemark.v1.Validator/StreamTrace"});
     {
       const std::lock_guard lock(mutex_);
       stream_ = stream;
@@ -112,7 +131,7 @@ class TraceStreamer::State {
           throw_error(ErrorCode::permission_denied, "governance has replaced its key");
         }
         const uint64_t poll_number = count_poll(complete_poll);
-        prune_covered_files(poll);
+        start_pruning(poll);
         const v1::TraceAnswer answer = read_answer(poll, reader);
         if (answer.is_complete()) complete_poll = poll_number;
         stream->post_message(answer.SerializeAsString());
@@ -142,6 +161,8 @@ class TraceStreamer::State {
     v1::TraceAnswer answer;
     if (!add_links(answer, *options_.get_configurations(), poll.first_configuration_number())) return answer;
     if (!reader) {
+      // A pruning of the previous stream must have saved its permit, and must not remove the first segment.
+      if (pruning_.valid()) pruning_.wait();
       reader.emplace(options_.directory, find_start_position(poll));
       answer.set_pruning_permit(std::string(to_string_view(load_pruning_permit(options_.directory))));
     }
@@ -151,20 +172,26 @@ class TraceStreamer::State {
     return answer;
   }
 
-  // A failure does not end the stream. The next checkpoint of the validator causes another attempt.
-  void prune_covered_files(const v1::TracePoll& poll) {
-    const PruningRequest request{poll.checkpoint_segment_number(),
-                                 to_bytes(to_byte_view(poll.pruning_permit())), poll.has_violation()};
+  // The permit's syncs would delay the answer on a slow disk, so they have their own thread.
+  void start_pruning(const v1::TracePoll& poll) {
+    if (pruning_.valid() && pruning_.wait_for(Duration::zero()) != std::future_status::ready) return;
+    PruningRequest request{poll.checkpoint_segment_number(), to_bytes(to_byte_view(poll.pruning_permit())),
+                           poll.has_violation()};
+    if (request.has_violation)
+      request.checkpoint_file_number = parse_pruning_permit(request.signed_permit).file_number;
     if (request == last_pruning_request_) return;
-    try {
-      // The files must keep the segment in which a power loss can end the trace.
-      const std::optional<TraceAnchor> anchor = load_trace_anchor(options_.anchor_path);
-      if (!anchor || anchor->synced_position.file_number < request.checkpoint_file_number) return;
-      last_pruning_request_ = request;
-      prune_trace(options_.directory, request, options_.retained_bytes);
-    } catch (const std::runtime_error& error) {
-      spdlog::warn("cannot prune the trace in {}: {}", options_.directory.string(), error.what());
-    }
+    // The files must keep the segment in which a power loss can end the trace.
+    const std::optional<TraceAnchor> anchor = load_trace_anchor(options_.anchor_path);
+    if (!anchor || anchor->synced_position.file_number < request.checkpoint_file_number) return;
+    last_pruning_request_ = request;
+    pruning_ = std::async(std::launch::async, [this, request] {
+      try {
+        prune_trace(options_.directory, request, options_.retention);
+      } catch (const std::runtime_error& error) {
+        // The next checkpoint of the validator causes another attempt.
+        spdlog::warn("cannot prune the trace in {}: {}", options_.directory.string(), error.what());
+      }
+    });
   }
 
   // A poll also acknowledges the answers before it. Returns the poll's number.
@@ -181,12 +208,14 @@ class TraceStreamer::State {
   const http2::TlsContext tls_context_;
   http2::EventLoop loop_{"trace-socket", ThreadClass::computation};
   PruningRequest last_pruning_request_;
+  std::future<void> pruning_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::shared_ptr<http2::BlockingStream> stream_;
   bool is_stopping_ = false;
   bool is_connected_ = false;
+  bool is_key_refused_ = false;
   uint64_t poll_count_ = 0;
   uint64_t acknowledged_poll_ = 0;
 
@@ -198,6 +227,8 @@ TraceStreamer::TraceStreamer(TraceStreamerOptions options, const SigningKey& key
 
 TraceStreamer::~TraceStreamer() = default;
 
-void TraceStreamer::flush_events() { state_->flush_events(); }
+bool TraceStreamer::flush_events() { return state_->flush_events(); }
+
+void TraceStreamer::wait_for_delivery() { state_->wait_for_delivery(); }
 
 }  // namespace lemark

@@ -5,6 +5,8 @@
 #include <memory>
 
 #include "receipt/configuration_history.h"
+#include "signer/stream_key.h"
+#include "trace_stream/trace_pruning.h"
 
 namespace lemark {
 
@@ -15,8 +17,8 @@ struct TraceStreamerOptions {
   // Called on the streamer's thread. The result has every configuration whose replicas a recorded event
   // cites.
   std::function<std::shared_ptr<const ConfigurationHistory>()> get_configurations;
-  // Of the files that the validator's checkpoint covers, the newest are kept up to this size.
-  uint64_t retained_bytes = 0;
+  TraceRetention retention;
+  std::optional<StreamKeyGrant> grant;  // Set if the streamer's key is a StreamKey.
 };
 
 // Sends a replica's trace files to the live validator from its own thread, reconnects without a limit, and
@@ -27,8 +29,12 @@ class TraceStreamer {
   TraceStreamer(TraceStreamerOptions options, const SigningKey& key);
   ~TraceStreamer();
 
-  // Waits until a connected validator has every event recorded so far, or for a second at most.
-  void flush_events();
+  // Waits until a connected validator has every event recorded so far, or for a second at most. Returns
+  // whether it has them.
+  bool flush_events();
+  // As flush_events, but for a trace that has ended, and without a timeout. It also returns if the validator
+  // refuses the key for good.
+  void wait_for_delivery();
 
  private:
   class State;

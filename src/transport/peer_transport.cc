@@ -33,8 +33,24 @@ class PeerTransport::State {
 
   void connect_removed_replicas(const std::vector<ReplicaRecord>& replicas) {
     const std::scoped_lock lock(mutex_);
-    removed_replicas_ = replicas;
-    update_links();
+    auto previous_links = std::exchange(notice_links_, {});
+    for (const ReplicaRecord& replica : replicas) {
+      auto previous = previous_links.extract(replica.public_key);
+      notice_links_[replica.public_key] =
+          previous ? std::move(previous.mapped()) : start_notice_link(replica);
+    }
+    for (const auto& [key, link] : previous_links) {
+      if (link) link->stop_link();
+    }
+  }
+
+  void send_removal_notice(const PublicKey& replica_key, const Bytes& head, SharedBytes tail) {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = notice_links_.find(replica_key);
+    if (entry == notice_links_.end() || !entry->second) return;
+    Bytes prefix;
+    append_message_prefix(prefix, head, tail.size());
+    entry->second->send_message(std::move(prefix), std::move(tail), min_peer_protocol_version);
   }
 
   void send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
@@ -107,11 +123,27 @@ class PeerTransport::State {
       handle_peer_configuration_(hello.sender, *number);
   }
 
+  // Returns nullptr if the address is not allowed.
+  std::shared_ptr<PeerLink> start_notice_link(const ReplicaRecord& replica) {
+    // An entry of peer_addresses belongs to the ID's current holder, if there is one.
+    const std::string& address = configuration_->find_replica(replica.id) != nullptr
+                                     ? replica.peer_address
+                                     : options_.get_peer_address(replica);
+    if (options_.is_address_allowed && !options_.is_address_allowed(address)) return nullptr;
+    const auto receivers = std::make_shared<Configuration>(*configuration_);
+    receivers->replicas = {replica};
+    auto link = std::make_shared<PeerLink>(
+        threads_.get_context(replica.id), tls_context_, get_connection_options(*receivers, Channel::bulk),
+        receivers, PeerLink::Target{replica.id, Channel::bulk, address, replica.public_key}, notice_counters_,
+        [](const Hello& /*hello*/, ByteView /*encoded*/) {});
+    link->start_link();
+    return link;
+  }
+
   void update_links() {
     const auto receivers = std::make_shared<Configuration>(*configuration_);
     // The others would refuse a removed replica, and notify it again.
     if (configuration_->find_replica(id_) == nullptr) receivers->replicas.clear();
-    receivers->replicas.insert(receivers->replicas.end(), removed_replicas_.begin(), removed_replicas_.end());
     for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
       for (const Channel channel : {Channel::control, Channel::frames, Channel::bulk}) {
         update_link(receivers, peer, channel);
@@ -138,12 +170,14 @@ class PeerTransport::State {
   const ReplicaId id_;
   const decltype(TransportHandlers::handle_peer_configuration) handle_peer_configuration_;
   TransportCounters counters_;
+  TransportCounters
+      notice_counters_;  // So that a notice changes no connection generation of the ID's holder.
   asio::ssl::context tls_context_;
   IoThreads threads_;
   PeerListener listener_;
   std::mutex mutex_;
   std::shared_ptr<const Configuration> configuration_;
-  std::vector<ReplicaRecord> removed_replicas_;
+  std::map<PublicKey, std::shared_ptr<PeerLink>> notice_links_;
   std::array<std::array<std::shared_ptr<PeerLink>, channel_count>, max_replica_count> links_;
 };
 
@@ -164,6 +198,10 @@ void PeerTransport::connect_removed_replicas(const std::vector<ReplicaRecord>& r
 void PeerTransport::send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
                                  std::span<const Bytes> earlier_messages, FormatVersion version) {
   state_->send_message(peer, channel, head, std::move(tail), earlier_messages, version);
+}
+
+void PeerTransport::send_removal_notice(const PublicKey& replica_key, const Bytes& head, SharedBytes tail) {
+  state_->send_removal_notice(replica_key, head, std::move(tail));
 }
 
 ReplicaSet PeerTransport::get_connected_peers() const { return state_->get_connected_peers(); }

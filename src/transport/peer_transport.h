@@ -63,6 +63,7 @@ class PeerTransport {
   void apply_configuration(const std::shared_ptr<const Configuration>& configuration);
   // See Environment::connect_removed_replicas. Requires apply_configuration.
   void connect_removed_replicas(const std::vector<ReplicaRecord>& replicas);
+  void send_removal_notice(const PublicKey& replica_key, const Bytes& head, SharedBytes tail);
   // The small `earlier_messages` precede it in the same write. See Environment::send_message for `version`.
   void send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
                     std::span<const Bytes> earlier_messages = {},

@@ -84,7 +84,7 @@ class ChunkValidator::Consumer : public TraceConsumer {
           "segment {} before it is missing, and no validator checkpoint covers it; see --accept-pruned",
           header.previous_position.file_number);
     }
-    // Only a power loss, which says so, and a restore of the machine remove records that were streamed.
+    // Only a power loss, which says so, and a restore of the disk remove records that were streamed.
     const bool is_restored = header.previous_position < previous_position_ &&
                              (header.previous_end != TraceFileEnd::bounded ||
                               header.file_number <= previous_position_.file_number);

@@ -66,7 +66,7 @@ TraceRecord& ReplicaTrace::enqueue_record(const TraceRecord& record, uint64_t ar
   event.record = record;
   event.order_time = last_order_time;
   event.arrival_poll = arrival_poll;
-  if (complete_poll < late_end_poll) late_end_number = queue.get_received_count();
+  if (expects_late_events()) late_end_number = queue.get_received_count();
   return event.record;
 }
 
@@ -129,6 +129,17 @@ void ReplicaTrace::add_open_citation(ReplicaId receiver, const QueuedEvent& even
     return;
   }
   if (open_citations.size() < max_unknown_incarnation_count) open_citations.push_back({receiver, event});
+}
+
+void ReplicaTrace::count_refusal(const TraceRecord& record) {
+  const ReplicaId sender = record.event.cause.sender;
+  if (sender == no_replica) return;
+  auto entry = std::ranges::find(refused_messages, sender, &RefusedMessages::sender);
+  if (entry == refused_messages.end())
+    entry =
+        refused_messages.insert(entry, {.sender = sender, .receiver = id, .first_time = record.wall_time});
+  ++entry->count;
+  entry->last_time = record.wall_time;
 }
 
 std::vector<LostWindow> ReplicaTrace::list_awaited_windows() const {

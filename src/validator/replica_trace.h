@@ -71,6 +71,7 @@ enum class CitationStatus : uint8_t {
 // What the validator knows of one replica.
 struct ReplicaTrace {
   bool is_next_event_late() const { return queue.get_replayed_count() < late_end_number; }
+  bool expects_late_events() const { return complete_poll < late_end_poll; }
   // Declares that an event which arrived during `arrival_poll` was replayed without this replica's events.
   // Those that can precede it are then late.
   void mark_events_late(uint64_t arrival_poll);
@@ -105,6 +106,8 @@ struct ReplicaTrace {
   bool has_unread_incarnation() const;
   // Keeps the highest citation of each incarnation.
   void add_open_citation(ReplicaId receiver, const QueuedEvent& event);
+  // `record` is a reject_message step.
+  void count_refusal(const TraceRecord& record);
   // For each process, the cited events that have not arrived.
   std::vector<LostWindow> list_awaited_windows() const;
 
@@ -143,6 +146,7 @@ struct ReplicaTrace {
   // Since its last complete poll, a message was rebuilt although each silent replica had stopped cleanly.
   bool has_assumed_restart = false;
   std::vector<PossibleRollback> possible_rollbacks;
+  std::vector<RefusedMessages> refused_messages;  // One element per sender.
 
   static uint32_t get_field_version(size_t index) {
     return index < 15 ? 1 : index < 18 ? 2 : index < 19 ? 3 : 4;
@@ -152,7 +156,8 @@ struct ReplicaTrace {
                     self.event_count, self.last_order_time, self.late_end_number, self.late_end_poll,
                     self.complete_poll, self.has_lost_tail, self.has_unconfirmed_tail, self.lost_tails,
                     self.is_charged, self.is_rejected, self.gap_end_number, self.owed_cosignatures,
-                    self.bounded_tails, self.has_assumed_restart, self.possible_rollbacks);
+                    self.bounded_tails, self.has_assumed_restart, self.possible_rollbacks,
+                    self.refused_messages);
   }
 };
 

@@ -63,6 +63,18 @@ std::string format_lost_windows(const std::vector<LostWindow>& windows) {
   return text;
 }
 
+std::string format_refused_messages(const std::vector<RefusedMessages>& refusals) {
+  std::string text;
+  for (const RefusedMessages& refusal : refusals) {
+    text += fmt::format("r{} sent forged or malformed messages: r{} refused {}, from {} to {}\n",
+                        refusal.sender, refusal.receiver, refusal.count, format_timestamp(refusal.first_time),
+                        format_timestamp(refusal.last_time));
+  }
+  if (!text.empty())
+    text += "A refused message has no effect. The receiver's record is the only evidence of its sender.\n";
+  return text;
+}
+
 Json describe_violation(const Violation& violation) {
   const auto describe_replica = [](ReplicaId id) {
     return id == no_replica ? Json() : Json(format_replica_name(id));
@@ -142,7 +154,8 @@ std::string format_report(const ValidationReport& report) {
                         verdict.event_count, verdict.is_silent ? ", silent" : "",
                         verdict.is_complete ? "" : ", with a lost or unconfirmed tail");
   }
-  text += format_lost_windows(report.lost_windows) + format_past_periods(report.past_periods);
+  text += format_lost_windows(report.lost_windows) + format_refused_messages(report.refused_messages) +
+          format_past_periods(report.past_periods);
   if (report.is_behind) text += "The validator has not caught up with the traces. Ask again later.\n";
   if (report.get_verdict() == "partial") {
     text +=
@@ -172,6 +185,7 @@ Json describe_report(const ValidationReport& report) {
             {"certified_index", report.certified_index},
             {"replicas", Json::array()},
             {"lost_windows", Json::array()},
+            {"refused_messages", Json::array()},
             {"violations", Json::array()}};
   for (const Period& period : report.past_periods)
     json["periods"].push_back(describe_period(period, get_past_verdict(period)));
@@ -190,6 +204,13 @@ Json describe_report(const ValidationReport& report) {
                                     {"last_event_time", describe_time(window.last_event_time)},
                                     {"lost_event_count", window.lost_event_count},
                                     {"bounded", window.is_bounded}});
+  }
+  for (const RefusedMessages& refusal : report.refused_messages) {
+    json["refused_messages"].push_back({{"sender", format_replica_name(refusal.sender)},
+                                        {"receiver", format_replica_name(refusal.receiver)},
+                                        {"count", refusal.count},
+                                        {"first_time", describe_time(refusal.first_time)},
+                                        {"last_time", describe_time(refusal.last_time)}});
   }
   for (const Violation& violation : report.violations)
     json["violations"].push_back(describe_violation(violation));

@@ -44,6 +44,20 @@ struct LostWindow {
   Timestamp last_event_time = 0;  // 0 if it is unknown.
 };
 
+// The messages of one sender that one receiver has refused as forged or malformed. A refusal is a legal step,
+// and no signature proves who sent the message, so it charges nobody.
+struct RefusedMessages {
+  ReplicaId sender = 0;
+  ReplicaId receiver = 0;
+  uint64_t count = 0;
+  Timestamp first_time = 0;
+  Timestamp last_time = 0;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.sender, self.receiver, self.count, self.first_time, self.last_time);
+  }
+};
+
 struct ReplicaVerdict {
   // "invalid", "partial" or "valid", as for the whole report.
   std::string_view get_verdict() const {
@@ -84,13 +98,14 @@ struct ValidationReport {
   std::vector<Period> past_periods;
   std::vector<ReplicaVerdict> replicas;
   std::vector<LostWindow> lost_windows;
+  std::vector<RefusedMessages> refused_messages;  // In the order of the senders, and then of the receivers.
   std::vector<Violation> violations;  // In the order found. At most one is charged to each replica.
   bool is_behind = false;  // The live validator has not checked the events that the verdict must cover.
 };
 
 // Names the replica, the event, the rule, the failed condition with its values, and the steps before it.
 std::string format_violation(const Violation& violation);
-// The verdict and counts, each replica's verdict, the lost windows and the violations.
+// The verdict and counts, each replica's verdict, the lost windows, the refused messages and the violations.
 std::string format_report(const ValidationReport& report);
 nlohmann::ordered_json describe_report(const ValidationReport& report);
 

@@ -53,6 +53,8 @@ void Validator::finish_validation() {
   if (trace.is_rejected) return;
   try {
     check_locally(trace, record.event);
+    if (record.event.step == Step::reject_message) [[unlikely]]
+      trace.count_refusal(record);
     Timestamp& time = trace.enqueue_record(record, latest_poll_).wall_time;
     if (time < earliest_record_time_ || time > latest_record_time_) time = earliest_record_time_;
   } catch (const model::ConditionFailure& failure) {
@@ -221,10 +223,10 @@ ReplicaSet Validator::get_known_replicas() const {
   return replicas;
 }
 
-std::optional<Timestamp> Validator::get_oldest_pending_time() const {
+std::optional<Timestamp> Validator::get_oldest_pending_time(ReplicaSet replicas) const {
   std::optional<Timestamp> oldest_time;
   for (const ReplicaTrace* trace : traces_) {
-    if (trace->queue.get_pending_count() == 0) continue;
+    if (trace->queue.get_pending_count() == 0 || !contains_replica(replicas, trace->id)) continue;
     const Timestamp time = trace->queue.get_next_event().record.wall_time;
     oldest_time = std::min(oldest_time.value_or(time), time);
   }
@@ -248,6 +250,7 @@ ValidationReport Validator::get_report() const {
   for (const auto& trace : traces_by_id_) {
     if (!trace) continue;
     report.event_count += trace->event_count;
+    std::ranges::copy(trace->refused_messages, std::back_inserter(report.refused_messages));
     ReplicaVerdict& verdict = report.replicas.emplace_back(ReplicaVerdict{
         trace->id, trace->is_charged, trace->is_silent, !trace->has_lost_tail && !trace->has_unconfirmed_tail,
         trace->event_count, trace->queue.get_pending_count(), is_suspected});
@@ -277,6 +280,7 @@ ValidationReport Validator::get_report() const {
       report.lost_event_count += count;
     }
   }
+  std::ranges::stable_sort(report.refused_messages, {}, &RefusedMessages::sender);
   return report;
 }
 

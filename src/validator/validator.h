@@ -90,6 +90,8 @@ class Validator {
   void report_missing_checkpoint(std::string condition);
 
   bool is_rejected(ReplicaId replica) { return get_trace(replica).is_rejected; }
+  // Whether the replica's next events to arrive may precede events that were replayed without them.
+  bool expects_late_events(ReplicaId replica) { return get_trace(replica).expects_late_events(); }
   uint64_t get_pending_count(ReplicaId replica) { return get_trace(replica).queue.get_pending_count(); }
   // The replicas that have a trace, or are cited.
   ReplicaSet get_known_replicas() const;
@@ -102,8 +104,8 @@ class Validator {
     return verdict.is_replaced && verdict.is_valid() && verdict.event_count == 0 &&
            !contains_replica(get_expected_replicas(), verdict.replica);
   }
-  // The wall time of the oldest event that awaits replay.
-  std::optional<Timestamp> get_oldest_pending_time() const;
+  // The wall time of the oldest event of `replicas` that awaits replay.
+  std::optional<Timestamp> get_oldest_pending_time(ReplicaSet replicas = ~ReplicaSet{0}) const;
 
   Bytes encode_state() const;
   // The validator must be new.

@@ -14,6 +14,7 @@ from support.fixtures import create_cluster_factory
 from support.governance import run_transfer
 from support.programs import run_lemark, run_program, wait_until
 from support.raw_client import RawClient
+from support.traces import fetch_final_status, list_unbounded_tails
 
 ATTACKS = json.loads(run_program("lemark-adversary", "list").stdout)["disk"]
 TAIL_ATTACKS = ["edit_trace_tail", "drop_trace_tail"]
@@ -252,7 +253,8 @@ def test_a_replica_whose_only_trace_segment_is_dropped_does_not_start(cluster):
 
 
 def test_a_trace_that_is_dropped_before_a_restart_is_never_valid(cluster):
-    cluster.expect_violation = True
+    """After the restart, the files are those of a restored trace volume."""
+    cluster.allow_lost_events = True
     # The restart adds the segment that the attack removes.
     cluster.stop_replica("r1")
     cluster.start_all()
@@ -260,7 +262,8 @@ def test_a_trace_that_is_dropped_before_a_restart_is_never_valid(cluster):
     cluster.stop_all()
     shutil.rmtree(cluster.directory / "traces/validator")
     edit_files(cluster, "r1", "drop_trace_segment")
+    assert [violation["charged_replica"] for violation in cluster.validate_traces()["violations"]] == ["r1"]
     cluster.start_all()
-    (violation,) = cluster.validate_traces()["violations"]
-    assert violation["replica"] == "r1" and "synced records had been removed" in violation["condition"]
-    wait_until(lambda: fetch_live_verdict(cluster) == "invalid", "the verdict is invalid")
+    for report in (fetch_final_status(cluster), cluster.validate_traces()):
+        assert report["verdict"] == "partial" and not report["valid"], report
+        assert list_unbounded_tails(report) == ["r1"]

@@ -89,7 +89,7 @@ def test_new_holder_is_not_charged_with_a_process_of_the_earlier_one(cluster, va
     start_validator_at("after_reuse")
 
     report = wait_for_successor_report(cluster)
-    assert report["verdict"] == ("valid" if validator_start == "at_once" else "partial"), report
+    assert report["verdict"] == ("partial" if validator_start == "after_reuse" else "valid"), report
 
 
 def is_replica_silent(cluster, name):

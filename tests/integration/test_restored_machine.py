@@ -8,7 +8,7 @@ from support.governance import run_transfer, select_leader
 from support.history import submit_history
 from support.programs import wait_until
 from support.rollback import reboot_replicas, restore_machine, revert_to_snapshot, take_snapshot
-from support.traces import fetch_final_status
+from support.traces import fetch_final_status, list_unbounded_tails
 
 
 @pytest.mark.parametrize("is_validator_running", [False, True])
@@ -53,6 +53,39 @@ def test_restored_replica_is_not_charged(cluster, snapshot_state, leader, is_val
     cluster.stop_all()
     report = cluster.validate_traces()
     assert [replica["verdict"] for replica in report["replicas"]] == ["partial", "valid", "valid"], report
+
+
+@pytest.mark.parametrize("is_validator_running", [False, True])
+@pytest.mark.parametrize("snapshot_state", ["stopped", "running", "running_before_restart"])
+def test_replica_with_a_restored_trace_volume_is_not_charged(
+    cluster, tmp_path, snapshot_state, is_validator_running
+):
+    """The signer directory is not restored, so it records more trace than the volume has."""
+    cluster.allow_lost_events = True
+    trace_directory = cluster.directory / "traces/r0"
+    (cluster.stop_replica if snapshot_state == "stopped" else cluster.pause_replica)("r0")
+    snapshot_directory = shutil.copytree(trace_directory, tmp_path / "snapshot")
+    (cluster.start_replica if snapshot_state == "stopped" else cluster.resume_replica)("r0")
+    if not is_validator_running:
+        cluster.stop_replica("validator")
+    if snapshot_state == "running_before_restart":
+        cluster.stop_replica("r0")
+        cluster.start_replica("r0")
+    cluster.wait_until_healthy()
+    cluster.stop_replica("r2")  # Each commit then needs a co-signature of r0.
+    submit_history(cluster.connect_client("bank01"), "abandoned", batch_count=1)
+    cluster.start_replica("r2")
+    cluster.stop_replica("r0")
+    shutil.rmtree(trace_directory)
+    shutil.copytree(snapshot_directory, trace_directory)
+    cluster.start_all()
+    run_transfer(cluster, "bank01", "bank02", check=True)
+
+    live_report = fetch_final_status(cluster)
+    cluster.stop_all()
+    for report in (live_report, cluster.validate_traces()):
+        assert [replica["verdict"] for replica in report["replicas"]] == ["partial", "valid", "valid"], report
+        assert list_unbounded_tails(report) == ["r0"]
 
 
 def test_restored_replica_is_not_charged_after_its_trace_is_declared_lost(cluster, tmp_path):

@@ -138,9 +138,28 @@ def test_violation_stops_pruning_and_outlasts_the_loss_of_the_checkpoint(start_c
         wait_until(has_stored_violation, "a checkpoint with the violation covers the segments of r0")
         fetch_status(cluster)
     assert all(segment.exists() for segment in segments)
+    assert all((traces / "r0/evidence" / segment.name).samefile(segment) for segment in segments)
     with run_validator(cluster, tmp_path / "new_state"):
         wait_until(lambda: None in dict(list_charges(fetch_status(cluster))), "the permit shows a violation")
         assert "r0" not in dict(list_charges(fetch_status(cluster)))
+
+
+def test_full_disk_is_pruned_after_a_violation_except_for_the_evidence(start_cluster):
+    cluster = start_cluster(settings={"trace_retention_bytes": 0})
+    cluster.expect_violation = True
+    traces = cluster.directory / "traces"
+    for name in ("validator", "r0", "r1"):
+        cluster.stop_replica(name)
+    shutil.rmtree(traces / "validator")
+    cluster.start_replica("r1")
+    list_segments(traces / "r1")[0].unlink()
+    evidence = {segment.name: segment.read_bytes() for segment in list_segments(traces / "r0")}
+    with run_validator(cluster, traces / "validator", *CHECKPOINT_OPTIONS):
+        wait_until(lambda: fetch_status(cluster)["violations"], "r1 is charged")
+        cluster.start_replica("r0", {"min_available_disk_bytes": shutil.disk_usage(traces).total})
+        wait_until(lambda: not any((traces / "r0" / name).exists() for name in evidence), "r0 has pruned")
+        assert list(dict(list_charges(fetch_status(cluster)))) == ["r1"]
+    assert {name: (traces / "r0/evidence" / name).read_bytes() for name in evidence} == evidence
 
 
 def test_restored_validator_with_a_violation_does_not_lower_a_permit(start_cluster, tmp_path):

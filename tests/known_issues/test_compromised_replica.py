@@ -8,11 +8,10 @@ import pytest
 
 from adversary.attack_support import count_events, get_status, run_audit, start_adversary, transfer_leadership
 from support.governance import run_transfer
-from support.known_issues import is_true_within
 from support.power_loss import drop_unsynced_trace
 from support.programs import run_lemark, wait_until
 from support.raw_client import RawClient
-from support.traces import fetch_status, record_read_events
+from support.traces import record_read_events
 
 pytestmark = pytest.mark.own_assertion
 
@@ -64,19 +63,6 @@ def test_pending_id_of_one_replica_is_in_the_ledger(cluster):
             claimed_indexes = [run.first_id.index for run in next(responses).pending]
         last_index = max(cluster.get_metric(name, "lemark_last_index") for name in ("r0", "r2"))
     assert max(claimed_indexes, default=0) < last_index + 1000
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused forgery is no violation")
-def test_verdict_is_not_valid_after_a_replica_has_sent_forgeries(cluster):
-    with replace_by_adversary(cluster, "r1", "forge_cosignature"):
-
-        def has_forged():
-            transfer_leadership(cluster, "r0")
-            run_transfer(cluster, "bank01", "bank02")
-            return count_events(cluster, ["r1"], "attempted_forge_cosignature")
-
-        wait_until(has_forged, "r1 has sent a forged co-signature")
-        assert not is_true_within(10, lambda: fetch_status(cluster)["verdict"] == "valid")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the trace records an answer to a client")

@@ -39,6 +39,11 @@ def list_charges(report):
     return [(violation["charged_replica"], violation["condition"]) for violation in report["violations"]]
 
 
+def list_unbounded_tails(report):
+    """Returns the names of the replicas that have one."""
+    return sorted({window["replica"] for window in report["lost_windows"] if not window["bounded"]})
+
+
 def fetch_final_status(cluster):
     """Waits until the validator has read the traces of all running replicas."""
     names = [name for name in cluster.get_replica_names() if cluster.get_pid(name)]

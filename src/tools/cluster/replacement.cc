@@ -4,6 +4,7 @@
 #include "crypto/key_file.h"
 #include "governance/configuration_editor.h"
 #include "signer/signer.h"
+#include "signer/stream_key.h"
 #include "tools/cluster/local_cluster.h"
 #include "tools/common/connect.h"
 #include "tools/governance/governance_client.h"
@@ -101,8 +102,12 @@ ReplicaId replace_replica(const ClusterDirectory& directory, ReplicaId id, Durat
     // The predecessor's copy of the history is given up only once the successor has its own.
     if (&step == &file.steps.front()) LocalCluster(directory).wait_until_healthy(new_id, timeout);
   }
+  const bool was_running = cluster.is_running(name);
   cluster.stop_processes({name});
-  Signer::erase_key(get_posix_file_system(), directory.get_path() / "signers" / name);
+  const std::filesystem::path signer_directory = directory.get_path() / "signers" / name;
+  Signer::erase_key(get_posix_file_system(), signer_directory);
+  // The process exits once the validator has the end of the trace.
+  if (was_running && load_stream_key(get_posix_file_system(), signer_directory)) cluster.start_replica(id);
   std::filesystem::remove(proposal_path);
   return new_id;
 }

@@ -55,6 +55,7 @@ class IncidentBundle {
     // First, because a trace that ends before its anchor's position is a violation.
     add_file(get_anchor_path(signer_directory), get_anchor_path(fs::path("signers") / name));
     add_directory(trace_directory, fs::path("traces") / name);
+    add_directory(trace_directory / evidence_directory_name, fs::path(evidence_directory_name) / name);
     if (fs::exists(trace_directory / "halted")) halted_names_.push_back(name);
   }
 

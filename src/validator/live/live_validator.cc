@@ -60,7 +60,7 @@ void LiveValidator::update_membership(const ConfigurationHistory& history) {
     ++stream.number;
     stream.replica_key = {};
     stream.unanswered_time = options_.silence_timeout;
-    validator_.set_silent(replica, true);
+    set_awaited(replica, false);
   }
 }
 
@@ -119,6 +119,11 @@ LiveValidator::Stream& LiveValidator::get_stream(ReplicaId replica) {
   return entry->second;
 }
 
+void LiveValidator::set_awaited(ReplicaId replica, bool is_awaited) {
+  get_stream(replica).is_awaited = is_awaited;
+  validator_.set_silent(replica, !is_awaited);
+}
+
 uint64_t LiveValidator::open_stream(ReplicaId replica, const PublicKey& replica_key) {
   const std::lock_guard lock(mutex_);
   if (!is_latest_holder(replica, replica_key))
@@ -147,7 +152,7 @@ std::optional<PollRequest> LiveValidator::wait_for_poll(ReplicaId replica, uint6
            contains_replica(unsaved_finished_replicas_, replica);
   };
   for (bool is_due = stream.is_behind && !is_blocked(); !is_due && !is_ended(); is_due = !is_blocked()) {
-    stream.unanswered_time = {};
+    if (is_blocked()) stream.unanswered_time = {};
     stopped_.wait_for(lock, options_.poll_interval);
   }
   if (is_ended()) return std::nullopt;
@@ -155,7 +160,7 @@ std::optional<PollRequest> LiveValidator::wait_for_poll(ReplicaId replica, uint6
                       chunks_.get_decoder(replica).get_position(),
                       chunks_.get_decoder(replica).get_incarnation()};
   if (stream.permit.replica_key == stream.replica_key) {
-    // After a violation, the traces are evidence.
+    // After a violation, a replica of release 1.2.0 would keep no evidence. Later ones read the permit.
     if (!validator_.has_violation()) request.checkpoint_file_number = stream.permit.file_number;
     request.pruning_permit = stream.signed_permit;
     request.has_violation = stream.permit.has_violation;
@@ -167,15 +172,22 @@ void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, co
   const std::lock_guard lock(mutex_);
   Stream& stream = get_stream(replica);
   if (stream.number != request.stream_number) return;
-  if (is_silent(stream)) spdlog::info("r{} streams its trace again", replica);
-  stream.unanswered_time = {};
-  stream.is_behind = !answer.is_complete && !answer.chunks.empty();
-  validator_.set_silent(replica, false);
   validator_.set_record_times(stream.complete_time, get_current_timestamp());
   chunks_.add_pruning_permit(replica, answer.pruning_permit);
   for (const TraceChunk& chunk : answer.chunks) chunks_.add_chunk(replica, chunk);
   has_unsaved_events_ |= !answer.chunks.empty();
   if (!answer.damage.empty()) validator_.reject_trace(replica, answer.damage);
+  stream.is_behind = !answer.is_complete && !answer.chunks.empty();
+  if (chunks_.get_decoder(replica).is_process_starting() && !validator_.is_rejected(replica))
+    return replay_global_parts();
+
+  if (is_silent(stream)) spdlog::info("r{} streams its trace again", replica);
+  stream.unanswered_time = {};
+  // The replay awaits a returning replica only once its answers are current. A backlog whose effects are
+  // already replayed gets only the local checks, so waiting for it would gain nothing.
+  const bool is_stale = Duration(get_current_timestamp() - request.start_time) >= options_.replay_timeout;
+  if (!is_stale && !(stream.is_behind && validator_.expects_late_events(replica))) set_awaited(replica, true);
+  stream.is_behind |= is_stale && answer.is_complete;
   if (answer.is_complete || validator_.is_rejected(replica)) {
     stream.complete_time = request.start_time;
     stream.has_complete_poll = true;
@@ -209,16 +221,24 @@ void LiveValidator::advance_clock() {
   for (auto& [replica, stream] : streams_) {
     if (is_silent(stream)) continue;
     stream.unanswered_time += options_.poll_interval;
-    if (!is_silent(stream)) continue;
-    spdlog::warn("r{} is silent; its messages are rebuilt from the other traces", replica);
-    validator_.set_silent(replica, true);
+    // At its start, the validator gives each replica the longer timeout to connect.
+    const Duration timeout = stream.has_complete_poll ? options_.replay_timeout : options_.silence_timeout;
+    if (stream.unanswered_time >= timeout) set_awaited(replica, false);
+    if (is_silent(stream))
+      spdlog::warn("r{} is silent; its messages are rebuilt from the other traces", replica);
   }
   replay_global_parts();
   report_violations();
   if (unsaved_finished_replicas_ != 0) request_checkpoint();
   lock.unlock();
   time_since_checkpoint_ += options_.poll_interval;
-  if (time_since_checkpoint_ >= options_.checkpoint_interval) save_checkpoint();
+  if (checkpoint_write_.valid()) {
+    if (checkpoint_write_.wait_for(Duration::zero()) != std::future_status::ready) return;
+    checkpoint_write_.get();
+  }
+  if (time_since_checkpoint_ < options_.checkpoint_interval) return;
+  time_since_checkpoint_ = {};
+  checkpoint_write_ = std::async(std::launch::async, [this] { write_checkpoint(); });
 }
 
 void LiveValidator::replay_global_parts() {
@@ -253,7 +273,11 @@ void LiveValidator::request_checkpoint() {
 }
 
 void LiveValidator::save_checkpoint() {
-  time_since_checkpoint_ = {};
+  if (checkpoint_write_.valid()) checkpoint_write_.get();
+  write_checkpoint();
+}
+
+void LiveValidator::write_checkpoint() {
   std::unique_lock lock(mutex_);
   if (!std::exchange(has_unsaved_events_, false)) return;
   const Bytes state = chunks_.encode_state();
@@ -274,17 +298,22 @@ void LiveValidator::save_checkpoint() {
   }
 }
 
-Timestamp LiveValidator::get_checked_time() const {
-  Timestamp time = validator_.get_oldest_pending_time().value_or(get_current_timestamp());
+Duration LiveValidator::get_lag() const {
+  const Timestamp now = get_current_timestamp();
+  Timestamp checked_time = now;
   for (const auto& [replica, stream] : streams_) {
-    if (!is_silent(stream)) time = std::min(time, stream.complete_time);
+    if (!stream.is_awaited) continue;
+    const Timestamp pending_time = validator_.get_oldest_pending_time(to_replica_set(replica)).value_or(now);
+    checked_time = std::min({checked_time, stream.complete_time, pending_time});
   }
-  return time;
+  return Duration(now - checked_time);
 }
 
 bool LiveValidator::has_checked_through(Timestamp time) const {
-  return get_checked_time() >= time && std::ranges::all_of(streams_, [this](const auto& entry) {
-           return entry.second.has_complete_poll || is_silent(entry.second);
+  return validator_.get_oldest_pending_time().value_or(time) >= time &&
+         std::ranges::all_of(streams_, [&](const auto& entry) {
+           const Stream& stream = entry.second;
+           return is_silent(stream) || (stream.has_complete_poll && stream.complete_time >= time);
          });
 }
 
@@ -295,20 +324,19 @@ LiveStatus LiveValidator::get_status(Duration catch_up_timeout) {
       catch_up_timeout > Duration::zero() ? call_time : call_time - max_lag_without_wait.count();
   replayed_.wait_for(lock, catch_up_timeout,
                      [&] { return is_stopping_ || has_checked_through(required_time); });
-  const Timestamp checked_time = get_checked_time();
   ValidationReport report = validator_.get_report();
   report.is_behind = !has_checked_through(required_time);
   std::erase_if(report.replicas,
                 [this](const ReplicaVerdict& verdict) { return validator_.is_unstarted_replica(verdict); });
   for (ReplicaVerdict& verdict : report.replicas) {
+    if (streams_.contains(verdict.replica)) verdict.is_silent = is_silent(streams_.at(verdict.replica));
     if (!verdict.is_silent || chunks_.get_decoder(verdict.replica).get_end() == TraceFileEnd::stopped)
       continue;
     // The host may be withholding the stream.
     verdict.is_complete = false;
     verdict.is_in_gap = true;
   }
-  return {std::move(report), Duration(std::max(get_current_timestamp(), checked_time) - checked_time),
-          lag_counts_};
+  return {std::move(report), get_lag(), lag_counts_};
 }
 
 }  // namespace lemark

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <future>
 #include <mutex>
 
 #include "validator/chunk_validator.h"
@@ -10,7 +11,9 @@ namespace lemark {
 struct LiveValidatorOptions {
   std::filesystem::path state_directory;
   Duration poll_interval = std::chrono::milliseconds(50);
-  // A replica that has not answered for this long no longer delays the check of the others.
+  // A replica that has stopped answering for this long no longer delays the check of the others.
+  Duration replay_timeout = std::chrono::milliseconds(600);
+  // After this long, it no longer delays a verdict either, and is reported as silent.
   Duration silence_timeout = std::chrono::seconds(1);
   Duration checkpoint_interval = std::chrono::seconds(10);
   bool accepts_pruned_traces = false;  // See ChunkValidator.
@@ -36,7 +39,7 @@ struct PollAnswer {
 
 struct LiveStatus {
   ValidationReport report;
-  Duration lag{};  // Every event older than this, of a replica that is not silent, has been checked.
+  Duration lag{};  // Every event older than this, of a replica that the replay awaits, has been checked.
   std::vector<uint64_t> lag_counts;  // By millisecond.
 };
 
@@ -61,7 +64,7 @@ class LiveValidator {
   void close_stream(ReplicaId replica, uint64_t stream_number);
   void stop_streams();
 
-  // One thread calls these: the first every poll_interval, to detect silence and to save checkpoints.
+  // One thread calls these: the first every poll_interval, to detect silence and to start checkpoints.
   void advance_clock();
   void save_checkpoint();
 
@@ -78,6 +81,8 @@ class LiveValidator {
     Timestamp complete_time = 0;
     bool has_complete_poll = false;  // Until then, the age of the unread events is unknown.
     bool is_behind = true;
+    // False while the replay rebuilds the replica's messages instead of waiting for its events.
+    bool is_awaited = true;
     PublicKey replica_key{};  // Zero until the ID's latest holder has opened a stream.
     PruningPermit permit;     // For the latest checkpoint that this process has saved.
     Bytes signed_permit;
@@ -96,11 +101,13 @@ class LiveValidator {
   bool is_earlier_holder_checked(ReplicaId replica);
   Stream& get_stream(ReplicaId replica);
   bool is_silent(const Stream& stream) const { return stream.unanswered_time >= options_.silence_timeout; }
+  void set_awaited(ReplicaId replica, bool is_awaited);
   bool is_latest_holder(ReplicaId replica, const PublicKey& key) const;
   void replay_global_parts();
   void report_violations();
   void request_checkpoint();
-  Timestamp get_checked_time() const;
+  void write_checkpoint();
+  Duration get_lag() const;
   bool has_checked_through(Timestamp time) const;
 
   const LiveValidatorOptions options_;
@@ -124,6 +131,8 @@ class LiveValidator {
   size_t logged_violation_count_ = 0;
   bool has_unsaved_events_ = false;
   bool is_stopping_ = false;
+  // A slow disk must not delay the detection of silence.
+  std::future<void> checkpoint_write_;
 };
 
 }  // namespace lemark

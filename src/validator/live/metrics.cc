@@ -47,6 +47,11 @@ std::string format_metrics(const LiveStatus& status) {
     add_gauge("pending_events", "Events that wait for another replica's", verdict.pending_event_count,
               labels);
     add_counter("events_total", "Events received", verdict.event_count, labels);
+    uint64_t refused_count = 0;
+    for (const RefusedMessages& refusal : report.refused_messages)
+      refused_count += refusal.sender == verdict.replica ? refusal.count : 0;
+    add_counter("refused_messages_total", "Messages of the replica that peers refused as forged or malformed",
+                refused_count, labels);
   }
   return prometheus::TextSerializer().Serialize(registry.Collect());
 }

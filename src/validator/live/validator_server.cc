@@ -12,6 +12,7 @@
 #include "http2/blocking_stream.h"
 #include "http2/server.h"
 #include "lemark/v1/validator.pb.h"
+#include "signer/stream_key.h"
 #include "validator/fetched_history.h"
 #include "validator/live/metrics.h"
 
@@ -23,7 +24,7 @@ constexpr std::chrono::milliseconds max_catch_up_timeout = std::chrono::seconds(
 constexpr size_t max_calls_per_key = 32;
 constexpr size_t max_answer_bytes = size_t{8} << 20;
 constexpr size_t max_damage_bytes = 1024;
-constexpr size_t max_status_request_bytes = 1024;
+constexpr size_t max_request_bytes = 1024;
 constexpr http2::QuotaLimits replica_limits{.max_connection_count = 4,
                                             .max_buffered_bytes = size_t{16} << 20};
 // About 100 calls per second.
@@ -156,7 +157,40 @@ class ValidatorServer::State {
     return is_verified;
   }
 
-  std::shared_ptr<http2::Quota> find_quota(const PublicKey& key) {
+  // Returns `caller_key`, unless a replica has granted it its stream.
+  PublicKey resolve_stream_key(const PublicKey& caller_key) {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [replica_key, stream_key] : stream_keys_) {
+      if (stream_key == caller_key) return replica_key;
+    }
+    return caller_key;
+  }
+
+  http2::Status register_stream_key(http2::BlockingStream& stream, const PublicKey& caller_key) {
+    const std::optional<Bytes> message = stream.read_message();
+    if (!message) return {http2::StatusCode::invalid_argument, "the call has no request"};
+    const auto request = http2::parse_proto<v1::RegisterStreamKeyRequest>(*message);
+    const StreamKeyGrant grant{decode_value<PublicKey>(to_byte_view(request.replica_key())),
+                               decode_value<Signature>(to_byte_view(request.signature()))};
+    const TrustedKeys keys = collect_trusted_keys(*get_configurations());
+    const auto holder = std::ranges::find_if(keys.replica_keys, [&](const auto& entry) {
+      return std::ranges::count(entry.second, grant.replica_key) > 0;
+    });
+    // Another replica can still send the link that adds it.
+    if (holder == keys.replica_keys.end() || !grant.is_valid_for(caller_key))
+      throw_error(ErrorCode::unavailable, "no known replica has signed the caller's key");
+    if (holder->second.back() != grant.replica_key)
+      throw_error(ErrorCode::permission_denied, "the ID r{} has passed to another replica", holder->first);
+    {
+      const std::scoped_lock lock(mutex_);
+      stream_keys_[grant.replica_key] = caller_key;
+    }
+    stream.post_message(v1::RegisterStreamKeyResponse().SerializeAsString());
+    return {};
+  }
+
+  std::shared_ptr<http2::Quota> find_quota(const PublicKey& caller_key) {
+    const PublicKey key = resolve_stream_key(caller_key);
     const auto result = capture_error([this] { return get_configurations(); });
     if (std::holds_alternative<Error>(result)) return nullptr;
     const ConfigurationHistory& history = *std::get<0>(result);
@@ -169,11 +203,19 @@ class ValidatorServer::State {
   }
 
   SharedStream accept_call(const http2::IncomingCall& call) {
-    const PublicKey key = call.client_key.value_or(PublicKey{});
+    const PublicKey caller_key = call.client_key.value_or(PublicKey{});
+    if (call.headers.path == "/lemark.v1.Validator/RegisterStreamKey") {
+      // The callers are unknown, so they share one limit of calls.
+      return start_call_thread(call.loop, PublicKey{}, max_request_bytes,
+                               [this, caller_key](http2::BlockingStream& stream) {
+                                 return register_stream_key(stream, caller_key);
+                               });
+    }
+    const PublicKey key = resolve_stream_key(caller_key);
     if (call.headers.path == "/lemark.v1.Validator/GetValidatorStatus") {
       if (!is_party(get_configurations()->get_latest(), key))
         throw_error(ErrorCode::permission_denied, "the caller's key is not a party's");
-      return start_call_thread(call.loop, key, max_status_request_bytes,
+      return start_call_thread(call.loop, key, max_request_bytes,
                                [this](http2::BlockingStream& stream) { return report_status(stream); });
     }
     if (call.headers.path != "/lemark.v1.Validator/StreamTrace") return nullptr;
@@ -252,12 +294,13 @@ class ValidatorServer::State {
   const ValidatorServerOptions options_;
   const Configuration genesis_;
   std::mutex fetch_mutex_;
-  std::mutex mutex_;  // Guards the next five members.
+  std::mutex mutex_;  // Guards the next six members.
   std::shared_ptr<const ConfigurationHistory> fetched_history_;
   std::shared_ptr<const ConfigurationHistory> longest_history_;  // Of fetched_history_ and history_, or null.
   std::optional<std::pair<std::filesystem::file_time_type, uintmax_t>> history_version_;
   Result<std::shared_ptr<const ConfigurationHistory>> history_;
   std::map<PublicKey, std::shared_ptr<http2::Quota>> quotas_;
+  std::map<PublicKey, PublicKey> stream_keys_;  // By the key of the replica.
   std::mutex membership_mutex_;
   std::shared_ptr<const ConfigurationHistory> membership_history_;
   LiveValidator validator_;

@@ -161,12 +161,12 @@ TEST_F(KilledTraceTest, DoesNotTakeARewoundVolatilePositionForAKill) {
   EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::lost);
 }
 
-TEST_F(KilledTraceTest, DoesNotTakeTheRemovalOfSyncedRecordsForAPowerLoss) {
+TEST_F(KilledTraceTest, TakesTheRemovalOfSyncedRecordsForAnUnboundedLoss) {
   record_events(*open_writer(), 0, 5);
   record_and_kill(100);
   std::filesystem::remove(get_path(1));
   drop_volatile_position();
-  EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::dropped);
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::lost);
   std::filesystem::remove_all(directory_);
   EXPECT_ERROR(open_writer(), corrupt_data, "has no trace");
 }

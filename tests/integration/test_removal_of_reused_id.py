@@ -1,18 +1,10 @@
-"""Peers address a notice of removal by replica ID, so it cannot reach an earlier holder of a used ID."""
-
-import time
-
-import pytest
+"""Peers address a notice of removal by key, so it reaches an earlier holder of a used ID."""
 
 from support.change_submitter import ChangeSubmitter
 from support.governance import apply_change, generate_replica_key
-from support.programs import find_free_ports
-
-ERASURE_TIMEOUT_SECONDS = 10
+from support.programs import find_free_ports, wait_until
 
 
-@pytest.mark.own_assertion
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer tells it of its removal")
 def test_removed_replica_erases_its_key_after_its_id_has_passed_on(cluster, tmp_path):
     cluster.allow_lost_events = True
     cluster.kill_replicas("r0")
@@ -25,8 +17,5 @@ def test_removed_replica_erases_its_key_after_its_id_has_passed_on(cluster, tmp_
     (cluster.directory / "history.txt").rename(tmp_path / "history.txt")
     cluster.run_command("cluster", "start", "--replica", "r0", "--timeout", 5, check=False)
     key_path = cluster.directory / "signers/r0/key.pem"
-    deadline = time.monotonic() + ERASURE_TIMEOUT_SECONDS
-    while key_path.exists() and time.monotonic() < deadline:
-        time.sleep(0.1)
+    wait_until(lambda: not key_path.exists(), "r0 has erased its key")
     (tmp_path / "history.txt").replace(cluster.directory / "history.txt")
-    assert not key_path.exists()
