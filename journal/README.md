@@ -41,6 +41,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [read-freshness](read-freshness.md) | Reads while a replica misstates its log |
 | [ledger-time](ledger-time.md) | Ledger time when a majority's clocks step |
 | [confirmed-time](confirmed-time.md) | Final answers under clock steps and resets |
+| [ledger-time-by-vote](ledger-time-by-vote.md) | One rule for ledger time, deadlines while it lags, and confirmed time across a recovery |
 | [reconfiguration](reconfiguration.md) | Changing the voters, and the configuration history |
 | [governance-over-years](governance-over-years.md) | Small evidence, links outside the manifest, and reused replica IDs |
 | [tls-identity](tls-identity.md) | TLS identity without a CA |

@@ -18,8 +18,17 @@ They are not. A retry names an entry that must be the same transfer, and a repli
 The retention horizon is the frame's time less a duplicate window, which separates `retry` from `too_old`.
 
 **What remains.** After a change of the window the horizon lies between the shortest and the longest one, and after a reset of ledger time or a recovery it can be closer still. Within that band, and without a third copy, either result passes.
-So does a false original from a replica that forges leaves with its process. A signature over the results would decide both for new frames only, and changes the checkpoint or the leaves that every verifier reads. That was not built.
-A frame's version is not checked either: 1 and 2 differ in their leaves, and execution does not read the difference between 2 and 3. Receipts and balances depend on none of these fields.
+So does a false original from a replica that forges leaves with its process. 
+**Version 4** decides both with the leader's signature.
+
+| Where | Result |
+|---|---|
+| In the checkpoint's leaf, or a new entry | Every verifier reads those, and an entry before the transfers shifts the indexes that the results name |
+| In the leader's proposal, as designed | Votes and snapshots carry that signature, so each would need the digest too, and every checkpoint would hash |
+| A field of each frame that skips a transfer | Chosen. Other frames cost one byte. It also covers the batches, since a host could swap a skipped batch for another |
+
+A host could relabel such a frame as version 3, so the backfill compares each version with the index at which the state says that version 4 began.
+These frames are no longer fetched twice. Earlier frames keep the limit above, and their versions 2 and 3 are not told apart. Receipts and balances depend on none of these fields.
 
 **Cost.** One signature check per checkpoint of a rebuilt segment. Chunks with a skipped transfer are fetched twice, and a peer that is down adds up to a tenth to the time of such a backfill.
 

@@ -17,7 +17,7 @@ If all hosts were suspended that long and two voters' clocks stay slow, a ledger
 - The limit counted from the leader's own clock, so one that had started 10 days slow refused the only member of an idle ledger. It now counts from ledger time if that clock is over half the window behind, as `slow_leader_accepts_only_member_of_idle_ledger` shows.
   The first attempt always did so, and a third tester (a model) moved ledger time by half a window at a time, as in `only_member_after_restart_does_not_raise_its_own_limit`. No tester has tried the second.
 - If replicas boot with the clocks of a month ago, and all but two are corrected, the only active member waits for the other two. The replicas see the same as in this bug, so no rule passes both.
-  The fix stays, because that wait ends with the correction, and this bug expires every member's transfers until governors act. `tests/known_issues/test_only_member_beside_slow_voters.py` shows it.
+  The fix stays, because that wait ends with the correction, and this bug expires every member's transfers until governors act. [A vote](ledger-time-by-vote.md) has since replaced these rules.
 
 **What remains.** By reading, if the first two members since the leader's start have both stepped, they are the median. Keeping the members' times across a start would need a new format.
 

@@ -159,6 +159,11 @@ class LedgerReplay {
       signatures_.check_election(ledger_.get_configuration_state(), *election);
       result_.elections[header.term] = std::move(*election);
     }
+    if (check_skip_attestation(*frame, prepared.preparation.batches)) {
+      signatures_.check_skip_attestation(ledger_.get_configuration_state(), *frame,
+                                         prepared.preparation.batches,
+                                         result_.elections.at(header.term).ballot);
+    }
     terms_.extend_to(header.get_last_id());
     result_.last_index = header.get_last_id().index;
     const uint64_t transfer_count =

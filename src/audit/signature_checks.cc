@@ -38,6 +38,18 @@ void ReplicaSignatureChecks::check_proposal(const SharedConfigurationState& stat
   checks_.push_back({ledger_.get_last_checkpoint().id.index + 1, groups_.add_task(verify_signature)});
 }
 
+void ReplicaSignatureChecks::check_skip_attestation(const SharedConfigurationState& state, const Frame& frame,
+                                                    std::span<const SharedBatch> batches,
+                                                    const Ballot& ballot) {
+  const auto verify_signature = [state, ballot, signature = frame.skip_attestation.value().signature,
+                                 statement =
+                                     encode_skip_statement(state->configuration.origin, frame, batches)] {
+    return verify_replica_signatures(state->history.get_electing_configuration(ballot.checkpoint), statement,
+                                     {{ballot.candidate, signature}});
+  };
+  checks_.push_back({frame.header.first_index, groups_.add_task(verify_signature)});
+}
+
 void ReplicaSignatureChecks::check_certificate(const SharedConfigurationState& state,
                                                const CommitCertificate& certificate) {
   const Checkpoint& checkpoint = certificate.checkpoint;

@@ -18,6 +18,9 @@ class ReplicaSignatureChecks {
   void check_election(const SharedConfigurationState& state, const ElectionCertificate& election);
   void check_proposal(const SharedConfigurationState& state, const CheckpointProposal& proposal,
                       const Ballot& ballot);
+  // `frame` has one.
+  void check_skip_attestation(const SharedConfigurationState& state, const Frame& frame,
+                              std::span<const SharedBatch> batches, const Ballot& ballot);
   // Throws Error(corrupt_data) if the ledger has another checkpoint at that index.
   void check_certificate(const SharedConfigurationState& state, const CommitCertificate& certificate);
   // No root covers it, and followers store it unverified. If a forged one ended the replay, a leader could

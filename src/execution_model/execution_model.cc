@@ -116,6 +116,8 @@ Timestamp ExecutionModel::compute_horizon(Timestamp ledger_time) const {
 void ExecutionModel::apply_governance(ByteView body) {
   Proposal proposal = decode_value<SignedProposal>(body).proposal;
   if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) time_.reset_time = reset->time;
+  if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery))
+    time_.apply_recovery(epoch->first_term.get_number());
   if (proposal.find_resume_checkpoint() != nullptr) {
     activate_configuration(std::move(proposal.configuration));
   } else {

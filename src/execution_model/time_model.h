@@ -25,6 +25,11 @@ struct TimeModel {
     ledger_time = frame_time;
   }
 
+  void apply_recovery(uint64_t first_term) {
+    if (confirmed_time != 0)
+      confirmed_time = std::max(confirmed_time, std::min(first_term, ledger_time / 1000) * 1000);
+  }
+
   void apply_reset() {
     if (!reset_time) return;
     ledger_time = confirmed_time != 0 ? confirmed_time : std::min(ledger_time, *reset_time);

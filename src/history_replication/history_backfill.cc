@@ -15,6 +15,11 @@ constexpr Duration round_interval = std::chrono::milliseconds(250);
 // An object that is unreadable for longer, in an archive that answers, counts as lost.
 constexpr Duration max_read_error_duration = std::chrono::seconds(30);
 
+std::optional<LogIndex> find_version_4_index(const Ledger& ledger) {
+  if (ledger.get_committed_time_state().confirmed_time == 0) return std::nullopt;
+  return ledger.get_committed_key_import().target_index + 1;
+}
+
 }  // namespace
 
 template <typename Value>
@@ -194,7 +199,8 @@ void HistoryBackfill::find_next_segment() {
     }
     const IndexRange range{start.tree_size, attempt_->unassigned_range.last_index};
     attempt_->tasks.push_back({std::make_shared<SegmentRebuild>(start, range.last_index, attempt_->is_log),
-                               std::make_shared<HistoryFrameVerifier>(configurations_.get_configurations()),
+                               std::make_shared<HistoryFrameVerifier>(configurations_.get_configurations(),
+                                                                      find_version_4_index(ledger_)),
                                range, range.first_index});
     attempt_->unassigned_range.last_index = range.first_index - 1;
     attempt_->is_finding_start = false;

@@ -10,6 +10,7 @@
 #include "history_replication/history_frame_verifier.h"
 #include "history_replication/history_indexer.h"
 #include "history_replication/result_confirmation.h"
+#include "ledger/ledger.h"
 #include "pipeline/log_writer.h"
 #include "protocol/configuration_chain.h"
 #include "runtime/runtime.h"
@@ -20,10 +21,11 @@ namespace lemark {
 // local log, then the archives, then each peer, and moves to the next source after any failure.
 class HistoryBackfill : public Component {
  public:
-  HistoryBackfill(Runtime& runtime, const ConfigurationChain& configurations, LogWriter& log_writer,
-                  const History& history, HistoryIndexer& history_indexer, HistoryExchange& history_exchange,
-                  const CatalogAdopter& catalog_adopter)
+  HistoryBackfill(Runtime& runtime, const Ledger& ledger, const ConfigurationChain& configurations,
+                  LogWriter& log_writer, const History& history, HistoryIndexer& history_indexer,
+                  HistoryExchange& history_exchange, const CatalogAdopter& catalog_adopter)
       : Component(runtime),
+        ledger_(ledger),
         configurations_(configurations),
         log_writer_(log_writer),
         history_(history),
@@ -85,6 +87,7 @@ class HistoryBackfill : public Component {
   template <typename Value>
   void run_job(std::function<Value()> compute_value, Callback<Value> callback);
 
+  const Ledger& ledger_;
   const ConfigurationChain& configurations_;
   LogWriter& log_writer_;
   const History& history_;

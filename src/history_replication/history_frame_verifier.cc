@@ -43,9 +43,9 @@ void visit_batches(
               frame.header.first_index);
 }
 
-// True if some state of the ledger gives `stated` for the transfer at `offset` in `batch`.
+// True if some state of the ledger gives `stated` for the transfer at `offset` in `batch`, before version 4.
 bool is_possible_result(const FrameHeader& header, const SignedBatch& batch, size_t offset,
-                        const TransferResult& stated, bool may_follow_reset) {
+                        const TransferResult& stated) {
   const Timestamp created_at = batch.items[offset].fields.created_at;
   const bool is_in_future = created_at > header.ledger_time &&
                             created_at - header.ledger_time > static_cast<Timestamp>(max_clock_skew.count());
@@ -57,39 +57,34 @@ bool is_possible_result(const FrameHeader& header, const SignedBatch& batch, siz
       return stated.result == ExecutionResult{.detail = detail} && !is_in_future && detail > 0 &&
              std::cmp_less_equal(detail, header.get_last_id().index);
     case Disposition::too_old:
-      // From version 4 on, a reset can leave the retention horizon after ledger time.
-      return stated.result == ExecutionResult{} && (created_at < header.ledger_time || may_follow_reset);
+      return stated.result == ExecutionResult{} && created_at < header.ledger_time;
     case Disposition::in_future:
       return stated.result == ExecutionResult{} && is_in_future;
     case Disposition::check_expired:
       return stated.result == ExecutionResult{} && !is_in_future &&
              (batch.check_time || batch.has_conditions);
-    case Disposition::search_required:
-      return stated.result == ExecutionResult{} && batch.items[offset].condition.identity;
-    case Disposition::out_of_order:
-      return stated.result == ExecutionResult{} && batch.stream;
-    default:
+    case Disposition::unauthorized:
       return stated.result == ExecutionResult{};
+    default:
+      return false;
   }
 }
 
 // The signature commitment in any leaf covers its whole batch.
-void verify_skipped_transfers(std::string_view origin, const Frame& frame, bool may_follow_reset) {
+void verify_skipped_batches(std::string_view origin, const Frame& frame) {
   std::vector<SharedBatch> skipped_batches;
   visit_batches(frame, [&](const SharedBatch& batch, std::span<const TransferResult> results) {
     if (std::ranges::none_of(results, is_appended)) skipped_batches.push_back(batch);
-    for (size_t offset = 0; offset < results.size(); ++offset) {
-      TransferResult stated = results[offset];
-      // The checkpoint's leaf covers a stream advance.
-      if (frame.version >= format_version_4 && offset == 0 && batch->stream &&
-          stated.result.debtor_sequence == batch->stream->sequence) {
-        stated.result.debtor_sequence = 0;
-      }
-      if (!is_possible_result(frame.header, *batch, offset, stated, may_follow_reset))
-        throw_impossible_result(frame);
-    }
   });
   verify_batch_signatures(origin, skipped_batches, run_serial_loop);
+}
+
+void verify_unattested_results(const Frame& frame) {
+  visit_batches(frame, [&](const SharedBatch& batch, std::span<const TransferResult> results) {
+    for (size_t offset = 0; offset < results.size(); ++offset) {
+      if (!is_possible_result(frame.header, *batch, offset, results[offset])) throw_impossible_result(frame);
+    }
+  });
 }
 
 void verify_authorization(const Configuration& configuration, const Frame& frame) {
@@ -111,6 +106,12 @@ bool may_change_configuration(const Frame& frame) {
 }  // namespace
 
 void HistoryFrameVerifier::verify_frame(const SharedFrame& frame) {
+  const LogIndex index = frame->header.first_index;
+  if (version_4_index_ && (frame->version >= format_version_4) != (index >= *version_4_index_)) {
+    throw_error(ErrorCode::bad_signature,
+                "the frame at index {} has version {}, but version 4 starts at index {}", index,
+                frame->version, *version_4_index_);
+  }
   verify_previous_term(*frame);
   if (frame->proposal) verify_proposal(*frame->proposal);
   if (may_change_configuration(*frame)) {
@@ -120,11 +121,12 @@ void HistoryFrameVerifier::verify_frame(const SharedFrame& frame) {
   if (frame->proposal)
     current_configuration_ =
         configurations_->find_configuration(frame->proposal->checkpoint.configuration_number);
-  if (has_skipped_transfer(*frame)) {
-    const bool may_follow_reset =
-        frame->version >= format_version_4 && configurations_->get_latest().number > 0;
-    verify_skipped_transfers(configurations_->get_origin(frame->header.first_index), *frame,
-                             may_follow_reset);
+  const bool has_skips = has_skipped_transfer(*frame);
+  if (has_skips) verify_skipped_batches(configurations_->get_origin(index), *frame);
+  if (frame->version >= format_version_4) {
+    if (has_skips || frame->skip_attestation) verify_attested_skips(*frame);
+  } else if (has_skips) {
+    verify_unattested_results(*frame);
     pending_frames_.push_back(frame);
   }
   if (current_configuration_ == nullptr) return;
@@ -132,20 +134,38 @@ void HistoryFrameVerifier::verify_frame(const SharedFrame& frame) {
     verify_authorization(*current_configuration_, *pending_frame);
 }
 
-// Segments are rebuilt from the newest to the oldest, so the term's election is not known yet. Any replica's
-// signature suffices, because a signer signs a proposal only for a term that it leads.
 void HistoryFrameVerifier::verify_proposal(const CheckpointProposal& proposal) {
   const Checkpoint& checkpoint = proposal.checkpoint;
   if (proposal.signature == Signature{} && configurations_->is_resume_checkpoint(checkpoint)) return;
-  const Bytes statement =
-      encode_proposal_statement(configurations_->get_origin(checkpoint.id.index), checkpoint);
+  if (!is_leader_signature(
+          encode_proposal_statement(configurations_->get_origin(checkpoint.id.index), checkpoint),
+          proposal.signature)) {
+    throw_error(ErrorCode::bad_signature, "the leader's signature of checkpoint {} does not verify",
+                format_transaction_id(checkpoint.id));
+  }
+}
+
+void HistoryFrameVerifier::verify_attested_skips(const Frame& frame) {
+  const LogIndex index = frame.header.first_index;
+  const std::vector<SharedBatch> batches = decompress_batches(frame.batches);
+  if (!check_skip_attestation(frame, batches) ||
+      !is_leader_signature(encode_skip_statement(configurations_->get_origin(index), frame, batches),
+                           frame.skip_attestation.value().signature)) {
+    throw_error(ErrorCode::bad_signature,
+                "no leader has signed the skipped transfers of the frame at index {}", index);
+  }
+}
+
+// Segments are rebuilt from the newest to the oldest, so the term's election is not known yet. Any replica's
+// signature suffices, because a signer signs a frame only for a term that it leads.
+bool HistoryFrameVerifier::is_leader_signature(ByteView statement, const Signature& signature) {
   const auto is_signer = [&](const Configuration& configuration, ReplicaId replica) {
     return describe_failure([&] {
-             verify_replica_signatures(configuration, statement, {{replica, proposal.signature}});
+             verify_replica_signatures(configuration, statement, {{replica, signature}});
            })
         .empty();
   };
-  if (leader_configuration_ != nullptr && is_signer(*leader_configuration_, leader_)) return;
+  if (leader_configuration_ != nullptr && is_signer(*leader_configuration_, leader_)) return true;
   std::set<PublicKey> tried_keys;
   const std::vector<const Configuration*> configurations = configurations_->list_configurations();
   for (auto configuration = configurations.rbegin(); configuration != configurations.rend();
@@ -154,11 +174,10 @@ void HistoryFrameVerifier::verify_proposal(const CheckpointProposal& proposal) {
       if (!tried_keys.insert(replica.public_key).second || !is_signer(**configuration, replica.id)) continue;
       leader_configuration_ = *configuration;
       leader_ = replica.id;
-      return;
+      return true;
     }
   }
-  throw_error(ErrorCode::bad_signature, "the leader's signature of checkpoint {} does not verify",
-              format_transaction_id(checkpoint.id));
+  return false;
 }
 
 }  // namespace lemark

@@ -7,8 +7,9 @@
 
 namespace lemark {
 
-// Compares the results of backfilled frames with the copies of other replicas. No root covers that a transfer
-// was skipped as too old, or as the retry of the stated index. If the copies do not decide, RetryClaims does.
+// Compares the results of backfilled frames before version 4 with the copies of other replicas. No root
+// covers that a transfer was skipped as too old, or as the retry of the stated index. If the copies do not
+// decide, RetryClaims does.
 class ResultConfirmation {
  public:
   using Frames = std::vector<SharedFrame>;

@@ -1,8 +1,6 @@
 #include "history_replication/skipped_results.h"
 
-#include "api/reference.h"
 #include "common/codec.h"
-#include "ledger/message_marker.h"
 #include "receipt/receipt.h"
 
 namespace lemark {
@@ -33,22 +31,6 @@ HorizonBounds compute_horizon_bounds(const ConfigurationHistory& configurations)
   return bounds;
 }
 
-// False if no state of the ledger gives `item` one of the dispositions of version 4.
-bool can_have_disposition(const Frame& frame, const SignedBatch& batch, const BatchItem& item,
-                          Disposition disposition) {
-  if (disposition >= Disposition::reference_used && frame.version < format_version_4) return false;
-  if (disposition == Disposition::search_required) return item.condition.identity.has_value();
-  if (disposition == Disposition::out_of_order) return batch.stream.has_value();
-  return disposition != Disposition::marker_refused ||
-         is_marker(item.fields.operation, item.fields.reference);
-}
-
-bool is_retry_of(TransferFields retry, const TransferFields& original, FormatVersion version) {
-  if (version >= format_version_4 && is_same_reference(retry.reference, original.reference))
-    retry.reference = original.reference;
-  return retry == original;
-}
-
 }  // namespace
 
 RetryClaims::RetryClaims(std::span<const SharedFrame> frames, const ConfigurationHistory& configurations) {
@@ -65,11 +47,6 @@ RetryClaims::RetryClaims(std::span<const SharedFrame> frames, const Configuratio
         // A batch of version 4 has the same result until that version is active.
         const bool is_check_current = batch->get_version() < format_version_4 && batch->check_time <= time &&
                                       time - batch->check_time.value_or(time) < bounds.min_age;
-        if (!can_have_disposition(*frame, *batch, batch->items[offset], result->disposition)) {
-          throw_error(ErrorCode::bad_signature,
-                      "the frame at index {} states a result that its transfer cannot have",
-                      frame->header.first_index);
-        }
         if ((is_retry && age > bounds.max_age) ||
             (result->disposition == Disposition::too_old && age < bounds.min_age) ||
             (result->disposition == Disposition::check_expired && is_check_current)) {
@@ -77,7 +54,7 @@ RetryClaims::RetryClaims(std::span<const SharedFrame> frames, const Configuratio
                       "the frame at index {} states a result that the duplicate window contradicts",
                       frame->header.first_index);
         }
-        if (is_retry) claims_.emplace(result->result.detail, Claim{batch, offset, frame->version});
+        if (is_retry) claims_.emplace(result->result.detail, Claim{batch, offset});
       }
     }
   }
@@ -97,8 +74,8 @@ void RetryClaims::check_originals(std::span<const SharedFrame> frames) {
          entry = claims_.erase(entry)) {
       const Leaf leaf = parse_leaf(leaves.get_leaf(entry->first - first_index));
       const auto* original = std::get_if<TransferBody>(&leaf.body);
-      const auto& [batch, offset, version] = entry->second;
-      if (original == nullptr || !is_retry_of(batch->items[offset].fields, original->fields, version))
+      const auto& [batch, offset] = entry->second;
+      if (original == nullptr || batch->items[offset].fields != original->fields)
         throw_error(ErrorCode::bad_signature, "entry {} is not the transfer that a retry names",
                     entry->first);
     }

@@ -1,7 +1,7 @@
 #pragma once
 
-// Checks the stated results of skipped transfers, which no root covers, against what the leaves and the
-// configurations imply. No check fails for a frame that execution has produced.
+// Checks the stated results of skipped transfers before version 4, which nothing signs, against what the
+// leaves and the configurations imply. No check fails for a frame that execution has produced.
 
 #include <map>
 
@@ -27,7 +27,6 @@ class RetryClaims {
   struct Claim {
     SharedBatch batch;
     size_t offset = 0;
-    FormatVersion version = initial_format_version;  // Of the frame.
   };
 
   std::multimap<LogIndex, Claim> claims_;

@@ -63,9 +63,10 @@ std::vector<SignedItem> list_signed_items(size_t control_entry_count, std::span<
 SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const FramePreparation& preparation) {
   const FrameHeader& header = frame.header;
   const auto& [batches, lookup, transfers, stated_leaves, block_references] = preparation;
-  const FrameOutput output = ledger.execute_frame(
-      {header.term, header.ledger_time, frame.control_entries, batches, frame.proposal.has_value(),
-       frame.salt_key, lookup ? &*lookup : nullptr, transfers, /*defers_leaves=*/true, frame.version});
+  const FrameOutput output =
+      ledger.execute_frame({header.term, header.ledger_time, frame.control_entries, batches,
+                            frame.proposal.has_value(), frame.salt_key, lookup ? &*lookup : nullptr,
+                            transfers, /*defers_leaves=*/true, frame.version, frame.get_clock_time()});
   const bool results_match = output.entry_count == header.entry_count &&
                              output.ends_with_checkpoint == frame.proposal.has_value() &&
                              std::ranges::equal(encode_results(output.results), frame.results.get_view());

@@ -50,6 +50,8 @@ void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
     const Proposal proposal = decode_value<SignedProposal>(entry.body).proposal;
     if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery))
       changes_.end.time.apply_reset(reset->time);
+    if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery))
+      changes_.end.time.apply_recovery(epoch->first_term);
   }
   if (entry.kind != EntryKind::snapshot) return;
   if (const auto attestation = parse_snapshot_entry(entry.body)) {
@@ -201,6 +203,8 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
   if (const ReferenceRecord* conflict = is_duplicate ? find_conflict_record(transfer, keys) : nullptr)
     return make_retry_result(conflict->index);
   if (!is_duplicate && is_check_expired(*transfer.batch)) return {Disposition::check_expired};
+  if (!is_duplicate && transfer.deadline < input_.clock_time && transfer.deadline >= input_.ledger_time)
+    return {Disposition::in_future};
   if (has_version_4_) {
     if (const auto refusal = admit_transfer(transfer, keys, is_duplicate)) return {*refusal};
   }

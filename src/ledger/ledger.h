@@ -33,6 +33,9 @@ struct FrameInput {
   // If set, no leaf is encoded, and the tree lacks the frame's entries until append_nodes.
   bool defers_leaves = false;
   FormatVersion version = initial_format_version;  // From version 2 on, `salt_key` is required.
+  // The leader's latest estimate of the present, if ledger_time may lag. A transfer whose deadline lies
+  // between the two is skipped: it may be late, but its entry could not say so.
+  Timestamp clock_time = 0;
 };
 
 struct FrameOutput {

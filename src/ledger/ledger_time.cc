@@ -45,4 +45,11 @@ void LedgerTime::apply_reset(Timestamp reset_time) {
                final_horizon, get_final_horizon());
 }
 
+void LedgerTime::apply_recovery(Term first_term) {
+  if (confirmed_time == 0) return;
+  constexpr uint64_t microseconds_per_millisecond = 1000;
+  const uint64_t milliseconds = std::min(first_term.get_number(), ledger_time / microseconds_per_millisecond);
+  confirmed_time = std::max(confirmed_time, milliseconds * microseconds_per_millisecond);
+}
+
 }  // namespace lemark

@@ -31,6 +31,10 @@ struct LedgerTime {
   void advance_to(Timestamp frame_time, uint64_t duplicate_window_seconds, FormatVersion frame_version);
   // Applies a TimeReset, after the advance_to of its frame.
   void apply_reset(Timestamp reset_time);
+  // Applies a disaster recovery, after the advance_to of its frame. The lost replicas may have answered
+  // `expired` until then, so the jump to its time is confirmed, as far as the governors have signed it:
+  // `first_term` is at least the time of `recovery prepare` in milliseconds.
+  void apply_recovery(Term first_term);
 
   // Returns confirmed_time after a frame of format version 4 with `frame_time`, which is at least
   // ledger_time.

@@ -92,7 +92,8 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
                    .ends_with_checkpoint = draft.ends_with_checkpoint,
                    .lookup = preparation.lookup ? &*preparation.lookup : nullptr,
                    .prepared = preparation.transfers,
-                   .defers_leaves = true};
+                   .defers_leaves = true,
+                   .clock_time = draft.clock_time};
   input.version = select_frame_version(draft.control_entries);
   input.salt_key = draw_salt_key(runtime_.environment);
   std::vector<ClockReading> clock_readings = clock_readings_.collect_readings(input.ledger_time);
@@ -107,12 +108,17 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
   content.batches = std::move(draft.compressed_batches);
   content.submission_ids = std::move(draft.submission_ids);
   content.clock_readings = std::move(clock_readings);
+  std::string origin;
+  if (needs_skip_attestation(content, preparation.batches)) {
+    content.skip_attestation = {.clock_time = input.clock_time};
+    origin = runtime_.get_origin(content.header.first_index);
+  }
   const LogIndex commit_index = consensus_.get_commit_id().index;
   if (content.proposal && std::exchange(embedded_certificate_index_, commit_index) != commit_index) {
     content.certificate = log_.copy_certificate();
   }
-  const auto execution = std::make_shared<const Execution>(
-      Execution{std::move(content), std::move(draft.preparation), std::move(output.results)});
+  const auto execution = std::make_shared<const Execution>(Execution{
+      std::move(content), std::move(draft.preparation), std::move(output.results), std::move(origin)});
   if (draft.control_entries.empty() && execution->results.size() >= runtime_.options.min_job_transfer_count) {
     executed_frames_.push_back({execution});
     start_encoding(execution);
@@ -123,9 +129,13 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
   return {execution, &execution->results};
 }
 
-FrameLog::Encoding FrameLog::encode_execution(const Execution& execution) {
+FrameLog::Encoding FrameLog::encode_execution(const Execution& execution) const {
   FrameContent content = execution.content;
   content.results = SharedBytes(encode_results(execution.results));
+  if (content.skip_attestation) {
+    content.skip_attestation->signature =
+        log_.get_signer().attest_skips(execution.origin, content, execution.preparation.batches);
+  }
   SharedHashedLeaves leaves = hash_stated_leaves(content, execution.preparation.batches);
   LEMARK_CHECK(leaves != nullptr, "the executed frame at index {} has no leaves", content.header.first_index);
   return {encode_unsigned_frame(content), std::move(leaves)};
@@ -195,7 +205,7 @@ bool FrameLog::needs_checkpoint() const {
 void FrameLog::accept_frame(const SharedFrame& frame, const FramePreparation& preparation,
                             const Cause& cause) {
   discard_executed_frames();
-  SharedElection election = log_.verify_frame(*frame);
+  SharedElection election = log_.verify_frame(*frame, preparation.batches);
   SharedHashedLeaves leaves = reexecute_frame(ledger_, *frame, preparation);
   log_.accept_frame(*frame, election, cause);
   if (!is_replaying_) recheck_signatures(frame->header.first_index, preparation.batches);

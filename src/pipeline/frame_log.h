@@ -33,6 +33,7 @@ struct FrameDraft {
   FramePreparation preparation;
   SharedBytes compressed_batches;
   Timestamp ledger_time = 0;
+  Timestamp clock_time = 0;  // See FrameInput.
   bool ends_with_checkpoint = false;
   std::vector<SubmissionId> submission_ids;  // Empty, or one per batch.
 };
@@ -106,6 +107,7 @@ class FrameLog : public LogObserver {
     FrameContent content;  // Without results, root and signature.
     FramePreparation preparation;
     std::vector<TransferResult> results;
+    std::string origin;  // Set if `content` has a skip attestation to sign.
   };
   struct Encoding {
     Bytes unsigned_frame;
@@ -116,7 +118,8 @@ class FrameLog : public LogObserver {
     std::optional<Encoding> encoding;
   };
 
-  static Encoding encode_execution(const Execution& execution);
+  // Any thread may call it.
+  Encoding encode_execution(const Execution& execution) const;
   void start_encoding(const std::shared_ptr<const Execution>& execution);
   void append_encoded_frames();
   void discard_executed_frames();

@@ -113,7 +113,9 @@ void Proposer::append_control_entry(ControlEntry entry) {
 
 std::shared_ptr<const std::vector<TransferResult>> Proposer::append_draft(
     FrameDraft draft, std::span<const MemberTime> member_times) {
-  draft.ledger_time = leadership_.select_frame_time(member_times);
+  const FrameTimes times = leadership_.select_frame_times(member_times);
+  draft.ledger_time = times.ledger_time;
+  draft.clock_time = times.clock_time;
   if (draft.ends_with_checkpoint)
     next_checkpoint_time_ =
         runtime_.get_time() + runtime_.scale_interval(runtime_.options.checkpoint_interval);

@@ -24,6 +24,11 @@ class DurableSigner : public Component {
   Signature sign_statement(const CosignatureToken& token) const;
   // A clock reading decides no vote or commit, so it is no step of the specification.
   Signature sign_statement(const ClockStatement& statement) const;
+  // Any thread may call it.
+  Signature attest_skips(std::string_view origin, const FrameContent& frame,
+                         std::span<const SharedBatch> batches) const {
+    return signer_.get_key().sign_message(encode_skip_statement(origin, frame, batches));
+  }
   // Takes the attest_snapshot step first.
   SnapshotSignature attest_snapshot(const SnapshotId& snapshot);
   // Takes the attest_catalog step first. Returns nothing until the commit covers the catalog.

@@ -28,7 +28,7 @@ void Leadership::start_term(const ElectionCertificate& election, const Cause& ca
       RelayPlan(runtime_.options.topology, runtime_.options.election_timeout * timeouts::min_relay_duration);
   announced_indexes_.clear();
   successor_ = no_replica;
-  log_.start_term(election, select_frame_time({}), cause);
+  log_.start_term(election, select_frame_times({}).ledger_time, cause);
   send_heartbeats();
 }
 
@@ -54,30 +54,39 @@ void Leadership::update_ledger_clock(Duration monotonic_time) {
   ledger_clock_.observe_times(get_reference_time(), runtime_.environment.get_wall_time(), monotonic_time);
 }
 
-Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times) {
+FrameTimes Leadership::select_frame_times(std::span<const MemberTime> member_times) {
   const Duration now = runtime_.environment.get_monotonic_time();
   update_ledger_clock(now);
-  const VoterTimes voters = get_supported_times();
+  const VoterTimes voters = get_voter_times();
   const Timestamp time = ledger_clock_.select_frame_time(
       voters, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
   if (time + max_clock_skew.count() < voters.majority_time)
     runtime_.environment.increment_counter("clock_step_ignored");
   idle_checkpoint_time_ = runtime_.get_time() + idle_checkpoint_interval;
-  // WindowHistory reads the result of a reset from the frame that follows it.
-  if (is_reset_pending()) return 0;
-  // confirmed_time starts at a ledger's first time, and needs as long to catch up as that was behind. In a
-  // bare majority, one slow clock would decide it, so only a transfer makes the leader use such a time.
-  if (ledger_.get_time() == 0 && member_times.empty() && voters.spare_time == 0) {
-    const Timestamp peer_time = std::ranges::max_element(followers_, {}, &Follower::wall_time)->wall_time;
-    if (time + max_confirmed_advance.count() < std::max(peer_time, runtime_.environment.get_wall_time()))
-      return 0;
-  }
-  // Without tokens, the advance grows until there are enough, or until it is a jump, which needs none.
-  return pacer_.try_take_tokens(ledger_.get_time_state(), time, now, ConfirmationPacer::leader_reserve) ? time
-                                                                                                        : 0;
+  // WindowHistory reads the result of a reset from the frame that follows it. Without tokens, the advance
+  // grows until there are enough, or until it is a jump, which needs none.
+  const bool may_advance =
+      !is_reset_pending() && !is_first_time_doubtful(time, member_times) &&
+      pacer_.try_take_tokens(ledger_.get_time_state(), time, now, ConfirmationPacer::leader_reserve);
+  const Timestamp ledger_time = may_advance ? time : 0;
+  const Timestamp clock_time =
+      std::max(time, voters.majority_time != 0 ? voters.majority_time : ledger_clock_.get_own_time(now));
+  return {ledger_time, clock_time > std::max(ledger_time, ledger_.get_time()) ? clock_time : 0};
 }
 
-VoterTimes Leadership::get_supported_times() const {
+// confirmed_time starts at a ledger's first time, and needs as long to catch up as that was behind. In a bare
+// majority, one slow clock would decide it, so only a transfer that can execute then makes the leader use it.
+bool Leadership::is_first_time_doubtful(Timestamp time, std::span<const MemberTime> member_times) const {
+  if (ledger_.get_time() != 0) return false;
+  const auto clocks = list_voter_clocks();
+  const auto can_execute = [&](const MemberTime& member) {
+    return member.time <= time + max_clock_skew.count();
+  };
+  return time <= clocks.back().first && time + max_confirmed_advance.count() < clocks.front().first &&
+         std::ranges::none_of(member_times, can_execute);
+}
+
+std::vector<std::pair<Timestamp, ReplicaId>> Leadership::list_voter_clocks() const {
   std::vector<std::pair<Timestamp, ReplicaId>> clocks = {
       {runtime_.environment.get_wall_time(), runtime_.get_self()}};
   const Duration now = runtime_.environment.get_monotonic_time();
@@ -85,23 +94,24 @@ VoterTimes Leadership::get_supported_times() const {
     // Extrapolating an old report would let this replica's monotonic clock speak for the majority.
     const Follower& follower = followers_[peer];
     const Duration age = now - follower.wall_time_arrival;
-    if (follower.wall_time != 0 && age <= runtime_.options.election_timeout * timeouts::check_quorum) {
+    if (follower.wall_time != 0 && age <= runtime_.options.election_timeout * timeouts::check_quorum &&
+        consensus_.is_voter(peer)) {
       clocks.emplace_back(follower.wall_time + age.count(), peer);
     }
   }
   std::ranges::sort(clocks, std::greater());
+  return clocks;
+}
+
+VoterTimes Leadership::get_voter_times() const {
+  const auto clocks = list_voter_clocks();
+  VoterTimes times{.earliest_time = clocks.back().first};
   ReplicaSet supporters = 0;
-  Timestamp majority_time = 0;
-  Timestamp spare_time = 0;
-  Timestamp earliest_time = max_wall_time;
-  Timestamp second_earliest_time = max_wall_time;
   for (const auto& [time, replica] : clocks) {
     supporters |= to_replica_set(replica);
-    if (majority_time != 0 && spare_time == 0 && consensus_.is_voter(replica)) spare_time = time;
-    if (majority_time == 0 && consensus_.has_quorum(supporters)) majority_time = time;
-    if (consensus_.is_voter(replica)) second_earliest_time = std::exchange(earliest_time, time);
+    if (times.majority_time == 0 && consensus_.has_quorum(supporters)) times.majority_time = time;
   }
-  return {majority_time, spare_time, std::min(second_earliest_time, runtime_.environment.get_wall_time())};
+  return times;
 }
 
 void Leadership::record_reply(const Cause& cause, const HeartbeatReply& message) {

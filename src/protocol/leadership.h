@@ -16,6 +16,11 @@
 
 namespace lemark {
 
+struct FrameTimes {
+  Timestamp ledger_time = 0;  // 0 if ledger time must not advance.
+  Timestamp clock_time = 0;   // See FrameInput.
+};
+
 // The leader's view of its followers: heartbeats, check-quorum, ledger time, relays and handover.
 class Leadership : public Component {
  public:
@@ -45,8 +50,7 @@ class Leadership : public Component {
   }
   void observe_clock(ReplicaId peer, Timestamp wall_time);
 
-  // Returns the ledger time for the next frame, or an earlier time if it must not advance.
-  Timestamp select_frame_time(std::span<const MemberTime> member_times);
+  FrameTimes select_frame_times(std::span<const MemberTime> member_times);
   // True if the leader should append a checkpoint only to advance ledger time.
   bool is_idle_checkpoint_due() const { return runtime_.get_time() >= idle_checkpoint_time_; }
   // The followers that are not recovering and lag by at most a few heartbeats, or by less than `max_lag`. A
@@ -85,9 +89,10 @@ class Leadership : public Component {
   ReplicaSet get_responsive_followers(Duration max_silence) const;
   // Of those among them whose logs have reached this term.
   FollowerLags measure_lags(Duration max_silence) const;
-  // earliest_time is the earliest of its own clock and the voters', without one peer's, which may just be
-  // wrong.
-  VoterTimes get_supported_times() const;
+  // Its own clock and those of the voters that are known, from the latest to the earliest.
+  std::vector<std::pair<Timestamp, ReplicaId>> list_voter_clocks() const;
+  VoterTimes get_voter_times() const;
+  bool is_first_time_doubtful(Timestamp time, std::span<const MemberTime> member_times) const;
   ReplicaId select_successor() const;
   void send_heartbeats();
   Timestamp get_reference_time() const;

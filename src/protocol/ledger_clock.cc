@@ -8,12 +8,21 @@
 namespace lemark {
 namespace {
 
-// A gap between two observations that exceeds the first is a pause or a jump of the monotonic clock. It
-// counts as a pause if it is within the second, and the wall clock shows it too.
+// A gap between two observations that exceeds the first is a pause if the wall clock shows it too, and
+// otherwise a jump of the monotonic clock. A pause that exceeds the second is believed no more than a
+// restart.
 constexpr Duration max_regular_gap = std::chrono::seconds(1);
 constexpr Duration max_counted_pause = std::chrono::minutes(1);
 constexpr Duration member_activity_timeout = std::chrono::seconds(10);
 constexpr uint64_t microseconds_per_second = 1'000'000;
+
+// Returns 1 if `time` is nearer to `later_time`, -1 if it is about as near to `earlier_time`, and 0 if it is
+// far before both, as that of an old transfer.
+int cast_vote(Timestamp time, Timestamp earlier_time, Timestamp later_time) {
+  const Timestamp radius = (later_time - earlier_time) / 2;
+  if (time > earlier_time + radius) return 1;
+  return time + radius >= earlier_time ? -1 : 0;
+}
 
 }  // namespace
 
@@ -38,8 +47,9 @@ Duration LedgerClock::get_elapsed_time(Duration now) const {
 void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, Duration now) {
   const Duration gap = now - last_observation_time_;
   const Duration wall_gap(wall_time - std::exchange(last_wall_time_, wall_time));
-  const bool is_pause = gap <= max_counted_pause && std::chrono::abs(wall_gap - gap) <= max_regular_gap;
-  elapsed_time_ = is_pause ? elapsed_time_ + gap : get_elapsed_time(now);
+  const bool is_pause = std::chrono::abs(wall_gap - gap) <= max_regular_gap;
+  if (is_pause && gap > max_counted_pause) own_clock_.time += gap.count();
+  elapsed_time_ = is_pause && gap <= max_counted_pause ? elapsed_time_ + gap : get_elapsed_time(now);
   last_observation_time_ = now;
   if (committed_time < committed_time_) {
     // Governors have reset ledger time, which refutes every earlier observation. The corrected clocks may
@@ -48,7 +58,7 @@ void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, D
     own_clock_ = {wall_time, elapsed_time_};
     signed_clocks_ = {};
   } else if (committed_time > committed_time_ && committed_time > ledger_.extrapolate_to(elapsed_time_)) {
-    // A frame's time may be capped by its transfers, so a lower one says nothing about the present.
+    // A frame's time may be that of slow clocks, so a lower one says nothing about the present.
     ledger_ = {committed_time, elapsed_time_};
   }
   committed_time_ = committed_time;
@@ -73,70 +83,42 @@ void LedgerClock::record_member_times(std::span<const MemberTime> member_times) 
   for (const auto& [member, time] : member_times) members_[member] = {time, elapsed_time_};
 }
 
-// After an outage of less than half the window, even a clock that was wrong at the start expires no new
-// transfer.
-Timestamp LedgerClock::get_expected_time(uint64_t window_microseconds, Duration now) const {
-  const Timestamp ledger_time = ledger_.extrapolate_to(get_elapsed_time(now));
-  const Timestamp own_time = get_own_time(now);
-  return own_time <= ledger_time + window_microseconds / 2 ? std::max(own_time, ledger_time) : ledger_time;
-}
-
-// Half of the members, whose clocks have made the same step, must not expire the others' transfers.
-Timestamp LedgerClock::get_confirmed_time(Timestamp max_lead, Timestamp base_time,
-                                          bool includes_inactive) const {
-  const auto is_active = [this](const Observation& member) {
-    return elapsed_time_ - member.elapsed_time <= member_activity_timeout;
-  };
-  std::vector<Timestamp> times;
-  for (const auto& [name, member] : members_) {
-    if (includes_inactive || is_active(member)) times.push_back(member.time);
-  }
-  if (times.empty()) return 0;
-  std::ranges::sort(times);
-  const Timestamp max_time = std::max(base_time, times[(times.size() - 1) / 2]) + max_lead;
-  Timestamp confirmed_time = 0;
-  for (const auto& [name, member] : members_) {
-    if (is_active(member) && member.time <= max_time) confirmed_time = std::max(confirmed_time, member.time);
-  }
-  return confirmed_time;
-}
-
 Timestamp LedgerClock::select_frame_time(const VoterTimes& voters, std::span<const MemberTime> member_times,
                                          uint64_t duplicate_window_seconds, Duration now) {
-  const auto [majority_time, spare_time, earliest_time] = voters;
   record_member_times(member_times);
-  if (committed_time_ == 0) return majority_time;
-  const uint64_t window =
-      std::min(duplicate_window_seconds, max_timestamp / microseconds_per_second) * microseconds_per_second;
-  const Timestamp expected_time = get_expected_time(window, now);
-  // Replicas whose clocks have not stepped would hold back a later frame.
-  if (majority_time > expected_time + max_clock_skew.count()) {
-    // An outage advances every clock, so one that lags shows a step, however long the other members are idle.
-    const bool is_step = earliest_time <= expected_time + window / 2;
-    // expected_time follows each confirmed created_at, so it is the base of the next limit only as far as an
-    // unstepped clock has reached it.
-    const Timestamp own_time = get_own_time(now);
-    const Timestamp base_time = std::max(own_time <= expected_time ? own_time : 0,
-                                         is_step ? std::min(earliest_time, expected_time) : 0);
-    Timestamp confirmed_time = get_confirmed_time(window / 2, base_time, is_step);
-    // The only member since the start is its own median, which does not refute an unstepped own clock.
-    // One that lags by more than that member could have advanced expected_time is slow, and is no base.
-    const bool is_own_clock_slow = own_time + window / 2 + max_clock_skew.count() < expected_time;
-    if (is_step && own_time <= expected_time && members_.size() == 1 &&
-        confirmed_time > (is_own_clock_slow ? expected_time : base_time) + window / 2)
-      confirmed_time = 0;
-    // If a bare majority has stepped, one failure would leave a frame with its time uncommitted for good. The
-    // step may be a correction, so idle members must not hold it back.
-    if (std::chrono::abs(Duration(spare_time - expected_time)) <= max_clock_skew)
-      confirmed_time =
-          std::min(confirmed_time, get_confirmed_time(0, expected_time, /*includes_inactive=*/false));
-    return std::min(majority_time, std::max(expected_time, confirmed_time));
-  }
+  if (committed_time_ == 0) return voters.majority_time;
+  // A forward error of up to this size expires no new transfer.
+  const Timestamp harmless_lead =
+      std::min(duplicate_window_seconds, max_timestamp / microseconds_per_second) * microseconds_per_second /
+      2;
+  const Duration elapsed_time = get_elapsed_time(now);
+  const Timestamp own_time = get_own_time(now);
+  Timestamp expected_time = ledger_.extrapolate_to(elapsed_time);
+  // Only the own clock shows how long this replica was down or paused.
+  if (own_time <= expected_time + harmless_lead)
+    expected_time = std::max(expected_time, std::min(own_time, voters.majority_time));
 
-  Timestamp latest_created_at = 0;
-  for (const MemberTime& member_time : member_times)
-    latest_created_at = std::max(latest_created_at, member_time.time);
-  return std::max(majority_time, std::min(ledger_.extrapolate_to(get_elapsed_time(now)), latest_created_at));
+  const Timestamp earlier_time = std::min(expected_time, voters.majority_time);
+  const Timestamp later_time = std::max(expected_time, voters.majority_time);
+  if (Duration(later_time - earlier_time) <= max_clock_skew) return voters.majority_time;
+  // Each advance of a wrong time also advances confirmed_time, so the later time needs a transfer that asks
+  // for it.
+  const auto needs_later_time = [&](const MemberTime& member) {
+    return cast_vote(member.time, earlier_time, later_time) > 0;
+  };
+  if (std::ranges::none_of(member_times, needs_later_time)) return earlier_time;
+  int margin = 0;
+  for (const auto& [name, member] : members_) {
+    if (elapsed_time - member.elapsed_time <= member_activity_timeout)
+      margin += cast_vote(member.extrapolate_to(elapsed_time), earlier_time, later_time);
+  }
+  // An outage advances every clock. So this replica's vote opposes a jump that only governors could undo, if
+  // neither its own time nor some voter's clock has made it.
+  if (voters.majority_time > expected_time + harmless_lead &&
+      cast_vote(own_time, earlier_time, later_time) < 0 &&
+      cast_vote(voters.earliest_time, earlier_time, later_time) < 0)
+    --margin;
+  return margin > 0 ? later_time : earlier_time;
 }
 
 }  // namespace lemark

@@ -14,17 +14,18 @@ struct MemberTime {
 };
 std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches);
 
-// What the voters' clocks show. Each time is 0 if too few clocks are known.
+// What the voters' clocks show.
 struct VoterTimes {
-  Timestamp majority_time = 0;  // The latest that a majority has reached.
-  Timestamp spare_time = 0;     // The latest that one more voter has reached too.
-  Timestamp earliest_time = 0;  // That of the slowest trusted clock.
+  Timestamp majority_time = 0;  // The latest that a majority has reached, or 0 if too few clocks are known.
+  Timestamp earliest_time = 0;
 };
 
 // Keeps ledger time right when a majority's clocks step. Following a forward step would make every later
 // transfer too old until governors reset it, and after a backward step they would all be in the future.
-// So where the clocks disagree with the time that has elapsed on this replica, the members' signed times
-// decide.
+//
+// There are three sources of time: the majority's clocks, the time that has elapsed since the last commit,
+// and the members' signed times. If the first two disagree, each recently active member votes for the nearer
+// one. A frame gets one of those two, so no member can choose a time, and none wins against another.
 //
 // Each `now` is a time of the monotonic clock.
 class LedgerClock {
@@ -37,6 +38,8 @@ class LedgerClock {
   void record_member_times(std::span<const MemberTime> member_times);
   // `time` is one that the signed readings of a majority have reached, or 0.
   void observe_signed_time(Timestamp time, Duration now);
+  // The time of this replica's clock, without the steps that no committed frame has followed.
+  Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(get_elapsed_time(now)); }
   // The latest time that a follower accepts in an uncertified frame.
   Timestamp get_max_frame_time(Timestamp wall_time, Duration now) const;
   // Returns the time for a frame with `member_times`.
@@ -53,12 +56,6 @@ class LedgerClock {
 
   // Since the start, with short pauses, and without jumps of the monotonic clock.
   Duration get_elapsed_time(Duration now) const;
-  // The time of this replica's clock, without the steps that no committed frame has followed.
-  Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(get_elapsed_time(now)); }
-  Timestamp get_expected_time(uint64_t window_microseconds, Duration now) const;
-  // The latest time of a recently active member that is at most `max_lead` after `base_time` or the
-  // members' median, or 0. Unless `includes_inactive`, the median is of the active ones too.
-  Timestamp get_confirmed_time(Timestamp max_lead, Timestamp base_time, bool includes_inactive) const;
 
   Duration last_observation_time_;
   Timestamp last_wall_time_;

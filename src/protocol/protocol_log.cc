@@ -63,10 +63,11 @@ SharedElection ProtocolLog::verify_leadership(const Frame& frame) const {
   return std::make_shared<const ElectionCertificate>(std::move(*election));
 }
 
-SharedElection ProtocolLog::verify_frame(const Frame& frame) const {
+SharedElection ProtocolLog::verify_frame(const Frame& frame, std::span<const SharedBatch> batches) const {
   recovery_.reject_discarded_frame(frame);
   SharedElection election = verify_leadership(frame);
   if (frame.proposal) signatures_.verify_proposal(*election, *frame.proposal);
+  if (check_skip_attestation(frame, batches)) signatures_.verify_skip_attestation(*election, frame, batches);
   return election;
 }
 

@@ -48,6 +48,7 @@ class ProtocolLog {
   // As the leader. The ledger has just executed the frame.
   void start_term(ElectionCertificate election, Timestamp ledger_time, const Cause& cause);
   CheckpointProposal propose_checkpoint(const Checkpoint& checkpoint);
+  const DurableSigner& get_signer() const { return signer_; }
   void append_unsigned_frame(LogIndex last_index);
   // Precedes the frame that starts with the nonce entry.
   void append_nonce(ReplicaId requester, uint64_t nonce, const Cause& cause);
@@ -56,7 +57,7 @@ class ProtocolLog {
 
   // As a follower. Throws an Error unless the leader of its term may have sent `frame`, which follows the
   // last entry. Returns the election of that term.
-  SharedElection verify_frame(const Frame& frame) const;
+  SharedElection verify_frame(const Frame& frame, std::span<const SharedBatch> batches) const;
   // The ledger has just executed the verified `frame`, with the results and the root that it states.
   void accept_frame(const Frame& frame, SharedElection election, const Cause& cause);
   void recheck_signature(bool is_valid) { consensus_.recheck_signature(is_valid); }

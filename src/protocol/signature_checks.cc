@@ -52,6 +52,14 @@ void SignatureChecks::verify_proposal(const ElectionCertificate& election,
       proposal.signature);
 }
 
+void SignatureChecks::verify_skip_attestation(const ElectionCertificate& election, const Frame& frame,
+                                              std::span<const SharedBatch> batches) const {
+  verify_replica_signature(
+      election.ballot.checkpoint, election.ballot.candidate,
+      encode_skip_statement(runtime_.get_origin(frame.header.first_index), frame, batches),
+      frame.skip_attestation.value().signature);
+}
+
 ReplicaSet SignatureChecks::verify_certificate(const CommitCertificate& certificate) const {
   const Checkpoint& checkpoint = certificate.checkpoint;
   if (checkpoint.id > consensus_.get_commit_id()) reject_retired_configuration(checkpoint);

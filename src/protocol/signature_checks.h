@@ -20,6 +20,8 @@ class SignatureChecks {
   void verify_election(const ElectionCertificate& election) const;
   // `election` is the verified election of the proposal's term.
   void verify_proposal(const ElectionCertificate& election, const CheckpointProposal& proposal) const;
+  void verify_skip_attestation(const ElectionCertificate& election, const Frame& frame,
+                               std::span<const SharedBatch> batches) const;
   // Returns the signers.
   ReplicaSet verify_certificate(const CommitCertificate& certificate) const;
 

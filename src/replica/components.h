@@ -175,8 +175,8 @@ struct ReplicaComponents final {
   CatalogAdopter catalog_adopter{runtime, configurations, messenger, history, shared_catalog};
   CatalogCertifier catalog_certifier{runtime, configurations, messenger,
                                      signer,  shared_catalog, catalog_adopter};
-  HistoryBackfill history_backfill{runtime,         configurations,   log_writer,     history,
-                                   history_indexer, history_exchange, catalog_adopter};
+  HistoryBackfill history_backfill{runtime, ledger,          configurations,   log_writer,
+                                   history, history_indexer, history_exchange, catalog_adopter};
   LogReplay log_replay{runtime,      ledger,      consensus,       signatures, leader_monitor,
                        log,          certifier,   election,        log_writer, frame_log,
                        replay_check, snapshotter, snapshot_fetcher};

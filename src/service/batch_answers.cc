@@ -167,10 +167,10 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
         break;
       case Disposition::in_future:
         if (error) break;
-        error =
-            Error(ErrorCode::unavailable,
-                  fmt::format("created_at of reference {} is ahead of ledger time; check the clock and retry",
-                              fields.reference));
+        error = Error(ErrorCode::unavailable,
+                      fmt::format("created_at of reference {} is ahead of ledger time, or the clocks "
+                                  "disagree about its deadline; check the clock and retry",
+                                  fields.reference));
         break;
       case Disposition::check_expired:
         error = Error(ErrorCode::unavailable, "the check_time of the batch is outside the duplicate window");

@@ -21,7 +21,7 @@ class LedgerTimeMonitor : public Component, public FrameObserver {
   void handle_tick() override;
 
  private:
-  // Consecutive frames of one leader whose time is behind this replica's clock.
+  // The frames of one leader whose time is behind this replica's clock, or behind their clock_time.
   struct LagPeriod {
     ReplicaId leader = no_replica;
     std::optional<Duration> first_refusal_time;

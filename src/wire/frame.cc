@@ -1,4 +1,5 @@
 // Frame: u8 version, the fields of FrameContent, and from version 2 the salt key.
+// From version 4, the clock readings and the skip attestation follow.
 // From version 3, the list of submission IDs follows unless it is empty.
 // Batches: zstd frames that state their content sizes, in version 1 only one. The content is each batch with
 // a u32 length. Results: per transfer, a tag byte (disposition in bits 0-2, outcome in bits 3-6, bit 7 set if
@@ -74,7 +75,7 @@ SharedFrame decode_frame(SharedBytes encoded) {
   }
   reader.read_fields(static_cast<FrameContent&>(*frame));
   if (frame->version >= salted_format_version) reader.read_fields(frame->salt_key.emplace());
-  if (frame->version >= format_version_4) reader.read_fields(frame->clock_readings);
+  if (frame->version >= format_version_4) reader.read_fields(frame->clock_readings, frame->skip_attestation);
   if (frame->clock_readings.size() > max_replica_count) {
     throw_error(ErrorCode::invalid_argument, "frame has {} clock readings, expected at most {}",
                 frame->clock_readings.size(), max_replica_count);
@@ -119,7 +120,8 @@ Bytes encode_unsigned_frame(const FrameContent& content) {
                   content.submission_ids.size() * sizeof(SubmissionId));
   ByteWriter(encoded).write_fields(static_cast<uint8_t>(content.get_version()), content);
   if (content.salt_key) ByteWriter(encoded).write_fields(*content.salt_key);
-  if (content.version >= format_version_4) ByteWriter(encoded).write_fields(content.clock_readings);
+  if (content.version >= format_version_4)
+    ByteWriter(encoded).write_fields(content.clock_readings, content.skip_attestation);
   if (content.version >= guarded_format_version && !content.results.empty() &&
       !content.submission_ids.empty())
     ByteWriter(encoded).write_fields(content.submission_ids);
@@ -167,6 +169,29 @@ std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Fra
   std::vector<SharedBatch> batches = decompress_batches(frame.batches);
   verify_batch_signatures(origin, batches, run_loop);
   return batches;
+}
+
+bool needs_skip_attestation(const FrameContent& frame, std::span<const SharedBatch> batches) {
+  size_t max_entry_count = frame.control_entries.size() + (frame.proposal ? 1 : 0);
+  for (const SharedBatch& batch : batches) max_entry_count += batch->items.size();
+  return frame.version >= format_version_4 && frame.header.entry_count < max_entry_count;
+}
+
+Bytes encode_skip_statement(std::string_view origin, const FrameContent& frame,
+                            std::span<const SharedBatch> batches) {
+  Bytes commitments;
+  for (const SharedBatch& batch : batches) ByteWriter(commitments).write_fields(batch->signature_commitment);
+  return encode_fields(std::string_view("lemark/skips/v1"), origin, frame.header, frame.get_clock_time(),
+                       compute_sha256({frame.results.get_view()}), compute_sha256({commitments}));
+}
+
+bool check_skip_attestation(const FrameContent& frame, std::span<const SharedBatch> batches) {
+  const bool is_needed = needs_skip_attestation(frame, batches);
+  if (frame.skip_attestation.has_value() != is_needed) {
+    throw_error(ErrorCode::bad_signature, "the frame at index {} {} an attestation of skipped transfers",
+                frame.header.first_index, is_needed ? "lacks" : "skips nothing, but has");
+  }
+  return is_needed;
 }
 
 Bytes encode_results(std::span<const TransferResult> results) {

@@ -98,6 +98,15 @@ struct ClockReading {
   static auto tie_fields(auto& self) { return std::tie(self.replica, self.wall_time, self.signature); }
 };
 
+// No leaf covers a skipped transfer, so a host could alter its batch or its result in the history that it
+// serves. From version 4 on, the leader therefore signs them.
+struct SkipAttestation {
+  Timestamp clock_time = 0;  // See FrameInput::clock_time.
+  Signature signature{};
+
+  static auto tie_fields(auto& self) { return std::tie(self.clock_time, self.signature); }
+};
+
 struct FrameContent {
   FrameHeader header;
   std::vector<ControlEntry> control_entries;
@@ -110,8 +119,10 @@ struct FrameContent {
   FormatVersion version = initial_format_version;
   std::vector<SubmissionId> submission_ids;  // Empty, or one per batch. Encoded from version 3 on.
   std::vector<ClockReading> clock_readings;  // Empty, or those of a majority. Encoded from version 4 on.
+  std::optional<SkipAttestation> skip_attestation;  // Present exactly if needs_skip_attestation.
 
   FormatVersion get_version() const { return version; }
+  Timestamp get_clock_time() const { return skip_attestation ? skip_attestation->clock_time : 0; }
   // The fields of every version.
   static auto tie_fields(auto& self) {
     return std::tie(self.header, self.control_entries, self.proposal, self.certificate, self.results,
@@ -140,6 +151,16 @@ std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed);
 // Decompresses a frame's batches and verifies their members' signatures.
 std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame,
                                               const ParallelLoop& run_loop = run_serial_loop);
+
+// In these three, `batches` are the frame's. The first is true for a frame of version 4 that skips a
+// transfer.
+bool needs_skip_attestation(const FrameContent& frame, std::span<const SharedBatch> batches);
+// Returns what the frame's leader signs.
+Bytes encode_skip_statement(std::string_view origin, const FrameContent& frame,
+                            std::span<const SharedBatch> batches);
+// Returns whether the frame has an attestation. Throws Error(bad_signature) unless it has one exactly if it
+// needs one. The caller verifies the signature.
+bool check_skip_attestation(const FrameContent& frame, std::span<const SharedBatch> batches);
 
 Bytes encode_results(std::span<const TransferResult> results);
 std::vector<TransferResult> decode_results(ByteView encoded);

@@ -3,6 +3,7 @@
 import pytest
 
 from support.altered_history import audit_backfill_after_edit, audit_backfill_from_r0, submit_and_edit_history
+from support.governance import apply_change
 from support.history import SMALL_HISTORY, format_directories_option, get_history_metric, submit_history
 from support.programs import run_program, wait_until
 
@@ -19,6 +20,17 @@ def test_edited_index_of_a_retry_is_outvoted(start_cluster):
 @pytest.mark.parametrize("attack", ["edit_retry_index", "edit_retry_to_too_old"])
 def test_edited_result_of_a_retry_does_not_spread_among_three_replicas(start_cluster, attack):
     assert audit_backfill_after_edit(start_cluster, attack) == []
+
+
+def test_retry_that_is_edited_to_too_old_does_not_spread_after_a_change_of_the_window(start_cluster):
+    """The transfer is too old by one of the two windows, so only the leader's signature decides."""
+    cluster = start_cluster(settings=SMALL_HISTORY)
+    submit_and_edit_history(cluster, "edit_retry_to_too_old", age_seconds=600)
+    cluster.start_replica("r0")
+    wait_until(lambda: "rebuilt entries 1 to" in cluster.read_log("r0"), "r0 has rebuilt its history")
+    cluster.wait_until_healthy()
+    apply_change(cluster, "--duplicate-window", 300)
+    assert audit_backfill_from_r0(cluster) == []
 
 
 def test_host_does_not_confirm_the_edited_segment_that_it_has_uploaded(start_cluster, archives):

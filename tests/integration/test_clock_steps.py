@@ -36,6 +36,8 @@ def test_clock_that_steps_after_ledger_time_has_followed_expires_nothing(cluster
     early_clock = restart_with_fake_clock(cluster, ["r1", "r2"])
     cluster.run_command("replica", "transfer-leadership", "--to", "r1")
     early_clock.set_offset("+10d")
+    # The clock of r0 outvotes one member.
+    list(send_future_transfer(cluster, timedelta(days=10), "r1", member="bank02"))
     assert not list(send_future_transfer(cluster, timedelta(days=10), "r1"))[-1].HasField("error")
     commit_index = cluster.get_metric("r1", "lemark_commit_index")
     wait_until(lambda: cluster.get_metric("r0", "lemark_commit_index") >= commit_index, "r0 has followed")

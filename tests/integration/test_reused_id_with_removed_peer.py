@@ -4,9 +4,8 @@ import shutil
 
 from support.change_submitter import ChangeSubmitter
 from support.governance import apply_change, replace_replica, run_transfer, select_leader
-from support.known_issues import is_true_within
 from support.programs import wait_until
-from support.traces import fetch_final_status, fetch_status, run_validator
+from support.traces import fetch_final_status, fetch_status, index_replicas, run_validator
 
 
 def test_new_holder_is_not_charged_when_a_removed_peer_starts_later(cluster, tmp_path):
@@ -31,10 +30,17 @@ def test_new_holder_is_not_charged_when_a_removed_peer_starts_later(cluster, tmp
     genesis_path = shutil.copy(cluster.genesis_path, tmp_path)
     history_path = shutil.copy(cluster.directory / "history.txt", tmp_path)
     with run_validator(cluster, cluster.directory / "traces/validator", genesis_path=genesis_path):
-        fetch_final_status(cluster)
+        event_count = index_replicas(fetch_final_status(cluster))["r1"]["event_count"]
         (cluster.directory / "history.txt").unlink()
         cluster.run_command("cluster", "start", "--replica", "r1", "--timeout", 30, check=False)
         shutil.copy(history_path, cluster.directory)
-        is_charged = is_true_within(120, lambda: fetch_status(cluster)["violations"])
+
+        def fetch_if_checked():
+            report = fetch_status(cluster)
+            verdict = index_replicas(report)["r1"]
+            is_checked = verdict["event_count"] > event_count and not (verdict["silent"] or report["behind"])
+            return report if is_checked or report["violations"] else None
+
+        report = wait_until(fetch_if_checked, "the validator has checked the trace of r1")
     cluster.stop_all()
-    assert not is_charged
+    assert report["violations"] == []

@@ -21,12 +21,12 @@ def restart_with_fake_clock(cluster, names, offset="+0"):
     return clock
 
 
-def send_future_transfer(cluster, offset, name="r0", reference="future"):
+def send_future_transfer(cluster, offset, name="r0", reference="future", member="bank03"):
     """Returns the responses of `name`. The client libraries would refuse the date."""
-    client = RawClient(cluster, name, "bank03")
-    transfer = Transfer(reference, "bank03", "bank04", 1, "EUR")
-    encoded = encode_transfer("bank03", transfer, datetime.now(timezone.utc) + offset)
-    return client.open_stream([sign_batch(client.configuration.origin, "bank03", client.key, [encoded], 1)])
+    client = RawClient(cluster, name, member)
+    transfer = Transfer(reference, member, "bank04", 1, "EUR")
+    encoded = encode_transfer(member, transfer, datetime.now(timezone.utc) + offset)
+    return client.open_stream([sign_batch(client.configuration.origin, member, client.key, [encoded], 1)])
 
 
 def get_statuses_around_reset(cluster, *clocks):

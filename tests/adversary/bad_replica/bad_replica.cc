@@ -145,6 +145,13 @@ SharedFrame seal_forged_frame(Interception& interception, FrameContent content, 
   content.header.entry_count =
       content.control_entries.size() + (content.proposal ? 1 : 0) +
       std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
+  const std::vector<SharedBatch> batches = decompress_batches(content.batches);
+  content.skip_attestation.reset();
+  if (needs_skip_attestation(content, batches)) {
+    const Bytes statement =
+        encode_skip_statement(interception.components.runtime.get_origin(), content, batches);
+    content.skip_attestation = {.signature = interception.sign_statement(statement).signature};
+  }
   const LeafList leaves = build_frame_leaves(*encode_frame(content));
   for (size_t offset = 0; offset < leaves.size(); ++offset) {
     tree.append_leaf_hash(hash_leaf(leaves.get_leaf(offset)));

@@ -25,6 +25,13 @@ SharedBatch make_member_batch(Script& script, const std::string& member, Duratio
                                    .amount_minor = 1}});
 }
 
+bool try_settle_transfer(Script& script, ReplicaId replica, const std::string& member,
+                         Duration clock_offset) {
+  const auto record = script.submit_batch(replica, make_member_batch(script, member, clock_offset));
+  script.wait_until([&] { return record->final_update.has_value(); });
+  return record->has_receipts();
+}
+
 void require_settlement_at(Script& script, Duration clock_offset) {
   const Timestamp start_time = get_wall_time(script) + clock_offset.count();
   const SubmitUpdate update = script.commit_batch(make_member_batch(script, "bank01", clock_offset));
@@ -235,12 +242,9 @@ LEMARK_SCENARIO(only_member_after_restart_does_not_raise_its_own_limit, 1) {
   script.run_for(1s);
   set_clock_offsets(script, make_set({1, 2, 3, 4}), month);
   script.run_for(1s);
-  for (const int day_count : {2, 4}) {
-    const auto record =
-        script.submit_batch(0, make_member_batch(script, "bank03", std::chrono::days(day_count)));
-    script.wait_until([&] { return record->final_update.has_value(); });
-    LEMARK_REQUIRE(record->has_receipts() == (day_count == 2));
-  }
+  for (const int day_count : {2, 4})
+    LEMARK_REQUIRE(!try_settle_transfer(script, 0, "bank03", std::chrono::days(day_count)));
+  require_settlement_at(script, {});
   set_clock_offsets(script, all_replicas, {});
 }
 
@@ -259,7 +263,8 @@ LEMARK_SCENARIO(slow_leader_accepts_only_member_of_idle_ledger, 1) {
 }
 
 // To the replicas, this correction equals the step in first_member_after_restart_does_not_confirm_clock_step.
-LEMARK_SCENARIO(DISABLED_only_member_resumes_ledger_after_most_clocks_are_corrected, 1) {
+// With seed 1, a second member decides. With seed 2, the remaining clocks are corrected.
+LEMARK_SCENARIO(ledger_resumes_after_most_slow_clocks_are_corrected, 2) {
   script.start_replicas(5);
   script.crash_replicas(all_replicas);
   set_clock_offsets(script, all_replicas, -month);
@@ -271,11 +276,79 @@ LEMARK_SCENARIO(DISABLED_only_member_resumes_ledger_after_most_clocks_are_correc
   script.run_for(1s);
   set_clock_offsets(script, make_set({0, 1, 2}), {});
   script.run_for(1s);
-  const auto record = script.submit_batch(0, make_member_batch(script, "bank01", {}));
-  script.wait_until([&] { return record->final_update.has_value(); });
-  const bool has_only_member_settled = record->has_receipts();
-  LEMARK_REQUIRE(has_only_member_settled);
+  LEMARK_REQUIRE(!try_settle_transfer(script, 0, "bank01", {}));
+  const bool has_second_member = script.get_options().seed == 1;
+  if (!has_second_member) set_clock_offsets(script, all_replicas, {});
+  script.run_for(1s);
+  LEMARK_REQUIRE(try_settle_transfer(script, 0, has_second_member ? "bank02" : "bank01", {}));
+  LEMARK_REQUIRE(try_settle_transfer(script, 0, "bank01", {}));
   set_clock_offsets(script, all_replicas, {});
+}
+
+// The leader's clock has stepped, and only that of r2 has not.
+LEMARK_SCENARIO(one_stepped_member_of_idle_ledger_expires_no_other_transfer, 2) {
+  script.start_cluster(3);
+  require_settlement_at(script, {});
+  set_clock_offsets(script, make_set({0, 1}), month);
+  script.run_for(11s);
+  LEMARK_REQUIRE(!try_settle_transfer(script, 0, "bank03", month));
+  require_settlement_at(script, {});
+  set_clock_offsets(script, all_replicas, {});
+}
+
+LEMARK_SCENARIO(future_transfer_is_refused_after_followed_step_is_corrected, 2) {
+  script.start_cluster(3);
+  set_clock_offsets(script, all_replicas, 15s);
+  script.run_for(11s);
+  LEMARK_REQUIRE(try_settle_transfer(script, 0, "bank03", 15s));
+  set_clock_offsets(script, all_replicas, {});
+  script.run_for(15s);
+  require_settlement_at(script, {});
+  LEMARK_REQUIRE(!try_settle_transfer(script, 0, "bank03", 15s));
+  require_settlement_at(script, {});
+}
+
+// The transfer is dated at the start of a gap that ledger time does not show yet. With seed 1 the processes
+// are paused, with seed 2 the hosts are suspended, and with seed 3 they are off for over half the duplicate
+// window.
+LEMARK_SCENARIO(transfer_does_not_settle_after_its_deadline, 3) {
+  const uint64_t seed = script.get_options().seed;
+  const Duration gap = seed == 3 ? month : Duration(65s);
+  const Duration offset = seed == 1 ? Duration::zero() : -gap;
+  script.start_replicas(3);
+  script.crash_replicas(all_replicas);
+  set_clock_offsets(script, all_replicas, offset);
+  script.start_processes(all_replicas);
+  require_settlement_at(script, offset);
+  const ReplicaId leader = script.get_cluster().find_leader();
+  const Timestamp created_at = get_wall_time(script) + offset.count();
+  const SharedBatch batch = make_test_batch(
+      "bank02", {{.reference = "instant",
+                  .created_at = created_at,
+                  .debtor_account = "bank02",
+                  .creditor_account = "bank01",
+                  .amount_minor = 1,
+                  .condition = {.is_checked = true, .deadline = created_at + Duration(7s).count()}}});
+  if (seed == 1) {
+    for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_paused(true);
+    script.run_for(gap);
+    for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_paused(false);
+  } else {
+    if (seed == 3) script.crash_replicas(all_replicas);
+    set_clock_offsets(script, all_replicas, {});
+    if (seed == 3) script.start_processes(all_replicas);
+    script.run_for(1s);
+  }
+  std::shared_ptr<const SubmitRecord> record;
+  for (int round = 0; round < 10 && !(record && record->has_receipts()); ++round) {
+    record = script.submit_batch(leader, batch, /*may_forward=*/true);
+    script.run_for(1s);
+  }
+  LEMARK_REQUIRE(record->has_receipts());
+  const Leaf leaf = get_first_leaf(record->final_update.value());
+  LEMARK_REQUIRE(std::get<TransferBody>(leaf.body).result.outcome == Outcome::deadline_passed);
+  script.run_for(11s);
+  require_settlement_at(script, {});
 }
 
 // Each created_at of bank03 is less than half the window after the previous one. The leader's clock is right
@@ -299,13 +372,11 @@ LEMARK_SCENARIO(postdated_transfers_do_not_raise_their_own_limit, 4) {
   }
   script.run_for(1s);
   const auto is_settled = [&](const std::string& member, Duration clock_offset) {
-    const auto record = script.submit_batch(leader, make_member_batch(script, member, clock_offset));
-    script.wait_until([&] { return record->final_update.has_value(); });
-    return record->has_receipts();
+    return try_settle_transfer(script, leader, member, clock_offset);
   };
   for (const int day_count : {2, 4, 6}) {
     LEMARK_REQUIRE(is_settled("bank01", {}) && is_settled("bank02", {}));
-    LEMARK_REQUIRE(is_settled("bank03", std::chrono::days(day_count)) == (day_count == 2));
+    LEMARK_REQUIRE(!is_settled("bank03", std::chrono::days(day_count)));
   }
   set_clock_offsets(script, all_replicas, {});
   script.run_for(1s);
@@ -403,7 +474,7 @@ LEMARK_SCENARIO(short_clock_step_and_crash_stop_no_transfer, 3) {
   set_clock_offsets(script, all_replicas, {});
 }
 
-// tests/known_issues runs it. The only active member has stepped too, and the leader still counts r1's clock.
+// The only active member has stepped too, and the leader still counts r1's clock.
 LEMARK_SCENARIO(confirmed_clock_step_and_crash_stop_no_transfer, 1) {
   script.start_cluster(3);
   set_clock_offsets(script, make_set({0, 1}), 1h);

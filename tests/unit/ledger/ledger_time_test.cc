@@ -35,6 +35,24 @@ TEST(LedgerTimeTest, ResetOfAnEarlierReleaseKeepsItsRule) {
   EXPECT_EQ(time, (LedgerTime{to_test_time(20), to_test_time(20), 0}));
 }
 
+TEST(LedgerTimeTest, ResetAfterARecoveryRevivesNothingThatTheLostReplicasHaveExpired) {
+  LedgerTime time;
+  time.advance_to(to_test_time(0), 30, format_version_4);
+  time.advance_to(to_test_time(100), 30, format_version_4);
+  time.apply_recovery(Term(to_test_time(99) / 1000));
+  time.apply_reset(to_test_time(0));
+  EXPECT_EQ(time, (LedgerTime{to_test_time(99), to_test_time(70), to_test_time(99)}));
+}
+
+TEST(LedgerTimeTest, RecoveryDoesNotConfirmAJumpBeyondItsOwnTime) {
+  LedgerTime time;
+  time.advance_to(to_test_time(0), 30, format_version_4);
+  time.advance_to(to_test_time(1'000'000), 30, format_version_4);
+  time.apply_recovery(Term(to_test_time(100) / 1000));
+  time.apply_reset(to_test_time(110));
+  EXPECT_EQ(time, (LedgerTime{to_test_time(100), to_test_time(110), to_test_time(100)}));
+}
+
 TEST(LedgerTimeTest, FinalHorizonNeverFallsAndEqualsThatOfTheModel) {
   std::mt19937_64 random(1);
   LedgerTime time{to_test_time(0)};
@@ -50,6 +68,10 @@ TEST(LedgerTimeTest, FinalHorizonNeverFallsAndEqualsThatOfTheModel) {
       model.reset_time = frame_time + 100'000'000 - random() % 1'000'000'000;
       time.apply_reset(*model.reset_time);
       model.apply_reset();
+    } else if (random() % 16 == 0) {
+      const uint64_t first_term = frame_time / 1000 + 100'000 - random() % 1'000'000;
+      time.apply_recovery(Term(first_term));
+      model.apply_recovery(first_term);
     }
     ASSERT_EQ(time, (LedgerTime{model.ledger_time, model.retention_horizon, model.confirmed_time}));
     ASSERT_GE(time.get_final_horizon(), previous_horizon);
