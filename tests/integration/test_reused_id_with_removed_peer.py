@@ -32,7 +32,7 @@ def test_new_holder_is_not_charged_when_a_removed_peer_starts_later(cluster, tmp
     with run_validator(cluster, cluster.directory / "traces/validator", genesis_path=genesis_path):
         event_count = index_replicas(fetch_final_status(cluster))["r1"]["event_count"]
         (cluster.directory / "history.txt").unlink()
-        cluster.run_command("cluster", "start", "--replica", "r1", "--timeout", 30, check=False)
+        cluster.run_command("cluster", "start", "--replica", "r1", "--timeout", 1, check=False)
         shutil.copy(history_path, cluster.directory)
 
         def fetch_if_checked():
