@@ -11,6 +11,7 @@ constexpr Duration poll_delay = 1s;
 constexpr Duration origin_stall_timeout = 1s;
 // A replica keeps a batch until it commits, and needs this long to depose a leader that ignores it.
 constexpr Duration repeated_stall_timeout = 6s;
+constexpr Duration max_commit_allowance = 12s;
 // The cause may have been a short overload. So the client returns, and the duration doubles while the stalls
 // recur.
 constexpr Duration min_bypass_duration = 4s;
@@ -51,7 +52,9 @@ bool BypassPolicy::check_progress(ReplicaId origin, TimePoint now) {
   // An origin that answers the context's other clients probably has a backlog.
   const bool is_busy = now - tracker_.get_receipt_time(origin) < poll_delay;
   const Duration timeout = is_bypassing() || is_busy ? repeated_stall_timeout : origin_stall_timeout;
-  if (stall_time_ < timeout + tracker_.get_answer_timeout(now)) return false;
+  // No origin answers sooner than the majority commits, and a move would cancel the batches in flight.
+  const Duration commit_allowance = std::min(2 * tracker_.get_commit_delay(now), max_commit_allowance);
+  if (stall_time_ < timeout + commit_allowance + tracker_.get_answer_timeout(now)) return false;
   bypass_replica(origin, now);
   return true;
 }

@@ -104,13 +104,23 @@ void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, 
 void ReplicaHealth::update_progress(TimePoint now) {
   queue_delay_ = compute_majority_value(&ReplicaState::queue_delay);
   commit_index_ = compute_majority_value(&ReplicaState::commit_index);
-  if (uncommitted_append_ && uncommitted_append_->first <= commit_index_)
+  if (uncommitted_append_ && uncommitted_append_->first <= commit_index_) {
     committed_append_time_ = std::exchange(uncommitted_append_, std::nullopt)->second;
+    commit_delay_ = now - committed_append_time_;
+  }
   const LogIndex last_index = compute_majority_value(&ReplicaState::last_index);
   if (last_index < last_index_) uncommitted_append_.reset();  // A new leader has truncated the log.
   if (std::exchange(last_index_, last_index) >= last_index) return;
   append_time_ = now;
   if (!uncommitted_append_) uncommitted_append_.emplace(last_index, now);
+}
+
+Duration ReplicaHealth::get_commit_delay(TimePoint now) const {
+  // A delay counts for twice its length after the commit.
+  Clock::duration delay = now < committed_append_time_ + 3 * commit_delay_ ? commit_delay_ : Duration();
+  if (uncommitted_append_ && uncommitted_append_->first > commit_index_)
+    delay = std::max(delay, now - uncommitted_append_->second);
+  return std::chrono::ceil<Duration>(delay);
 }
 
 bool ReplicaHealth::has_longer_queue(const ReplicaState& state) const {

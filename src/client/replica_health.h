@@ -49,6 +49,8 @@ class ReplicaHealth {
   }
   // Whether further polls must show if a replica stays slow.
   bool has_suspected_replica(TimePoint now) const { return now < suspicion_expiry_time_; }
+  // How long the majority has lately taken to commit an entry of its log. It is zero on an idle ledger.
+  Duration get_commit_delay(TimePoint now) const;
   // The least one among `replicas`, or Duration::max() if none has answered.
   Duration get_round_trip(ReplicaSet replicas) const;
 
@@ -102,7 +104,9 @@ class ReplicaHealth {
   TimePoint append_time_;
   // The entry that last_index_ rose to at that time, until it commits.
   std::optional<std::pair<LogIndex, TimePoint>> uncommitted_append_;
+  // Of the last such entry that has committed.
   TimePoint committed_append_time_;
+  Clock::duration commit_delay_{};
   // Two samples of commit_index_. The earlier is at least tolerance_ old.
   LogIndex earlier_commit_index_ = 0;
   LogIndex sampled_commit_index_ = 0;

@@ -183,6 +183,11 @@ Duration ReplicaTracker::get_answer_timeout(TimePoint now) const {
   return compute_answer_timeout(now);
 }
 
+Duration ReplicaTracker::get_commit_delay(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return health_.get_commit_delay(now);
+}
+
 Duration ReplicaTracker::get_suspicion_timeout(TimePoint now) const {
   return std::min(get_answer_timeout(now) / 2, max_suspicion_timeout);
 }

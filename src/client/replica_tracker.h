@@ -52,6 +52,8 @@ class ReplicaTracker {
   TimePoint get_receipt_time(ReplicaId replica) const;
   // How long an origin may be silent: a multiple of the latency at the fastest origin in use.
   Duration get_answer_timeout(TimePoint now) const;
+  // As in ReplicaHealth.
+  Duration get_commit_delay(TimePoint now) const;
   // After this silence of a replica, a client requests polls.
   Duration get_suspicion_timeout(TimePoint now) const;
   // Whether a client may leave a healthy origin now. Moves are spaced, since each costs a TLS handshake.

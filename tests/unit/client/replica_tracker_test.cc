@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "client/bypass_policy.h"
+
 namespace lemark {
 namespace {
 
@@ -147,6 +149,21 @@ TEST_F(ReplicaTrackerTest, SlowCommitsMoveNoClient) {
   uncommitted_count_ = 50;  // Those of one second.
   run_delays(5s, 1100ms);
   EXPECT_EQ(count_leaving_clients(0), 0);
+}
+
+TEST_F(ReplicaTrackerTest, OriginWithoutReceiptsIsBypassedOnlyIfTheMajorityCommitsSooner) {
+  is_committing_ = false;
+  const auto is_bypassed_within = [&](Duration duration) {
+    BypassPolicy policy(tracker_);
+    for (const TimePoint end_time = now_ + duration; now_ < end_time && !policy.is_bypassing();) {
+      run_polls(20ms);
+      policy.check_progress(0, now_);
+    }
+    return policy.is_bypassing();
+  };
+  EXPECT_TRUE(is_bypassed_within(2500ms));
+  uncommitted_count_ = 1;
+  EXPECT_FALSE(is_bypassed_within(12s));
 }
 
 TEST_F(ReplicaTrackerTest, AllClientsLeaveAReplicaThatDoesNotCommit) {
