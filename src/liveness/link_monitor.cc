@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/fan_out.h"
 #include "runtime/timeouts.h"
 
 namespace lemark {
@@ -9,8 +10,8 @@ namespace {
 
 // In heartbeat intervals. The leader is probed in every one.
 constexpr int probe_interval = 3;
-constexpr int report_lifetime = 4 * probe_interval;
 constexpr int high_load_duration = 50;
+constexpr int probes_per_report_lifetime = 4;
 
 constexpr Duration max_usual_timer_delay = std::chrono::milliseconds(2);
 constexpr size_t max_probe_count = 16;
@@ -62,13 +63,21 @@ bool LinkMonitor::is_responsive(ReplicaId peer) const {
          (consensus_.is_leader() ? election_timeout : election_timeout * timeouts::follower_probe);
 }
 
+// Learners do not lengthen the interval between voters.
+int LinkMonitor::get_probe_interval(ReplicaId peer) const {
+  const bool are_voters = consensus_.is_voter(peer) && consensus_.is_voter(runtime_.get_self());
+  return probe_interval * get_fan_out_factor(are_voters ? consensus_.get_quorum().voters : replicas_);
+}
+
 const LinkReport* LinkMonitor::find_report(ReplicaId replica) const {
   if (replica == runtime_.get_self()) return &own_report_;
   const auto entry = links_.find(replica);
   if (entry == links_.end() || !is_responsive(replica)) return nullptr;
   const Link& link = entry->second;
   const Duration age = runtime_.get_time() - link.report_time;
-  return link.report && age < runtime_.options.heartbeat_interval * report_lifetime ? &*link.report : nullptr;
+  const Duration lifetime =
+      runtime_.options.heartbeat_interval * get_probe_interval(replica) * probes_per_report_lifetime;
+  return link.report && age < lifetime ? &*link.report : nullptr;
 }
 
 std::optional<uint64_t> LinkMonitor::estimate_peer_time(ReplicaId peer) const {
@@ -151,11 +160,14 @@ void LinkMonitor::handle_tick() {
     if (is_removed) status_.silence_start_times.at(entry.first).reset();
     return is_removed;
   });
-  const bool probes_all_peers = round_count_++ % probe_interval == 0;
-  if (probes_all_peers) sample_load();
+  replicas_ = configurations_.get_latest()->get_replica_set();
+  const uint64_t round = round_count_++;
+  if (round % probe_interval == 0) sample_load();
   update_own_report();
   for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
-    if (replica.id != runtime_.get_self() && (probes_all_peers || replica.id == leader_monitor_.get_leader()))
+    // In a large ledger, each third round probes another part of the peers.
+    const bool is_due = (round + uint64_t{replica.id} * probe_interval) % get_probe_interval(replica.id) == 0;
+    if (replica.id != runtime_.get_self() && (is_due || replica.id == leader_monitor_.get_leader()))
       send_probe(replica.id);
   }
 }

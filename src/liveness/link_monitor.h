@@ -60,6 +60,8 @@ class LinkMonitor : public Component {
     std::optional<int64_t> clock_offset_milliseconds;  // The peer's monotonic clock minus this replica's.
   };
 
+  // In heartbeat intervals. Both ends of a link compute the same.
+  int get_probe_interval(ReplicaId peer) const;
   bool is_responsive(ReplicaId peer) const;
   Duration compute_queueing_delay(const Link& link, Duration min_round_trip) const;
   void sample_sync_delay();
@@ -76,6 +78,7 @@ class LinkMonitor : public Component {
   const DurableSigner& signer_;
 
   std::map<ReplicaId, Link> links_;
+  ReplicaSet replicas_ = 0;  // Of the latest configuration, as of the last round.
   LinkReport own_report_;
   Duration next_round_time_{};
   uint64_t round_count_ = 0;

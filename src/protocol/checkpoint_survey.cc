@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/fan_out.h"
 #include "runtime/timeouts.h"
 
 namespace lemark {
@@ -192,7 +193,9 @@ void CheckpointSurvey::send_requests() {
   for (ReplicaId id = 0; id < max_replica_count; ++id) {
     Peer& peer = peers_[id];
     if (!peer.connection_generation || runtime_.get_time() < peer.next_request_time) continue;
-    peer.next_request_time = runtime_.get_time() + runtime_.options.heartbeat_interval;
+    peer.next_request_time =
+        runtime_.get_time() + runtime_.options.heartbeat_interval *
+                                  get_fan_out_factor(configurations_.get_latest()->get_replica_set());
     const FormatVersion version = std::min(runtime_.environment.get_announced_version(id),
                                            runtime_.environment.get_announced_version(runtime_.get_self()));
     if (version != 0 && version < CheckpointRequest::min_version) {

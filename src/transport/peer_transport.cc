@@ -8,6 +8,14 @@
 namespace lemark {
 namespace {
 
+// The keepalives of 64 replicas would be 160,000 packets a second, and their 12,000 handshakes at a start
+// outlast the timeout. With this limit, keepalives remain frequent enough for a peer whose factor is 1.
+int get_timeout_factor(const Configuration& configuration) {
+  constexpr int replicas_per_step = 16;
+  constexpr int max_factor = 3;
+  return std::clamp(static_cast<int>(configuration.replicas.size()) / replicas_per_step, 1, max_factor);
+}
+
 // The limit on a connection's unsent messages, and on its received but unhandled ones.
 constexpr size_t max_queue_bytes = size_t{32} << 20;
 
@@ -98,7 +106,7 @@ class PeerTransport::State {
   Connection::Options get_connection_options(const Configuration& configuration, Channel channel) const {
     return {.hello = encode_hello({.origin = configuration.origin, .sender = id_, .channel = channel},
                                   configuration.number),
-            .timeout = options_.peer_timeout,
+            .timeout = options_.peer_timeout * get_timeout_factor(configuration),
             .max_queue_bytes = max_queue_bytes};
   }
 
