@@ -11,6 +11,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [origins](origins.md) | Taking writes on every replica |
 | [shared-blocks](shared-blocks.md) | Spreading batches from their origins, to relieve the leader's uplink |
 | [overload](overload.md) | Goodput and latency beyond capacity |
+| [flow-control](flow-control.md) | Replays in a stream, and admission by queueing delay |
 | [origin-admission](origin-admission.md) | Overload control in the replicas |
 | [packet-rate](packet-rate.md) | What sets the p99 on three sites, and how replicas send fewer packets |
 | [data-path-review](data-path-review.md) | Defects that a review found in origins, blocks and shared co-signatures |

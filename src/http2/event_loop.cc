@@ -50,8 +50,9 @@ struct EventLoop::Inbox {
 };
 
 EventLoop::EventLoop(std::string_view thread_name, ThreadClass thread_class,
-                     Clock::duration max_poll_interval)
+                     Clock::duration max_poll_interval, std::optional<Clock::duration> max_read_duration)
     : max_poll_interval_(max_poll_interval),
+      max_read_duration_(max_read_duration),
       inbox_(std::make_shared<Inbox>()),
       epoll_descriptor_(require_descriptor(epoll_create1(EPOLL_CLOEXEC))) {
   // Edge-triggered, so that the counter needs no read.
@@ -100,8 +101,15 @@ void EventLoop::run_loop() {
     while (!timers_.empty() && timers_.begin()->first.first <= now)
       timers_.extract(timers_.begin()).mapped()();
     run_deferred_tasks();
-    std::this_thread::sleep_until(next_poll_time_);
-    poll_sockets();
+    if (ready_sockets_.empty()) {
+      std::this_thread::sleep_until(next_poll_time_);
+      poll_sockets();
+      if (max_read_duration_) {
+        if (!run_posted_tasks()) break;
+        run_deferred_tasks();
+      }
+    }
+    serve_ready_sockets();
   }
   for (const auto& [descriptor, handler] : std::unordered_map(handlers_)) handler->handle_stop();
   run_deferred_tasks();
@@ -129,13 +137,23 @@ void EventLoop::poll_sockets() {
     lock.lock();
     inbox_->is_waiting = false;
   }
+  poll_time_ = Clock::now();
   if (event_count < max_event_count) {
-    next_poll_time_ = Clock::now() + std::min<Clock::duration>(max_poll_interval_, poll_interval_per_socket *
-                                                                                       std::ssize(handlers_));
+    next_poll_time_ = poll_time_ + std::min<Clock::duration>(
+                                       max_poll_interval_, poll_interval_per_socket * std::ssize(handlers_));
   }
-  for (int index = 0; index < event_count; ++index) {
-    const auto found = handlers_.find(events[index].data.fd);
-    if (found != handlers_.end()) found->second->handle_events(events[index].events);
+  for (int index = 0; index < event_count; ++index)
+    ready_sockets_.emplace_back(int{events[index].data.fd}, uint32_t{events[index].events});
+}
+
+void EventLoop::serve_ready_sockets() {
+  const TimePoint deadline = max_read_duration_ ? Clock::now() + *max_read_duration_ : TimePoint::max();
+  while (!ready_sockets_.empty()) {
+    const auto [descriptor, events] = ready_sockets_.front();
+    ready_sockets_.pop_front();
+    const auto found = handlers_.find(descriptor);
+    if (found != handlers_.end()) found->second->handle_events(events);
+    if (max_read_duration_ && Clock::now() >= deadline) return;
   }
 }
 

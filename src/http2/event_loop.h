@@ -1,9 +1,11 @@
 #pragma once
 
 #include <chrono>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -33,7 +35,12 @@ class EventLoop {
 
   // Iterations start 2 us apart per socket, and at most `max_poll_interval` apart. One wakeup then serves
   // many sockets, and a loop with few sockets adds no latency.
-  EventLoop(std::string_view thread_name, ThreadClass thread_class, Clock::duration max_poll_interval = {});
+  //
+  // With `max_read_duration`, output goes first: an iteration also runs the posted and deferred tasks before
+  // the sockets, and leaves the sockets that it has not reached in that time to the next one. A handler can
+  // then get a spurious event.
+  EventLoop(std::string_view thread_name, ThreadClass thread_class, Clock::duration max_poll_interval = {},
+            std::optional<Clock::duration> max_read_duration = {});
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
@@ -48,6 +55,8 @@ class EventLoop {
   bool is_current_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
 
   // The other methods run only on the loop's thread.
+  // When the loop last polled the sockets. The input that it reads now has waited at least since then.
+  TimePoint get_input_time() const { return poll_time_; }
   TimerId schedule_task(TimePoint time, Task task);
   // Has no effect on a task that has run.
   void cancel_task(const TimerId& timer) { timers_.erase(timer); }
@@ -63,12 +72,15 @@ class EventLoop {
   struct Inbox;
 
   void run_loop();
+  // Waits unless there is work, and fills ready_sockets_.
   void poll_sockets();
+  void serve_ready_sockets();
   // Returns false once the loop must stop.
   bool run_posted_tasks();
   void run_deferred_tasks();
 
   const Clock::duration max_poll_interval_;
+  const std::optional<Clock::duration> max_read_duration_;
   const std::shared_ptr<Inbox> inbox_;
   const int epoll_descriptor_;
   std::unordered_map<int, std::shared_ptr<SocketHandler>> handlers_;
@@ -76,7 +88,9 @@ class EventLoop {
   uint64_t timer_count_ = 0;
   std::vector<Task> running_tasks_;
   std::vector<Task> deferred_tasks_;
+  TimePoint poll_time_;
   TimePoint next_poll_time_;
+  std::deque<std::pair<int, uint32_t>> ready_sockets_;  // Descriptors with their events.
   std::jthread thread_;
 };
 

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t max_handshake_count = 4096;
 constexpr size_t max_established_count = 16'384;
 constexpr int max_accepts_per_iteration = 32;
+// Per iteration, so that a flood of requests does not delay the responses.
+constexpr auto max_read_duration = std::chrono::milliseconds(1);
 constexpr auto accept_retry_delay = std::chrono::milliseconds(50);
 constexpr auto handshake_timeout = std::chrono::seconds(20);
 constexpr auto keepalive_interval = std::chrono::seconds(10);
@@ -145,7 +147,7 @@ Server::Server(ServerOptions options, const TlsIdentity& identity)
   }
   if (listeners.empty()) throw_listen_error("it is not an address of this host");
   for (size_t index = 0; index < options_.thread_count; ++index) {
-    loops_.emplace_back("rpc", ThreadClass::relay, options_.max_poll_interval);
+    loops_.emplace_back("rpc", ThreadClass::relay, options_.max_poll_interval, max_read_duration);
     handshake_loops_.emplace_back("handshake", ThreadClass::computation);
   }
   handshake_loops_.front().post_task([this, listeners = std::move(listeners)] {

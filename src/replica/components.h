@@ -46,12 +46,13 @@
 #include "protocol/vote_proofs.h"
 #include "replica/work_monitor.h"
 #include "runtime/runtime.h"
+#include "service/admission.h"
 #include "service/answer_gate.h"
 #include "service/batch_answers.h"
 #include "service/forwarding_inbox.h"
-#include "service/intake.h"
 #include "service/ledger_time_monitor.h"
 #include "service/member_reads.h"
+#include "service/omission_monitor.h"
 #include "service/open_batches.h"
 #include "service/proposal_forwarder.h"
 #include "service/queries.h"
@@ -192,13 +193,20 @@ struct ReplicaComponents final {
   BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
   ProposalForwarder proposal_forwarder{runtime,        ledger,          consensus,       messenger,
                                        leader_monitor, backlog_monitor, storage_monitor, governance};
-  OpenBatches open_batches{runtime, ledger, consensus, frame_log, batch_answers};
-  Intake intake{runtime,        frame_log,     ledger,       consensus,    messenger,
-                leader_monitor, log,           commit_lag,   leadership,   proposer,
-                group_sender,   batch_answers, open_batches, link_monitor, bandwidth_monitor};
-  ReferenceChecker reference_checker{runtime, frame_log,       ledger,          consensus,    leadership,
-                                     history, history_indexer, history_queries, read_barrier, intake};
-  ForwardingInbox forwarding_inbox{runtime, messenger, intake};
+  OpenBatches open_batches{runtime,      ledger,    consensus,    leader_monitor,
+                           link_monitor, frame_log, batch_answers};
+  OmissionClock omission_clock{runtime};
+  LeaderStream leader_stream{runtime,  ledger,       consensus,    leader_monitor, log,           leadership,
+                             proposer, group_sender, open_batches, link_monitor,   omission_clock};
+  OmissionMonitor omission_monitor{
+      runtime,      ledger,       messenger,         leader_monitor, log,          group_sender,
+      open_batches, link_monitor, bandwidth_monitor, omission_clock, leader_stream};
+  RetryLookup retry_lookup{runtime, ledger};
+  ReferenceChecker reference_checker{runtime, frame_log,       ledger,          consensus,   leadership,
+                                     history, history_indexer, history_queries, read_barrier};
+  Admission admission{runtime,       ledger,       consensus,     leader_monitor, frame_log,        proposer,
+                      batch_answers, open_batches, leader_stream, retry_lookup,   reference_checker};
+  ForwardingInbox forwarding_inbox{runtime, messenger, admission};
   LedgerTimeMonitor ledger_time_monitor{runtime, ledger, ledger_clock, leader_monitor, frame_log};
   WorkMonitor work_monitor{runtime, status.work, *this};
 };

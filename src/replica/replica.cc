@@ -60,7 +60,7 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
               components.nonce_forwarder, components.group_inbox, components.configuration_exchange,
               components.snapshotter, components.snapshot_sender, components.snapshot_fetcher,
               components.key_importer, components.history_exchange, components.catalog_adopter,
-              components.catalog_certifier, components.intake, components.forwarding_inbox,
+              components.catalog_certifier, components.leader_stream, components.forwarding_inbox,
               components.proposal_forwarder);
         },
         decoded);
@@ -69,18 +69,18 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
 }
 
 bool Replica::accepts_batches(bool may_forward) const {
-  return components_->intake.accepts_submissions(may_forward);
+  return components_->admission.accepts_submissions(may_forward);
 }
 
 void Replica::submit_batches(std::span<Submission> submissions) {
   for (Submission& submission : submissions) {
-    components_->reference_checker.submit_batch(std::move(submission));
+    components_->admission.submit_batch(std::move(submission));
   }
   components_->runtime.make_progress();
 }
 
 void Replica::check_references(std::string member, ReferenceQuery query, Callback<ReferenceAnswer> callback) {
-  components_->reference_checker.check_references(std::move(member), std::move(query), std::move(callback));
+  components_->admission.check_references(std::move(member), std::move(query), std::move(callback));
   components_->runtime.make_progress();
 }
 

@@ -11,6 +11,7 @@
 #include "http2/quota.h"
 #include "server/submit_credits.h"
 #include "server/worker_pool.h"
+#include "service/admission_controller.h"
 #include "startup/server_config.h"
 
 namespace lemark {
@@ -26,6 +27,7 @@ struct CallerUsage {
 
   http2::Quota quota{http2::QuotaLimits()};
   SubmitCredits::Account submit_account;
+  AdmissionController::Account admission_account;
   // Of admitted credit, which bounds the CPU time of decompression, hashing and verification.
   http2::RateLimiter work_limiter{quota.limits.max_input_bytes_per_second};
   std::atomic<size_t> stream_count = 0;

@@ -36,6 +36,7 @@ void handle_get_replica_status(ServiceContext& context,
       call.create_callback<ReplicaStatus>([](const ReplicaStatus& status) { return to_proto(status); });
   call.post_request([&context, callback = std::move(callback)](Replica& replica) {
     ReplicaStatus status = replica.get_status();
+    status.queue_delay = context.admission_controller.get_queue_delay(to_monotonic_time(http2::Clock::now()));
     context.record_status(status);
     callback(std::move(status));
   });

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/codec.h"
 #include "rpc/conversions.h"
 
 namespace lemark {
@@ -100,6 +101,20 @@ std::vector<ParsedSubmitRequest> parse_submit_message(ByteView message) {
   for (const ByteView encoded : further_requests)
     requests.push_back(parse_submit_request(encoded, 0, further_requests));
   return requests;
+}
+
+std::optional<Timestamp> peek_created_at(ByteView batch) {
+  const Result<Timestamp> result = capture_error([&] {
+    ByteReader reader(batch);
+    reader.read_value<uint8_t>();
+    reader.read_value<std::string_view>();
+    reader.read_value<PublicKey>();
+    reader.read_value<Signature>();
+    reader.read_value<uint32_t>();
+    return reader.read_value<Transfer>().created_at;
+  });
+  const auto* created_at = std::get_if<Timestamp>(&result);
+  return created_at != nullptr ? std::optional(*created_at) : std::nullopt;
 }
 
 }  // namespace lemark

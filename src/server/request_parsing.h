@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 // Protobuf builds up to 100 bytes of objects from 2 bytes of input, so fields are counted before it runs.
 
 #include "common/bytes.h"
@@ -20,5 +22,8 @@ struct ParsedSubmitRequest {
 // Returns the request in `message`, followed by its further requests if it is well-formed. Throws
 // Error(invalid_argument) if `message` is not a SubmitRequest.
 std::vector<ParsedSubmitRequest> parse_submit_message(ByteView message);
+
+// Returns the created_at of the first transfer of an encoded batch, without validating any other field.
+std::optional<Timestamp> peek_created_at(ByteView batch);
 
 }  // namespace lemark

@@ -6,6 +6,11 @@
 
 namespace lemark {
 
+// As ReplicaHost::get_monotonic_time.
+inline Duration to_monotonic_time(std::chrono::steady_clock::time_point time) {
+  return std::chrono::duration_cast<Duration>(time.time_since_epoch());
+}
+
 // What the handlers of every gRPC service share. Thread-safe.
 struct ServiceContext {
   const ServerConfig& config;
@@ -15,6 +20,7 @@ struct ServiceContext {
   // Verifies large batches and builds large responses, shared fairly between callers.
   WorkerPool& workers;
   SubmitCredits submit_credits{config.limits.max_submit_bytes};
+  AdmissionController admission_controller;
   SignatureCache signature_cache{config.replica.get_origin(), /*slot_count=*/size_t{1} << 17};
   std::atomic<bool> is_draining = false;
   // Batches and reads that were accepted and are not yet answered.

@@ -12,9 +12,6 @@ constexpr size_t max_inline_bytes = size_t{24} << 10;
 constexpr size_t max_iteration_bytes = size_t{1} << 20;
 // Of one member. Their transfers are not yet charged.
 constexpr size_t max_worker_job_count = 8;
-// Later batches overtake a refused one. So a member with so few streams, and a large batch, as of a file,
-// only wait.
-constexpr size_t max_ordered_stream_count = 8;
 // What each transfer after the first counts toward the work rate.
 constexpr size_t transfer_work_bytes = 1024;
 // Another thread may return a member's credit.
@@ -43,28 +40,16 @@ bool SubmitQueue::try_add_job(const SharedSubmitJob& job) {
   if (usage.submit_account.waiting_bytes >= SubmitCredits::max_waiting_bytes) return false;
   MemberQueue& queue = queues_[&usage];
   const size_t waiting_bytes = job->request.batch().size() + signature_credit_bytes;
-  const bool is_refusable = usage.stream_count > max_ordered_stream_count &&
-                            waiting_bytes + get_uncompressed_bytes(job->request) <= max_inline_bytes;
-  if (is_refusable && !queue.backlog_limit.try_admit_batch(queue.open_job_count, job->arrival_time))
-    return false;
   job->waiting_bytes = waiting_bytes;
   usage.submit_account.waiting_bytes += waiting_bytes;
-  ++queue.open_job_count;
   if (queue.jobs.empty()) active_queues_.push_back(&queue);
   queue.jobs.push_back(job);
   if (!std::exchange(is_admission_deferred_, true)) loop_.defer_task([this] { admit_jobs(); });
   return true;
 }
 
-void SubmitQueue::finish_job(const SubmitJob& job, const SubmitUpdate& final_update) {
-  CallerUsage& usage = *job.caller->usage;
-  context_.submit_credits.release_credit(usage.submit_account, job.admitted_bytes);
-  MemberQueue& queue = queues_[&usage];
-  --queue.open_job_count;
-  if (final_update.receipts.empty()) return queue.backlog_limit.record_failure();
-  const http2::TimePoint now = http2::Clock::now();
-  queue.backlog_limit.record_receipt(
-      final_update.receipts.front().is_replay ? std::nullopt : std::optional(now - job.arrival_time), now);
+void SubmitQueue::finish_job(const SubmitJob& job) {
+  context_.submit_credits.release_credit(job.caller->usage->submit_account, job.admitted_bytes);
 }
 
 void SubmitQueue::admit_jobs() {

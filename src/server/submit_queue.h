@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "server/backlog_limit.h"
 #include "server/service_loop.h"
 #include "server/submit_job.h"
 
@@ -16,16 +15,14 @@ class SubmitQueue {
 
   // Returns false if too many requests of the job's member are waiting.
   bool try_add_job(const SharedSubmitJob& job);
-  // Returns the credit of a job that was added, and now has its `final_update`.
-  void finish_job(const SubmitJob& job, const SubmitUpdate& final_update);
+  // Returns the credit of a job that was added, and now has its final update.
+  void finish_job(const SubmitJob& job);
 
  private:
   struct MemberQueue {
     std::deque<SharedSubmitJob> jobs;
     http2::TimePoint resume_time;  // Set by the member's work rate.
     size_t worker_job_count = 0;
-    size_t open_job_count = 0;  // Until their final response.
-    BacklogLimit backlog_limit;
   };
 
   void admit_jobs();

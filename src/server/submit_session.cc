@@ -1,5 +1,6 @@
 #include "server/submit_session.h"
 
+#include "common/clock.h"
 #include "rpc/compact_receipts.h"
 #include "rpc/conversions.h"
 #include "server/response_check.h"
@@ -7,7 +8,7 @@
 namespace lemark {
 namespace {
 
-// Beyond either, the stream stops reading. So a member with a few streams is slowed down, and never refused.
+// Beyond either, the stream stops reading.
 constexpr size_t max_stream_waiting_bytes = size_t{1} << 20;
 constexpr size_t max_unsent_bytes = size_t{256} << 10;
 
@@ -18,11 +19,21 @@ constexpr size_t receipt_response_bytes = 2048;
 constexpr size_t replayed_transfer_work_bytes = 8192;
 // This charge to the member's input rate permits about 60,000 refusals per second.
 constexpr size_t refusal_input_bytes = size_t{16} << 10;
-constexpr uint32_t overload_retry_delay_ms = 100;
+// For a refusal that the AdmissionController has not decided.
+constexpr Duration default_retry_delay = std::chrono::milliseconds(100);
+// A refusal wastes the upload, so a larger batch only waits.
+constexpr size_t max_refusable_bytes = size_t{20} << 10;
+// Release 1.2.0 promised a member with so few streams that no batch is refused, and so overtaken, under
+// overload.
+constexpr size_t max_ordered_stream_count = 8;
 constexpr auto min_expiry_interval = std::chrono::milliseconds(10);
 // A batch that leaves a backlog just before its timeout would be executed, but answered too late.
 constexpr Duration max_answer_margin = std::chrono::milliseconds(250);
 constexpr uint32_t updates_per_stage_sample = 61;
+
+uint32_t to_saturated_microseconds(Duration duration) {
+  return static_cast<uint32_t>(std::min<int64_t>(duration.count(), UINT32_MAX));
+}
 
 size_t count_receipts(const SubmitUpdate& update) {
   size_t receipt_count = 0;
@@ -74,9 +85,22 @@ v1::SubmitResponse encode_response(const SubmitJob& job, SubmitUpdate& update) {
                              encode_certificate(certificates[index]));
   }
   response.set_request_id(job.request.request_id());
-  if (response.error().code() == v1::SubmitError::OVERLOADED)
-    response.mutable_error()->set_retry_delay_ms(overload_retry_delay_ms);
+  if (response.error().code() == v1::SubmitError::OVERLOADED) {
+    response.mutable_error()->set_retry_delay_ms(
+        std::chrono::ceil<std::chrono::milliseconds>(job.retry_delay.value_or(default_retry_delay)).count());
+  }
+  if (update.is_final && job.ticket)
+    response.set_queue_delay_us(to_saturated_microseconds(job.ticket->get_queue_delay()));
   return response;
+}
+
+// A client without age_ms has still signed a created_at, which precedes the payload of an uncompressed batch.
+Duration estimate_request_age(const v1::SubmitRequest& request) {
+  const Duration stated_age = std::chrono::milliseconds(request.age_ms());
+  const auto created_at =
+      request.uncompressed_size() == 0 ? peek_created_at(to_byte_view(request.batch())) : std::nullopt;
+  const Timestamp now = get_current_timestamp();
+  return std::max(stated_age, Duration(now - std::min(now, created_at.value_or(now))));
 }
 
 // Omits the batch, which a request that only awaits its refusal need not keep.
@@ -143,7 +167,7 @@ void SubmitSession::accept_request(ParsedSubmitRequest& parsed, const Result<Sha
   job->position = open_jobs_.insert(open_jobs_.end(), job);
   job->request = std::move(parsed.request);
   job->is_probe = job->request.batch().empty();
-  job->arrival_time = now;
+  job->arrival_time = get_arrival_time(get_loop().get_input_time());
   groups_responses_ = groups_responses_ || job->request.group_responses();
   ++context_.active_request_count;
   if (!job->is_probe) context_.metrics.count_submitted_batch();
@@ -164,7 +188,7 @@ void SubmitSession::accept_request(ParsedSubmitRequest& parsed, const Result<Sha
   const Duration timeout = std::chrono::milliseconds(job->request.timeout_ms());
   const bool has_timeout = timeout > Duration::zero();
   if (has_timeout) job->deadline = get_arrival_time(now) + timeout - std::min(timeout / 4, max_answer_margin);
-  if (!queue_.try_add_job(job)) {
+  if (!try_admit_job(*job, now) || !queue_.try_add_job(job)) {
     static const Error overload_error(ErrorCode::overloaded, "too many of the member's batches are waiting");
     // In a throttled stream, every later request would age until just before its timeout.
     if (has_timeout) return add_response(*job, {.error = overload_error, .is_final = true});
@@ -172,6 +196,29 @@ void SubmitSession::accept_request(ParsedSubmitRequest& parsed, const Result<Sha
   }
   waiting_bytes_ += job->waiting_bytes;
   if (has_timeout) schedule_expiry(job->deadline);
+}
+
+bool SubmitSession::try_admit_job(SubmitJob& job, http2::TimePoint now) {
+  const v1::SubmitRequest& request = job.request;
+  // It probably follows the refused batch, and would only be skipped as out of order.
+  if (request.has_age_ms() && now < retry_time_) {
+    job.retry_delay = std::chrono::ceil<Duration>(retry_time_ - now);
+    return false;
+  }
+  const bool is_refusable = (request.has_age_ms() || usage_.stream_count > max_ordered_stream_count) &&
+                            request.batch().size() + request.uncompressed_size() <= max_refusable_bytes;
+  AdmissionController& controller = context_.admission_controller;
+  if (is_refusable) {
+    job.retry_delay = controller.find_retry_delay(
+        usage_.admission_account, [&] { return estimate_request_age(request); }, to_monotonic_time(now));
+  }
+  if (job.retry_delay) {
+    retry_time_ = now + *job.retry_delay;
+    return false;
+  }
+  job.ticket.emplace(controller, is_refusable ? &usage_.admission_account : nullptr,
+                     to_monotonic_time(job.arrival_time));
+  return true;
 }
 
 // A draining replica redirects a batch in the same way.
@@ -216,7 +263,8 @@ void SubmitSession::handle_checked_job(SubmitJob& job, const std::optional<Error
          .omits_pending = request.omit_pending(),
          .is_cancelled = {next, &next->is_cancelled},
          .reference_checks = parse_reference_checks(request),
-         .stream_number = stream_number_},
+         .stream_number = stream_number_,
+         .ticket = {next, &next->ticket.value()}},
         next->arrival_time);
   }
 }
@@ -267,7 +315,7 @@ void SubmitSession::post_update(const SharedSubmitJob& job, SubmitUpdate update)
   });
 }
 
-// Intake checks the key against the executed configuration, which can precede the one that admitted the
+// Admission checks the key against the executed configuration, which can precede the one that admitted the
 // caller.
 void SubmitSession::confirm_denial(const SharedSubmitJob& job, SubmitUpdate update) {
   const Error denial = update.error.value();
@@ -310,7 +358,8 @@ void SubmitSession::add_response(SubmitJob& job, SubmitUpdate update) {
   }
   if (update.is_final) {
     if (!job.is_probe) metrics.count_batch_result(classify_result(update));
-    if (job.waiting_bytes > 0) queue_.finish_job(job, update);
+    if (job.ticket) job.ticket->leave_queue();
+    if (job.waiting_bytes > 0) queue_.finish_job(job);
     --context_.active_request_count;
     open_jobs_.erase(job.position);
   }

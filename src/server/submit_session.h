@@ -22,6 +22,8 @@ class SubmitSession final : public ServerCall, public SubmitJobOwner {
   void handle_checked_job(SubmitJob& job, const std::optional<Error>& error) override;
 
   void accept_request(ParsedSubmitRequest& parsed, const Result<SharedCaller>& caller, http2::TimePoint now);
+  // Gives `job` its ticket, or else its retry_delay.
+  bool try_admit_job(SubmitJob& job, http2::TimePoint now);
   void answer_probe(const SharedSubmitJob& job, bool is_draining);
   // Counts toward the member's call rate, and pauses the input while that is exceeded.
   void charge_calls(size_t call_count);
@@ -43,6 +45,7 @@ class SubmitSession final : public ServerCall, public SubmitJobOwner {
   std::list<SharedSubmitJob> open_jobs_;
   std::deque<SharedSubmitJob> dequeued_jobs_;  // Until they and all earlier ones are checked.
   size_t waiting_bytes_ = 0;
+  http2::TimePoint retry_time_;  // Of the last request that the AdmissionController has refused.
   std::optional<http2::EventLoop::TimerId> throttle_timer_;
   std::optional<http2::EventLoop::TimerId> expiry_timer_;
   std::optional<http2::Status> end_status_;  // Set once the input has ended.

@@ -8,11 +8,9 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr Seconds rate_smoothing_time{0.04};
+constexpr Seconds min_rate_smoothing_time{0.04};
 constexpr Seconds demand_smoothing_time{0.2};
-constexpr Duration latency_period = std::chrono::seconds(1);
-
-constexpr Duration backlog_latency_period = std::chrono::seconds(4);
+constexpr Seconds floor_recovery_time{4};
 constexpr Seconds min_queueing_delay{0.025};
 constexpr Seconds max_queueing_delay{0.1};
 // Above this rate the delay grows in proportion, because every stage then works on larger frames.
@@ -22,11 +20,14 @@ constexpr double max_low_delay_bytes_per_second = 150e6;
 
 void CongestionWindow::update_limit(const Sample& sample) {
   const Sample previous = std::exchange(last_sample_, sample);
-  const Duration now = sample.time;
-  const Seconds elapsed_time = now - previous.time;
+  const Seconds elapsed_time = sample.time - previous.time;
+  if (sample.demand_bytes == 0 && sample.time - last_latency_time_ > floor_recovery_time / 4)
+    record_latency({});
+  // A whole window can commit at once. Over less than its latency, that would look like a high rate.
+  const Seconds smoothing_time = std::max<Seconds>(min_rate_smoothing_time, last_latency_);
   const auto update_rate = [&](double& rate, uint64_t new_bytes) {
-    rate = (rate * rate_smoothing_time.count() + static_cast<double>(new_bytes)) /
-           (rate_smoothing_time + elapsed_time).count();
+    rate = (rate * smoothing_time.count() + static_cast<double>(new_bytes)) /
+           (smoothing_time + elapsed_time).count();
   };
   update_rate(bytes_per_second_, sample.committed_bytes - previous.committed_bytes);
   update_rate(ledger_bytes_per_second_, sample.ledger_bytes - previous.ledger_bytes);
@@ -34,27 +35,29 @@ void CongestionWindow::update_limit(const Sample& sample) {
   const Seconds queueing_delay =
       std::clamp(min_queueing_delay * ledger_bytes_per_second_ / max_low_delay_bytes_per_second,
                  sample.has_several_members ? min_queueing_delay : max_queueing_delay, max_queueing_delay);
-  const Seconds target_latency = base_latency_.value_or(Duration()) + queueing_delay;
-  limit_bytes_ = std::max(min_bytes, static_cast<size_t>(bytes_per_second_ * target_latency.count()));
+  const auto compute_bytes = [&](Seconds delay) {
+    return static_cast<size_t>(bytes_per_second_ * (Seconds(sample.network_latency) + delay).count());
+  };
+  const auto recovered_bytes =
+      static_cast<size_t>(static_cast<double>(floor_bytes_) * (1 + elapsed_time / floor_recovery_time));
+  floor_bytes_ = std::clamp(std::max(compute_bytes(max_queueing_delay), is_congested_ ? 0 : recovered_bytes),
+                            min_floor_bytes, max_floor_bytes);
+  limit_bytes_ = std::max(floor_bytes_, compute_bytes(queueing_delay));
   const double demand_ratio = static_cast<double>(sample.demand_bytes) / static_cast<double>(limit_bytes_);
   mean_demand_ratio_ +=
       (demand_ratio - mean_demand_ratio_) * (elapsed_time / (demand_smoothing_time + elapsed_time));
-
-  if (limit_bytes_ == min_bytes) {
-    // A larger window could itself have raised the latency, and so could full ones at every origin.
-    if (now - period_start_time_ < (is_saturated() ? backlog_latency_period : latency_period)) return;
-    // With a backlog, the target then exceeds the latency only a little.
-    const auto margin = std::chrono::round<Duration>(queueing_delay * (is_saturated() ? 0.6 : 0));
-    if (period_latency_)
-      base_latency_ = std::max(base_latency_.value_or(Duration()), *period_latency_ - margin);
-  }
-  period_latency_.reset();
-  period_start_time_ = now;
 }
 
+// One stall delays only the batches that were sent before its end, and so is no congestion.
 void CongestionWindow::record_latency(Duration latency) {
-  base_latency_ = std::min(base_latency_.value_or(latency), latency);
-  period_latency_ = std::min(period_latency_.value_or(latency), latency);
+  const Duration now = last_latency_time_ = last_sample_.time;
+  last_latency_ = latency;
+  if (latency - last_sample_.network_latency <= max_queueing_delay) {
+    congestion_start_time_.reset();
+  } else if (!congestion_start_time_) {
+    congestion_start_time_ = now;
+  }
+  is_congested_ = congestion_start_time_ && (is_congested_ || now - latency >= *congestion_start_time_);
 }
 
 }  // namespace lemark

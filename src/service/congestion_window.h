@@ -7,13 +7,16 @@
 namespace lemark {
 
 // An origin's limit on its sent and uncommitted bytes. By Little's law, it keeps the time from sending to
-// commit near the least one plus a queueing delay, so that a backlog stays at the origin.
+// commit near the network's round trips plus a queueing delay, so that a backlog stays at the origin.
 class CongestionWindow {
  public:
-  static constexpr size_t min_bytes = size_t{1} << 20;
+  // The floor of the limit. It falls towards min_floor_bytes only while the queue beyond the origin is long.
+  static constexpr size_t max_floor_bytes = size_t{1} << 20;
+  static constexpr size_t min_floor_bytes = size_t{256} << 10;
 
   struct Sample {
     Duration time{};
+    Duration network_latency{};    // Of a commit, on idle links.
     uint64_t committed_bytes = 0;  // That this origin has sent since its start.
     uint64_t ledger_bytes = 0;     // That all origins have added to the log.
     size_t demand_bytes = 0;       // Now queued or in flight.
@@ -22,22 +25,26 @@ class CongestionWindow {
 
   // Call it every few milliseconds.
   void update_limit(const Sample& sample);
+  // From the sending of a batch to its commit, without the time that slow disks explain.
   void record_latency(Duration latency);
   size_t get_limit_bytes() const { return limit_bytes_; }
   bool is_saturated() const { return mean_demand_ratio_ >= 1; }
   // True if `demand_bytes` may all be in flight, because they exceed the limit only a little and briefly.
-  bool is_burst(size_t demand_bytes) const { return !is_saturated() && demand_bytes <= 2 * limit_bytes_; }
+  bool is_burst(size_t demand_bytes) const {
+    return !is_saturated() && !is_congested_ && demand_bytes <= 2 * limit_bytes_;
+  }
 
  private:
-  size_t limit_bytes_ = min_bytes;
+  size_t limit_bytes_ = max_floor_bytes;
+  size_t floor_bytes_ = max_floor_bytes;
   double bytes_per_second_ = 0;
   double ledger_bytes_per_second_ = 0;
   double mean_demand_ratio_ = 0;  // To the limit.
   Sample last_sample_;
-  std::optional<Duration> base_latency_;
-  // The least latency since period_start_time_. The limit has been min_bytes since then.
-  std::optional<Duration> period_latency_;
-  Duration period_start_time_{};
+  Duration last_latency_{};
+  Duration last_latency_time_{};
+  std::optional<Duration> congestion_start_time_;  // Every latency since then has been long.
+  bool is_congested_ = false;                      // So has that of a batch which was sent since then.
 };
 
 }  // namespace lemark

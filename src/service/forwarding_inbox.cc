@@ -52,9 +52,9 @@ void ForwardingInbox::start_verification(Inbox& inbox) {
                           inbox.is_verifying = false;
                           if (const auto* error = std::get_if<Error>(&result))
                             return messenger_.reject_message(received.cause, "forwarded_batch", *error);
-                          intake_.forward_batch({std::get<SharedBatch>(result), received.cause.sender,
-                                                 received.lookup_index, received.submission_id},
-                                                received.leader, received.age);
+                          admission_.forward_batch({std::get<SharedBatch>(result), received.cause.sender,
+                                                    received.lookup_index, received.submission_id},
+                                                   received.leader, received.age);
                         };
                       });
 }

@@ -5,7 +5,7 @@
 
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
-#include "service/intake.h"
+#include "service/admission.h"
 #include "wire/messages.h"
 
 namespace lemark {
@@ -13,8 +13,8 @@ namespace lemark {
 // Verifies the single batches that peers pass on, at a limited rate per peer.
 class ForwardingInbox : public Component {
  public:
-  ForwardingInbox(Runtime& runtime, Messenger& messenger, Intake& intake)
-      : Component(runtime), messenger_(messenger), intake_(intake) {}
+  ForwardingInbox(Runtime& runtime, Messenger& messenger, Admission& admission)
+      : Component(runtime), messenger_(messenger), admission_(admission) {}
 
   void handle_message(const Cause& cause, const AddressedBatch& message);
   void make_progress() override;
@@ -39,7 +39,7 @@ class ForwardingInbox : public Component {
   void start_verification(Inbox& inbox);
 
   Messenger& messenger_;
-  Intake& intake_;
+  Admission& admission_;
 
   std::map<ReplicaId, Inbox> inboxes_;
 };

@@ -24,10 +24,13 @@ bool is_replay_for(const OpenBatch& open, const Submission& submission) {
 }  // namespace
 
 OpenBatches::OpenBatches(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
+                         const LeaderMonitor& leader_monitor, const LinkMonitor& link_monitor,
                          FrameLog& frame_log, BatchAnswers& batch_answers)
     : Component(runtime),
       ledger_(ledger),
       consensus_(consensus),
+      leader_monitor_(leader_monitor),
+      link_monitor_(link_monitor),
       frame_log_(frame_log),
       batch_answers_(batch_answers),
       batches_(0, BatchKeyHash{runtime_.environment.draw_random_number() | 1}),
@@ -91,6 +94,10 @@ void OpenBatches::set_execution(const SharedOpenBatch& open, OpenBatch::Executio
   count_batch(*open, -1);
   open->execution = std::move(execution);
   count_batch(*open, 1);
+  for (const Submission& submission : open->submissions) {
+    if (submission.ticket) submission.ticket->leave_queue();
+  }
+  if (open->execution->was_sent) executed_bytes_ += open->get_total_bytes();
   executed_batches_.push_back(open);
 }
 
@@ -259,16 +266,46 @@ void OpenBatches::record_stages(const OpenBatch& open) {
   runtime_.environment.record_stage("origin_queue", open.send_time - open.arrival_time);
   runtime_.environment.record_stage("ordering", *open.execution->sample_time - open.send_time);
   runtime_.record_stage("commit", *open.execution->sample_time);
-  if (!open.execution->is_replay) congestion_window_.record_latency(runtime_.get_time() - open.send_time);
+  if (!open.execution->is_replay)
+    congestion_window_.record_latency(std::max(
+        runtime_.get_time() - open.send_time - runtime_.status.storage.get_sync_allowance(), Duration()));
+}
+
+Duration OpenBatches::estimate_network_latency() const {
+  const ReplicaSet voters = ledger_.get_configuration_state()->configuration.get_voters();
+  const LinkReport* report = link_monitor_.find_report(runtime_.get_self());
+  Duration leader_round_trip{};
+  std::vector<Duration> round_trips(contains_replica(voters, runtime_.get_self()) ? 1 : 0);
+  for (const auto& [peer, round_trip, queueing_delay] : report->links) {
+    if (peer == leader_monitor_.get_leader()) leader_round_trip = Duration(round_trip);
+    if (contains_replica(voters, peer)) round_trips.emplace_back(round_trip);
+  }
+  std::ranges::sort(round_trips);
+  const size_t quorum_offset = std::popcount(voters) / 2;
+  const Duration quorum_round_trip =
+      quorum_offset < round_trips.size() ? round_trips[quorum_offset] : Duration();
+  return leader_round_trip + quorum_round_trip + runtime_.options.checkpoint_interval;
+}
+
+size_t OpenBatches::count_window_bytes() const {
+  const size_t syncing_bytes =
+      execution_samples_.empty() ? 0 : executed_bytes_ - execution_samples_.front().second;
+  return std::max(totals_.sent_bytes,
+                  totals_.in_flight_bytes - std::min(totals_.in_flight_bytes, syncing_bytes));
 }
 
 void OpenBatches::handle_tick() {
   const Duration now = runtime_.get_time();
+  const Duration disk_delay = runtime_.status.storage.get_sync_allowance();
+  execution_samples_.emplace_back(now, executed_bytes_);
+  while (!execution_samples_.empty() && execution_samples_.front().first <= now - disk_delay)
+    execution_samples_.pop_front();
   congestion_window_.update_limit(
       {.time = now,
+       .network_latency = estimate_network_latency(),
        .committed_bytes = committed_bytes_,
        .ledger_bytes = ledger_bytes_,
-       .demand_bytes = totals_.waiting_bytes - totals_.sent_bytes + totals_.in_flight_bytes,
+       .demand_bytes = totals_.waiting_bytes - totals_.sent_bytes + count_window_bytes(),
        .has_several_members = now < other_member_deadline_});
   indebted_member_count_ = std::ranges::count_if(
       usages_, [&](const auto& entry) { return entry.second.repayment_time > now + max_waste_debt / 2; });

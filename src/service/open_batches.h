@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "consensus/consensus.h"
+#include "liveness/link_monitor.h"
 #include "pipeline/batch_key.h"
 #include "pipeline/frame_log.h"
 #include "pipeline/group_sender.h"
@@ -57,19 +58,25 @@ struct OpenBatch {
   // stream.
   std::optional<uint64_t> group_number;
   Duration send_time{};
-  Duration initial_service_time{};  // Intake's, when the batch left the queue.
+  Duration initial_service_time{};  // OmissionClock's, when the batch left the queue.
 
   // Whom the batch was last sent to, and in which state of the log.
   struct Delivery {
     ReplicaId leader = no_replica;
     Term term = 0;
     uint64_t configuration_number = 0;
-    Duration initial_age_time{};  // Intake's, when any replica first sent the batch to that leader.
+    Duration initial_age_time{};  // LeaderStream's, when any replica first sent the batch to that leader.
   };
   std::optional<Delivery> delivery;  // A peer's batch has one from its arrival on.
 
   size_t get_total_bytes() const { return get_charged_bytes(*queued.batch) + predecessor_bytes; }
   bool is_waiting() const { return !execution && !is_finished; }
+  // True if no client of this replica waits for the batch.
+  bool is_abandoned() const {
+    return std::ranges::all_of(submissions, [](const Submission& submission) {
+      return submission.is_cancelled && *submission.is_cancelled;
+    });
+  }
 };
 
 // The batches that this replica has to answer. It finds them in its own log, in any role, and answers from
@@ -78,7 +85,8 @@ class OpenBatches : public Component, public FrameObserver {
  public:
   using SharedOpenBatch = std::shared_ptr<OpenBatch>;
 
-  OpenBatches(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, FrameLog& frame_log,
+  OpenBatches(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
+              const LeaderMonitor& leader_monitor, const LinkMonitor& link_monitor, FrameLog& frame_log,
               BatchAnswers& batch_answers);
 
   // Returns nullptr unless a batch with the same compute_batch_key is open.
@@ -102,6 +110,8 @@ class OpenBatches : public Component, public FrameObserver {
 
   size_t get_waiting_bytes(std::string_view member) const;
   const OpenBytes& get_totals() const { return totals_; }
+  // The bytes in flight, apart from those that may only be waiting for the quorum's disks.
+  size_t count_window_bytes() const;
   uint64_t get_committed_bytes() const { return committed_bytes_; }
   const CongestionWindow& get_congestion_window() const { return congestion_window_; }
   // Whether the log has lately had batches that this replica does not answer.
@@ -121,10 +131,14 @@ class OpenBatches : public Component, public FrameObserver {
   void set_execution(const SharedOpenBatch& open, OpenBatch::Execution execution);
   void finish_batch(OpenBatch& open);
   void report_pending_batches();
+  // An upper bound of the time from here through the leader and the quorum, and back.
+  Duration estimate_network_latency() const;
   void record_stages(const OpenBatch& open);
 
   const Ledger& ledger_;
   const Consensus& consensus_;
+  const LeaderMonitor& leader_monitor_;
+  const LinkMonitor& link_monitor_;
   FrameLog& frame_log_;
   BatchAnswers& batch_answers_;
 
@@ -139,6 +153,9 @@ class OpenBatches : public Component, public FrameObserver {
   uint64_t ledger_bytes_ = 0;
   size_t indebted_member_count_ = 0;
   CongestionWindow congestion_window_;
+  uint64_t executed_bytes_ = 0;  // That this origin has sent.
+  // The time and executed_bytes_ of each tick within StorageStatus::get_sync_allowance.
+  std::deque<std::pair<Duration, uint64_t>> execution_samples_;
   std::string last_member_;  // Of the log.
   Duration other_member_deadline_{};
   Duration other_origin_deadline_{};

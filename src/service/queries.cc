@@ -1,6 +1,7 @@
 #include "service/queries.h"
 
 #include "api/reference.h"
+#include "ledger/permanent_keys.h"
 #include "receipt/recovery.h"
 
 namespace lemark {
@@ -50,7 +51,7 @@ Callback<StatusAnswer> add_pending_reuse_index(LogIndex index, Callback<StatusAn
 struct Queries::ReferenceRead {
   StatusQuery query;
   Callback<StatusAnswer> callback;
-  BatchLookup lookup;
+  BatchLookup lookup;  // With the permanent key of the reference, if that is stored.
   bool has_passed_barrier = false;
   // The committed state for which the search in progress answers.
   LogIndex commit_index = 0;
@@ -123,7 +124,19 @@ std::optional<LogIndex> Queries::find_recent_use(const ReferenceKey& key) const 
       try_lookup([&] {
         return ledger_.find_reference(key.member, key.reference, empty_lookup);
       }).value_or(std::nullopt);
-  return index <= consensus_.get_commit_id().index ? index : std::nullopt;
+  return index <= consensus_.get_commit_id().index || is_single_use(key) ? index : std::nullopt;
+}
+
+bool Queries::is_single_use(const ReferenceKey& key) const {
+  return frame_log_.get_format_version() >= format_version_4 && is_uuid(normalize_reference(key.reference));
+}
+
+bool Queries::is_unused(const ReferenceRead& read) const {
+  const ReferenceKey& key = read.get_key();
+  return frame_log_.get_format_version() >= format_version_4 &&
+         read.lookup.source == ledger_.get_stored_references() && read.lookup.stored_keys.names.empty() &&
+         !ledger_.find_key_in_memory(KeySet::names,
+                                     compute_permanent_reference_key(key.member, key.reference));
 }
 
 bool Queries::needs_lookup(const ReferenceRead& read) const {
@@ -137,7 +150,12 @@ void Queries::look_up_stored_reference(const SharedRead& read) {
   history_queries_.run_query<Lookup>(
       read->query.caller_name, 0,
       [key, stored = ledger_.get_stored_references()](const History&) {
-        return try_lookup([&] { return look_up_reference(stored, key.member, key.reference); });
+        return try_lookup([&] {
+          BatchLookup lookup = look_up_reference(stored, key.member, key.reference);
+          const PermanentKey name = compute_permanent_reference_key(key.member, key.reference);
+          if (stored != nullptr) lookup.stored_keys.names = stored->find_keys(KeySet::names, {&name, 1});
+          return lookup;
+        });
       },
       [this, read](Result<Lookup> result) {
         if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
@@ -237,11 +255,12 @@ void Queries::resolve_current_reference(const SharedRead& read) {
       read->callback(answer);
     });
   };
-  if (!key.created_at) return find_match(std::nullopt);
   const bool has_committed_use = id && id->index <= answer.commit_index;
+  // Members poll their open transfers most under overload, so those need no search of the history.
+  const bool has_no_earlier_use = id ? !has_committed_use && is_single_use(key) : is_unused(*read);
+  if (!key.created_at || has_no_earlier_use) return find_match(std::nullopt);
   TimeRange range{1, all_times.max_time};
-  // A committed use from the horizon on would be retained. So a poll of an open transfer reads no recent
-  // segment.
+  // A committed use from the horizon on would be retained.
   if (!has_committed_use && !precedes_window(key)) range.max_time = ledger_.get_retention_horizon();
   const auto search_conflicts = [this, read, range, find_match] {
     find_conflicting_use(read, range, find_match);

@@ -40,8 +40,12 @@ class Queries {
 
   // True if the time that `key` gives is before the duplicate window.
   bool precedes_window(const ReferenceKey& key) const;
-  // Returns the committed use of `key`, if the tables in memory hold it. No stored reference overrides that.
+  // Returns the use of `key` in the tables in memory, if no stored reference can override it.
   std::optional<LogIndex> find_recent_use(const ReferenceKey& key) const;
+  // True if execution gives the reference a record only at its first entry.
+  bool is_single_use(const ReferenceKey& key) const;
+  // True if the permanent keys show that no entry has the reference.
+  bool is_unused(const ReferenceRead& read) const;
   // True if `read` has no lookup in the current stored references, which a snapshot may have replaced.
   bool needs_lookup(const ReferenceRead& read) const;
   // Reads the disk on another thread, and then starts again at resolve_reference.

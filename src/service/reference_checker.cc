@@ -13,8 +13,6 @@ namespace {
 
 // Small batches share a job up to this size.
 constexpr size_t max_job_transfer_count = 256;
-// A newer transfer is almost always still in memory.
-constexpr Duration min_stored_age = std::chrono::seconds(1);
 // A check_time does not guard against an unchecked use that this replica lacks, so check_references needs a
 // barrier of at most this age. Continuous checks renew it in advance, and so do not wait.
 constexpr Duration max_barrier_age = std::chrono::seconds(1);
@@ -70,13 +68,13 @@ struct UnsignedBatch {
 struct ReferenceChecker::Check {
   Submission submission;
   std::deque<SharedCheck>* queue = nullptr;
-  int remaining_job_count = 0;
+  Continuation continuation;
+  bool is_finished = false;
   size_t first_probe = 0;  // In its job.
   size_t end_probe = 0;
   LogIndex known_index = 0;          // The probes have every spelling through it.
   bool probes_all_paddings = false;  // The history that would show the member's spellings is lost.
   std::optional<SubmitUpdate> refusal;
-  BatchLookup originals;
   // Only for check_references, which has no queue.
   const ReferenceQuery* query = nullptr;
   Callback<ReferenceAnswer> query_callback;
@@ -242,16 +240,7 @@ bool ReferenceChecker::should_redirect(LogIndex known_index) const {
           leadership_.has_whole_history());
 }
 
-// A transfer is ahead of ledger time if it has executed before a reset of that time.
-bool ReferenceChecker::may_have_stored_originals(const SignedBatch& batch) const {
-  const Timestamp created_at = batch.items.front().fields.created_at;
-  return ledger_.get_stored_references() != nullptr && created_at >= ledger_.get_retention_horizon() &&
-         (created_at + min_stored_age.count() < ledger_.get_time() ||
-          created_at >
-              std::max(ledger_.get_time(), runtime_.environment.get_wall_time()) + max_clock_skew.count());
-}
-
-void ReferenceChecker::submit_batch(Submission submission) {
+void ReferenceChecker::check_batch(Submission submission, Continuation continuation) {
   const SignedBatch& batch = *submission.batch;
   if (auto error = find_input_error(submission))
     return submission.callback({.error = std::move(error), .is_final = true});
@@ -261,26 +250,18 @@ void ReferenceChecker::submit_batch(Submission submission) {
     if (auto refusal = check_recent_variants(submission, known_index))
       return submission.callback(std::move(*refusal));
   }
-  const bool may_be_retry = may_have_stored_originals(batch);
-  const int job_count = static_cast<int>(has_check) + static_cast<int>(may_be_retry);
   auto position = queues_.find(batch.member);
-  // Intake redirects a submission that it does not accept.
-  if ((job_count == 0 && (position == queues_.end() || position->second.empty())) ||
-      !intake_.accepts_submissions(submission.may_forward)) {
-    return intake_.submit_batch(std::move(submission));
-  }
+  if (!has_check && (position == queues_.end() || position->second.empty()))
+    return continuation(std::move(submission));
   if (position == queues_.end()) position = queues_.try_emplace(std::string(batch.member)).first;
   std::deque<SharedCheck>& queue = position->second;
-  queue.push_back(std::make_shared<Check>(Check{std::move(submission), &queue, job_count}));
+  queue.push_back(
+      std::make_shared<Check>(Check{std::move(submission), &queue, std::move(continuation), !has_check}));
   if (has_check) unstarted_checks_.push_back(queue.back());
-  if (may_be_retry) unstarted_retries_.push_back(queue.back());
 }
 
-// A replica that takes no batches may lag, or may not know the format version yet.
 void ReferenceChecker::check_references(std::string member, ReferenceQuery query,
                                         Callback<ReferenceAnswer> callback) {
-  if (!intake_.accepts_submissions(/*may_forward=*/true))
-    return callback(Error(ErrorCode::unavailable, "this replica lags, recovers or knows no leader"));
   const auto owner = std::make_shared<UnsignedBatch>(UnsignedBatch{std::move(member), std::move(query)});
   owner->batch.member = owner->member;
   for (const ReferenceQuery::Item& item : owner->query.items)
@@ -336,7 +317,6 @@ void ReferenceChecker::make_progress() {
   while (!unstarted_checks_.empty() &&
          (has_permanent_keys() || !history_indexer_.is_awaiting_index(ledger_.get_stored_index())))
     start_job();
-  while (!unstarted_retries_.empty()) start_retry_job();
 }
 
 std::vector<ReferenceChecker::SharedCheck> ReferenceChecker::take_job_checks(
@@ -348,26 +328,6 @@ std::vector<ReferenceChecker::SharedCheck> ReferenceChecker::take_job_checks(
     checks.push_back(std::move(unstarted.front()));
   }
   return checks;
-}
-
-void ReferenceChecker::start_retry_job() {
-  auto job = [this, checks = take_job_checks(unstarted_retries_),
-              stored = ledger_.get_stored_references()]() -> Completion {
-    for (const SharedCheck& check : checks) {
-      const SharedBatch& batch = check->submission.batch;
-      const auto first = try_lookup(
-          [&] { return look_up_reference(stored, batch->member, batch->items.front().fields.reference); });
-      if (!first || first->records.empty()) continue;
-      check->originals = batch->items.size() == 1 ? *first : try_look_up_batches(stored, {&batch, 1});
-    }
-    return [this, checks] {
-      for (const SharedCheck& check : checks) {
-        --check->remaining_job_count;
-        release_submissions(*check->queue);
-      }
-    };
-  };
-  runtime_.submit_job(JobQueue::pool, std::move(job));
 }
 
 void ReferenceChecker::start_job() {
@@ -438,7 +398,7 @@ void ReferenceChecker::finish_job(const CheckJob& job) {
     } else {
       check->refusal = check_recent_variants(check->submission, check->known_index);
     }
-    --check->remaining_job_count;
+    check->is_finished = true;
     release_submissions(*check->queue);
   }
 }
@@ -484,13 +444,13 @@ std::vector<UsedReference> ReferenceChecker::find_used_references(const CheckJob
 }
 
 void ReferenceChecker::release_submissions(std::deque<SharedCheck>& queue) {
-  while (!queue.empty() && queue.front()->remaining_job_count == 0) {
+  while (!queue.empty() && queue.front()->is_finished) {
     const SharedCheck check = std::move(queue.front());
     queue.pop_front();
     if (check->refusal) {
       check->submission.callback(std::move(*check->refusal));
     } else {
-      intake_.submit_batch(std::move(check->submission), check->originals);
+      check->continuation(std::move(check->submission));
     }
   }
 }

@@ -8,26 +8,27 @@
 #include "history_replication/history_indexer.h"
 #include "history_replication/history_queries.h"
 #include "ledger/ledger.h"
+#include "pipeline/frame_log.h"
+#include "protocol/leadership.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
-#include "service/intake.h"
+#include "service/submission.h"
 
 namespace lemark {
 
-// Runs the reference_checks of each submission, and passes it to Intake or refuses it. One member's batches
-// stay in order. It also finds the stored originals of an old retry, which Intake then answers without
-// ordering it.
+// Serves the programs of release 1.2.0, which ask the origin whether a reference is new. It runs the
+// reference_checks of a submission, and passes it on or refuses it. One member's batches stay in order.
 //
-// From format version 4 on, only the programs of release 1.2.0 request checks, and the permanent keys answer
-// them. Until an upgraded ledger has imported its keys, a check probes each spelling in the duplicate window
-// and the history. If it cannot exclude an earlier use, the client looks the reference up. The leader's check
-// of lookup_index covers the entries that this replica lacks, and the spellings that it has not indexed yet.
+// From format version 4 on, the permanent keys answer a check. Until an upgraded ledger has imported its
+// keys, a check probes each spelling in the duplicate window and the history. If it cannot exclude an earlier
+// use, the client looks the reference up. The leader's check of lookup_index covers the entries that this
+// replica lacks, and the spellings that it has not indexed yet.
 class ReferenceChecker : public Component {
  public:
   ReferenceChecker(Runtime& runtime, const FrameLog& frame_log, const Ledger& ledger,
                    const Consensus& consensus, const Leadership& leadership, const History& history,
                    const HistoryIndexer& history_indexer, HistoryQueries& history_queries,
-                   ReadBarrier& read_barrier, Intake& intake)
+                   ReadBarrier& read_barrier)
       : Component(runtime),
         frame_log_(frame_log),
         ledger_(ledger),
@@ -36,10 +37,10 @@ class ReferenceChecker : public Component {
         history_(history),
         history_indexer_(history_indexer),
         history_queries_(history_queries),
-        read_barrier_(read_barrier),
-        intake_(intake) {}
+        read_barrier_(read_barrier) {}
 
-  void submit_batch(Submission submission);
+  using Continuation = std::function<void(Submission submission)>;
+  void check_batch(Submission submission, Continuation continuation);
   // Runs the check `any_age` for a batch that the member has yet to sign. It covers each entry that
   // had committed max_barrier_age before the call.
   void check_references(std::string member, ReferenceQuery query, Callback<ReferenceAnswer> callback);
@@ -64,10 +65,8 @@ class ReferenceChecker : public Component {
   // True if this replica should redirect a batch whose member's spellings it knows only through
   // `known_index`.
   bool should_redirect(LogIndex known_index) const;
-  bool may_have_stored_originals(const SignedBatch& batch) const;
   // Adds `check`, unless it is null, to unstarted_checks_ after a new barrier.
   void start_barrier(const SharedCheck& check);
-  void start_retry_job();
   void start_job();
   void search_history(const std::shared_ptr<CheckJob>& job);
   void finish_job(const CheckJob& job);
@@ -83,11 +82,9 @@ class ReferenceChecker : public Component {
   const HistoryIndexer& history_indexer_;
   HistoryQueries& history_queries_;
   ReadBarrier& read_barrier_;
-  Intake& intake_;
 
   std::map<std::string, std::deque<SharedCheck>, std::less<>> queues_;  // By member.
   std::deque<SharedCheck> unstarted_checks_;
-  std::deque<SharedCheck> unstarted_retries_;
   // By member, the references of the checks that may wait for a barrier beyond options.read_timeout.
   std::map<std::string, size_t> held_reference_counts_;
   // By member, the references of all checks that wait for a barrier.

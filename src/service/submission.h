@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "api/requests.h"
+#include "service/admission_controller.h"
 
 namespace lemark {
 
@@ -36,6 +37,7 @@ struct Submission {
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   std::vector<ReferenceCheck> reference_checks;  // Empty, or one per transfer.
   uint8_t stream_number = 0;                     // A member's batches with the same number stay in order.
+  std::shared_ptr<AdmissionController::Ticket> ticket;  // May be null.
 };
 
 }  // namespace lemark

@@ -125,10 +125,13 @@ void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch,
     signature_check_count = replica_check_count;
     callback(std::move(update));
   };
-  send_request(replica, [=](Replica& target) {
-    target.submit_batch({batch, handle_update, may_forward, lookup_index, /*omits_pending=*/false,
-                         is_cancelled, reference_checks});
-  });
+  const Submission submission{batch,           handle_update,           may_forward,
+                              lookup_index,    /*omits_pending=*/false, is_cancelled,
+                              reference_checks};
+  if (!has_admission_control_)
+    return send_request(replica, [submission](Replica& target) { target.submit_batch(submission); });
+  context_.schedule_event(context_.get_random().draw_duration(0us, network_.get_conditions().max_latency),
+                          [=, this] { get_host(replica).post_submission(submission); });
 }
 
 void SimulatedCluster::check_references(ReplicaId replica, const std::string& member,

@@ -84,6 +84,8 @@ class SimulatedCluster final : private HostObserver {
                     bool may_forward = false, std::optional<LogIndex> lookup_index = {},
                     const std::shared_ptr<const std::atomic<bool>>& is_cancelled = {},
                     const std::vector<ReferenceCheck>& reference_checks = {});
+  // From now on, submit_batch uses SimulatedHost::post_submission.
+  void enable_admission_control() { has_admission_control_ = true; }
   void check_references(ReplicaId replica, const std::string& member, const ReferenceQuery& query,
                         Callback<ReferenceAnswer> callback);
   void read_balance(ReplicaId replica, const BalanceQuery& query, Callback<BalanceAnswer> callback);
@@ -127,6 +129,7 @@ class SimulatedCluster final : private HostObserver {
   PromiseChecker checker_;
   TraceMonitor trace_monitor_;
   EventObserver event_observer_;
+  bool has_admission_control_ = false;
   std::map<Term, ReplicaId> leaders_;
   std::map<Term, ReplicaId> led_terms_;
   std::array<SimulatedFileSystem, 2> archive_disks_{SimulatedFileSystem(1), SimulatedFileSystem(2)};

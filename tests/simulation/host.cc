@@ -27,6 +27,7 @@ struct SimulatedHost::Process {
   JobQueues queues;
   std::list<Completion> scheduled_tasks;
   std::vector<Completion> deferred_tasks;  // Tasks that became due during a pause.
+  SimulatedProcessor rpc_thread;
   SimulatedProcessor replica_thread;
   std::map<JobQueue, SimulatedProcessor> workers;
   bool is_paused = false;
@@ -143,6 +144,30 @@ void SimulatedHost::post_call(std::function<void(Replica&)> call) {
   } else {
     run_task([&] { call(*process_->replica); });
   }
+}
+
+void SimulatedHost::post_submission(Submission submission) {
+  if (!is_running()) return;
+  const auto run_on_rpc_thread = [this](Duration cost, Completion task) {
+    schedule_callback(process_->rpc_thread.add_operation(context_.get_time(), cost), std::move(task));
+  };
+  auto admit_request = [=, this, submission = std::move(submission),
+                        arrival_time = get_monotonic_time()]() mutable {
+    AdmissionController::Account& account = admission_accounts_[std::string(submission.batch->member)];
+    const Duration age(get_wall_time() - submission.batch->items.front().fields.created_at);
+    if (admission_controller_.find_retry_delay(
+            account, [age] { return age; }, get_monotonic_time())) {
+      context_.increment_counter("request_refused_for_overload");
+      return submission.callback(
+          {.error = Error(ErrorCode::overloaded, "the queue is full"), .is_final = true});
+    }
+    submission.ticket =
+        std::make_shared<AdmissionController::Ticket>(admission_controller_, &account, arrival_time);
+    run_on_rpc_thread(costs_.value().request_check, [this, submission = std::move(submission)] {
+      post_call([submission](Replica& replica) { replica.submit_batch(submission); });
+    });
+  };
+  run_on_rpc_thread(costs_.value().request_read, std::move(admit_request));
 }
 
 void SimulatedHost::mark_damaged() {

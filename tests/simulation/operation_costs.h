@@ -11,6 +11,9 @@ struct OperationCosts {
   Duration call{};             // A client's request or a peer's message, on the replica thread.
   Duration signature_check{};  // In a job of the pool.
   Duration history_job{};
+  // On the RPC thread, for SimulatedHost::post_submission: every request, and in addition an admitted one.
+  Duration request_read{};
+  Duration request_check{};
 };
 
 // Serves operations one at a time, in the order of their arrival.

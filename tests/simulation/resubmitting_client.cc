@@ -40,25 +40,32 @@ ReplicaId ResubmittingClient::select_origin(bool is_resubmission) {
 }
 
 void ResubmittingClient::submit_transfer(size_t number, bool is_resubmission) {
-  const auto entry = unresolved_batches_.find(number);
-  if (entry == unresolved_batches_.end()) return;
+  if (!unresolved_batches_.contains(number)) return;
   if (is_resubmission) context_.increment_counter("client.resubmission");
-  const auto self = shared_from_this();
-  const SubmitCallback callback = [self, number](const SubmitUpdate& update) {
+  send_attempt(number, select_origin(is_resubmission));
+  context_.schedule_event(options_.resubmission_interval, [self = shared_from_this(), number] {
+    self->submit_transfer(number, /*is_resubmission=*/true);
+  });
+}
+
+void ResubmittingClient::send_attempt(size_t number, ReplicaId origin) {
+  const SubmitCallback callback = [this, self = shared_from_this(), number](const SubmitUpdate& update) {
+    const auto entry = unresolved_batches_.find(number);
+    if (entry == unresolved_batches_.end()) return;
+    if (follows_redirects_ && update.leader_hint != no_replica)
+      return send_attempt(number, origin_ = update.leader_hint);
     if (update.receipts.empty()) return;
-    if (const auto resolved = self->unresolved_batches_.extract(number)) {
-      const Duration latency(self->context_.get_wall_time() -
-                             resolved.mapped()->items.front().fields.created_at);
-      self->max_latency_ = std::max(self->max_latency_, latency);
-    }
+    const Timestamp created_at = entry->second->items.front().fields.created_at;
+    max_latency_ = std::max(max_latency_, Duration(context_.get_wall_time() - created_at));
+    max_displacement_ =
+        std::max(max_displacement_, get_receipt_count() - std::min(get_receipt_count(), number));
+    unresolved_batches_.erase(entry);
   };
   const auto is_cancelled = std::make_shared<std::atomic<bool>>();
   if (options_.attempt_timeout)
     context_.schedule_event(*options_.attempt_timeout, [is_cancelled] { *is_cancelled = true; });
-  cluster_.submit_batch(select_origin(is_resubmission), entry->second, callback, /*may_forward=*/true,
+  cluster_.submit_batch(origin, unresolved_batches_.at(number), callback, /*may_forward=*/true,
                         /*lookup_index=*/{}, is_cancelled);
-  context_.schedule_event(options_.resubmission_interval,
-                          [self, number] { self->submit_transfer(number, /*is_resubmission=*/true); });
 }
 
 void ResubmittingClient::schedule_poll(size_t number) {

@@ -25,11 +25,16 @@ class ResubmittingClient : public std::enable_shared_from_this<ResubmittingClien
   size_t get_receipt_count() const { return transfer_count_ - unresolved_batches_.size(); }
   // Of the receipted transfers.
   Duration get_max_latency() const { return max_latency_; }
+  // The most by which a transfer's position among the receipts has exceeded its position among the transfers.
+  size_t get_max_displacement() const { return max_displacement_; }
+  // From now on, NOT_LEADER moves the client and that transfer to the replica that it names, as the API says.
+  void follow_redirects() { follows_redirects_ = true; }
 
  private:
   void create_transfer();
   ReplicaId select_origin(bool is_resubmission);
   void submit_transfer(size_t number, bool is_resubmission);
+  void send_attempt(size_t number, ReplicaId origin);
   void schedule_poll(size_t number);
 
   SimulatedCluster& cluster_;
@@ -40,7 +45,9 @@ class ResubmittingClient : public std::enable_shared_from_this<ResubmittingClien
   int64_t transfers_per_second_ = 0;
   bool is_creating_ = false;
   size_t transfer_count_ = 0;
+  bool follows_redirects_ = false;
   Duration max_latency_{};
+  size_t max_displacement_ = 0;
   std::map<size_t, SharedBatch> unresolved_batches_;  // By the number of their only transfer.
 };
 

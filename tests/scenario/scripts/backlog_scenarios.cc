@@ -10,7 +10,8 @@ namespace {
 
 // The costs are far above the real ones, so that few transfers overload a replica. The payload then makes an
 // origin's window about as many milliseconds of work as it really is.
-constexpr OperationCosts costs{.call = 50us, .signature_check = 2ms, .history_job = 1ms};
+constexpr OperationCosts costs{
+    .call = 50us, .signature_check = 2ms, .history_job = 1ms, .request_read = 100us, .request_check = 400us};
 constexpr size_t payload_bytes = size_t{32} << 10;
 constexpr int64_t peak_rate = 1s / costs.signature_check;
 constexpr int64_t base_rate = peak_rate / 4;
@@ -18,7 +19,7 @@ constexpr int64_t member_count = 3;
 constexpr int64_t replica_count = 5;
 // The work of a burst at every origin.
 constexpr Duration max_small_member_latency =
-    replica_count * int64_t{2 * CongestionWindow::min_bytes / payload_bytes} * costs.signature_check;
+    replica_count * int64_t{2 * CongestionWindow::max_floor_bytes / payload_bytes} * costs.signature_check;
 // The transfers of 200 ms.
 constexpr int64_t max_steady_backlog = base_rate / 5;
 
@@ -79,6 +80,48 @@ class Workload {
     LEMARK_REQUIRE(script_.get_status(0).term == term);
   }
 
+  // Under admission control, all members offer three times the capacity for `duration`.
+  void require_controlled_surge(Duration duration) {
+    const Term term = script_.get_status(0).term;
+    offer_load(3 * peak_rate, duration / 2);
+    const int64_t initial_count = count_receipts();
+    offer_load(3 * peak_rate, duration / 2);
+    const int64_t goodput = (count_receipts() - initial_count) * Duration(2s) / duration;
+    require_condition(goodput >= peak_rate * 9 / 10, "the goodput is {} a second", goodput);
+    LEMARK_REQUIRE(script_.get_counter("request_refused_for_overload") > 0);
+    for (ReplicaId origin = 0; origin < member_count; ++origin) {
+      const Duration delay = script_.get_host(origin).get_queue_delay();
+      require_condition(delay < 750ms, "batches wait for {} ms at r{}", delay / 1ms, origin);
+    }
+    require_drain();
+    LEMARK_REQUIRE(script_.get_status(0).term == term);
+  }
+
+  // After `settling_time`, nothing is refused, and at most the transfers of `max_latency` are unanswered.
+  void require_normal_service(int64_t rate, Duration settling_time, Duration max_latency = 200ms) {
+    offer_load(rate, settling_time);
+    const uint64_t refusal_count = script_.get_counter("request_refused_for_overload");
+    offer_load(rate, 1s);
+    LEMARK_REQUIRE(script_.get_counter("request_refused_for_overload") == refusal_count);
+    require_condition(count_backlog() <= rate * max_latency / 1s, "{} transfers are unanswered",
+                      count_backlog());
+  }
+
+  // Without a preference for old requests, some transfer would be passed by almost its whole backlog.
+  void require_fair_order() const {
+    for (const auto& client : clients_) {
+      require_condition(client->get_max_displacement() < client->get_receipt_count() * 9 / 20,
+                        "{} newer transfers have passed one", client->get_max_displacement());
+    }
+  }
+
+  ResubmittingClient& get_small_member() { return *clients_.back(); }
+
+  void set_sync_delay(Duration delay) {
+    for (ReplicaId replica = 0; replica < replica_count; ++replica)
+      script_.get_host(replica).get_queues().set_sync_delay(delay);
+  }
+
   // The audit of the ledger assumes that no transfer commits after it has begun.
   void finish_transfers() {
     set_rate(0);
@@ -134,9 +177,10 @@ LEMARK_SCENARIO(longer_overload_spares_member_at_its_own_origin, 3) {
   workload.finish_transfers();
 }
 
-// tests/known_issues runs it. The other members' resubmissions reach the small member's origin too.
-LEMARK_SCENARIO(DISABLED_longer_overload_spares_member_at_a_shared_origin, 1) {
+// The other members' resubmissions reach the small member's origin too.
+LEMARK_SCENARIO(longer_overload_spares_member_at_a_shared_origin, 1) {
   Workload workload(script, std::nullopt, /*changes_origin=*/true);
+  workload.get_small_member().follow_redirects();
   workload.require_service_under_overload(6s, peak_rate / replica_count / member_count / 2);
   workload.require_drain();
   workload.finish_transfers();
@@ -157,6 +201,49 @@ LEMARK_SCENARIO(backlog_drains_after_outage, 2) {
   workload.offer_load(base_rate, 7s);
   script.start_processes(all_replicas);
   workload.require_drain(/*grace_period=*/1s);
+  workload.finish_transfers();
+}
+
+// In these, requests pass the AdmissionController, and the clients ignore its retry delay.
+LEMARK_SCENARIO(controlled_surge_keeps_goodput_and_starves_no_transfer, 2) {
+  Workload workload(script);
+  script.get_cluster().enable_admission_control();
+  workload.require_controlled_surge(2s);
+  // Several origins serve one member independently.
+  if (script.get_options().seed % 2 == 1) workload.require_fair_order();
+  workload.require_normal_service(base_rate, 500ms);
+  workload.finish_transfers();
+}
+
+LEMARK_SCENARIO(controlled_overload_spares_small_member, 2) {
+  Workload workload(script);
+  script.get_cluster().enable_admission_control();
+  workload.require_service_under_overload(2s, peak_rate / replica_count / member_count / 2);
+  workload.require_drain();
+  workload.finish_transfers();
+}
+
+LEMARK_SCENARIO(controlled_backlog_drains_after_outage, 2) {
+  Workload workload(script);
+  script.get_cluster().enable_admission_control();
+  script.crash_replicas(make_set({0, 3, 4}));
+  workload.offer_load(base_rate, 7s);
+  script.start_processes(all_replicas);
+  workload.require_drain(/*grace_period=*/1s);
+  workload.require_normal_service(base_rate, 500ms);
+  workload.finish_transfers();
+}
+
+// Each origin then needs more in flight than its window, and each transfer outlasts the resubmission timer.
+LEMARK_SCENARIO(slow_disks_cause_no_refusal, 2) {
+  constexpr Duration sync_delay = 150ms;
+  Workload workload(script);
+  script.get_cluster().enable_admission_control();
+  workload.set_sync_delay(sync_delay);
+  workload.require_normal_service(peak_rate / 2, 1s, /*max_latency=*/6 * sync_delay);
+  LEMARK_REQUIRE(script.get_counter("request_refused_for_overload") == 0);
+  workload.set_sync_delay({});
+  workload.require_normal_service(base_rate, 500ms);
   workload.finish_transfers();
 }
 

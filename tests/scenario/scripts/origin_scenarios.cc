@@ -44,6 +44,35 @@ SharedBatch sign_first_transfer_again(const SignedBatch& batch) {
 
 }  // namespace
 
+LEMARK_SCENARIO(origin_that_starts_to_lag_redirects_its_open_batches, 3) {
+  script.start_cluster(3);
+  script.drop_messages<FrameDelivery, CompactFrame>(all_replicas, make_set({1}));
+  const std::array batches{script.make_batch(), script.make_batch()};
+  const std::array records{submit_to_origin(script, 1, batches[0]), submit_to_origin(script, 1, batches[1])};
+  script.run_for(250ms);
+  for (size_t index = 0; index < batches.size(); ++index) {
+    LEMARK_REQUIRE(records[index]->final_update &&
+                   records[index]->final_update->error->get_code() == ErrorCode::not_leader);
+    wait_for_receipt(script, submit_to_origin(script, 2, batches[index]));
+  }
+  script.clear_message_rules();
+  script.wait_until_converged();
+  script.run_for(50ms);
+  wait_for_receipt(script, submit_to_origin(script, 1, script.make_batch()));
+}
+
+LEMARK_SCENARIO(poll_of_open_transfer_needs_no_history_job, 2) {
+  script.start_cluster(3);
+  for (const ReplicaId replica : {0, 1, 2})
+    script.get_host(replica).get_queues().set_stalled(JobQueue::history, true);
+  const SharedBatch batch = script.make_batch();
+  ReferenceKey key = get_reference_key(batch);
+  key.created_at = batch->items.front().fields.created_at;
+  LEMARK_REQUIRE(script.read_status(1, key) == TransferStatus::unknown);
+  wait_for_receipt(script, submit_to_origin(script, 1, batch));
+  LEMARK_REQUIRE(script.read_status(2, key) == TransferStatus::committed);
+}
+
 // A spend must not overtake its funding when a group is lost.
 LEMARK_SCENARIO(lost_group_keeps_order_of_batches, 5) {
   script.start_cluster(3);

@@ -18,6 +18,7 @@ class CongestionWindowTest : public testing::Test {
   void simulate_load(const Ledger& ledger, size_t demand_bytes) {
     constexpr Duration interval = 10ms;
     sample_.demand_bytes = demand_bytes;
+    sample_.network_latency = ledger.idle_latency;
     for (int count = 0; count < 3s / interval; ++count) {
       const auto sent_bytes = static_cast<int64_t>(std::min(demand_bytes, window_.get_limit_bytes()));
       latency_ = std::max(ledger.idle_latency, Duration(sent_bytes / ledger.megabytes_per_second));
@@ -50,8 +51,17 @@ TEST_F(CongestionWindowTest, ReopensAfterLatencyRisesDuringBacklog) {
   }
 }
 
+TEST_F(CongestionWindowTest, SlowLedgerGetsASmallerWindow) {
+  simulate_load({3, 10ms}, 1000);
+  for (int count = 0; count < 10; ++count) simulate_load({3, 10ms}, backlog_bytes);
+  EXPECT_GE(megabytes_per_second_, 2);
+  EXPECT_LE(latency_, 120ms);
+  for (int count = 0; count < 3; ++count) simulate_load({3, 10ms}, 1000);
+  EXPECT_EQ(window_.get_limit_bytes(), CongestionWindow::max_floor_bytes);
+}
+
 TEST_F(CongestionWindowTest, LastingDemandIsNoBurst) {
-  constexpr size_t demand_bytes = CongestionWindow::min_bytes * 3 / 2;
+  constexpr size_t demand_bytes = CongestionWindow::max_floor_bytes * 3 / 2;
   simulate_load({20, 10ms}, 1000);
   EXPECT_TRUE(window_.is_burst(demand_bytes));
   simulate_load({20, 10ms}, demand_bytes);

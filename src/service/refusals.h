@@ -1,0 +1,23 @@
+#pragma once
+
+// The refusals that an origin gives both at admission and later.
+
+#include "api/requests.h"
+#include "ledger/ledger.h"
+
+namespace lemark {
+
+inline SubmitUpdate create_refusal(Error error) { return {.error = std::move(error), .is_final = true}; }
+
+inline Error create_full_disk_error() {
+  return {ErrorCode::unavailable, "writes are refused because the replicas' disks are nearly full"};
+}
+
+inline std::optional<Error> find_member_error(const Configuration& configuration, const SignedBatch& batch) {
+  if (is_batch_authorized(configuration, batch)) return std::nullopt;
+  return Error(
+      ErrorCode::permission_denied,
+      fmt::format("the batch is not signed by the current key of an active member {}", batch.member));
+}
+
+}  // namespace lemark
