@@ -75,6 +75,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [payload-check](payload-check.md) | The reader compares a payload with its transfer |
 | [client-origins](client-origins.md) | How a client selects a replica |
 | [client-streams](client-streams.md) | How the libraries send checked transfers, and keep their signed order |
+| [client-flow-control](client-flow-control.md) | The clients' window, gradual moves, open read attempts and the cost of the load generator |
 | [client-batching](client-batching.md) | When the client library sends a batch |
 | [python-client](python-client.md) | The Python client and the browser verifier |
 | [reference-identity](reference-identity.md) | Retries, reuse and the status of a reference |
@@ -316,9 +317,9 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [python-resend-order](bug-python-resend-order.md) | The Python client resent its batches in any order |
 | [slow-site-holds-reads](bug-slow-site-holds-reads.md) | A slow site held a client's reads |
 | [slow-link-to-one-site](bug-slow-link-to-one-site.md) | A client on a slow link discarded every answer while it reached only one site |
-| [two-slow-sites](bug-two-slow-sites.md) | Two slow sites hold a client's reads |
+| [two-slow-sites](bug-two-slow-sites.md) | Two slow sites held a client's reads |
 | [lookup-group-size](bug-lookup-group-size.md) | A fixed group size hid a slow link |
-| [cancelled-pages-on-slow-link](bug-cancelled-pages-on-slow-link.md) | A feed's page times out on a slow link that could carry it |
+| [cancelled-pages-on-slow-link](bug-cancelled-pages-on-slow-link.md) | A feed's page timed out on a slow link that could carry it |
 | [client-slow-link](bug-client-slow-link.md) | A client took its own upload for a replica's silence |
 | [command-contracts](bug-command-contracts.md) | A command's status or answer disagreed with what it had done |
 | [gateway-mismatched-tls-key](bug-gateway-mismatched-tls-key.md) | The gateway started with a TLS key that was not its certificate's |

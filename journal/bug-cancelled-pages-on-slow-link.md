@@ -1,6 +1,6 @@
 # A feed's page times out on a slow link that could carry it
 
-**Found by** an independent tester (a model) of the clients. It is **open**.
+**Found by** an independent tester (a model) of the clients. It is [fixed](client-flow-control.md#reads); the rest describes the state before.
 
 **How it showed.** With seven replicas and 256 kbit/s, the gateway answered a page of 700 payments with HTTP 503 after 30 s. Two copies need 9 s, but it downloaded almost seven.
 
@@ -13,4 +13,4 @@ The cancelled pages are already in the replicas' socket buffers, and share the l
 | Await the first slow page | One slow replica then [holds the feed](bug-client-slow-download.md) |
 | Keep the first attempt open beside the second | It is the likely fix, also for [two slow sites](bug-two-slow-sites.md). But a read's retries and its confirmation assume one attempt at a time |
 
-**Test.** `tests/known_issues/test_feed_on_slow_link.py`, an expected failure.
+**Test.** `test_slow_link_carries_no_discarded_pages` in `tests/integration/test_slow_downloads.py` counts the pages on a faster link. The original test at 256 kbit/s passed once, but takes 36 s.

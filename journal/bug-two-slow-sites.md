@@ -1,6 +1,6 @@
 # Two slow sites hold a client's reads
 
-**Found by** a developer (a model), from a lead of the [fix for one slow site](bug-slow-site-holds-reads.md). It is **open**.
+**Found by** a developer (a model), from a lead of the [fix for one slow site](bug-slow-site-holds-reads.md). It is [fixed](client-flow-control.md#reads); the rest describes the state before.
 
 | Request | One slow site of three | Two |
 |---|---|---|
@@ -16,4 +16,4 @@
 
 A safe fix would keep the slow download while it tries the third site. The libraries' reads have only one attempt at a time.
 
-**Test.** `tests/known_issues/test_two_slow_sites.py`, an expected failure, shows the Python case.
+**Test.** `test_lookups_leave_two_slow_sites` in `tests/integration/test_slow_sites.py` has the Python case. It compares the bytes from each site instead of a duration.

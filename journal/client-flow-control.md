@@ -1,0 +1,70 @@
+# The clients' half of flow control
+
+**Problem.** `bank` traffic at 25,000/s completed 14,677/s on one host, at a p99 of 41 s and with 974,000 resubmissions. The load generator was saturated, also with 1.2.0.
+With syncs of 100 ms, the C++ client completed half of 1,000/s. On three sites, load moved between origins in stampedes.
+
+## The window
+
+The old window took any latency above 120 ms for queueing. Latency cannot tell a queue from a slow disk, and the two need opposite reactions. So the origin now reports each batch's own wait.
+
+| Option | Result |
+|---|---|
+| Slow start from 64 batches | Not built. It doubles once per round trip, which is 9 s with syncs of 3 s |
+| No limit until the origin signals congestion, and a limit that expires 2 s after the last decrease | In the unit test's model, a stable limit never decreases. So it expired, the whole backlog was sent, and the median wait was 245 ms instead of 20 |
+| **The same, but any wait above half of the target renews it** | Chosen. The model keeps 95% of the throughput and a median wait under 60 ms, for commits of 5 to 400 ms |
+
+With syncs of 100 ms, the case now has 976 of 1,000 receipts/s and a p99 of 416 ms, in one run on a loaded host.
+
+A refused batch used to be signed again, and so were all its successors. Now the stream pauses and resends the same bytes. Failover uses the same queue of resends, so the window limits those too.
+
+## Origins
+
+All clients of a context left a replica that was slow for 300 ms. Now they leave in ten groups, 45 ms apart, and only while the replica stays slow. A context with one client is in a random group, so separate processes also leave gradually.
+
+"The ledger commits while my batch waits" was judged by gaps of 60 ms between commits. Now the polls show when the majority appended an entry and when that entry committed.
+An origin is slow only if an entry that was appended long after the batch was sent has committed, which holds at any speed of the disks.
+The first version missed one timer: after 2 s without a receipt the client still moved, which cancelled 4,761 batches with syncs of 3 s. That timer now adds twice the measured commit time.
+
+Polls were an amplifier too: one client that waited for 35 ms made its context poll every voter 55 times a second. That now needs silence toward the whole context, and the rate falls to 10 a second as the wait grows.
+
+## Resubmissions
+
+| Option | Result |
+|---|---|
+| Join a resubmission to the open request of any client of the context | Not built. The second client's later transfers could overtake it, or would wait for a whole extra latency |
+| **Join within one client, also without `created_at`** | Chosen. The gateway has one client |
+
+After the first call's timeout, the oldest waiting call used to be sent, with its own deadline. A bank that resubmits every 300 ms then got requests that lived for 300 ms, and starved behind any longer backlog. The newest call is sent now.
+
+`bank` still sends each resubmission on another connection, newly signed, so the replicas get as many as before.
+
+## Reads
+
+An attempt that times out now stays open, and its answer counts. That needed no second state machine: a read has one current attempt, and starting another does nothing while that exists.
+Cancelling a page had saved nothing, since its bytes were already in the replica's socket. A third page is requested only after two thirds of `timeout`, because on the client's own slow link it would delay the two that are needed.
+Python's reads block a thread, so it still cancels. It keeps the answers that have arrived, and now tries every site before it waits.
+
+## The cost of a transfer in the generator
+
+In 1.2.0, 58 threads made 63,000 context switches a second at 25,000/s, and 1% of the requests were sent 27 to 48 ms late. Most transfers woke a sleeping thread twice.
+
+| Change | Effect |
+|---|---|
+| Members share threads, which poll every 600 us at most. Each keeps its own context | At 12,000/s, 12,700 switches a second. At 25,000/s, 1% are 1.4 ms late |
+| One thread per 5,000 signatures a second | Too few: once resubmissions began, the generator signed four times as much and stayed saturated. It has one per 3,500 |
+| Handshakes on their own thread, and calls on the connections of other clients with the same key | Handshakes were 12% of the generator's CPU in a collapse, on the threads that serve transfers. Not measured alone |
+| A direct-mapped cache of certificates | The old one's search was 1.5% of the profile |
+| The heap in huge pages | No gain in one pair of runs. Not kept |
+
+Together, the generator went from 230 us per transfer without UUIDs to **168 us** with them, on a host with 23 of 32 virtual cores busy. **The goal of 100 us is missed.** The profile is flat, at 12,000/s on a loaded host:
+
+| Part | Share |
+|---|---|
+| Kernel: TCP on loopback, waking the replica, and the thread's own sleep | 33% |
+| The library and the generator; no function above 2% | 26% |
+| Signing | 12% |
+| TLS and hashes | 11% |
+| Copies, locks and allocation | 12% |
+| HTTP/2 and protobuf | 5% |
+
+Each of the 2,000 connections is used every 80 ms on average, so its state is probably never in a cache. Fewer connections or several transfers per signature would remove most of this, but `bank` is defined with neither.
