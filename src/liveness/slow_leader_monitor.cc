@@ -1,5 +1,7 @@
 #include "liveness/slow_leader_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "runtime/timeouts.h"
@@ -128,7 +130,10 @@ void SlowLeaderMonitor::handle_tick() {
   if (!is_waiting || period.wait_duration < get_timeout()) return;
   if (now >= period.next_probe_time) broadcast_probe(period);
   if (!has_faster_peers(period) && !does_quorum_need_complainant()) return;
-  period.has_complained = true;
+  if (!std::exchange(period.has_complained, true)) {
+    spdlog::warn("commits wait for the frames of {}, although other replicas send faster",
+                 format_replica_name(leader));
+  }
   leader_monitor_.send_complaint();
 }
 

@@ -111,6 +111,7 @@ constexpr int batch_broadcast = 2;
 constexpr int batch_complaint = 16;
 constexpr int batch_abandonment = 48;
 constexpr int slow_link_resend = 12;
+constexpr int slow_link_bypass_interval = 96;
 constexpr int proposal_send_interval = 3;
 constexpr int min_proposal_receive_interval = proposal_send_interval - 1;
 constexpr int proposal_complaint = 16;

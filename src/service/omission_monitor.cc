@@ -5,13 +5,6 @@
 #include "service/refusals.h"
 
 namespace lemark {
-namespace {
-
-// While slow links explain the wait, the clock runs this many times more slowly, and nothing is sent again
-// before timeouts::slow_link_resend, because each copy would lengthen the queues of those links.
-constexpr int slow_link_timeout_factor = 8;
-
-}  // namespace
 
 void OmissionMonitor::send_single_batch(ReplicaId peer, const OpenBatch& open) {
   // A copy of a batch whose client still waits must last until its holder can complain.
@@ -46,6 +39,24 @@ bool OmissionMonitor::is_delay_explained() const {
          (stream_.has_large_output() && ordered_flow_.is_flowing(runtime_.get_time()));
 }
 
+ReplicaSet OmissionMonitor::get_responsive_followers() const {
+  ReplicaSet followers = 0;
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (peer != stream_.get_receiver() && link_monitor_.find_report(peer) != nullptr)
+      followers |= to_replica_set(peer);
+  }
+  return followers;
+}
+
+// The leader can claim a slow link, and can restart the stream. It controls neither the probes of its
+// followers nor the batch's age, which runs at the rate of a busy ledger meanwhile.
+bool OmissionMonitor::is_upload_in_progress(const OpenBatch& oldest) {
+  const Duration duration = stream_.get_age(oldest) * busy_timeout_factor;
+  return duration < runtime_.options.election_timeout * timeouts::batch_resend_interval ||
+         duration < bandwidth_monitor_.poll_upload_timeout(get_responsive_followers(),
+                                                           open_batches_.get_totals().sent_bytes);
+}
+
 void OmissionMonitor::bypass_slow_link(const OpenBatch& oldest) {
   const Duration election_timeout = runtime_.options.election_timeout;
   if (!oldest.is_waiting() || !oldest.group_number || oldest.queued.sender != runtime_.get_self() ||
@@ -54,14 +65,9 @@ void OmissionMonitor::bypass_slow_link(const OpenBatch& oldest) {
       !runtime_.status.replication.has_slow_origin_link) {
     return;
   }
-  ReplicaSet followers = 0;
-  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
-    if (peer != stream_.get_receiver() && link_monitor_.find_report(peer) != nullptr)
-      followers |= to_replica_set(peer);
-  }
-  const ReplicaId follower = bandwidth_monitor_.poll_fast_receiver(followers);
+  const ReplicaId follower = bandwidth_monitor_.poll_fast_receiver(get_responsive_followers());
   if (follower == no_replica) return;
-  clock_.postpone_bypass(election_timeout * timeouts::slow_link_resend * slow_link_timeout_factor);
+  clock_.postpone_bypass(election_timeout * timeouts::slow_link_bypass_interval);
   send_single_batch(follower, oldest);
 }
 
@@ -70,9 +76,13 @@ void OmissionMonitor::time_leader(OpenBatch& oldest, Duration elapsed_time, bool
   // also orders nothing until the first entry of a configuration change has committed.
   const bool is_changing = ledger_.get_configuration_state() != ledger_.get_committed_configuration_state();
   if (!runtime_.status.disk.has_space_for_writes || is_changing) return;
+  if (runtime_.status.replication.is_commit_waiting_for_links ||
+      (has_slow_link && is_upload_in_progress(oldest)))
+    return;
   const int busy_factor = stream_.is_ledger_busy() && is_delay_explained() ? busy_timeout_factor : 1;
-  clock_.advance_clock(elapsed_time / (has_slow_link ? slow_link_timeout_factor : busy_factor));
-  const Duration wait_time = clock_.get_wait_time();
+  clock_.advance_clock(elapsed_time / busy_factor);
+  // Slow syncs make replication busy, so one sync counted here stands for the four of a commit.
+  const Duration wait_time = clock_.get_wait_time() - runtime_.status.storage.quorum_sync_duration;
   const Duration election_timeout = runtime_.options.election_timeout;
   if (wait_time > election_timeout * timeouts::batch_complaint) leader_monitor_.send_complaint();
   if (wait_time > election_timeout * timeouts::batch_abandonment) {
@@ -94,6 +104,7 @@ void OmissionMonitor::handle_tick() {
   if (oldest == nullptr || leader == no_replica || leader != stream_.get_receiver()) return;
 
   const bool has_slow_link = stream_.is_waiting_for_links();
+  // Each copy would lengthen the queues of the slow links.
   if (has_slow_link && clock_.get_wait_time() < options.election_timeout * timeouts::slow_link_resend)
     clock_.postpone_resend();
   if (clock_.is_resend_due()) resend_batches(*oldest);

@@ -35,6 +35,9 @@ class OmissionMonitor : public Component {
   void resend_batches(OpenBatch& oldest);
   // Whether a correct leader could need long for the oldest batch.
   bool is_delay_explained() const;
+  ReplicaSet get_responsive_followers() const;
+  // Whether the bytes in flight would still be on their way to any other leader too.
+  bool is_upload_in_progress(const OpenBatch& oldest);
   // Passes `oldest` to one follower, if this replica's link to that follower is fast.
   void bypass_slow_link(const OpenBatch& oldest);
   void time_leader(OpenBatch& oldest, Duration elapsed_time, bool has_slow_link);

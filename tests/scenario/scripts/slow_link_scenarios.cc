@@ -136,12 +136,30 @@ LEMARK_SCENARIO(repeated_large_frames_on_slow_links_depose_no_leader, 2) {
   }
   for (int count = 0; count < 3; ++count) {
     const auto large = script.submit_batch(0, make_random_batch(script, 20));
-    LEMARK_REQUIRE(run_until(script, 70s, [&] { return large->has_receipts(); }));
+    script.run_for(1s);
+    const auto first_small = script.submit_batch(1, script.make_batch(), /*may_forward=*/true);
+    const auto second_small = script.submit_batch(2, script.make_batch(), /*may_forward=*/true);
+    LEMARK_REQUIRE(run_until(script, 70s, [&] {
+      return large->has_receipts() && first_small->has_receipts() && second_small->has_receipts();
+    }));
   }
   LEMARK_REQUIRE(script.get_status(0).term == term && script.get_counter("complaint_sent") == 0);
   LEMARK_REQUIRE(script.get_counter("broadcast_probe_sent") > 0 &&
                  script.get_counter("subscription_stalled") == 0);
   for (Bottleneck* link : links) link->set_rate(1'000'000'000);
+}
+
+// Each upload needs 50 s.
+LEMARK_SCENARIO(long_uploads_of_all_origins_depose_no_leader, 2) {
+  start_direct_cluster(script, 3);
+  std::vector<std::shared_ptr<const SubmitRecord>> records;
+  for (const ReplicaId origin : {1, 2}) {
+    script.get_network().add_bottleneck(make_set({origin}), all_replicas, 20'000);
+    records.push_back(script.submit_batch(origin, make_random_batch(script, 20), /*may_forward=*/true));
+  }
+  LEMARK_REQUIRE(
+      run_until(script, 60s, [&] { return std::ranges::all_of(records, &SubmitRecord::has_receipts); }));
+  LEMARK_REQUIRE(script.get_counter("complaint_sent") == 0);
 }
 
 LEMARK_SCENARIO(leader_that_imitates_a_slow_link_is_replaced_within_six_seconds, 3) {
@@ -290,7 +308,7 @@ LEMARK_SCENARIO(false_backlog_notice_does_not_delay_complaints_about_a_small_bat
 
 LEMARK_SCENARIO(false_backlog_notice_delays_complaints_about_a_large_batch_within_the_limit, 2) {
   start_direct_cluster(script, 3);
-  require_receipts_despite_false_notices(script, make_random_batch(script, 2), 42s);
+  require_receipts_despite_false_notices(script, make_random_batch(script, 2), 8s);
 }
 
 // The frames of the first subscription occupy the link for 8 s.
