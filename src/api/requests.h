@@ -154,11 +154,13 @@ struct HistoryStatus {
   uint64_t unarchived_segment_count = 0;  // Not yet verified in the archives.
   uint64_t evicted_segment_count = 0;     // Only in the archives.
   uint64_t damaged_segment_count = 0;
-  uint64_t missing_entry_count = 0;    // Still to be backfilled.
-  uint64_t unscanned_entry_count = 0;  // Their spellings are still to be learned.
-  LogIndex certified_index = 0;        // A new replica adopts the entries through it.
-  uint64_t local_bytes = 0;            // Of the sealed segments on the local disk.
-  std::string archive_error;           // The latest failure, until a step succeeds.
+  uint64_t single_copy_segment_count = 0;  // Adopted from the only archive, and still to be copied.
+  uint64_t missing_entry_count = 0;        // Still to be backfilled.
+  uint64_t lost_entry_count = 0;           // Governors have signed their loss, and no source has them.
+  uint64_t unscanned_entry_count = 0;      // Their spellings are still to be learned.
+  LogIndex certified_index = 0;            // A new replica adopts the entries through it.
+  uint64_t local_bytes = 0;                // Of the sealed segments on the local disk.
+  std::string archive_error;               // The latest failure, until a step succeeds.
 
   bool lacks_entries() const { return missing_entry_count > 0 || damaged_segment_count > 0; }
 };

@@ -1,5 +1,6 @@
 #include "audit/key_import_check.h"
 
+#include "history/lost_ranges.h"
 #include "ledger/key_import.h"
 
 namespace lemark {
@@ -16,9 +17,22 @@ struct ImportGroup {
   std::string read_error;
 };
 
-std::vector<ImportGroup> group_imports(const AuditedLedger& ledger) {
+// Leaves out the imports of entries whose loss governors have signed, since the replicas may have lacked
+// them.
+std::vector<ImportGroup> group_imports(AuditedLedger& ledger) {
+  if (ledger.key_imports.size() == 0) return {};
+  LostRanges lost_ranges;
+  lost_ranges.load_signed_ranges(list_recoveries(*ledger.history));
+  for (const IndexRange range : lost_ranges.get_signed_ranges()) {
+    if (range.first_index > ledger.key_imports.get_element(ledger.key_imports.size() - 1).last_index) break;
+    ledger.warnings.push_back({fmt::format(
+        "the imported keys of the entries {} to {} were not recomputed: governors have signed their loss",
+        range.first_index, range.last_index)});
+  }
   std::vector<ImportGroup> groups;
   for (size_t position = 0; position < ledger.key_imports.size(); ++position) {
+    const AuditedKeyImport key_import = ledger.key_imports.get_element(position);
+    if (lost_ranges.overlaps_signed_range({key_import.first_index, key_import.last_index})) continue;
     if (groups.empty() || groups.back().end != position || position % max_group_import_count == 0)
       groups.push_back({position, position});
     ++groups.back().end;

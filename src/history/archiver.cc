@@ -43,6 +43,7 @@ class SegmentCheck {
     });
   }
 
+  void request_local_copy() { is_local_copy_requested_ = true; }
   void select_archive(Archive& archive) { verified_archives_ = {&archive}; }
   void drop_unverified_archives() { visit_archives(verify_archive_); }
 
@@ -123,7 +124,8 @@ class SegmentCheck {
         report_bad_copy("the data directory", name, error);
       }
     }
-    const bool needs_local_copy = record_.state != SegmentState::evicted && !content;
+    const bool needs_local_copy =
+        (record_.state != SegmentState::evicted || is_local_copy_requested_) && !content;
     std::vector<Archive*> incomplete_archives;
     std::vector<std::pair<Archive*, Error>> unavailable_copies;
     for (Archive* archive : std::vector(verified_archives_)) {
@@ -173,6 +175,7 @@ class SegmentCheck {
   SegmentManifest manifest_;
   std::vector<Archive*> verified_archives_;
   uint64_t bad_copy_count_ = 0;
+  bool is_local_copy_requested_ = false;
 };
 
 size_t count_present_copies(SegmentStore& store, const ArchiveVerifier& verify_archive,
@@ -182,8 +185,11 @@ size_t count_present_copies(SegmentStore& store, const ArchiveVerifier& verify_a
   return describe_failure([&] { check.find_copies(); }).empty() ? check.get_verified_archive_count() : 0;
 }
 
-LogIndex find_first_resident_index(const Catalog& catalog) {
-  LogIndex index = catalog.get_gaps().front().first_index;
+LogIndex find_first_resident_index(SegmentStore& store) {
+  const Catalog& catalog = store.get_catalog();
+  LogIndex index = subtract_ranges(catalog.get_gaps(), store.get_lost_ranges().list_abandoned_ranges())
+                       .front()
+                       .first_index;
   for (const SegmentState state : {SegmentState::local, SegmentState::archived}) {
     if (const auto record = catalog.find_record_from(0, state)) {
       index = std::min(index, record->range.first_index);
@@ -229,6 +235,26 @@ ArchiverStep Archiver::run_step(bool is_disk_low) {
   if (const auto record = store_.take_suspect_segment()) step = process_segment(*record, false).step;
   if (!step.has_progressed && should_evict) step.add_step(evict_segment());
   if (!step.has_progressed && archive_count > 0) step.add_step(upload_segment(should_evict));
+  if (!step.has_progressed && !is_disk_low && store_.needs_local_copies()) step.add_step(download_segment());
+  return step;
+}
+
+ArchiverStep Archiver::download_segment() {
+  const Catalog& catalog = store_.get_catalog();
+  const std::vector<IndexRange> damaged_ranges = store_.get_damaged_ranges();
+  if (catalog.get_totals().evicted_count <= damaged_ranges.size()) return {};
+  auto record = catalog.find_record_from(download_index_);
+  while (record &&
+         (record->state != SegmentState::evicted || std::ranges::count(damaged_ranges, record->range) > 0))
+    record = catalog.find_record_from(record->range.last_index + 1);
+  download_index_ = record ? record->range.last_index + 1 : 0;
+  if (!record) return {};
+  ArchiverStep step;
+  SegmentCheck check(store_, verify_archive_, *record, step);
+  check.request_local_copy();
+  if (!check.synchronize_copies()) return process_segment(*record, false).step;
+  store_.set_state(*record, SegmentState::archived);
+  step.has_progressed = true;
   return step;
 }
 
@@ -280,9 +306,14 @@ ArchiverStep Archiver::upload_segment(bool should_evict) {
 
 ArchiverStep Archiver::verify_logged_segment(const LogStore& log) {
   const Catalog& catalog = store_.get_catalog();
-  const LogIndex end_index = find_first_resident_index(catalog);
+  const LogIndex end_index = find_first_resident_index(store_);
   if (first_unverified_index_ >= end_index || store_.get_archives().size() < min_verified_archive_count)
     return {};
+  if (const auto range =
+          store_.get_lost_ranges().find_abandoned_range({first_unverified_index_, first_unverified_index_})) {
+    first_unverified_index_ = std::min(end_index, range->last_index + 1);
+    return {.has_progressed = true};
+  }
   const auto frames = capture_error([&] { return log.read_frames(first_unverified_index_, 1); });
   if (const auto* error = std::get_if<Error>(&frames);
       error != nullptr && error->get_code() == ErrorCode::not_found) {
@@ -321,7 +352,7 @@ ArchiverStep Archiver::refill_segment(uint64_t position, Archive& target) {
 }
 
 LogIndex Archiver::get_first_resident_index() const {
-  return std::min(first_unverified_index_, find_first_resident_index(store_.get_catalog()));
+  return std::min(first_unverified_index_, find_first_resident_index(store_));
 }
 
 std::optional<SegmentRecord> Archiver::find_next_record(LogIndex index, SegmentState state) const {

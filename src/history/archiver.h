@@ -43,7 +43,7 @@ class Archiver {
         scrub_cursor_(seed) {}
 
   // Both throw an Error if the catalog is unreadable or unwritable.
-  // Checks a suspect segment, or evicts or uploads one, as far as any is due.
+  // Checks a suspect segment, or evicts, uploads or downloads one, as far as any is due.
   ArchiverStep run_step(bool is_disk_low);
   // Checks and repairs all copies of the next segment. If that awaits its upload, it runs the next upload.
   ArchiverStep scrub_segment();
@@ -69,6 +69,8 @@ class Archiver {
   std::optional<SegmentRecord> select_upload() const;
   size_t count_available_archives() const;
   ArchiverStep evict_segment();
+  // See SegmentStore::require_local_copies.
+  ArchiverStep download_segment();
   ArchiverStep upload_segment(bool should_evict);
   CheckResult process_segment(const SegmentRecord& record, bool should_evict);
 
@@ -79,6 +81,7 @@ class Archiver {
   bool is_oldest_first_ = true;         // False from a failed upload until another archive is available.
   size_t available_archive_count_ = 0;  // Before the latest upload.
   LogIndex upload_index_ = 0;
+  LogIndex download_index_ = 0;
   LogIndex eviction_index_ = 0;  // Nonzero while older segments cannot be evicted.
   // The first indexes of the unarchived segments that one archive has.
   std::set<LogIndex> single_copy_indexes_;

@@ -16,7 +16,7 @@ constexpr const char* certified_catalog_file_name = "certified-catalog";
 struct CatalogRoot {
   uint64_t configuration_number = 0;  // Of the voters that sign it.
   Checkpoint checkpoint;              // The latest of the segments' closing certificates.
-  CatalogPage segments;               // From index 1 on, without a gap.
+  CatalogPage segments;               // From index 1 on. Governors have signed the loss of each gap.
   Bytes table_format_id;
   CatalogPage tables;
   std::vector<Bytes> spelling_patterns;  // Of a SpellingIndex, which otherwise learns them from the leaves.

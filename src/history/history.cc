@@ -44,6 +44,15 @@ bool is_checked_use(const History& history, LogIndex index) {
   return condition.is_checked && !condition.duplicate_of;
 }
 
+Outcome get_receipt_outcome(const ReceiptRange& receipt) {
+  return std::get<TransferBody>(parse_leaf(receipt.leaves.get_leaf(0)).body).result.outcome;
+}
+
+[[noreturn]] void throw_lost_entries_error(IndexRange range) {
+  throw_error(ErrorCode::unavailable, "entries {} to {} were lost in a disaster recovery", range.first_index,
+              range.last_index);
+}
+
 template <typename Element>
 std::vector<Element> reverse_order(std::vector<Element> elements) {
   std::ranges::reverse(elements);
@@ -92,7 +101,29 @@ std::unique_ptr<SegmentReader> History::open_segment(LogIndex index) const {
   }
   const auto record = store_.get_catalog().find_record_from(index);
   if (record && record->range.contains_index(index)) return store_.open_reader(*record);
+  if (const auto range = get_lost_ranges().find_abandoned_range({index, index}))
+    throw_lost_entries_error(*range);
   throw_error(ErrorCode::unavailable, "entry {} is not in this replica's history yet", index);
+}
+
+void History::read_surviving_segments(IndexRange range,
+                                      const std::function<void(SegmentReader&)>& read_segment) const {
+  for (LogIndex index = range.first_index; index <= range.last_index;) {
+    const auto abandoned_range = get_lost_ranges().find_abandoned_range({index, index});
+    const auto record = abandoned_range ? store_.get_catalog().find_record_from(index) : std::nullopt;
+    if (abandoned_range && (!record || record->range.first_index > index)) {
+      index = std::min(abandoned_range->last_index + 1, record ? record->range.first_index : UINT64_MAX);
+      continue;
+    }
+    try {
+      const auto segment = open_segment(index);
+      read_segment(*segment);
+      index = segment->get_range().last_index + 1;
+    } catch (const LostObjectError&) {
+      if (!record || !get_lost_ranges().is_abandoned(record->range)) throw;
+      index = record->range.last_index + 1;
+    }
+  }
 }
 
 std::unique_ptr<SegmentReader> History::open_successor(LogIndex last_index) const {
@@ -143,9 +174,7 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
   spellings.insert(spellings.end(), {reference, search.reference});
   sort_unique(spellings);
   const auto compute_rank = [&](const ReceiptRange& receipt) {
-    const Outcome outcome =
-        std::get<TransferBody>(parse_leaf(receipt.leaves.get_leaf(0)).body).result.outcome;
-    return std::pair(search.accepts_outcome(outcome),
+    return std::pair(search.accepts_outcome(get_receipt_outcome(receipt)),
                      search.is_forward() ? UINT64_MAX - receipt.first_index : receipt.first_index);
   };
   std::optional<ReceiptRange> result;
@@ -163,7 +192,7 @@ std::optional<ReceiptRange> History::find_spelling(const ReferenceSearch& search
   const uint64_t loss_count = store_.get_catalog().get_loss_count();
   const UnsealedSegments unsealed = get_unsealed_segments();
   // Read before the records, so that a range that is filled meanwhile is either searched or reported.
-  std::vector<IndexRange> missing_ranges = find_missing_ranges(unsealed);
+  std::vector<IndexRange> missing_ranges = find_gaps(unsealed);
   ReferenceFinder finder(search, compute_reference_key(search.member, spelling), options_.run_archive_loop);
   const auto search_unsealed = [&] {
     return std::ranges::any_of(search.is_forward() ? unsealed.builders : reverse_order(unsealed.builders),
@@ -179,6 +208,10 @@ std::optional<ReceiptRange> History::find_spelling(const ReferenceSearch& search
   const bool is_found =
       search.is_forward() ? search_sealed() || search_unsealed() : search_unsealed() || search_sealed();
   std::optional<ReceiptRange> result = finder.take_result();
+  // An abandoned range may hold the reference too. So it hides no receipt, but prevents any other answer.
+  std::ranges::copy(finder.get_skipped_ranges(), std::back_inserter(missing_ranges));
+  if (is_found && result)
+    missing_ranges = subtract_ranges(missing_ranges, get_lost_ranges().list_abandoned_ranges());
   if (is_found && result) {
     if (search.created_at.min_time == search.created_at.max_time) return result;
     // A range that the search has skipped may hold another use, which would take precedence.
@@ -187,6 +220,8 @@ std::optional<ReceiptRange> History::find_spelling(const ReferenceSearch& search
     });
   }
   if (!missing_ranges.empty()) {
+    if (get_lost_ranges().is_abandoned(missing_ranges.back()))
+      throw_lost_entries_error(missing_ranges.back());
     throw_error(ErrorCode::unavailable, "entries {} to {} are not in this replica's history yet",
                 missing_ranges.back().first_index, missing_ranges.back().last_index);
   }
@@ -201,7 +236,7 @@ LogIndex History::estimate_last_index_created_by(Timestamp max_time, LogIndex la
   const uint64_t loss_count = store_.get_catalog().get_loss_count();
   if (get_last_index() < last_index) return last_index;
   const UnsealedSegments unsealed = get_unsealed_segments();
-  if (!find_missing_ranges(unsealed).empty()) return last_index;
+  if (!find_gaps(unsealed).empty()) return last_index;
   LogIndex index =
       store_.get_catalog().estimate_range_created_in({0, max_time}).value_or(IndexRange()).last_index;
   for (const auto& builder : unsealed.builders) {
@@ -218,6 +253,16 @@ bool History::extend_spelling_index() const {
   spellings_.save_changes(/*includes_ranges=*/false);
   const std::vector<IndexRange> damaged_ranges = store_.get_damaged_ranges();
   uint64_t count = 0;
+  for (const IndexRange abandoned_range : get_lost_ranges().list_abandoned_ranges()) {
+    for (const IndexRange unscanned_range :
+         spellings_.list_unscanned_ranges(abandoned_range.last_index, true)) {
+      const IndexRange range = intersect_ranges(abandoned_range, unscanned_range);
+      if (range.first_index > range.last_index) continue;
+      read_surviving_segments(
+          range, [&](SegmentReader& segment) { scan_spellings(segment.get_range().first_index); });
+      spellings_.add_scanned_range(range);
+    }
+  }
   for (IndexRange range : reverse_order(spellings_.list_unscanned_ranges(get_last_index(), true))) {
     while (count < max_step_entry_count && range.first_index <= range.last_index) {
       const auto record = store_.get_catalog().find_record_through(range.last_index);
@@ -235,7 +280,9 @@ void History::scan_spellings(LogIndex index) const {
   const auto segment = open_segment(index);
   const IndexRange range = segment->get_range();
   const std::vector<IndexRange> unscanned = spellings_.list_unscanned_ranges(range.last_index, true);
-  if (unscanned.empty() || unscanned.back().last_index < range.first_index) return;
+  const bool is_scanned = unscanned.empty() || unscanned.back().last_index < range.first_index;
+  // An abandoned range counts as scanned, but a copy of it can return.
+  if (is_scanned && !get_lost_ranges().overlaps_signed_range(range)) return;
   // Otherwise each block is a request to an archive.
   constexpr uint64_t read_entry_count = 16'384;
   for (LogIndex first_index = range.first_index; first_index <= range.last_index;
@@ -301,11 +348,19 @@ void History::seal_segment() {
   std::erase(unsealed_.builders, builders.front());
 }
 
+std::vector<IndexRange> History::list_gaps() const { return find_gaps(get_unsealed_segments()); }
+
 std::vector<IndexRange> History::get_missing_ranges() const {
-  return find_missing_ranges(get_unsealed_segments());
+  return subtract_ranges(list_gaps(), get_lost_ranges().list_abandoned_ranges());
 }
 
-std::vector<IndexRange> History::find_missing_ranges(const UnsealedSegments& unsealed) const {
+std::vector<IndexRange> History::list_repairable_ranges() const {
+  std::vector<IndexRange> ranges = store_.get_damaged_ranges();
+  std::erase_if(ranges, [this](IndexRange range) { return get_lost_ranges().is_abandoned(range); });
+  return ranges;
+}
+
+std::vector<IndexRange> History::find_gaps(const UnsealedSegments& unsealed) const {
   std::vector<IndexRange> gaps = store_.get_catalog().get_gaps();
   const LogIndex end_index =
       unsealed.builders.empty() ? gaps.back().first_index : unsealed.builders.front()->get_first_index();

@@ -46,6 +46,10 @@ class History {
   NodeReader open_node_reader() const;
   // Opens the segment, sealed or not, that holds `index`.
   std::unique_ptr<SegmentReader> open_segment(LogIndex index) const;
+  // Passes each segment that overlaps `range` to `read_segment`. It skips the abandoned entries that have no
+  // segment, or whose segment has lost an object that `read_segment` reads.
+  void read_surviving_segments(IndexRange range,
+                               const std::function<void(SegmentReader&)>& read_segment) const;
   // Opens the segment after the one that ends at `last_index`. It may have no entry yet.
   std::unique_ptr<SegmentReader> open_successor(LogIndex last_index) const;
 
@@ -63,9 +67,13 @@ class History {
   // Adds the leaves of the sealed segment that holds `index` to the spelling index, unless it has had them.
   void scan_spellings(LogIndex index) const;
   // The ranges before the unsealed entries that no segment holds, in index order.
+  std::vector<IndexRange> list_gaps() const;
+  // The same, and the damaged segments, without what is abandoned.
   std::vector<IndexRange> get_missing_ranges() const;
+  std::vector<IndexRange> list_repairable_ranges() const;
 
   SegmentStore& get_store() const { return store_; }
+  LostRanges& get_lost_ranges() const { return store_.get_lost_ranges(); }
   const HistoryOptions& get_options() const { return options_; }
   const LogStore& get_log() const { return log_; }
   ReferenceTree& get_reference_tree() const { return reference_tree_; }
@@ -80,7 +88,7 @@ class History {
   std::optional<ReceiptRange> find_spelling(const ReferenceSearch& search, std::string_view spelling,
                                             LogIndex* covered_index) const;
   UnsealedSegments get_unsealed_segments() const;
-  std::vector<IndexRange> find_missing_ranges(const UnsealedSegments& unsealed) const;
+  std::vector<IndexRange> find_gaps(const UnsealedSegments& unsealed) const;
 
   const HistoryOptions options_;
   const Digest genesis_leaf_hash_;

@@ -39,13 +39,11 @@ void append_key_hits(const History& history, const KeySearchPart& part, std::vec
       append_key_hits(history, child, hits);
     return;
   }
-  for (LogIndex index = part.range.first_index; index <= part.range.last_index;) {
-    const auto segment = history.open_segment(index);
-    const uint64_t first_block = segment->get_range().first_index >> block_level;
-    for (const uint64_t entry : segment->find_key_entries(part.keys))
+  history.read_surviving_segments(part.range, [&](SegmentReader& segment) {
+    const uint64_t first_block = segment.get_range().first_index >> block_level;
+    for (const uint64_t entry : segment.find_key_entries(part.keys))
       hits.push_back({first_block + (entry & key_value_mask), entry & ~key_value_mask});
-    index = segment->get_range().last_index + 1;
-  }
+  });
 }
 
 }  // namespace

@@ -132,6 +132,15 @@ const Digest* find_tree_node(const std::vector<TreeNode>& nodes, unsigned level,
   return node != nodes.end() && node->level == level && node->position == position ? &node->hash : nullptr;
 }
 
+Digest compute_root_from_nodes(const std::vector<TreeNode>& nodes, uint64_t tree_size) {
+  const NodeReader read_node = [&](unsigned level, uint64_t position) {
+    if (const Digest* node = find_tree_node(nodes, level, position)) return *node;
+    if (level == 0) throw_error(ErrorCode::corrupt_data, "no tree node covers entry {}", position);
+    return hash_node(read_node(level - 1, 2 * position), read_node(level - 1, 2 * position + 1));
+  };
+  return compute_root(read_node, tree_size);
+}
+
 NodeReader make_manifest_node_reader(const SegmentManifest& manifest) {
   return [&manifest](unsigned level, uint64_t position) {
     const Digest* node = find_tree_node(manifest.nodes, level, position);

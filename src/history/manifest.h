@@ -130,6 +130,8 @@ void append_covering_nodes(const NodeReader& read_node, uint64_t begin, uint64_t
                            std::vector<TreeNode>& nodes);
 // Searches the sorted `nodes`. Returns nullptr if there is no such node.
 const Digest* find_tree_node(const std::vector<TreeNode>& nodes, unsigned level, uint64_t position);
+// Throws Error(corrupt_data) unless the sorted `nodes` cover the tree.
+Digest compute_root_from_nodes(const std::vector<TreeNode>& nodes, uint64_t tree_size);
 // Reads manifest.nodes, which must outlive the reader. It throws Error(corrupt_data) for any other node.
 NodeReader make_manifest_node_reader(const SegmentManifest& manifest);
 

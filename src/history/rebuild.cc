@@ -395,7 +395,14 @@ void SegmentRebuild::add_frames(std::span<const SharedFrame> frames) {
 }
 
 const SegmentBuilder& SegmentRebuild::close_segment(const History& history) {
-  builder_->close_before(*run_local_access([&] { return history.open_successor(last_index_); }));
+  const auto successor = capture_error([&] { return history.open_successor(last_index_); });
+  if (successor.index() == 0) {
+    builder_->close_before(*std::get<0>(successor));
+  } else if (const SegmentAnchor* anchor = history.get_lost_ranges().find_anchor(last_index_)) {
+    builder_->close_at_anchor(*anchor);
+  } else {
+    throw Error(ErrorCode::unavailable, std::get<Error>(successor).what());
+  }
   return *builder_;
 }
 

@@ -40,7 +40,7 @@ class SegmentRebuild {
   void add_frames(std::span<const SharedFrame> frames);
   LogIndex get_next_index() const { return builder_->get_range().last_index + 1; }
   bool is_complete() const { return get_next_index() > last_index_; }
-  // Verifies the complete segment against its successor in `history`.
+  // Verifies the complete segment against its successor in `history`, or else against its anchor.
   const SegmentBuilder& close_segment(const History& history);
   // The same, and stores it there.
   void install_segment(const History& history);

@@ -83,6 +83,7 @@ bool ReferenceFinder::search_parts(SegmentStore& store, size_t part_count, const
     if (const auto* error = std::get_if<Error>(&outcomes[index])) throw *error;
     const bool is_final = std::get<bool>(outcomes[index]);
     if (is_final || !result_) result_ = finders[index].take_result();
+    std::ranges::copy(finders[index].skipped_ranges_, std::back_inserter(skipped_ranges_));
     if (is_final) return true;
     std::ranges::copy(finders[index].covered_ranges_, std::back_inserter(covered_ranges_));
     segment_count += finders[index].searched_segment_count_ - searched_segment_count_;
@@ -113,14 +114,23 @@ bool ReferenceFinder::search_candidate(SegmentStore& store, const ReferenceCandi
                   "more than {} segments are not in this replica's reference tree yet",
                   max_searched_segment_count);
     }
-    if (record->state == SegmentState::evicted && !search_.is_forward()) {
-      if (search_evicted_segment(store, *record, {range, candidate.is_block})) return true;
-      continue;
+    try {
+      if (search_sealed_segment(store, *record, {range, candidate.is_block})) return true;
+    } catch (const LostObjectError&) {
+      if (!store.get_lost_ranges().is_abandoned(record->range)) throw;
+      skipped_ranges_.push_back(record->range);
     }
-    const auto segment = store.open_reader(*record);
-    if (candidate.is_block ? search_leaves(*segment, range) : search_segment(*segment, range)) return true;
   }
   return false;
+}
+
+bool ReferenceFinder::search_sealed_segment(SegmentStore& store, const SegmentRecord& record,
+                                            const ReferenceCandidate& candidate) {
+  if (record.state == SegmentState::evicted && !search_.is_forward())
+    return search_evicted_segment(store, record, candidate);
+  const auto segment = store.open_reader(record);
+  return candidate.is_block ? search_leaves(*segment, candidate.range)
+                            : search_segment(*segment, candidate.range);
 }
 
 bool ReferenceFinder::search_evicted_segment(SegmentStore& store, const SegmentRecord& record,

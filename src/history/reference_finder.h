@@ -37,6 +37,8 @@ class ReferenceFinder {
   void exclude_range(IndexRange range) { covered_ranges_.push_back(range); }
   bool search_sealed_segments(SegmentStore& store, ReferenceTree& tree);
   std::optional<ReceiptRange> take_result() { return std::move(result_); }
+  // The abandoned segments whose index is lost.
+  const std::vector<IndexRange>& get_skipped_ranges() const { return skipped_ranges_; }
   // Without a result, every entry through the returned index has been searched or excluded.
   LogIndex compute_covered_index();
 
@@ -50,7 +52,10 @@ class ReferenceFinder {
   // Searches the last tables and segments of `range` at once, and removes them from it.
   bool search_last_parts(SegmentStore& store, ReferenceTree& tree, IndexRange& range);
   bool search_candidate(SegmentStore& store, const ReferenceCandidate& candidate);
-  // A backward search of `candidate`, which is inside `record`, in at most two rounds of reads.
+  // `candidate` is inside `record`.
+  bool search_sealed_segment(SegmentStore& store, const SegmentRecord& record,
+                             const ReferenceCandidate& candidate);
+  // The same, in at most two rounds of reads.
   bool search_evicted_segment(SegmentStore& store, const SegmentRecord& record,
                               const ReferenceCandidate& candidate);
   bool search_segment(SegmentReader& segment, IndexRange range);
@@ -62,6 +67,7 @@ class ReferenceFinder {
   const SearchKey key_;
   size_t searched_segment_count_ = 0;
   std::vector<IndexRange> covered_ranges_;
+  std::vector<IndexRange> skipped_ranges_;
   std::optional<ReceiptRange> result_;
 };
 

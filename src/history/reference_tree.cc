@@ -198,20 +198,37 @@ std::vector<KeyHit> ReferenceTree::search_table(const KeySearchPart& part) {
   return hits;
 }
 
-// The tables of a level are built in the order of their IDs.
+bool ReferenceTree::has_inputs(TableId id) const {
+  if (id.level > 1) {
+    uint32_t child = fanout;
+    while (child > 0 && find_table(id.get_child(child - 1))) --child;
+    return child == 0;
+  }
+  const IndexRange range = get_span_range(1, id.span);
+  const std::vector<IndexRange> gaps = segments_.get_catalog().get_gaps();
+  return std::ranges::lower_bound(gaps, range.first_index, {}, &IndexRange::last_index)->first_index >
+         range.last_index;
+}
+
+// The tables of a level are built in the order of their IDs. A span with an abandoned entry gets none, since
+// a copy of that entry can return.
 std::optional<ReferenceTree::TableId> ReferenceTree::select_next_table() const {
-  if (const auto damaged = tables_.get_damaged_ranges(); !damaged.empty()) {
-    return TableId::from_index(damaged.front().first_index);
+  const auto find_abandoned_range = [this](TableId id) {
+    return segments_.get_lost_ranges().find_abandoned_range(get_span_range(id.level, id.span));
+  };
+  for (const IndexRange range : tables_.get_damaged_ranges()) {
+    if (const TableId id = TableId::from_index(range.first_index); !find_abandoned_range(id)) return id;
   }
   const std::vector<IndexRange> gaps = tables_.get_catalog().get_gaps();
+  const auto find_absent_table = [&](TableId first_id) {
+    const IndexRange gap = *std::ranges::lower_bound(gaps, first_id.to_index(), {}, &IndexRange::last_index);
+    return TableId::from_index(std::max(gap.first_index, first_id.to_index()));
+  };
   for (unsigned level = 1; level <= max_level; ++level) {
-    const LogIndex first_index = TableId{level}.to_index();
-    const IndexRange gap = *std::ranges::lower_bound(gaps, first_index, {}, &IndexRange::last_index);
-    const TableId id = TableId::from_index(std::max(gap.first_index, first_index));
-    const bool has_inputs = level == 1 ? segments_.get_catalog().get_gaps().front().first_index >
-                                             get_span_range(1, id.span).last_index
-                                       : find_table(id.get_child(fanout - 1)).has_value();
-    if (has_inputs) return id;
+    TableId id = find_absent_table({level});
+    while (const auto range = find_abandoned_range(id))
+      id = find_absent_table({level, get_span_number(level, range->last_index) + 1});
+    if (has_inputs(id)) return id;
   }
   return std::nullopt;
 }

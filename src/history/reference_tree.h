@@ -75,6 +75,7 @@ class ReferenceTree {
   std::optional<std::vector<uint64_t>> find_blocks(unsigned level, uint64_t span, SearchKey key);
   bool visit_spans(unsigned level, IndexRange range, const Search& search);
   bool visit_span(unsigned level, uint64_t span, IndexRange range, const Search& search);
+  bool has_inputs(TableId id) const;
   std::optional<TableId> select_next_table() const;
   std::vector<uint64_t> read_segment_entries(uint64_t span);
   std::vector<uint64_t> read_child_entries(TableId id);

@@ -211,6 +211,22 @@ void SegmentBuilder::close_before(SegmentReader& successor) {
   closing_certificate_ = successor.get_certificate();
 }
 
+void SegmentBuilder::close_at_anchor(const SegmentAnchor& anchor) {
+  const MerkleTree tree(get_end_frontier());
+  std::vector<TreeNode> nodes = anchor.nodes;
+  append_covering_nodes(tree.get_node_reader(), 0, tree.get_size(), nodes);
+  std::ranges::sort(nodes);
+  const Checkpoint& checkpoint = anchor.certificate.checkpoint;
+  if (checkpoint.get_tree_size() < tree.get_size() ||
+      compute_root_from_nodes(nodes, checkpoint.get_tree_size()) != checkpoint.root) {
+    throw_error(ErrorCode::bad_signature, "entries {} to {} do not hash to the certificate of their anchor",
+                first_index_, tree.get_size() - 1);
+  }
+  const std::lock_guard lock(mutex_);
+  closing_nodes_ = anchor.nodes;
+  closing_certificate_ = std::make_shared<const CommitCertificate>(anchor.certificate);
+}
+
 // A closed segment no longer changes, so encoding takes no lock.
 EncodedSegment SegmentBuilder::encode_segment(bool has_member_index) const {
   LEMARK_CHECK(closing_certificate_ != nullptr, "segment {} is not closed", first_index_);

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "history/leaf_block.h"
+#include "history/lost_ranges.h"
 #include "history/options.h"
 #include "history/segment_reader.h"
 #include "ledger/entry_payments.h"
@@ -44,7 +45,9 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   // Ends the segment, and adopts the certificate of `successor`, which holds the next entry or starts at it.
   // Throws Error(bad_signature) if the segment's tree is not the one that `successor` continues.
   void close_before(SegmentReader& successor);
-  // Requires close_before. Without a member index, the result is that of release 1.0.0.
+  // The same for a segment without a successor.
+  void close_at_anchor(const SegmentAnchor& anchor);
+  // Requires a closed segment. Without a member index, the result is that of release 1.0.0.
   EncodedSegment encode_segment(bool has_member_index = true) const;
 
   LogIndex get_first_index() const { return first_index_; }

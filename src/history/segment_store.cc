@@ -18,6 +18,7 @@ constexpr size_t max_bucket_read_bytes = size_t{4} << 20;
 constexpr size_t max_archive_gap_bytes = size_t{256} << 10;
 constexpr size_t max_suspect_count = 1024;
 constexpr size_t max_recent_check_count = 128;
+constexpr std::string_view local_copies_file_name = "needs-local-copies";
 constexpr std::array all_object_kinds{ObjectKind::manifest, ObjectKind::index, ObjectKind::frames};
 
 class SealedSegmentReader final : public SegmentReader {
@@ -130,7 +131,18 @@ SegmentStore::SegmentStore(FileSystem& file_system, std::filesystem::path direct
                options.archives),
       layouts_(file_system, directory_ / "layouts", layout_file_shift),
       manifests_(max_cached_manifest_bytes),
-      index_parts_(max_cached_index_part_bytes) {}
+      index_parts_(max_cached_index_part_bytes) {
+  const std::filesystem::path path = directory_ / local_copies_file_name;
+  if (!file_system_.has_path(path)) return;
+  needs_local_copies_ = options.archives.size() == 1;
+  if (options.archives.size() > 1) file_system_.remove_file(path);
+}
+
+void SegmentStore::require_local_copies() {
+  file_system_.create_directories(directory_);
+  replace_file(file_system_, directory_ / local_copies_file_name, {});
+  needs_local_copies_ = true;
+}
 
 std::filesystem::path SegmentStore::get_local_path(IndexRange range, ObjectKind kind) const {
   return directory_ / format_local_object_name(range, kind);

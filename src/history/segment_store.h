@@ -2,6 +2,7 @@
 
 #include "history/catalog.h"
 #include "history/index_layout.h"
+#include "history/lost_ranges.h"
 #include "history/segment_builder.h"
 
 namespace lemark {
@@ -43,6 +44,7 @@ class SegmentStore {
                const HistoryOptions& options, const LogStore& log, unsigned layout_file_shift = 24);
 
   const Catalog& get_catalog() const { return catalog_; }
+  LostRanges& get_lost_ranges() { return lost_ranges_; }
   const std::vector<std::shared_ptr<Archive>>& get_archives() const { return archive_reader_.get_archives(); }
 
   // Durably adds a segment, or replaces the one with the same range. `frames_object` is empty if the log
@@ -53,6 +55,11 @@ class SegmentStore {
   void set_state(SegmentRecord record, SegmentState state);
   // Fills the catalog's gaps through `last_index` from the trusted `entries`. Returns the number of segments.
   uint64_t adopt_entries(const CatalogPage& entries, LogIndex last_index);
+  // With one archive, the local disk must hold the second copy of adopted segments. That state is durable.
+  // The segments that a replica has evicted before it lost an archive stay evicted, since they would fill its
+  // disk.
+  void require_local_copies();
+  bool needs_local_copies() const { return needs_local_copies_; }
   // Turns a page that the catalog has lost into a gap.
   void discard_lost_records();
 
@@ -121,6 +128,8 @@ class SegmentStore {
   const LogStore& log_;
   const ParallelLoop run_archive_loop_;
   Catalog catalog_;
+  LostRanges lost_ranges_;
+  std::atomic<bool> needs_local_copies_ = false;
   IndexLayoutCache layouts_;
   LruCache<Digest, const SegmentManifest> manifests_;
   LruCache<std::tuple<Digest, size_t, size_t>, const IndexPart> index_parts_;

@@ -35,7 +35,9 @@ std::vector<SegmentRecord> list_proposed_segments(const History& history, LogInd
   size_t aligned_count = 0;
   for (LogIndex index = first_index; records.size() < max_extension_segment_count;) {
     const auto record = find_archived_record(history.get_store(), index);
-    if (!record || record->range.first_index != index) break;
+    if (!record || (record->range.first_index != index &&
+                    !history.get_lost_ranges().is_abandoned({index, record->range.first_index - 1})))
+      break;
     index = records.emplace_back(*record).range.last_index + 1;
     if (index / entry_count != record->range.first_index / entry_count) aligned_count = records.size();
     if (aligned_count > 0 && records.size() >= max_extension_record_count) break;
@@ -82,12 +84,8 @@ void replace_certificate(SegmentManifest& manifest, const SegmentManifest& propo
   append_covering_nodes(read_closing_node, end_index, checkpoint.get_tree_size(), manifest.nodes);
   std::ranges::sort(manifest.nodes);
   manifest.certificate = proposed.certificate;
-  const NodeReader read_node = [&](unsigned level, uint64_t position) {
-    if (const Digest* node = find_tree_node(manifest.nodes, level, position)) return *node;
-    return hash_node(read_node(level - 1, 2 * position), read_node(level - 1, 2 * position + 1));
-  };
   if (checkpoint.get_tree_size() < end_index ||
-      compute_root(read_node, checkpoint.get_tree_size()) != checkpoint.root) {
+      compute_root_from_nodes(manifest.nodes, checkpoint.get_tree_size()) != checkpoint.root) {
     throw_error(ErrorCode::bad_signature, "segment {} does not hash to its closing certificate",
                 manifest.range.first_index);
   }
@@ -143,11 +141,17 @@ CatalogRoot SharedCatalog::apply_extension(CatalogRoot base, const CatalogExtens
   base.table_format_id = extension.table_format_id;
   base.configuration_number = extension.configuration_number;
   for (const SegmentRecord& record : extension.segments) {
-    if (record.range.first_index != base.get_last_index() + 1 ||
+    const IndexRange gap{base.get_last_index() + 1, record.range.first_index - 1};
+    if (record.range.first_index < gap.first_index ||
+        (gap.get_entry_count() > 0 && !history_.get_lost_ranges().is_signed(gap)) ||
         record.range.last_index < record.range.first_index ||
         record.manifest.size > max_segment_manifest_bytes) {
       throw_error(ErrorCode::bad_signature, "segment {} does not continue the catalog",
                   record.range.first_index);
+    }
+    if (gap.get_entry_count() > 0 && !history_.get_lost_ranges().is_abandoned(gap)) {
+      throw_error(ErrorCode::unavailable, "this replica has not abandoned entries {} to {}", gap.first_index,
+                  gap.last_index);
     }
     const Checkpoint checkpoint = verify_segment(record, configurations);
     if (checkpoint.id.index > base.checkpoint.id.index) base.checkpoint = checkpoint;
@@ -290,6 +294,7 @@ Bytes SharedCatalog::synchronize_object(const std::string& name, const Extent& e
 }
 
 void SharedCatalog::verify_checkpoint(const Checkpoint& checkpoint) const {
+  if (history_.get_lost_ranges().is_anchor_checkpoint(checkpoint)) return;
   auto successor = capture_error([&] { return history_.open_successor(checkpoint.id.index); });
   const auto segment =
       successor.index() == 0 ? std::get<0>(std::move(successor)) : history_.open_segment(checkpoint.id.index);
@@ -325,10 +330,13 @@ uint64_t SharedCatalog::adopt_root(const CatalogRoot& root, const ArchivePredica
   // The tables come first, or the replica would build them from the adopted segments.
   ReferenceTree& tree = history_.get_reference_tree();
   tree.get_store().adopt_entries(list_trusted_tables(tree, root), UINT64_MAX);
-  const std::vector<IndexRange> missing_ranges = history_.get_missing_ranges();
-  return missing_ranges.empty()
-             ? 0
-             : history_.get_store().adopt_entries(root.segments, missing_ranges.back().last_index);
+  const std::vector<IndexRange> gaps = history_.list_gaps();
+  if (gaps.empty()) return 0;
+  if (history_.get_options().archives.size() < min_verified_archive_count)
+    history_.get_store().require_local_copies();
+  const uint64_t segment_count = history_.get_store().adopt_entries(root.segments, gaps.back().last_index);
+  if (segment_count > 0) history_.get_lost_ranges().reset_abandoned_ranges();
+  return segment_count;
 }
 
 void SharedCatalog::scrub_manifest(const CatalogRoot& root, ScrubCursor& cursor) const {

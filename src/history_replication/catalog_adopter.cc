@@ -85,24 +85,24 @@ bool CatalogAdopter::can_verify_candidate() const {
   if (!candidate_ || (has_candidate_failed_ && runtime_.get_time() < next_verification_time_)) return false;
   const LogIndex index = candidate_->root.checkpoint.id.index;
   return history_.get_last_index() >= index &&
-         std::ranges::none_of(history_.get_missing_ranges(),
-                              [&](IndexRange range) { return range.contains_index(index + 1); });
+         std::ranges::none_of(
+             subtract_ranges(history_.list_gaps(), history_.get_lost_ranges().get_signed_ranges()),
+             [&](IndexRange range) { return range.contains_index(index + 1); });
 }
 
 bool CatalogAdopter::has_untried_range() const {
-  return std::ranges::any_of(history_.get_missing_ranges(), [&](IndexRange range) {
+  return std::ranges::any_of(history_.list_gaps(), [&](IndexRange range) {
     return range.first_index <= current_->version.last_index && !tried_indexes_.contains(range.first_index);
   });
 }
 
 // A replica that is only a few tables behind builds them itself, and so has local copies.
 bool CatalogAdopter::needs_adoption() const {
-  if (is_enabled() && has_untried_range()) return true;
+  if (has_untried_range()) return true;
   if (runtime_.get_time() < next_adoption_time_) return false;
   const std::vector<IndexRange> missing_ranges = history_.get_missing_ranges();
   const bool has_adoptable_range =
       !missing_ranges.empty() && missing_ranges.front().first_index <= current_->version.last_index;
-  if (!is_enabled()) return has_adoptable_range && has_backfill_failed_();
   const uint64_t table_count =
       history_.get_reference_tree().get_store().get_catalog().get_totals().segment_count;
   return has_adoptable_range ||
@@ -110,7 +110,6 @@ bool CatalogAdopter::needs_adoption() const {
 }
 
 LogIndex CatalogAdopter::get_pending_index() const {
-  if (!is_enabled()) return 0;
   if (candidate_ && !has_candidate_failed_) return candidate_->version.last_index;
   return has_untried_range() ? current_->version.last_index : 0;
 }
@@ -142,6 +141,10 @@ void CatalogAdopter::verify_candidate() {
       if (candidate_ == catalog) candidate_ = nullptr;
       return runtime_.environment.increment_counter("catalog_saved");
     }
+    // Such a candidate would keep the replicas from certifying any catalog that ends earlier.
+    const LogIndex index = catalog->root.checkpoint.id.index;
+    if (candidate_ == catalog && history_.get_lost_ranges().is_abandoned({index, index}))
+      candidate_ = nullptr;
     next_verification_time_ =
         runtime_.get_time() + runtime_.options.election_timeout * timeouts::catalog_retry_interval;
     if (!std::exchange(has_candidate_failed_, true)) {
@@ -168,8 +171,7 @@ void CatalogAdopter::adopt_entries() {
               runtime_.environment.increment_counter("catalog_adopted");
             }
             tried_indexes_.clear();
-            for (const IndexRange range : history_.get_missing_ranges())
-              tried_indexes_.insert(range.first_index);
+            for (const IndexRange range : history_.list_gaps()) tried_indexes_.insert(range.first_index);
           });
 }
 

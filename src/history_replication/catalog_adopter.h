@@ -11,17 +11,13 @@ namespace lemark {
 
 // Keeps the latest certified catalog: it loads, announces, fetches and saves it, fills the missing ranges of
 // the history from it, and scrubs its pages. Without archives it does nothing.
-// With one, the disk should hold the second copy, so it adopts only what the backfill cannot reach.
+// With one, the Archiver then copies the adopted segments to the local disk.
 class CatalogAdopter : public Component {
  public:
   CatalogAdopter(Runtime& runtime, const ConfigurationChain& configurations, Messenger& messenger,
                  const History& history, const SharedCatalog& shared_catalog);
 
   bool is_enabled() const { return runtime_.options.history.archives.size() >= min_verified_archive_count; }
-  // `predicate` returns true while every source of the backfill has failed.
-  void set_backfill_failure_predicate(std::function<bool()> predicate) {
-    has_backfill_failed_ = std::move(predicate);
-  }
   // Both are empty before the first catalog.
   const CatalogVersion& get_version() const { return current_->version; }
   std::shared_ptr<const CatalogRoot> get_root() const { return {current_, &current_->root}; }
@@ -68,7 +64,6 @@ class CatalogAdopter : public Component {
   Messenger& messenger_;
   const History& history_;
   const SharedCatalog& shared_catalog_;
-  std::function<bool()> has_backfill_failed_;
 
   std::shared_ptr<const KnownCatalog> current_ = std::make_shared<const KnownCatalog>();
   std::shared_ptr<const KnownCatalog> candidate_;  // Later than current_, but not yet found in the tree.

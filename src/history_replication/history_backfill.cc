@@ -20,6 +20,19 @@ std::optional<LogIndex> find_version_4_index(const Ledger& ledger) {
   return ledger.get_committed_key_import().target_index + 1;
 }
 
+// While `source` has entry `missing_index`, a peer can prove `candidates`, so their absence counts as an
+// outage.
+MerkleFrontier find_segment_start(HistorySource& source, IndexRange candidates,
+                                  std::optional<LogIndex> missing_index) {
+  try {
+    return source.find_segment_start(candidates);
+  } catch (const Error& error) {
+    if (!missing_index) throw;
+    source.read_frames(*missing_index);
+    throw Error(ErrorCode::unavailable, error.what());
+  }
+}
+
 }  // namespace
 
 template <typename Value>
@@ -53,7 +66,7 @@ std::vector<IndexRange> HistoryBackfill::list_missing_ranges() const {
   std::vector<IndexRange> ranges = history_.get_missing_ranges();
   std::erase_if(ranges, [&](IndexRange range) { return range.last_index <= pending_index; });
   if (!ranges.empty()) ranges.front() = intersect_ranges(ranges.front(), {pending_index + 1, UINT64_MAX});
-  return ranges;
+  return history_.get_lost_ranges().split_ranges(ranges);
 }
 
 void HistoryBackfill::handle_tick() {
@@ -68,22 +81,50 @@ void HistoryBackfill::handle_tick() {
   if (running_job_count_ > 0 || runtime_.get_time() < next_attempt_time_) return;
   const History& history = history_;
   const std::vector<IndexRange> missing = list_missing_ranges();
-  const std::vector<IndexRange> damaged = history.get_store().get_damaged_ranges();
+  const std::vector<IndexRange> damaged = history.list_repairable_ranges();
   if (missing.empty() && damaged.empty()) return;
   // After a failed round the next older range gets a turn, so that one lost range blocks no other.
   std::vector<std::pair<IndexRange, bool>> ranges;
   for (const IndexRange range : missing) ranges.emplace_back(range, false);
   for (const IndexRange range : damaged) ranges.emplace_back(range, true);
   std::ranges::sort(ranges, std::greater(), [](const auto& entry) { return entry.first.last_index; });
-  // A range is verified against its successor, so it gets no turn while that is absent too.
+  // A range without an anchor is verified against its successor, so it gets no turn while that is absent too.
   for (size_t position = ranges.size() - 1; position > 0; --position) {
-    if (ranges[position].first.last_index + 1 == ranges[position - 1].first.first_index) {
+    const LogIndex last_index = ranges[position].first.last_index;
+    if (last_index + 1 == ranges[position - 1].first.first_index &&
+        history.get_lost_ranges().find_anchor(last_index) == nullptr) {
       ranges.erase(ranges.begin() + static_cast<ptrdiff_t>(position));
     }
   }
   range_count_ = ranges.size();
+  if (abandon_lost_ranges(ranges)) return;
   const auto [range, is_repair] = ranges[failed_round_count_ % ranges.size()];
   start_attempt(range, is_repair);
+}
+
+bool HistoryBackfill::abandon_lost_ranges(std::span<const std::pair<IndexRange, bool>> ranges) {
+  // An archive that does not answer may still have the entries, and so may a catalog that awaits its
+  // adoption.
+  if (!has_exhausted_sources() || catalog_adopter_.get_pending_index() > 0 ||
+      archive_miss_count_ < 2 * range_count_ * runtime_.options.history.archives.size())
+    return false;
+  LostRanges& lost_ranges = history_.get_lost_ranges();
+  bool has_abandoned_range = false;
+  for (const auto& [range, is_repair] : ranges) {
+    for (const IndexRange signed_range : lost_ranges.get_signed_ranges()) {
+      const IndexRange part = intersect_ranges(range, signed_range);
+      // The backfill fails at the end of a range, and a repair needs the whole segment.
+      if (!signed_range.contains_index(range.last_index) || (is_repair && part != range)) continue;
+      spdlog::warn(
+          "no source has entries {} to {}, whose loss governors have signed; continuing without them",
+          part.first_index, part.last_index);
+      runtime_.environment.increment_counter("lost_range_abandoned");
+      lost_ranges.abandon_range(part);
+      has_abandoned_range = true;
+    }
+  }
+  if (has_abandoned_range) failed_round_count_ = archive_miss_count_ = source_position_ = 0;
+  return has_abandoned_range;
 }
 
 void HistoryBackfill::start_attempt(IndexRange range, bool is_repair) {
@@ -213,7 +254,11 @@ void HistoryBackfill::find_next_segment() {
     attempt_->start_error = *error;
   };
   if (const auto source = attempt_->local_source) {
-    return run_job<MerkleFrontier>([=] { return source->find_segment_start(candidates); }, callback);
+    const auto missing_index = attempt_->is_log
+                                   ? std::nullopt
+                                   : history_.get_lost_ranges().find_missing_index(candidates.last_index);
+    return run_job<MerkleFrontier>([=] { return find_segment_start(*source, candidates, missing_index); },
+                                   callback);
   }
   history_exchange_.request_segment_start(attempt_->peer, candidates, get_request_timeout(), callback);
 }

@@ -19,6 +19,7 @@ namespace lemark {
 
 // Fills the missing ranges of the history and replaces its damaged segments, newest first. It tries the
 // local log, then the archives, then each peer, and moves to the next source after any failure.
+// It abandons a range that all of them lack, if governors have signed its loss.
 class HistoryBackfill : public Component {
  public:
   HistoryBackfill(Runtime& runtime, const Ledger& ledger, const ConfigurationChain& configurations,
@@ -36,8 +37,6 @@ class HistoryBackfill : public Component {
 
   // True if every source has failed twice for every range since the last installed segment.
   bool has_exhausted_sources() const { return failed_round_count_ >= 2 * range_count_; }
-  // The same, and the archives have answered each time, so the failures are no outage.
-  bool is_history_lost() const { return has_exhausted_sources() && archive_miss_count_ >= 2 * range_count_; }
 
   void handle_tick() override;
 
@@ -68,6 +67,8 @@ class HistoryBackfill : public Component {
 
   // Without the entries that are about to be adopted.
   std::vector<IndexRange> list_missing_ranges() const;
+  // Returns false unless it has abandoned any of `ranges`, which have each had their turns.
+  bool abandon_lost_ranges(std::span<const std::pair<IndexRange, bool>> ranges);
   void start_attempt(IndexRange range, bool is_repair);
   void select_source(Attempt& attempt) const;
   std::vector<ReplicaId> list_peers() const;

@@ -37,6 +37,8 @@ HistoryIndexer::HistoryIndexer(Runtime& runtime, const Ledger& ledger, const Con
       indexed_index_(history_.get_last_index()),
       last_close_time_(runtime_.get_time()),
       next_scrub_time_(runtime_.get_time() + runtime_.options.history.scrub_interval) {
+  // A later recovery replaces this replica, so it knows all at its start.
+  history_.get_lost_ranges().load_signed_ranges(list_recoveries(*configurations_.get_configurations()));
   log_.add_observer(*this);
 }
 
@@ -178,9 +180,16 @@ HistoryStatus HistoryIndexer::get_status() const {
   HistoryStatus status{.sealed_segment_count = totals.segment_count,
                        .unarchived_segment_count = totals.unarchived_count + maintenance_.get_refill_count(),
                        .evicted_segment_count = totals.evicted_count,
-                       .damaged_segment_count = history_.get_store().get_damaged_ranges().size(),
+                       .damaged_segment_count = history_.list_repairable_ranges().size(),
                        .local_bytes = totals.resident_bytes,
                        .archive_error = archive_error_};
+  if (history_.get_store().needs_local_copies()) {
+    status.single_copy_segment_count =
+        totals.evicted_count -
+        std::min<uint64_t>(totals.evicted_count, history_.get_store().get_damaged_ranges().size());
+  }
+  for (const IndexRange range : history_.get_lost_ranges().list_abandoned_ranges())
+    status.lost_entry_count += range.get_entry_count();
   for (const IndexRange range : history_.get_missing_ranges()) {
     status.missing_entry_count += range.get_entry_count();
   }
@@ -201,6 +210,9 @@ std::string HistoryIndexer::describe_health_problem() const {
   if (status.damaged_segment_count > 0) {
     return fmt::format("repairing {} damaged segments of history", status.damaged_segment_count);
   }
+  if (status.single_copy_segment_count > 0)
+    return fmt::format("copying {} segments of history from the only archive",
+                       status.single_copy_segment_count);
   if (!history_.get_spellings().list_unscanned_ranges(indexed_index_, false).empty())
     return fmt::format("scanning the spellings of {} entries of history", status.unscanned_entry_count);
   return seal_error_.empty() ? "" : "cannot seal a segment: " + seal_error_;

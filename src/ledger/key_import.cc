@@ -20,8 +20,7 @@ void add_marker_keys(const BatchItem& marker, KeyLists& keys) {
   }
 }
 
-void add_entry_keys(const BatchItem& item, Outcome outcome, KeyLists& keys) {
-  const TransferFields& fields = item.fields;
+void add_reference_keys(const TransferFields& fields, KeyLists& keys) {
   keys.names.push_back(compute_permanent_reference_key(fields.member, fields.reference));
   // Version 4 cannot find the window record of such a spelling, so the flag key makes the reference
   // permanent.
@@ -29,6 +28,11 @@ void add_entry_keys(const BatchItem& item, Outcome outcome, KeyLists& keys) {
     const std::string normalized = normalize_reference(fields.reference);
     if (normalized != fields.reference && !is_uuid(normalized)) keys.flags.push_back(keys.names.back());
   }
+}
+
+void add_entry_keys(const BatchItem& item, Outcome outcome, KeyLists& keys) {
+  const TransferFields& fields = item.fields;
+  add_reference_keys(fields, keys);
   if (is_marker(fields.operation, fields.reference) && outcome != Outcome::duplicate)
     add_marker_keys(item, keys);
 }
@@ -66,6 +70,8 @@ void KeyImportContent::add_frame(const FrameContent& frame, std::span<const Shar
   }
   std::ranges::move(list_entry_payments(frame, batches), std::back_inserter(payments));
 }
+
+void KeyImportContent::add_reference(const TransferFields& fields) { add_reference_keys(fields, keys); }
 
 Digest KeyImportContent::compute_digest() const { return compute_sha256({encode_fields(*this)}); }
 

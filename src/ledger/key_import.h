@@ -18,6 +18,8 @@ struct KeyImportContent {
 
   // `frame` follows last_index, and `batches` are its decompressed batches.
   void add_frame(const FrameContent& frame, std::span<const SharedBatch> batches);
+  // For a transfer whose frame is lost. A marker's records are in its payload, and so are lost too.
+  void add_reference(const TransferFields& fields);
   Digest compute_digest() const;
   static auto tie_fields(auto& self) {
     return std::tie(self.first_index, self.last_index, self.keys, self.payments);

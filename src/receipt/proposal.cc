@@ -43,7 +43,7 @@ void validate_epoch_start(const EpochStart& epoch) {
                 epoch.first_term, epoch.certified_index, format_transaction_id(resume_id));
   }
   LogIndex previous_index = 0;
-  for (const auto [first_index, last_index] : epoch.lost_ranges) {
+  for (const auto& [first_index, last_index, missing_index, anchor] : epoch.lost_ranges) {
     if (first_index <= previous_index || last_index < first_index || last_index >= resume_id.index) {
       throw_error(ErrorCode::invalid_argument, "the lost range {} to {} is not between indexes {} and {}",
                   first_index, last_index, previous_index, resume_id.index);

@@ -31,13 +31,17 @@ struct TimeReset {
   static auto tie_fields(auto& self) { return std::tie(self.time); }
 };
 
-// Entries before the resume checkpoint of which no source of a recovery had a copy. Both ends are inclusive.
+// Entries before the resume checkpoint that no source of a recovery could prove. Both ends are inclusive.
 struct LostRange {
   LogIndex first_index = 0;
   LogIndex last_index = 0;
+  LogIndex missing_index = 0;  // The last that no source had. The salvaged log has the later ones, unproved.
+  Bytes anchor;  // Empty, or the SegmentAnchor of the entries before first_index. Only replicas decode it.
 
   bool operator==(const LostRange&) const = default;
-  static auto tie_fields(auto& self) { return std::tie(self.first_index, self.last_index); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.first_index, self.last_index, self.missing_index, self.anchor);
+  }
 };
 
 // A disaster recovery. It starts an epoch, which is the ledger until the next recovery.

@@ -33,12 +33,13 @@ void add_history_losses(const UnarchivedHistory& history, Losses& losses) {
         "archived copy of entries {} to {}",
         range.first_index, range.last_index));
   }
-  if (history.first_provable_index == 1) return;
-  losses.by_damage.push_back(fmt::format(
-      "without that copy, expect the new replicas to stay unhealthy, to serve no receipt or feed of entries "
-      "1 to {}, and to decide no resend or flagged payment that needs them; --from-genesis instead ends "
-      "the ledger before the first missing entry",
-      history.first_provable_index - 1));
+  for (const LostRange& range : history.unprovable_ranges) {
+    losses.by_damage.push_back(fmt::format(
+        "without that copy, expect no receipt or feed of entries {} to {}, and that a resend of a payment "
+        "among "
+        "them is paid again; --from-genesis instead ends the ledger before the first missing entry",
+        range.first_index, range.last_index));
+  }
 }
 
 // A snapshot of the same epoch has the term of each entry, and so shows where a later term replaced the tail.

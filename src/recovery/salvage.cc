@@ -367,10 +367,7 @@ Proposal propose_epoch(const SalvagedLedger& ledger, const std::vector<ReplicaRe
       .first_term = compute_first_term(ledger.highest_term, host_time),
       // A recovery within a drill keeps that drill's origin.
       .is_drill = is_drill && !ledger.history.is_drill()};
-  if (ledger.base) {
-    for (const auto [first_index, last_index] : ledger.base->unarchived_history.list_lost_ranges())
-      epoch.lost_ranges.push_back({first_index, last_index});
-  }
+  if (ledger.base) epoch.lost_ranges = ledger.base->unarchived_history.unprovable_ranges;
   if (epoch.is_drill) proposal.configuration.origin = format_drill_origin(base.origin, epoch.first_term);
   proposal.recovery = std::move(epoch);
   return proposal;

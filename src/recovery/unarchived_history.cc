@@ -8,6 +8,7 @@
 #include "history/certified_catalog.h"
 #include "history/ledger_match.h"
 #include "ledger/hashed_leaves.h"
+#include "recovery/anchor_search.h"
 
 namespace lemark {
 namespace {
@@ -32,7 +33,8 @@ SegmentManifest read_certified_manifest(const SegmentFile& file, const TermRuns&
 // Consecutive intact segments.
 struct ArchivedRun {
   std::optional<IndexRange> preceding_gap;
-  std::deque<MerkleFrontier> ends;  // Unverified, of its last segments, the latest first.
+  std::deque<MerkleFrontier> ends;      // Unverified, of its last segments, the latest first.
+  std::optional<SegmentAnchor> anchor;  // Of its last segment.
 };
 
 // Follows the archived segments of `range`, from the one that holds its first entry. The first run has no
@@ -60,7 +62,9 @@ std::vector<ArchivedRun> list_archived_runs(const AuditContext& context, const T
     damaged_end = build_frontier(read_node, file.range.last_index + 1);
     for (const ObjectKind kind : {ObjectKind::frames, ObjectKind::index})
       verify_object_digest(get_object_path(file.path, manifest, kind), kind);
+    SegmentAnchor anchor = extract_anchor(manifest);
     start_run(build_frontier(read_node, file.range.first_index));
+    runs.back().anchor = std::move(anchor);
     std::deque<MerkleFrontier>& ends = runs.back().ends;
     ends.push_front(*std::exchange(damaged_end, std::nullopt));
     if (ends.size() > max_start_count) ends.pop_back();
@@ -140,18 +144,6 @@ void verify_frames(WorkerPool& pool, const UnarchivedHistory& history, const Mer
   }
 }
 
-// `excluded_ranges` are disjoint and in index order.
-void append_range_difference(IndexRange range, const std::vector<IndexRange>& excluded_ranges,
-                             std::vector<IndexRange>& parts) {
-  for (const IndexRange excluded : excluded_ranges) {
-    if (excluded.last_index < range.first_index || excluded.first_index > range.last_index) continue;
-    if (excluded.first_index > range.first_index)
-      parts.push_back({range.first_index, excluded.first_index - 1});
-    range.first_index = excluded.last_index + 1;
-  }
-  if (range.first_index <= range.last_index) parts.push_back(range);
-}
-
 // Returns the manifests that have a frontier at an index of `range`, by that index, except those whose
 // certificate `configurations` refutes.
 std::multimap<LogIndex, std::filesystem::path> list_frontier_manifests(
@@ -204,20 +196,45 @@ void select_frontier_manifest(const AuditContext& context, const StoredSnapshot&
   }
 }
 
+// A replica proves a segment by the frontier at its start, and by its successor or an anchor at its end. The
+// range after runs[n] is history.missing_ranges[n].
+void select_unprovable_ranges(const AuditContext& context, const StoredSnapshot& snapshot,
+                              const std::vector<ArchivedRun>& runs, UnarchivedHistory& history) {
+  std::vector<LostRange>& ranges = history.unprovable_ranges;
+  const std::vector<IndexRange> lost_ranges = history.list_lost_ranges();
+  for (size_t position = 0; position < history.missing_ranges.size(); ++position) {
+    const auto [first_index, last_index] = history.missing_ranges[position];
+    const auto lost = std::ranges::lower_bound(lost_ranges, first_index, {}, &IndexRange::first_index);
+    if (lost == lost_ranges.end()) break;
+    const ArchivedRun& run = runs[position];
+    if (!ranges.empty() && !run.anchor) {
+      ranges.back().last_index = ranges.back().missing_index = last_index;
+      continue;
+    }
+    LostRange& range = ranges.emplace_back(
+        LostRange{first_index, last_index, last_index, run.anchor ? encode_fields(*run.anchor) : Bytes()});
+    const MerkleFrontier& start = run.ends.front();
+    if (start.tree_size != first_index) continue;
+    if (const auto certificate = find_certificate_before_loss(context, snapshot.get_configurations(),
+                                                              history.fragments, start, lost->first_index))
+      range = {certificate->checkpoint.get_tree_size(), last_index, last_index,
+               encode_fields(SegmentAnchor{*certificate})};
+  }
+  if (ranges.empty()) return;
+  ranges.back().last_index = history.first_provable_index - 1;
+  ranges.back().missing_index = lost_ranges.back().last_index;
+}
+
 }  // namespace
 
 std::vector<IndexRange> UnarchivedHistory::list_lost_ranges() const {
   std::vector<IndexRange> copied_ranges;
   std::ranges::transform(fragments, std::back_inserter(copied_ranges), &FrameFragment::range);
-  std::vector<IndexRange> ranges;
-  for (const IndexRange range : missing_ranges) append_range_difference(range, copied_ranges, ranges);
-  return ranges;
+  return subtract_ranges(missing_ranges, copied_ranges);
 }
 
 std::vector<IndexRange> UnarchivedHistory::list_archived_ranges() const {
-  std::vector<IndexRange> ranges;
-  append_range_difference({1, source.start_id.index}, missing_ranges, ranges);
-  return ranges;
+  return subtract_ranges({{1, source.start_id.index}}, missing_ranges);
 }
 
 void UnarchivedHistory::read_frames(LogIndex last_index,
@@ -248,6 +265,7 @@ UnarchivedHistory find_unarchived_history(const AuditContext& context, const Sto
             describe_failure([&] { verify_frames(context.pool, history, start, snapshot.get_checkpoint()); });
         if (error.empty()) {
           select_frontier_manifest(context, snapshot, history);
+          select_unprovable_ranges(context, snapshot, runs, history);
           return history;
         }
         if (first_error.empty()) first_error = error;
@@ -271,6 +289,7 @@ UnarchivedHistory find_unarchived_history(const AuditContext& context, const Sto
   if (const auto lost = history.list_lost_ranges(); lost.empty() || lost.back().last_index < gap_index)
     verify_frames(context.pool, history, runs.back().ends.front(), snapshot.get_checkpoint());
   select_frontier_manifest(context, snapshot, history);
+  select_unprovable_ranges(context, snapshot, runs, history);
   return history;
 }
 

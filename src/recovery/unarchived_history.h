@@ -16,6 +16,8 @@ struct UnarchivedHistory {
   LogIndex first_provable_index = 1;
   // Has the frontier at first_provable_index, if that is not in an intact archived segment or the snapshot.
   std::optional<SegmentManifest> frontier_manifest;
+  // What governors sign: the lost ranges, extended to the nearest entries that the new replicas can prove.
+  std::vector<LostRange> unprovable_ranges;
 
   // The parts of missing_ranges that no fragment holds.
   std::vector<IndexRange> list_lost_ranges() const;

@@ -25,7 +25,6 @@ ReplicaComponents::ReplicaComponents(ReplicaOptions options, Environment& enviro
                 runtime),
       configurations(load_configurations(runtime), consensus) {
   history_indexer.set_root_provider([this] { return catalog_adopter.get_latest_root(); });
-  catalog_adopter.set_backfill_failure_predicate([this] { return history_backfill.is_history_lost(); });
 }
 
 }  // namespace lemark

@@ -9,7 +9,8 @@ bool WorkMonitor::is_backfilling() const {
   const bool lacks_entries = status.missing_entry_count > 0 || status.damaged_segment_count > 0;
   if (components_.consensus.is_voter(runtime_.get_self()))
     return lacks_entries && components_.history_backfill.has_exhausted_sources();
-  return lacks_entries || components_.history_verifier.get_unverified_count() > 0;
+  return lacks_entries || status.single_copy_segment_count > 0 ||
+         components_.history_verifier.get_unverified_count() > 0;
 }
 
 void WorkMonitor::handle_tick() {

@@ -145,6 +145,8 @@ void Monitor::update_status_metrics() {
             history.damaged_segment_count);
   set_gauge("history_missing_entries", "Entries that are still to be backfilled.",
             history.missing_entry_count);
+  set_gauge("history_lost_entries", "Entries whose loss governors have signed, and that no source has.",
+            history.lost_entry_count);
   set_gauge("history_unscanned_entries", "Entries whose spellings of references are still to be learned.",
             history.unscanned_entry_count);
   set_gauge("history_certified_index", "The last entry in the certified catalog.", history.certified_index);

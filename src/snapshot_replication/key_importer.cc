@@ -14,10 +14,32 @@ constexpr size_t max_import_payment_count = 2048;
 constexpr Duration import_request_delay = std::chrono::milliseconds(5);
 constexpr Duration import_warning_interval = std::chrono::minutes(1);
 
+// A segment's index has the references too, and can outlast its frames.
+KeyImportContent read_surviving_references(const History& history, IndexRange range) {
+  KeyImportContent content{range.first_index, range.last_index};
+  history.read_surviving_segments(range, [&](SegmentReader& segment) {
+    const LeafList leaves = segment.read_leaves(intersect_ranges(range, segment.get_range()));
+    for (size_t offset = 0; offset < leaves.size(); ++offset) {
+      const Leaf leaf = parse_leaf(leaves.get_leaf(offset));
+      if (const auto* transfer = std::get_if<TransferBody>(&leaf.body))
+        content.add_reference(transfer->fields);
+    }
+  });
+  return content;
+}
+
 KeyImportContent read_import_content(const History& history, const KeyImportRequest& request) {
   KeyImportContent content{request.first_index};
   while (true) {
-    for (const SharedFrame& frame : history.read_frames(content.last_index + 1)) {
+    const LogIndex index = content.last_index + 1;
+    if (const auto range = history.get_lost_ranges().find_abandoned_range({index, index})) {
+      if (index > request.first_index) return content;
+      return read_surviving_references(history, {index, std::min(range->last_index, request.limit_index)});
+    }
+    for (const SharedFrame& frame : history.read_frames(index)) {
+      // The previous import has ended within this frame, before a copy of it returned.
+      if (frame->header.first_index < index && history.get_lost_ranges().is_signed({index, index}))
+        return read_surviving_references(history, {index, frame->header.get_last_id().index});
       content.add_frame(*frame, decompress_batches(frame->batches));
       if (content.last_index >= request.limit_index || content.keys.names.size() >= max_import_entry_count ||
           content.payments.size() >= max_import_payment_count) {
@@ -65,7 +87,13 @@ void KeyImporter::handle_message(const Cause& cause, const KeyImportRequest& mes
 }
 
 void KeyImporter::read_content() {
-  if (content_ || std::exchange(is_reading_, true)) return;
+  if (is_reading_) return;
+  // The replicas abandon a range at different times, and must then agree on the content.
+  if (const auto ranges = history_.get_lost_ranges().list_abandoned_ranges();
+      std::exchange(abandoned_ranges_, ranges) != ranges)
+    content_.reset();
+  if (content_) return;
+  is_reading_ = true;
   const auto read_range = std::bind_front(read_import_content, std::cref(history_), request_);
   runtime_.submit_job(JobQueue::history, [this, request = request_, read_range]() -> Completion {
     return [this, request, result = capture_error(read_range)]() mutable {
@@ -141,13 +169,14 @@ void KeyImporter::append_import() {
 }
 
 void KeyImporter::hand_over_if_unable_to_read() {
-  if (content_ || runtime_.get_time() - read_start_time_ <
-                      runtime_.options.election_timeout * timeouts::key_import_handover) {
+  if (runtime_.get_time() - read_start_time_ <
+      runtime_.options.election_timeout * timeouts::key_import_handover) {
     return;
   }
   read_start_time_ = runtime_.get_time();
   if (std::ranges::any_of(signatures_, [&](const auto& entry) {
-        return !collect_majority(entry.second.content_digest).empty();
+        const Digest& digest = entry.second.content_digest;
+        return (!content_ || digest != own_signature_.content_digest) && !collect_majority(digest).empty();
       }))
     leadership_.hand_over_leadership(no_replica, [](const Result<ReplicaId>& /*result*/) {});
 }

@@ -12,7 +12,7 @@ namespace lemark {
 // reads the range's keys from its own history and signs them, and the leader appends them with a majority's
 // signatures. The first such entry is the first frame of version 4. Clients see the version after the last.
 // While a majority cannot read a range, the import waits, and the ledger serves its clients at version 3.
-// That includes a range that a disaster recovery has lost, whose payments could otherwise pay again.
+// Only of an abandoned range (see LostRanges) does it import no more than the references that remain.
 class KeyImporter : public Component {
  public:
   KeyImporter(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
@@ -63,8 +63,9 @@ class KeyImporter : public Component {
   const Snapshotter& snapshotter_;
 
   KeyImportRequest request_;
-  std::optional<KeyImportContent> content_;  // Of request_, once it is read.
-  KeyImportSignature own_signature_;         // Of content_.
+  std::optional<KeyImportContent> content_;   // Of request_, once it is read.
+  std::vector<IndexRange> abandoned_ranges_;  // When the read of content_ started.
+  KeyImportSignature own_signature_;          // Of content_.
   bool is_reading_ = false;
   Duration read_start_time_{};  // Of the first attempt for request_.
   Duration next_warning_time_{};

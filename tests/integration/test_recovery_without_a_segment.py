@@ -1,4 +1,4 @@
-"""With one archive, a replica adopts the certified catalog once its backfill stops at a lost segment."""
+"""With one archive, a replica adopts the certified catalog, and is healthy once it has copied it."""
 
 import shutil
 import uuid
@@ -7,7 +7,6 @@ import pytest
 
 from support.governance import run_transfer
 from support.history import get_history_metric
-from support.known_issues import is_true_within
 from support.lost_segment import (
     NAMES,
     list_old_frames,
@@ -17,9 +16,6 @@ from support.lost_segment import (
     start_with_archive,
 )
 from support.programs import wait_until
-
-# An object that is unreadable for this long counts as lost.
-LOST_OBJECT_SECONDS = 30
 
 
 @pytest.mark.parametrize("keeps_catalog", [True, False])
@@ -51,13 +47,8 @@ def test_new_uuid_settles_although_an_old_object_stays_unreadable(start_cluster,
 
 def test_outage_of_the_only_archive_does_not_end_the_backfill(start_cluster, archives):
     cluster, paths = recover_with_unreadable_frames(start_cluster, archives)
-
-    def has_waited(name):
-        """The warning follows rounds 1, 2, 4, 8 and 16."""
-        log = cluster.read_log(name)
-        return "adopted" in log or log.count("no source has entries") >= 5
-
-    wait_until(lambda: all(map(has_waited, NAMES)), "each backfill has failed 16 times")
+    for name in NAMES:
+        wait_until(lambda: cluster.read_log(name).count("of history yet") >= 4, f"{name} has failed 8 times")
     for path in paths:
         path.with_suffix(".hidden").replace(path)
     cluster.wait_until_healthy(*NAMES)
@@ -74,15 +65,15 @@ def test_failing_local_disk_does_not_end_the_backfill(start_cluster, archives):
     for directory in directories:
         (directory / "entry").mkdir(parents=True, exist_ok=True)
     start_with_archive(cluster, archives[0])
-    wait_until(lambda: "no source has entries" in cluster.read_log("r3"), "the backfill of r3 has failed")
-    assert not is_true_within(LOST_OBJECT_SECONDS + 5, lambda: "adopted" in cluster.read_log("r3"))
+    wait_until(lambda: "local copies are kept" in cluster.read_log("r3"), "a copy of r3 has failed")
+    assert cluster.get_metric("r3", "lemark_is_healthy") == 0
     for directory in directories:
         shutil.rmtree(directory, ignore_errors=True)
     cluster.wait_until_healthy("r3")
     assert get_history_metric(cluster, "r3", "evicted_segments") == 0
 
 
-def test_new_uuid_settles_before_the_backfill_has_ended(start_cluster, archives):
+def test_old_entries_are_served_before_the_backfill_has_ended(start_cluster, archives):
     cluster = start_archived_ledger(start_cluster, archives)
     prepare_from_archive(cluster, archives[0])
     # A directory in place of an old segment's index stands for a backfill that takes days.
@@ -94,3 +85,6 @@ def test_new_uuid_settles_before_the_backfill_has_ended(start_cluster, archives)
     start_with_archive(cluster, archives[0])
     result = run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), "--timeout", 10)
     assert result.returncode == 0, result.stderr
+    for name in NAMES:
+        arguments = ("--member", "bank01", "--reference", "old1-2-0", "--replica", name)
+        cluster.run_command("receipt", "get", *arguments, "--receipt", cluster.directory / "old.receipt")

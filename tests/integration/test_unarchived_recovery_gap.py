@@ -14,12 +14,13 @@ from support.unarchived_gap import (
     NEW_NAMES,
     create_damaged_ledger,
     list_segment_starts,
+    parse_signed_ranges,
     recover_without_health_check,
 )
 
 
 def parse_last_unserved_index(output):
-    return int(re.search(r"no receipt or feed of entries 1 to (\d+)", output)[1])
+    return parse_signed_ranges(output)[-1][-1]
 
 
 def check_receipts_after(cluster, names, history, last_unserved_index):
@@ -87,7 +88,7 @@ def test_prepare_copies_every_intact_frame_and_lists_only_the_damaged_one(start_
     assert "stay in the archives" not in output
 
 
-def test_prepare_without_a_frontier_lists_every_entry_before_the_snapshot(start_cluster):
+def test_prepare_without_a_frontier_lists_every_entry_from_the_loss_to_the_snapshot(start_cluster):
     cluster, *_ = create_damaged_ledger(start_cluster)
     disk = cluster.directory / "data/r0"
     for path in disk.glob("history/*.manifest"):

@@ -24,7 +24,7 @@ DRILL_GENESIS = "drill = true\n" + format_genesis(GENESIS)
 
 
 def format_epoch_link(first_term=FIRST_TERM, certified_index=9, lost=(), drill=0, ids=NEW_IDS, **changes):
-    ranges = encode_list(lost, lambda indexes: struct.pack("<QQ", *indexes))
+    ranges = encode_list(lost, lambda indexes: struct.pack("<QQQI6s", *indexes, indexes[0], 6, b"anchor"))
     proposal = sign_proposal(
         GENESIS,
         ("governor1", "governor2"),

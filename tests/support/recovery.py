@@ -62,7 +62,7 @@ def finish_recovery(cluster, first_name):
     )
 
 
-def recover_ledger(cluster, sources, names, *options, expects_health=True):
+def recover_ledger(cluster, sources, names, *options):
     """Returns the result of `recovery prepare`."""
     report = cluster.validate_traces()
     assert report["valid"] and report["lost_event_count"] == 0, report
@@ -76,15 +76,7 @@ def recover_ledger(cluster, sources, names, *options, expects_health=True):
     sign_proposal(cluster, proposal_path, ["governor2"])
     assert finish_recovery(cluster, names[0]).returncode == 0
     old_names = set(cluster.get_replica_names())
-    if expects_health:
-        cluster.start_all()
-    else:
-        cluster.run_command("cluster", "up", "--timeout", 10, check=False)
-        for name in ("validator", *names):
-            if not cluster.get_pid(name):  # A timeout of `cluster up` stops its processes.
-                cluster.start_replica(name)
-        cluster.stopped_names.clear()
-        cluster.wait_for_leader()
+    cluster.start_all()
     cluster.stopped_names.update(old_names)
     return result
 

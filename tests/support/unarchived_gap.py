@@ -1,5 +1,7 @@
 """A disaster recovery from one disk, which has the only copy of a damaged frame before its snapshot."""
 
+import re
+
 from support.governance import sign_proposal
 from support.history import SMALL_HISTORY, submit_history
 from support.programs import wait_until
@@ -27,11 +29,16 @@ def list_segment_starts(disk):
     return sorted(int(path.stem) for path in disk.glob("history/*.manifest"))
 
 
-def recover_without_health_check(cluster, disk, names):
+def parse_signed_ranges(output):
+    bounds = re.findall(r"ACCEPT THE LOSS of entries (\d+) to (\d+)", output)
+    return [range(int(first_index), int(last_index) + 1) for first_index, last_index in bounds]
+
+
+def recover_without_health_check(cluster, disk, names, *archives):
     """Returns the output of `recovery prepare`."""
     (cluster.directory / "traces").rename(cluster.directory / f"traces-before-{names[0]}")
     (cluster.directory / "traces").mkdir()
-    result = prepare_recovery(cluster, [disk], names, "--allow-damage")
+    result = prepare_recovery(cluster, [disk, *archives], names, "--allow-damage")
     assert "Copied the snapshot" in result.stdout, result.stderr
     sign_proposal(cluster, cluster.directory / f"recovery-{names[0]}.toml")
     finish_recovery(cluster, names[0]).check_returncode()

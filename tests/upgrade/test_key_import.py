@@ -9,10 +9,9 @@ from client_load import BenchLoad
 
 from lemark import Transfer
 from lemark.transfer import encode_transfer, sign_batch
-from support.audit import copy_directory, run_audit, wait_until_archives_have_no_gap
+from support.audit import copy_directory, run_audit, submit_archived_history, wait_until_archives_have_no_gap
 from support.governance import run_transfer
-from support.history import SMALL_HISTORY, format_directories_option
-from support.lost_frames import recover_without_first_segment
+from support.history import SMALL_HISTORY, format_directories_option, get_history_metric, submit_history
 from support.payments import get_current_time, wait_for_window_to_pass
 from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster, start_release_cluster
 from support.programs import wait_until
@@ -148,11 +147,34 @@ def test_recovered_ledger_of_version_3_keeps_every_uuid(cluster, archives):
     assert_no_second_payment(cluster, load)
 
 
-def test_uuid_in_lost_history_never_pays_again(cluster, archives):
+def recover_without_first_segment(cluster, archives, pattern):
+    """Deletes its objects that match `pattern`, and returns once the new replicas have version 4."""
+    submit_archived_history(cluster, "later")
+    cluster.stop_all()
+    for archive in archives:
+        for path in archive.glob(f"0*/{1:020}-{pattern}"):
+            path.unlink()
+    names = ("r3", "r4", "r5")
+    recover_ledger(cluster, [*cluster.directory.glob("data/r[01]"), archives[1]], names, "--allow-damage")
+    wait_for_version_4(cluster, names)
+
+
+def test_ledger_without_a_segment_imports_all_other_keys(cluster, archives):
+    submit_history(cluster.connect_client("bank01"), "lost", batch_count=3)
+    load = pay_until_evicted(cluster)
+    recover_without_first_segment(cluster, archives, "*")
+    assert_no_second_payment(cluster, load)
+
+
+def test_uuid_in_lost_frames_never_pays_again(cluster, archives):
+    """The segment's index has the reference."""
     release_cluster = PreviousReleaseCluster(cluster.directory)
     payment = ("bank01", "bank02", "--reference", uuid.uuid4())
     run_transfer(release_cluster, *payment, check=True)
-    recover_without_first_segment(cluster, archives)
+    submit_archived_history(cluster, "certified")
+    for name in REPLICA_NAMES:
+        wait_until(lambda: get_history_metric(cluster, name, "certified_index") > 0, f"{name} has a catalog")
+    recover_without_first_segment(cluster, archives, "*.frames")
     wait_for_window_to_pass(cluster)
 
     creditor = cluster.connect_client("bank02")

@@ -19,7 +19,7 @@ class Proposal:
     certified_index: int = 0  # Of a disaster recovery: it revokes the feed cursors above this index.
     reset_time: int | None = None  # The new ledger time, in microseconds since the Unix epoch.
     first_term: int = 0  # Of the epoch that a disaster recovery starts. Releases before 1.3.0 signed none.
-    lost_ranges: tuple[range, ...] = ()  # The indexes of which no source of that recovery had a copy.
+    lost_ranges: tuple[range, ...] = ()  # The indexes that no source of that recovery could prove.
     is_drill: bool = False
     # The keys of the governors who have signed, and how many had to. A member's freeze needs none.
     signer_keys: tuple[bytes, ...] = field(default=(), compare=False)
@@ -35,9 +35,16 @@ def _read_checkpoint(reader: ByteReader) -> Checkpoint:
     return Checkpoint(index + 1, reader.read_raw(DIGEST_SIZE), term, reader.read_integer(8))
 
 
+def _read_lost_range(reader: ByteReader) -> range:
+    indexes = range(reader.read_integer(8), reader.read_integer(8) + 1)
+    reader.read_integer(8)  # Only replicas use missing_index and the anchor.
+    reader.read_bytes()
+    return indexes
+
+
 def _read_epoch_start(reader: ByteReader, proposal: Proposal, checkpoint: Checkpoint) -> Proposal:
     first_term, resume_index = reader.read_integer(8), checkpoint.tree_size - 1
-    lost_ranges = reader.read_list(lambda _: range(reader.read_integer(8), reader.read_integer(8) + 1))
+    lost_ranges = reader.read_list(_read_lost_range)
     if (drill_flag := reader.read_integer(1)) > 1:
         raise InvalidArgumentError(f"the drill flag is {drill_flag}, expected 0 or 1")
     if first_term <= checkpoint.term or proposal.certified_index >= resume_index:

@@ -110,8 +110,12 @@ std::vector<std::string> describe_changes(const Configuration& base, const Propo
           recovery.certified_index + 1, resume->id.index - 1));
     }
     lines.push_back(fmt::format("start an epoch with the first term {}", recovery.get_base_term()));
-    for (const auto [first_index, last_index] : recovery.lost_ranges)
-      lines.push_back(fmt::format("record that no source has entries {} to {}", first_index, last_index));
+    for (const LostRange& range : recovery.lost_ranges) {
+      lines.push_back(
+          fmt::format("ACCEPT THE LOSS of entries {} to {}; unless an archive has them, a payment among them "
+                      "can be paid again",
+                      range.first_index, range.last_index));
+    }
   }
   if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery))
     lines.push_back(fmt::format("RESET LEDGER TIME to {}; transfers created from then on settle",

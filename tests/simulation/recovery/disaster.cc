@@ -9,6 +9,7 @@
 #include "audit/snapshot_directory.h"
 #include "client/cursor_codec.h"
 #include "common/codec.h"
+#include "history/lost_ranges.h"
 #include "recovery/salvage.h"
 #include "simulation/cluster_operations.h"
 #include "testing/test_genesis.h"
@@ -290,8 +291,9 @@ void Disaster::check_lost_entries(SimulatedCluster& recovered) const {
 }
 
 void Disaster::check_partial_history(SimulatedCluster& recovered) const {
-  const LogIndex first_index = base_->unarchived_history.first_provable_index;
-  require_condition(first_index > 1, "the salvage does not list the lost history");
+  LostRanges lost_ranges;
+  lost_ranges.load_signed_ranges({get_recovery()});
+  require_condition(!lost_ranges.get_signed_ranges().empty(), "the recovery does not list the lost history");
   require_condition(get_recovery().resume_id.index >= required_index_,
                     "P1: the ledger resumes at index {}, but a survivor co-signed index {}",
                     get_recovery().resume_id.index, required_index_);
@@ -301,7 +303,8 @@ void Disaster::check_partial_history(SimulatedCluster& recovered) const {
   const LogIndex snapshot_index = base_->snapshot->id.last_id.index;
   for (const ReplicaId replica : list_replica_ids(recovered.get_replicas())) {
     const Duration deadline = recovered.get_context().get_time() + progress_timeout;
-    for (LogIndex index = first_index; index <= std::max(snapshot_index, required_index_); ++index) {
+    for (LogIndex index = 1; index <= std::max(snapshot_index, required_index_); ++index) {
+      if (lost_ranges.is_signed({index, index})) continue;
       const std::optional<Leaf> leaf = before.find_leaf(index);
       if (index > snapshot_index && !leaf) continue;
       const EntryId id =
@@ -316,6 +319,10 @@ void Disaster::check_partial_history(SimulatedCluster& recovered) const {
       require_condition(!leaf || encode_entry(before, index) == encode_entry(after, index),
                         "P1: entry {} has changed", format_transaction_id(id));
     }
+    const SimulatedHost& host = recovered.get_host(replica);
+    const bool is_healthy =
+        recovered.get_context().run_until([&] { return host.get_status().is_healthy; }, progress_timeout);
+    require_condition(is_healthy, "r{} is not healthy: {}", replica, host.get_status().health_detail);
   }
   // A batch whose answer needs the unavailable range executes, but ends with an error.
   for (const SharedBatch& batch : list_resubmitted_batches(before)) {
