@@ -105,8 +105,8 @@ AuditScope load_audit_scope(WorkerPool& pool, const ScopeOptions& options,
 
 void save_audited_ledger(WorkerPool& pool, const ScopeOptions& options, const AuditScope& scope,
                          const AuditedLedger& ledger) {
-  AuditResult result{compute_configuration_digest(ledger.history->get_genesis()), scope.first_index,
-                     ledger.get_checkpoint(ledger.locate_checkpoint(ledger.commit_index))};
+  AuditResult result{compute_ledger_digest(ledger.history->get_genesis(), ledger.history->is_drill()),
+                     scope.first_index, ledger.get_checkpoint(ledger.locate_checkpoint(ledger.commit_index))};
   if (ledger.attested_snapshot) result.snapshot = ledger.attested_snapshot->id;
   save_audit_result(pool, options.result_directory, {result, ledger.attested_snapshot}, scope.key.value());
 }

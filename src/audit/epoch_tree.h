@@ -61,6 +61,7 @@ class EpochTree {
   // drill.
   bool is_eligible(const Epoch& epoch) const;
   std::vector<const Epoch*> list_eligible_epochs() const;
+  const std::deque<Epoch>& get_epochs() const { return epochs_; }
   std::set<PublicKey> list_replica_keys() const;
   size_t get_epoch_count() const { return epochs_.size(); }
 

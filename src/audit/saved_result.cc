@@ -19,6 +19,11 @@ Bytes encode_result_statement(ByteView encoded_result) {
 
 }  // namespace
 
+Digest compute_ledger_digest(const Configuration& genesis, bool is_drill) {
+  const Digest digest = compute_configuration_digest(genesis);
+  return is_drill ? compute_sha256({to_byte_view("lemark/drill/v1"), digest}) : digest;
+}
+
 void prepare_result_directory(const std::filesystem::path& directory) {
   get_posix_file_system().create_directories(std::filesystem::absolute(directory));
   for (const std::string& name : get_posix_file_system().list_directory(directory)) {
@@ -60,7 +65,10 @@ SavedResult load_audit_result(WorkerPool& pool, const std::filesystem::path& dir
   if (!is_signature_valid(signer, encode_result_statement(encoded), signature))
     throw_error(ErrorCode::bad_signature, "the result was altered, or signed with another key");
   const auto result = decode_value<AuditResult>(encoded);
-  if (result.genesis_digest != compute_configuration_digest(genesis))
+  const bool is_drill = result.genesis_digest == compute_ledger_digest(genesis, /*is_drill=*/true);
+  if (is_drill && !genesis.expects_drill)
+    throw_error(ErrorCode::permission_denied, "the result is from a recovery DRILL");
+  if (result.genesis_digest != compute_ledger_digest(genesis, is_drill))
     throw_error(ErrorCode::invalid_argument, "the result is that of another ledger");
   if (!result.snapshot) return {result};
   auto snapshot =

@@ -9,7 +9,7 @@ namespace lemark {
 
 // States that the entries from first_index to `checkpoint` are valid.
 struct AuditResult {
-  Digest genesis_digest{};
+  Digest genesis_digest{};   // See compute_ledger_digest.
   LogIndex first_index = 1;  // Above 1 if the first of the chained audits trusted a certified snapshot.
   Checkpoint checkpoint;
   std::optional<SnapshotId> snapshot;  // The latest attested one.
@@ -23,6 +23,9 @@ struct SavedResult {
   AuditResult result;
   SharedStoredSnapshot snapshot;  // Null if the result names none.
 };
+
+// The digest of `genesis`. That of a drill differs, since its entries are not production's.
+Digest compute_ledger_digest(const Configuration& genesis, bool is_drill);
 
 // Creates `directory`. Throws Error(invalid_argument) if it holds anything but a saved result.
 void prepare_result_directory(const std::filesystem::path& directory);

@@ -179,6 +179,12 @@ void SourceSurvey::survey_catalog(const std::filesystem::path& directory) {
     // Its voters may have adopted the segments of an earlier epoch.
     tip.epoch = &tree_.add_history(epoch->history.copy_prefix(root.checkpoint.configuration_number));
   }
+  // The catalog of a drill shows no entry that production lacks.
+  for (const Epoch& epoch : tree_.get_epochs()) {
+    if (tip.epoch == nullptr &&
+        describe_failure([&] { verify_certified_catalog(epoch.history, catalog); }).empty())
+      return;
+  }
   if (tip.epoch != nullptr || !is_configuration_known) add_tip(std::move(tip));
 }
 

@@ -13,7 +13,7 @@ constexpr uint64_t hashed_slot_count = 47;
 
 }  // namespace
 
-CursorCodec::CursorCodec(const ConfigurationHistory& history) {
+CursorCodec::CursorCodec(const ConfigurationHistory& history) : is_drill_(history.is_drill()) {
   for (const Recovery& recovery : list_recoveries(history)) {
     uint64_t slot = 1 + recovery.salt % hashed_slot_count;
     while (std::ranges::any_of(epochs_, [&](const Epoch& epoch) { return epoch.offset / slot_size == slot; }))
@@ -42,12 +42,19 @@ std::optional<FeedCursor> CursorCodec::find_resume_cursor(FeedCursor cursor) con
 
 LogIndex CursorCodec::decode_cursor(FeedCursor cursor) const {
   const size_t number = find_epoch(cursor);
+  if (is_drill_ && (number == epochs_.size() || find_resume_cursor(cursor))) {
+    throw_error(
+        ErrorCode::invalid_argument,
+        "cursor {} is not part of this recovery DRILL. A drill revokes nothing in production, so give it "
+        "a cursor of its own",
+        cursor);
+  }
   if (number == epochs_.size()) {
     throw_error(
         ErrorCode::invalid_argument,
         "cursor {} follows a disaster recovery that the history lacks. If the history is current, the "
         "entries since that recovery are revoked: resume from the cursor of the last saved receipt "
-        "that still verifies",
+        "that still verifies. If the cursor is from a recovery DRILL, nothing is revoked",
         cursor);
   }
   const LogIndex index = cursor - epochs_[number].offset;

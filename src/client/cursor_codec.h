@@ -35,6 +35,7 @@ class CursorCodec {
   size_t find_epoch(FeedCursor cursor) const;
 
   std::vector<Epoch> epochs_ = std::vector<Epoch>(1);
+  bool is_drill_ = false;
 };
 
 }  // namespace lemark

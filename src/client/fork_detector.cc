@@ -37,6 +37,12 @@ std::optional<ForkProof> ForkDetector::get_proof() const {
   return proof_;
 }
 
+void ForkDetector::request_report(std::shared_ptr<const CommitCertificate> certificate) {
+  const std::lock_guard lock(mutex_);
+  term_end_certificate_ = std::move(certificate);
+  next_report_time_.emplace();
+}
+
 ForkDetector::AddressedReport ForkDetector::take_report(const Configuration& configuration,
                                                         std::chrono::steady_clock::time_point now) {
   const std::lock_guard lock(mutex_);

@@ -24,6 +24,8 @@ class ForkDetector {
   // Ignores a proof that does not verify.
   void add_proof(const ConfigurationHistory& history, const ForkProof& proof);
   std::optional<ForkProof> get_proof() const;
+  // Makes the next report, which is due at once, show `certificate` to every replica.
+  void request_report(std::shared_ptr<const CommitCertificate> certificate);
   // The result has no receivers unless a report is due.
   AddressedReport take_report(const Configuration& configuration, std::chrono::steady_clock::time_point now);
 

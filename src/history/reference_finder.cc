@@ -34,11 +34,24 @@ bool ReferenceFinder::search_sealed_segments(SegmentStore& store, ReferenceTree&
   IndexRange range = store.get_catalog().find_range_created_in(search_.created_at).value_or(IndexRange{1, 0});
   exclude_range({1, range.first_index - 1});
   exclude_range({range.last_index + 1, last_sealed_index});
-  if (search_.is_forward()) return range.get_entry_count() > 0 && search_range(store, tree, range);
+  if (search_.is_forward()) return range.get_entry_count() > 0 && search_forward(store, tree, range);
   while (range.get_entry_count() > 0) {
     if (search_last_parts(store, tree, range)) return true;
   }
   return false;
+}
+
+// A date usually ends the search in its first tables. A first use is as likely in any part, so all are read
+// at once.
+bool ReferenceFinder::search_forward(SegmentStore& store, ReferenceTree& tree, IndexRange range) {
+  std::vector<IndexRange> parts;
+  while (search_.created_at.min_time == 0 && range.get_entry_count() > 0 &&
+         parts.size() < max_parallel_part_count)
+    range.last_index = parts.emplace_back(tree.find_last_part(range)).first_index - 1;
+  if (range.get_entry_count() > 0) parts.push_back(range);
+  return search_parts(store, parts.size(), [&](ReferenceFinder& finder, size_t index) {
+    return finder.search_range(store, tree, parts[parts.size() - 1 - index]);
+  });
 }
 
 bool ReferenceFinder::search_range(SegmentStore& store, ReferenceTree& tree, IndexRange range) {
@@ -102,7 +115,7 @@ bool ReferenceFinder::search_candidate(SegmentStore& store, const ReferenceCandi
     if (range.first_index > range.last_index) break;
     remaining = search_.is_forward() ? IndexRange{range.last_index + 1, remaining.last_index}
                                      : IndexRange{remaining.first_index, range.first_index - 1};
-    if (candidate.is_block && !search_.is_forward() && remaining.get_entry_count() > 0) {
+    if (candidate.is_block && remaining.get_entry_count() > 0) {
       // The block crosses a segment boundary.
       return search_parts(store, 2, [&](ReferenceFinder& finder, size_t index) {
         return finder.search_candidate(store, {index == 0 ? range : remaining, true});
@@ -126,8 +139,7 @@ bool ReferenceFinder::search_candidate(SegmentStore& store, const ReferenceCandi
 
 bool ReferenceFinder::search_sealed_segment(SegmentStore& store, const SegmentRecord& record,
                                             const ReferenceCandidate& candidate) {
-  if (record.state == SegmentState::evicted && !search_.is_forward())
-    return search_evicted_segment(store, record, candidate);
+  if (record.state == SegmentState::evicted) return search_evicted_segment(store, record, candidate);
   const auto segment = store.open_reader(record);
   return candidate.is_block ? search_leaves(*segment, candidate.range)
                             : search_segment(*segment, candidate.range);
@@ -135,14 +147,15 @@ bool ReferenceFinder::search_sealed_segment(SegmentStore& store, const SegmentRe
 
 bool ReferenceFinder::search_evicted_segment(SegmentStore& store, const SegmentRecord& record,
                                              const ReferenceCandidate& candidate) {
-  const std::vector<IndexRange> blocks =
+  std::vector<IndexRange> blocks =
       candidate.is_block
           ? std::vector{candidate.range}
           : get_block_ranges(record.range, find_key_values(store.read_bucket(record, key_), key_));
   if (blocks.empty()) return false;
   const auto segment =
       store.open_prefetched_reader(record, {blocks.front().first_index, blocks.back().last_index});
-  return std::any_of(blocks.rbegin(), blocks.rend(), [&](IndexRange block) {
+  if (!search_.is_forward()) std::ranges::reverse(blocks);
+  return std::ranges::any_of(blocks, [&](IndexRange block) {
     return search_leaves(*segment, intersect_ranges(block, candidate.range));
   });
 }

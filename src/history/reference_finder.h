@@ -48,6 +48,7 @@ class ReferenceFinder {
   // Calls `search_part` with a new finder for each index below `part_count`. The lowest index takes
   // precedence.
   bool search_parts(SegmentStore& store, size_t part_count, const PartSearch& search_part);
+  bool search_forward(SegmentStore& store, ReferenceTree& tree, IndexRange range);
   bool search_range(SegmentStore& store, ReferenceTree& tree, IndexRange range);
   // Searches the last tables and segments of `range` at once, and removes them from it.
   bool search_last_parts(SegmentStore& store, ReferenceTree& tree, IndexRange& range);

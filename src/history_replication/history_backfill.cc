@@ -213,7 +213,8 @@ void HistoryBackfill::advance_attempt() {
   if (!has_space && attempt.tasks.empty() && !attempt.is_finding_start) {
     return fail_attempt(Error(ErrorCode::unavailable, "the disk is nearly full"));
   }
-  if (has_space && !is_assigned && !attempt.is_finding_start && attempt.tasks.size() < max_task_count) {
+  const size_t task_count_limit = runtime_.status.work.has_write_backlog ? 1 : max_task_count;
+  if (has_space && !is_assigned && !attempt.is_finding_start && attempt.tasks.size() < task_count_limit) {
     find_next_segment();
   }
   for (Task& task : attempt.tasks) {

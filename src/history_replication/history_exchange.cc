@@ -90,7 +90,8 @@ void HistoryExchange::handle_message(const Cause& cause, const HistoryRequest& r
         served_request_ids_[peer].erase(refusal.request_id);
         const auto* reply = std::get_if<HistoryReply>(&result);
         messenger_.send_message(peer, reply != nullptr ? *reply : refusal);
-      });
+      },
+      QueryKind::backfill);
 }
 
 void HistoryExchange::handle_message(const Cause& cause, const HistoryReply& reply) {

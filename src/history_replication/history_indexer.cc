@@ -105,9 +105,10 @@ void HistoryIndexer::schedule_sealing() {
   if (closed_count == 0) return seal_error_.clear();
   if (!next_seal_time_) {
     const Duration interval = now - std::exchange(last_close_time_, now);
-    next_seal_time_ = closed_count > 1 ? now : now + runtime_.draw_stagger_delay(interval);
+    next_seal_time_ = now + runtime_.draw_stagger_delay(interval);
   }
-  if (now >= *next_seal_time_) seal_segment();
+  // Writes are refused by the free space, so the unwritten indexes must not add up to the disk's reserve.
+  if (now >= *next_seal_time_ || (closed_count > 1 && seal_error_.empty())) seal_segment();
 }
 
 void HistoryIndexer::seal_segment() {

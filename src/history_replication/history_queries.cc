@@ -45,10 +45,16 @@ bool HistoryQueries::is_blocked_by_hung_read() const {
          is_delayed_by_hung_read(runtime_.get_time() - running_jobs_.front().start_time);
 }
 
+bool HistoryQueries::is_background_query(std::string_view party, QueryKind kind) const {
+  return kind == QueryKind::backfill || kind == QueryKind::feed_backlog ||
+         std::ranges::count(configurations_.get_latest()->auditors, party, &PartyRecord::name) > 0;
+}
+
 void HistoryQueries::enqueue_query(std::string_view party, Query query) {
   if (is_blocked_by_hung_read()) return query.fail(create_hung_read_error());
   PartyQueue& queue = queues_[std::string(party)];
   queue.kind = query.kind;
+  queue.is_background = is_background_query(party, query.kind);
   const bool is_waiting = history_indexer_.is_awaiting_index(query.last_index);
   (is_waiting ? queue.waiting_queries : queue.ready_queries).push_back(std::move(query));
   if (++queued_query_count_ > max_queued_query_count) refuse_query();
@@ -69,7 +75,9 @@ void HistoryQueries::refuse_query() {
 // One party leaves a quarter of the threads to the others, since its reads may all wait for an archive.
 bool HistoryQueries::can_start_job(const PartyQueue& queue) {
   const size_t thread_count = runtime_.options.history.lookup_thread_count;
-  if (queue.kind == QueryKind::lookup) return queue.running_job_count < thread_count - thread_count / 4;
+  if (queue.is_background && !pacer_.can_start_job(runtime_.get_time())) return false;
+  if (queue.kind == QueryKind::lookup || queue.kind == QueryKind::backfill)
+    return queue.running_job_count < thread_count - thread_count / 4;
   if (queue.kind == QueryKind::payment_search)
     return queue.running_job_count * 4 < thread_count && running_job_counts_[queue.kind] * 3 < thread_count;
   return queue.running_job_count < max_party_feed_job_count &&
@@ -118,6 +126,7 @@ void HistoryQueries::start_job(PartyQueue& queue) {
   ++running_job_counts_[queue.kind];
   queue.last_job_number = ++job_count_;
   const auto job = running_jobs_.insert(running_jobs_.end(), {runtime_.get_time(), queries});
+  if (queue.is_background) pacer_.record_job_start(job->start_time);
   const History& history = history_;
   runtime_.submit_job(JobQueue::history, [this, &history, &queue, job, queries]() -> Completion {
     std::vector<Completion> completions;
@@ -125,6 +134,7 @@ void HistoryQueries::start_job(PartyQueue& queue) {
     for (const Query& query : *queries) completions.push_back(query.run_on(history));
     return [this, &queue, job, completions = std::move(completions)] {
       const bool has_failed = job->queries == nullptr;
+      if (queue.is_background) pacer_.record_job_end(job->start_time, runtime_.get_time());
       running_jobs_.erase(job);
       --queue.running_job_count;
       --running_job_counts_[queue.kind];
@@ -151,6 +161,7 @@ void HistoryQueries::fail_queued_queries(Duration min_age, const Error& error) {
 }
 
 void HistoryQueries::handle_tick() {
+  if (runtime_.status.work.has_write_backlog) pacer_.record_write_backlog(runtime_.get_time());
   if (is_blocked_by_hung_read()) {
     fail_queued_queries({}, create_hung_read_error());
     for (RunningJob& job : running_jobs_) {

@@ -6,24 +6,29 @@
 
 #include "api/requests.h"
 #include "history/history.h"
+#include "history_replication/background_pacer.h"
 #include "history_replication/history_indexer.h"
 #include "runtime/runtime.h"
 
 namespace lemark {
 
-// The other kinds take a thousand times the CPU time of a lookup or more, so they get few threads.
-enum class QueryKind : uint8_t { lookup, live_feed, feed_backlog, payment_search };
+// The last three kinds take a thousand times the CPU time of a lookup or more, so they get few threads.
+enum class QueryKind : uint8_t { lookup, backfill, live_feed, feed_backlog, payment_search };
 
 // Runs reads of the History on JobQueue::history. Their concurrency and their queues are bounded, so that
 // they leave threads for lagging peers, and cores for the write path. Each party has a queue, and the queues
-// take turns.
+// take turns. The queries that no payment waits for use only spare capacity; see BackgroundPacer.
 class HistoryQueries : public Component {
  public:
   // The party of the reads that governance needs.
   static constexpr std::string_view unnamed_party{};
 
-  HistoryQueries(Runtime& runtime, const History& history, HistoryIndexer& history_indexer)
-      : Component(runtime), history_(history), history_indexer_(history_indexer) {}
+  HistoryQueries(Runtime& runtime, const ConfigurationChain& configurations, const History& history,
+                 HistoryIndexer& history_indexer)
+      : Component(runtime),
+        configurations_(configurations),
+        history_(history),
+        history_indexer_(history_indexer) {}
 
   // Calls `read_value` on another thread, once the history reaches the committed `last_index`, and passes
   // its result or its Error to `callback`. With full queues, `callback` may get Error(overloaded) at once.
@@ -62,6 +67,7 @@ class HistoryQueries : public Component {
     std::deque<Query> waiting_queries;  // Until their last_index is indexed.
     std::deque<Query> ready_queries;
     QueryKind kind = QueryKind::lookup;
+    bool is_background = false;
     size_t running_job_count = 0;
     uint64_t last_job_number = 0;
 
@@ -72,6 +78,7 @@ class HistoryQueries : public Component {
     std::shared_ptr<const std::vector<Query>> queries;  // Null once they have failed.
   };
 
+  bool is_background_query(std::string_view party, QueryKind kind) const;
   void enqueue_query(std::string_view party, Query query);
   // Removes the newest query of the longest queue, and fails it.
   void refuse_query();
@@ -81,6 +88,7 @@ class HistoryQueries : public Component {
   void start_job(PartyQueue& queue);
   void fail_queued_queries(Duration min_age, const Error& error);
 
+  const ConfigurationChain& configurations_;
   const History& history_;
   HistoryIndexer& history_indexer_;
 
@@ -89,6 +97,7 @@ class HistoryQueries : public Component {
   std::list<RunningJob> running_jobs_;  // Oldest first.
   std::map<QueryKind, size_t> running_job_counts_;
   uint64_t job_count_ = 0;
+  BackgroundPacer pacer_;
 };
 
 }  // namespace lemark

@@ -100,6 +100,7 @@ void ForkMonitor::handle_tick() {
       continue;
     source.next_check_time = now + runtime_.options.election_timeout;
     try_adopt_proof(std::exchange(source.proof, std::nullopt));
+    if (source.certificate) certifier_.check_signer_freshness(*source.certificate);
     if (source.certificate && log_.get_certificate())
       compare_certificate(name, *std::exchange(source.certificate, std::nullopt));
   }

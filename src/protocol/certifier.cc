@@ -109,6 +109,15 @@ void Certifier::learn_certificate(const CommitCertificate& certificate, const Ca
   apply_certificates();
 }
 
+void Certifier::check_signer_freshness(const CommitCertificate& certificate) {
+  if (certificate.checkpoint.id <= consensus_.get_signer_state().highest_signed ||
+      !contains_replica(collect_replicas(certificate.signatures), runtime_.get_self()))
+    return;
+  const auto signers = capture_error([&] { return signatures_.verify_certificate(certificate); });
+  if (const auto* verified_signers = std::get_if<ReplicaSet>(&signers))
+    signer_.check_freshness(certificate, *verified_signers, {});
+}
+
 void Certifier::observe_leader_commit(ReplicaId leader, EntryId commit_id) {
   if (commit_id >= consensus_.get_commit_id() || !log_.get_certificate()) return;
   if (std::exchange(stale_leader_commit_id_, commit_id) == commit_id)

@@ -40,6 +40,9 @@ class Certifier : public Component {
   // Verifies `certificate` if it is useful, and commits on it once the log holds its checkpoint.
   // Throws Error(bad_signature).
   void learn_certificate(const CommitCertificate& certificate, const Cause& cause);
+  // A client's certificate may have a co-signature that this replica has forgotten. It causes no commit,
+  // since a trace could not name its sender. Ignores one that does not verify.
+  void check_signer_freshness(const CommitCertificate& certificate);
   // Sends the certificate to a leader that keeps announcing `commit_id` although this replica has passed it.
   // If the leader has missed the co-signatures, nobody repeats them, because their signers have committed.
   void observe_leader_commit(ReplicaId leader, EntryId commit_id);

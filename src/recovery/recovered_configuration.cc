@@ -50,12 +50,24 @@ size_t count_common_configurations(const ConfigurationList& first, const Configu
   return std::ranges::mismatch(first, second, are_equal).in1 - first.begin();
 }
 
+// By member and currency.
+using DebitCaps = std::map<std::pair<std::string, std::string>, uint64_t>;
+
+DebitCaps collect_debit_caps(const Configuration& configuration) {
+  DebitCaps caps;
+  for (const MemberRecord& member : configuration.members) {
+    for (const DebitCap& cap : member.debit_caps) caps[{member.name, cap.currency}] = cap.amount_minor;
+  }
+  return caps;
+}
+
 // What the branches other than that of the highest epoch demand, and what only they have granted.
 struct Restrictions {
   std::set<PublicKey> revoked_keys;
   std::set<std::string> suspended_names;
   uint64_t max_window_seconds = UINT64_MAX;
   std::map<PublicKey, std::string> omitted_keys;
+  DebitCaps changed_caps;  // The lowest, if several branches have changed one.
 };
 
 ConfigurationList list_branch(const GovernanceInputs& inputs, const Epoch& epoch) {
@@ -73,6 +85,23 @@ uint64_t find_first_later_number(const Epoch& highest, const Epoch& epoch) {
     if (std::is_gt(compare_epochs(recoveries, epoch.recoveries))) return recovery.configuration_number;
   }
   return highest.history.get_latest().number + 1;
+}
+
+// `changes` start with their base.
+void add_changed_caps(ConfigurationSpan changes, ConfigurationSpan later, DebitCaps& changed_caps) {
+  DebitCaps caps = collect_debit_caps(*changes.back());
+  const auto remove_caps_of = [&](const Configuration* configuration) {
+    for (const auto& [account, amount_minor] : collect_debit_caps(*configuration)) {
+      if (const auto cap = caps.find(account); cap != caps.end() && cap->second == amount_minor)
+        caps.erase(cap);
+    }
+  };
+  remove_caps_of(changes.front());
+  std::ranges::for_each(later, remove_caps_of);
+  for (const auto& [account, amount_minor] : caps) {
+    uint64_t& lowest_minor = changed_caps.emplace(account, amount_minor).first->second;
+    lowest_minor = std::min(lowest_minor, amount_minor);
+  }
 }
 
 void add_restrictions(const GovernanceInputs& inputs, const Epoch& epoch, Restrictions& restrictions) {
@@ -102,6 +131,7 @@ void add_restrictions(const GovernanceInputs& inputs, const Epoch& epoch, Restri
     if (member.is_suspended && count_suspensions(later, member.name) == 0)
       restrictions.suspended_names.insert(member.name);
   }
+  add_changed_caps(changes, later, restrictions.changed_caps);
   if (const uint64_t seconds = find_min_window(changes.subspan(1)); seconds < find_min_window(later))
     restrictions.max_window_seconds = std::min(restrictions.max_window_seconds, seconds);
 }
@@ -166,6 +196,22 @@ void restrict_members(const ConfigurationHistory& salvaged, const GovernanceInpu
   }
 }
 
+void restrict_debit_caps(const Restrictions& restrictions, Configuration& next,
+                         std::vector<std::string>& losses) {
+  for (MemberRecord& member : next.members) {
+    for (DebitCap& cap : member.debit_caps) {
+      const auto changed = restrictions.changed_caps.find({member.name, cap.currency});
+      if (changed == restrictions.changed_caps.end() || changed->second == cap.amount_minor) continue;
+      losses.push_back(
+          fmt::format("another branch has set the debit cap of {} in {} to {} minor units instead of {}, and "
+                      "the proposal "
+                      "has the lower one; --debit-cap overrides it",
+                      member.name, cap.currency, changed->second, cap.amount_minor));
+      cap.amount_minor = std::min(cap.amount_minor, changed->second);
+    }
+  }
+}
+
 void restrict_parties(const Configuration& base, const Restrictions& restrictions, Configuration& next,
                       std::vector<std::string>& losses) {
   for (const auto field : party_fields) {
@@ -200,6 +246,7 @@ Proposal propose_recovered_configuration(const ConfigurationHistory& salvaged, c
   next.number = base.number + 1;
   keep_salvaged_records(base, next, losses);
   restrict_members(salvaged, inputs, restrictions, next, losses);
+  restrict_debit_caps(restrictions, next, losses);
   restrict_parties(base, restrictions, next, losses);
   // A longer window than any that the ledger lacks would revive the transfers that had expired.
   const size_t kept_count = count_common_configurations(granting, salvaged.list_configurations());

@@ -167,7 +167,7 @@ struct ReplicaComponents final {
   HistoryIndexer history_indexer{runtime,    ledger,  consensus, configurations, log,
                                  log_writer, history, frame_log, snapshotter};
   HistoryVerifier history_verifier{runtime, consensus, history};
-  HistoryQueries history_queries{runtime, history, history_indexer};
+  HistoryQueries history_queries{runtime, configurations, history, history_indexer};
   ForkMonitor fork_monitor{runtime,   status.fork, ledger,    configurations,
                            messenger, log,         certifier, history_queries};
   HistoryExchange history_exchange{runtime,       consensus,       messenger,

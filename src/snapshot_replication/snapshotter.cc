@@ -70,6 +70,23 @@ bool Snapshotter::is_build_behind_majority() const {
   });
 }
 
+// The frames that a snapshot itself causes do not count, or a short interval would make each trigger the
+// next.
+void Snapshotter::count_frame(const Frame& frame) {
+  const size_t snapshot_entry_count =
+      std::ranges::count(frame.control_entries, EntryKind::snapshot, &ControlEntry::kind);
+  const bool is_overhead = frame.header.entry_count == snapshot_entry_count + (frame.proposal ? 1 : 0) &&
+                           (snapshot_entry_count > 0 || has_unsigned_overhead_);
+  has_unsigned_overhead_ = is_overhead && !frame.proposal;
+  if (is_overhead) return;
+  weighted_entry_count_ += frame.header.entry_count + (frame.proposal ? checkpoint_entry_weight : 0);
+  for (const ControlEntry& control_entry : frame.control_entries) {
+    if (control_entry.kind == EntryKind::key_import)
+      weighted_entry_count_ += control_entry.body.size() / import_bytes_per_entry;
+  }
+  frame_bytes_ += frame.encoded.size();
+}
+
 void Snapshotter::handle_commit(LogIndex first_index) {
   std::vector<LedgerDelta> deltas = ledger_.take_deltas();
   auto next_delta = deltas.begin();
@@ -77,12 +94,7 @@ void Snapshotter::handle_commit(LogIndex first_index) {
     const LogFrame& entry = *frame_log_.find_frame(index);
     const Frame& frame = *entry.frame;
     record_attestations(entry);
-    weighted_entry_count_ += frame.header.entry_count + (frame.proposal ? checkpoint_entry_weight : 0);
-    for (const ControlEntry& control_entry : frame.control_entries) {
-      if (control_entry.kind == EntryKind::key_import)
-        weighted_entry_count_ += control_entry.body.size() / import_bytes_per_entry;
-    }
-    frame_bytes_ += frame.encoded.size();
+    count_frame(frame);
     if (next_delta != deltas.end() && next_delta->summary.last_id == frame.header.get_last_id()) {
       add_candidate(std::move(*next_delta++));
     }

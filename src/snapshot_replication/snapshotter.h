@@ -93,6 +93,7 @@ class Snapshotter : public Component, public LogObserver {
   // Clears the mark of every piece that is not part of `snapshot`, which may be null.
   void retain_damage_marks(const SharedSnapshot& snapshot);
   void track_repair();
+  void count_frame(const Frame& frame);
   void add_candidate(LedgerDelta delta);
   void record_attestations(const LogFrame& frame);
   void start_build();
@@ -132,6 +133,7 @@ class Snapshotter : public Component, public LogObserver {
   bool is_saving_ = false;
   // Since the last snapshot point, among committed frames.
   uint64_t weighted_entry_count_ = 0;
+  bool has_unsigned_overhead_ = false;  // The last frame had only snapshot entries, and no checkpoint.
   uint64_t frame_bytes_ = 0;
   Term marker_term_ = 0;  // Set while a marker from this replica awaits its snapshot point.
   Duration next_signature_time_{};

@@ -1,5 +1,6 @@
 """r0 co-signs one log with r1, is reverted with its memory, and co-signs another log with r2."""
 
+import signal
 from contextlib import suppress
 
 import pytest
@@ -62,6 +63,7 @@ def test_cpp_client_that_has_seen_the_other_side_stops_the_replicas(cluster, tmp
 
     def wait_for_witness():
         wait_until(lambda: has_receipt("receipted-0-39"), "the witness has a certificate")
+        witness.process.send_signal(signal.SIGSTOP)  # Its reports would prevent the fork.
 
     def has_reported_fork():
         has_receipt("other1-0-39")
@@ -71,4 +73,20 @@ def test_cpp_client_that_has_seen_the_other_side_stops_the_replicas(cluster, tmp
     for batch_index in range(2):
         with suppress(UnavailableError):
             submit_history(cluster.connect_client("bank01", timeout=15), f"other{batch_index}", batch_count=1)
+    witness.process.send_signal(signal.SIGCONT)
     wait_until(has_reported_fork, "r2 has the proof")
+
+
+def test_watch_that_moves_to_the_other_side_reports_the_fork(cluster):
+    watch = cluster.start_command("watch", "--member", "bank02", "--timeout", 60)
+
+    def pause_watch():
+        next(line for line in watch.stdout if "receipted-0-39" in line)
+        watch.send_signal(signal.SIGSTOP)
+
+    roll_back_after_transfers(cluster, False, includes_memory=True, before_kill=pause_watch)
+    submit_history(cluster.connect_client("bank01"), "other side", batch_count=2)
+    watch.send_signal(signal.SIGCONT)
+    _, error = watch.communicate()
+    assert watch.returncode != 0 and "fork" in error and "omitted" not in error, error
+    wait_until(lambda: has_fork_proof(cluster, "r2"), "r2 has the proof")

@@ -20,15 +20,18 @@ class _Epoch(NamedTuple):
 @dataclass(frozen=True)
 class CursorCodec:
     epochs: tuple[_Epoch, ...] = (_Epoch(0, 0),)
+    is_drill: bool = False
 
-    def add_recovery(self, configuration: Configuration, certified_index: int) -> "CursorCodec":
+    def add_recovery(
+        self, configuration: Configuration, certified_index: int, is_drill: bool = False
+    ) -> "CursorCodec":
         """Returns the codec after the disaster recovery that created `configuration`."""
         salt = int.from_bytes(configuration.compute_digest()[:8], "big")
         slot = 1 + salt % _HASHED_SLOT_COUNT
         while any(epoch.offset // _SLOT_SIZE == slot for epoch in self.epochs):
             slot += 1
         offset = slot * _SLOT_SIZE + salt % (_SLOT_SIZE // 2)
-        return CursorCodec((*self.epochs, _Epoch(certified_index + 1, offset)))
+        return CursorCodec((*self.epochs, _Epoch(certified_index + 1, offset)), self.is_drill or is_drill)
 
     def encode_index(self, index: int) -> int:
         return index + next(epoch.offset for epoch in reversed(self.epochs) if epoch.first_index <= index)
@@ -40,11 +43,17 @@ class CursorCodec:
                 continue
             if next_epoch is None or index < next_epoch.first_index:
                 return index
-            raise self._create_revocation_error(cursor, range(next_epoch.first_index, index + 1))
+            if not self.is_drill:
+                raise self._create_revocation_error(cursor, range(next_epoch.first_index, index + 1))
+        if self.is_drill:
+            raise InvalidArgumentError(
+                f"cursor {cursor} is not part of this recovery DRILL. A drill revokes nothing in production, "
+                "so give it a cursor of its own"
+            )
         raise InvalidArgumentError(
             f"cursor {cursor} follows a disaster recovery that the history lacks. If the history is current, "
             "the entries since that recovery are revoked: resume from the cursor of the last saved receipt "
-            "that still verifies"
+            "that still verifies. If the cursor is from a recovery DRILL, nothing is revoked"
         )
 
     def _create_revocation_error(self, cursor: int, indexes: range) -> RevokedCursorError:

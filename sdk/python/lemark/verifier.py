@@ -179,7 +179,7 @@ class Verifier:
             )
         if proposal.resume_checkpoint:
             self.cursor_codec = self.cursor_codec.add_recovery(
-                proposal.configuration, proposal.certified_index
+                proposal.configuration, proposal.certified_index, proposal.is_drill
             )
         self._proposals.insert(self._count_through(proposal.configuration.number), proposal)
 

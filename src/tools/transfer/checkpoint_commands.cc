@@ -26,11 +26,12 @@ struct CheckpointOptions {
 struct CheckpointPair {
   Checkpoint older;
   Checkpoint newer;
+  bool is_drill = false;
 };
 
 CheckpointPair load_checkpoints(const ConfigurationHistory& history, const CheckpointOptions& options) {
   CheckpointPair pair{load_certificate(history, options.first_path).checkpoint,
-                      load_certificate(history, options.second_path).checkpoint};
+                      load_certificate(history, options.second_path).checkpoint, history.is_drill()};
   if (pair.older.id.index > pair.newer.id.index) std::swap(pair.older, pair.newer);
   return pair;
 }
@@ -58,12 +59,14 @@ void verify_proof(const CheckpointPair& pair, const MerkleProof& proof) {
 
 void print_consistency(const CheckpointPair& pair, bool use_json) {
   if (use_json) {
-    return print_json({{"valid", true},
-                       {"old_tree_size", pair.older.get_tree_size()},
-                       {"new_tree_size", pair.newer.get_tree_size()}});
+    Json report = {{"valid", true},
+                   {"old_tree_size", pair.older.get_tree_size()},
+                   {"new_tree_size", pair.newer.get_tree_size()}};
+    if (pair.is_drill) report["drill"] = true;
+    return print_json(report);
   }
-  fmt::print("CONSISTENT: the ledger of {} entries extends the ledger of {} entries\n",
-             pair.newer.get_tree_size(), pair.older.get_tree_size());
+  fmt::print("{}CONSISTENT: the ledger of {} entries extends the ledger of {} entries\n",
+             pair.is_drill ? "DRILL: " : "", pair.newer.get_tree_size(), pair.older.get_tree_size());
 }
 
 void run_get_command(const CheckpointOptions& options) {

@@ -6,7 +6,9 @@
 #include <CLI/CLI.hpp>
 #include <cerrno>
 #include <system_error>
+#include <thread>
 
+#include "client/fork_detector.h"
 #include "common/file.h"
 #include "tools/common/connect.h"
 #include "tools/common/feed_reader.h"
@@ -17,6 +19,9 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_cursor_file_bytes = 64;
+// A replica answers a report with the proof that an earlier report has given it.
+constexpr int fork_report_count = 10;
+constexpr auto fork_report_delay = std::chrono::milliseconds(300);
 
 struct WatchOptions {
   ConnectionOptions connection;
@@ -66,6 +71,22 @@ void save_cursor(const WatchOptions& options, FeedCursor cursor) {
   replace_file(options.cursor_path, fmt::format("{}\n", cursor));
 }
 
+// A move to the other side of a fork looks like an omitted transfer. Throws an Error if the replicas prove a
+// fork with `certificate`, which is from before that move.
+void check_for_fork(Client& client, const std::string& member,
+                    const std::shared_ptr<const CommitCertificate>& certificate) {
+  const ClientContext& context = client.get_context();
+  for (int count = 0; certificate && count < fork_report_count; ++count) {
+    context.get_fork_detector()->request_report(certificate);
+    // The client sends its reports with its reads.
+    client.read_transfers_async({.member = member, .cursor = std::nullopt},
+                                [](const Result<TransferPage>& /*page*/) {});
+    std::this_thread::sleep_for(fork_report_delay);
+    if (const auto proof = context.get_fork_proof())
+      throw Error(ErrorCode::unavailable, describe_fork(*proof));
+  }
+}
+
 void run_watch(const WatchOptions& options) {
   const auto client = options.member.empty() ? connect_member(options.connection, "")
                                              : connect_client(options.connection, options.member);
@@ -80,16 +101,23 @@ void run_watch(const WatchOptions& options) {
   std::optional<FeedCursor> saved_cursor = query.cursor;
   SequenceChecker sequence_checker(query);
   ReceiptFormatter formatter;
+  std::shared_ptr<const CommitCertificate> previous_certificate;  // Of the last page with a receipt.
   for (uint64_t printed_count = 0;;) {
     const TransferPage page = feed.read_page();
     for (const Receipt& receipt : page.receipts) {
       const Leaf leaf = receipt.get_leaf();
       const FeedCursor cursor = page.get_cursor(receipt);
-      sequence_checker.check_entry(leaf, cursor);
+      try {
+        sequence_checker.check_entry(leaf, cursor);
+      } catch (const Error&) {
+        check_for_fork(*client, query.member, previous_certificate);
+        throw;
+      }
       if (options.is_incoming_only && !is_incoming_payment(query.member, leaf)) continue;
       print_entry(receipt, leaf, cursor, formatter, options.use_json);
       if (++printed_count == options.max_count) return save_cursor(options, cursor);
     }
+    if (!page.receipts.empty()) previous_certificate = page.receipts.back().get_range().receipts.certificate;
     if (std::exchange(saved_cursor, page.next_cursor) != page.next_cursor)
       save_cursor(options, page.next_cursor);
     if (options.stops_at_end && page.is_at_end) return;

@@ -78,13 +78,22 @@ void fill_disks_and_resume(Script& script, FormatVersion version, uint64_t key_b
 
 }  // namespace
 
-LEMARK_SCENARIO(DISABLED_full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
+LEMARK_SCENARIO(full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
   fill_disks_and_resume(script, guarded_format_version, 0);
 }
 
 // A permanent key takes 14 bytes, in the certified snapshot and in the next one.
 LEMARK_SCENARIO(full_disk_with_archives_down_needs_further_space_only_for_keys, 2) {
   fill_disks_and_resume(script, format_version_4, 28);
+}
+
+LEMARK_SCENARIO(snapshot_triggers_no_further_snapshot, 3) {
+  script.get_options().replica.snapshots.interval_entry_count = 1;
+  script.start_cluster(3);
+  script.run_for(1s);
+  const uint64_t snapshot_count = script.get_counter("snapshot_built");
+  script.run_for(5s);
+  LEMARK_REQUIRE(snapshot_count > 0 && script.get_counter("snapshot_built") == snapshot_count);
 }
 
 // All replicas crash at the same call, so the final audit cannot rely on an untouched copy.

@@ -6,7 +6,8 @@ namespace lemark::simulation {
 namespace {
 
 struct RevertedLedger {
-  EntryId transfer_id;  // Only `holders` have it.
+  EntryId transfer_id;            // Only `holders` have it.
+  CommitCertificate certificate;  // Of its receipt.
   ReplicaSet reverted = 0;
   ReplicaSet holders = 0;
   ReplicaSet lagging = make_set({4, 5, 6});
@@ -28,7 +29,9 @@ RevertedLedger revert_signers(Script& script, size_t reverted_count, bool includ
   std::map<ReplicaId, DiskSnapshot> snapshots;
   for (const ReplicaId replica : list_replica_ids(ledger.reverted))
     snapshots[replica] = script.get_host(replica).take_disk_snapshot();
-  ledger.transfer_id = script.commit_transfer();
+  const SubmitUpdate update = script.commit_batch(script.make_batch());
+  ledger.transfer_id = get_first_leaf(update).id;
+  ledger.certificate = *update.receipts.front().receipts.certificate;
   script.crash_replicas(all_replicas, crash_kind);
   // The specification allows one rollback, without the memory.
   if (reverted_count > 1 || includes_memory) script.get_cluster().get_trace_monitor().stop_validation();
@@ -121,6 +124,22 @@ LEMARK_SCENARIO(reverted_replicas_wait_for_a_long_replay, 8) {
   LEMARK_REQUIRE(script.get_cluster().find_leader() == no_replica);
   script.run_for(7s);
   script.start_processes(make_set({6}));
+  require_transfer_survives(script, ledger);
+}
+
+// The holders stay down until the survey has timed out.
+LEMARK_SCENARIO(certificate_of_a_client_stops_reverted_replicas, 4) {
+  const RevertedLedger ledger =
+      revert_signers(script, 2, /*includes_memory=*/script.get_options().seed % 2 == 0, 0);
+  script.start_processes(ledger.reverted | ledger.lagging);
+  script.run_for(2s);
+  for (const ReplicaId id : list_replica_ids(ledger.reverted)) {
+    script.get_host(id).post_call(
+        [&ledger](Replica& replica) { replica.exchange_fork_report("bank01", {ledger.certificate}); });
+  }
+  script.run_for(8s);
+  LEMARK_REQUIRE(script.get_cluster().find_leader() == no_replica);
+  script.start_processes(ledger.holders);
   require_transfer_survives(script, ledger);
 }
 

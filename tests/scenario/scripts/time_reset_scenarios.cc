@@ -185,8 +185,7 @@ LEMARK_SCENARIO(transfer_expires_on_an_idle_ledger, 1) {
 // References are reused, and any batch may be withheld, or sent again at any later time.
 LEMARK_SCENARIO(random_clock_steps_and_resets_change_no_final_answer, 8) {
   script.get_options().replica.genesis.duplicate_window_seconds = 20;
-  // With an interval of 20, the entries of each snapshot would trigger the next.
-  script.get_options().replica.snapshots.interval_entry_count = 60;
+  script.get_options().replica.snapshots.interval_entry_count = 20;
   script.start_cluster(3);
   std::mt19937_64 random(script.get_options().seed);
   const auto draw_duration = [&](std::initializer_list<Duration> values) {

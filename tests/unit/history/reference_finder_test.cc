@@ -31,14 +31,16 @@ class ReferenceFinderTest : public testing::TestWithParam<uint64_t> {
   }
 
   // Searches a sample of the sealed transfers, each with empty memory caches, and verifies the receipts.
-  uint64_t measure_max_round_count() {
+  uint64_t measure_max_round_count(bool is_first_use = false) {
     uint64_t max_round_count = 0;
     for (size_t number = 0; number < get_finder_chain().transfer_indexes.size(); number += 97) {
       replica_.restart();
       const LogIndex index = get_finder_chain().transfer_indexes[number];
       if (index > replica_.history->get_last_index()) break;
       counts_->read_count = 0;
-      const ReceiptRange receipt = replica_.history->find_reference(make_search(number)).value();
+      ReferenceSearch search = make_search(number);
+      search.is_first_use = is_first_use;
+      const ReceiptRange receipt = replica_.history->find_reference(search).value();
       max_round_count = std::max(max_round_count, counts_->read_count);
       EXPECT_EQ(receipt.first_index, index);
       verify_receipt_range(receipt);
@@ -52,6 +54,10 @@ class ReferenceFinderTest : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(ReferenceFinderTest, ArchivedReceiptTakesTwoRoundsOfReads) { EXPECT_EQ(measure_max_round_count(), 2); }
+
+TEST_P(ReferenceFinderTest, FirstUseTakesTwoRoundsOfReads) {
+  EXPECT_EQ(measure_max_round_count(/*is_first_use=*/true), 2);
+}
 
 TEST_P(ReferenceFinderTest, AbsenceTakesOneRoundOrTwoWithoutLayouts) {
   const auto count_rounds = [&] {

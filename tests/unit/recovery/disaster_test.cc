@@ -80,6 +80,32 @@ TEST(DisasterTest, RevokesALaterTermBelowTheResumeCheckpoint) {
   EXPECT_EQ(recover_from(*cluster, leader), Counts(31, 32));
 }
 
+TEST(DisasterTest, ServesEveryEntryOutsideTheSignedRange) {
+  for (const size_t file_position : {0, 1, 4}) {
+    SCOPED_TRACE(file_position);
+    ClusterOptions options = make_cluster_options(3);
+    options.has_archives = false;
+    options.replica.snapshots = {.interval_entry_count = 200, .catch_up_entry_count = 100};
+    options.replica.history.segment_entry_count = 64;
+    options.replica.log.segment_bytes = 4 << 10;
+    SimulatedCluster cluster(options);
+    for (int count = 0; count < 30; ++count)
+      commit_batch(cluster, make_transfer_batch(cluster, fmt::format("old{}", count), 20),
+                   cluster.get_replicas());
+    cluster.get_context().run_for(3s);
+    SimulatedFileSystem& disk = cluster.get_host(0).get_disk();
+    const std::filesystem::path directory = options.replica.data_directory / "log";
+    std::vector<std::string> names = disk.list_directory(directory);
+    std::ranges::sort(names);
+    // At least one of these bytes is in a frame.
+    for (const uint64_t offset : {1000, 1400}) disk.corrupt_byte(directory / names.at(file_position), offset);
+    Disaster disaster(cluster);
+    ASSERT_TRUE(disaster.prepare_recovery(0b1, false, 3));
+    ASSERT_TRUE(disaster.has_lost_history());
+    disaster.check_partial_history(*disaster.start_cluster(1));
+  }
+}
+
 TEST(DisasterTest, RecoversAtEveryStageOfAConfigurationChange) {
   for (Duration delay = 0ms; delay < 24ms; delay += 1ms) {
     SCOPED_TRACE(delay.count());

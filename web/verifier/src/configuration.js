@@ -55,7 +55,9 @@ const recoveryVariants = [
     resumeCheckpoint: checkpointCodec,
     certifiedIndex: u64,
     firstTerm: u64,
-    lostRanges: defineList(defineRecord({ firstIndex: u64, lastIndex: u64, missingIndex: u64, anchor: codec.bytes })),
+    lostRanges: defineList(
+      defineRecord({ firstIndex: u64, lastIndex: u64, missingIndex: u64, anchor: codec.bytes }),
+    ),
     isDrill: boolean,
   },
 ].map((fields) => defineRecord(fields));
