@@ -65,6 +65,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [hung-storage](hung-storage.md) | Archives and disks that do not respond |
 | [one-file-per-operation](one-file-per-operation.md) | Operations in one table, and undo and snapshots written once for all state tables |
 | [memory-corruption](memory-corruption.md) | Checksums of the state in memory |
+| [background-reads](background-reads.md) | Reads of history beside a backlog of payments, and why the spelling index stays |
 | [leads-on-lost-data](leads-on-lost-data.md) | Suspected losses of data, and what became of each |
 | [bucket-lifecycle-rules](bucket-lifecycle-rules.md) | A bucket's lifecycle rules are read |
 
@@ -111,6 +112,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [execution-thread](execution-thread.md) | Moving work off the replica thread |
 | [audit-speed](audit-speed.md) | The speed of auditing one directory |
 | [recovery-epochs](recovery-epochs.md) | Ordering disaster recoveries, and selecting a branch and its keys |
+| [lost-ranges](lost-ranges.md) | Continuing without entries that a disaster has destroyed |
 | [recovery-drills](recovery-drills.md) | Drills, and recoveries that a verifier did not know |
 | [audit-age](audit-age.md) | Audits and recoveries of an old ledger, and the execution model |
 
@@ -183,6 +185,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [eviction-after-note](bug-eviction-after-note.md) | A replica evicted the last good copy because of another replica's note |
 | [indexer-without-certificate](bug-indexer-without-certificate.md) | A replica crashed while it indexed skipped commits |
 | [late-archive-write](bug-late-archive-write.md) | A write that had timed out overwrote another archived object |
+| [sealing-delay-fills-disk](bug-sealing-delay-fills-disk.md) | Delayed segments filled a disk's reserve |
 | [local-error-ends-backfill](bug-local-error-ends-backfill.md) | A local disk error counted as a lost archive object |
 | [outage-stops-uploads](bug-outage-stops-uploads.md) | One archive's outage stopped the uploads to the other |
 | [reference-check-reads-archive](bug-reference-check-reads-archive.md) | The check of references read catalog pages from the archives |

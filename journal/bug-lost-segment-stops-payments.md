@@ -14,8 +14,7 @@ That in turn stopped payments for good at a bad sector, as a third tester (a mod
 
 **Cost.** The adopted segments have one copy until a second archive is added and filled. Payments still wait for the backfill down to the lost segment.
 
-**What remains.** A lost segment that no certified catalog covers stays a gap: `test_lost_uncertified_segment.py`.
-Without a lost segment, payments wait for the whole backfill: `test_recovery_with_one_archive.py`. Adopting at once would end that wait, but nothing fetches an adopted segment again, so the history would keep one copy. No such fetch was built.
+**Since then** the catalog is [adopted at once](lost-ranges.md#one-archive), and governors can sign the loss of a segment that no catalog covers.
 
 **Test.** `test_recovery_without_a_segment.py`, which was an expected failure. It also waits until the catalog covers the segment, and allows 40 s instead of 10 s, since every source must first fail twice. It fails without the fix.
 It failed about once in 30 runs while it only counted two saved catalogs, which need not cover the segment. It waits for the certified index.

@@ -26,8 +26,7 @@ It then recovers with `--from-genesis`, and applies all of the earlier checks.
 **Cost.** Before it hashes a range of its log, a replica reads the record headers of those files, so that a permanent gap does not make it hash the same prefix four times a second.
 Only checksums verify the frames before the frontier. `lemark audit` warns that the copied manifest has no index, until a replica replaces it. No format changed.
 
-**What remains.** The entries before the frontier have no receipts, although the salvaged log has most of them: `test_entries_before_lost_frame.py`. Without a sealed segment after the loss, that is every entry before the snapshot.
-The replicas stay unhealthy and trim no log, and a payment with a UUID is not paid, since the gap may hold it.
+**What remained** is [fixed](lost-ranges.md): the entries before the lost frame had no receipts, and the replicas stayed unhealthy and trimmed no log.
 The damaged disk's index objects may still have the leaves, but peers exchange only frames, so using them needs a change of the protocol. That was not tried.
 
 **Test.** `test_unarchived_recovery_gap.py`, which was an expected failure.

@@ -45,6 +45,11 @@ Without a limit it could stop the ledger for good. A replay covers the log since
 
 A mark has no root either. A leader that was reverted with its memory could pass it with other entries of the same term, so a log of that term counts only if the replica's own mark or commit had reached the claim.
 
+## Certificates of clients
+
+A tester (a model) sent a client's certificate to the reverted replicas during their wait. `ForkMonitor` dropped it as ahead of the commit, and the receipts were lost. It is now searched for a forgotten co-signature, like a peer's.
+It causes no commit, because the trace would have to cite its sender. The C++ witness in `test_forks.py` then prevented the fork that it should report, so that test now pauses it.
+
 ## Changed tests
 
 | Test | Change | Reason |

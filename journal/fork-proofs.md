@@ -18,6 +18,7 @@ A wrong guess: clients first reported their latest certificate. After a move to 
 
 ## Limits
 
+`watch` saw the other side as an omitted transfer, and exited before its next report. It now shows its previous certificate to every replica for 3 s first.
 A client keeps a proof only in memory. One that runs for under a second reports nothing. Sides that have committed different configurations cannot verify each other's later certificates.
 
 ## Changed tests

@@ -19,7 +19,7 @@ arrive at the same keys, no single replica may omit one, and restarts, audits an
   The audit recomputes each import from the old frames, which also exposes a colluding majority.
 - **The clock condition is part of signing.** No replica signs before the first import while ledger time is over 5 s ahead of its clock.
 - **The leaf holds a digest.** Keys are unsalted hashes, so whoever reads them can test guessed references of other members.
-- **Lost history stops the import, even if governors have signed the loss.** Such a ledger stays at version 3. Taking the keys that the duplicate window or surviving leaves still have is not built.
+- **Lost history stops the import,** unless governors have [signed the loss](lost-ranges.md). The references of surviving leaves are imported, but not those that only the duplicate window has.
 
 ## Measured
 
@@ -32,4 +32,4 @@ One range is in flight at a time, so a year at 25,000/s would take at least 19 d
 - The latest committed version looked redundant beside the version of the last frame, and was deleted. In 2 of 150 simulated upgrades, a truncation removed every frame in memory, and the next leader
   fell back to its snapshot's version and halted. `FrameLog` now remembers the version of evicted frames.
 - Disaster recovery did need one change: `recovery prepare` wrote its checkpoint as a frame of version 1, which execution rejects after version 4. The test of a recovery in mid-import found it.
-- Skipping a range that governors had signed as lost looked like their decision, and was built. A test then lost one segment, upgraded, and paid a UUID of that segment twice. The skip is removed.
+- Skipping a range that governors had signed as lost looked like their decision, and was built. A test then lost one segment, upgraded, and paid a UUID of that segment twice. The skip was removed, until the import could read such a segment's index.

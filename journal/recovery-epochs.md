@@ -61,8 +61,8 @@ If no source shows that the first recovery ran, its discarded entries still comm
 | `prepare --rules-version 2` gave a ledger that never became ready | Only replicas checked the version | Likewise |
 | A recovery signed with revoked governor keys overrode the history that revoked them | Its links were verified from genesis only, and the higher epoch won | The three verifiers ignore it, and `audit` and `prepare` stop: `depends_on_revoked_governors` |
 | One evidence file fails where two copies verify | A single file is not searched for recoveries first | Known issue |
-| A second recovery reverts a salvaged debit cap | Other branches restrict no caps | Known issue |
-| A drill's cursors, audit results and backups give misleading messages | Those messages do not check for a drill | Known issue |
+| A second recovery reverts a salvaged debit cap | Other branches restricted no caps | The lower cap applies, and `losses` names it |
+| A drill's cursors, audit results and backups give misleading messages | Those messages did not check for a drill | They do. A drill's audit result has another digest of genesis |
 
 Governors must sign with their old keys if the only backup precedes a rotation. No verifier can tell that from a forgery, so such a recovery now needs the history that contains it.
 The rule uses only the revocations of the user's history, not those of other files, and the threshold of the link's own base, not a later, higher one.

@@ -1,0 +1,44 @@
+# Continuing without entries that a disaster has destroyed
+
+**Problem.** A recovery with `--allow-damage` could pass a frame that nothing stores. Everything that needs all of history then waited for good: the backfill below that frame, health, the log's removal,
+the certified catalog, the reference tree, `FindPayments` and the key import. Governors already signed `lost_ranges`, but no replica read them.
+
+**Invariant.** A replica stops waiting for an entry only if governors have signed its loss, and all of the replica's sources lack it. `LostRanges` holds both facts, and every reader of history asks it.
+
+## Options
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When does a signed range count? | Once the backfill has failed on it while every archive answered | At once. `prepare` reads only directories, so an operator with buckets easily signs the loss of a history that is intact. The import would then skip all of it |
+| Is that state stored? | No, so a restored copy is found at the next start | A catalog record for the range, which the archiver, the scrub, the refill and the tree would each have to exclude |
+| What proves the entries before the range? | A certificate in the recovery link, about 600 bytes | A new request for a peer's last certificate before an index: peers store none apart from their segments. A signed root: it gives no receipt |
+| What do governors sign? | The damage, widened to what the replicas can prove | The damaged frames alone. The frames between them and the next stored frontier cannot be verified, so replicas would skip entries that nobody had signed |
+| A reference table over the range | None is built. A search reads up to 15 more parts per level | One without those keys, which would hide them after a copy has returned |
+| The keys of a lost range at the import | The references of a surviving index | None. [That was tried](key-import.md), and paid a UUID twice although its leaf was readable |
+| A search that hits a block whose frames are lost | It fails | Skipping it: the index shows that the payment probably is a resend |
+
+## One archive
+
+Such a replica used to backfill all history before it could answer a resend, so that its disk got the second copy. It adopted the catalog only after a loss, by a rule that had needed three fixes.
+It now adopts at once, and the archiver downloads the adopted segments. A file marks that state, because a replica that has merely lost one of two archives must not fill its disk with what it has evicted.
+
+## Wrong guesses
+
+- Two failed rounds seemed enough. But without the archives as sources, the signed range can end in frames that only the first replica has, and that it can prove once it has read a frontier from an archive.
+  Its peers gave up a second earlier. The link now names the last entry that was really missing, and nobody abandons the entries after it while an archive has that one.
+- A first use that is a rejected duplicate seemed to prove an earlier use in the lost range, and was withheld. The entry of every resend is such a duplicate, so resends timed out.
+
+## What remains
+
+- Without a manifest after the damage, the range extends to the snapshot, although the salvaged log has those frames. Their keys are not imported either, since only one replica has them.
+- A hole within a signed range hides the range's earlier entries from the backfill, unless a certified catalog has them.
+- History that is lost without a disaster cannot be signed. The replicas then wait, as before.
+- The audit from genesis stops at the range. `--from-snapshot` audits the rest.
+
+## Changed tests
+
+| Test | Change | Reason |
+|---|---|---|
+| `test_uuid_in_lost_history_never_pays_again` | Is `test_uuid_in_lost_frames_never_pays_again`, waits for a certified catalog, and requires health and version 4 | It passed because the ledger stayed at version 3. If the index is lost too, that UUID can now pay again, as the governors have signed |
+| `Disaster::check_partial_history` | Requires health, and a receipt of every entry outside the signed ranges | It required only those after the last range |
+| `test_failing_local_disk_does_not_end_the_backfill`, `test_outage_of_the_only_archive_does_not_end_the_backfill` | No longer forbid an adoption | Both still require that every segment ends up on the local disk |
