@@ -3,6 +3,7 @@
 import pytest
 
 from integration.test_lost_configurations import back_up_ledger
+from interop.test_proved_recoveries import export_payment
 from interop.test_recovery_drill import DRILL_NAMES, prepare_drill, run_drill
 from lemark import InvalidArgumentError
 from support.audit import submit_archived_history
@@ -65,3 +66,15 @@ def test_snapshot_of_a_drill_shows_no_loss_in_production(start_cluster, archives
     options = ("--snapshot", drill.directory / "data/r4")
     result = prepare_recovery(cluster, [disk, archives[0]], ["r6", "r7", "r8"], *options)
     assert result.returncode == 0 and "DRILL" in result.stderr, result.stderr
+
+
+def test_single_evidence_file_proves_a_recovery_that_lost_a_change(cluster, tmp_path):
+    backup = back_up_ledger(cluster, tmp_path / "backup")
+    apply_change(cluster, "--debit-cap", "bank03:EUR=100.00")
+    cluster.stop_all()
+    history_path = (cluster.directory / "history.txt").rename(tmp_path / "outdated.txt")
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    path = export_payment(cluster, tmp_path, "new").evidence
+    options = ("--genesis", cluster.genesis_path, "--history", history_path)
+    run_lemark("evidence", "verify", path, path, *options)
+    assert run_lemark("evidence", "verify", path, *options, check=False).returncode == 0
