@@ -25,14 +25,15 @@ The batch parser needs an operation's validation, so `operations/` lies below `r
 
 Instructions per transfer in `frame_benchmark`'s `batched` case, by callgrind, since the host was loaded and had no hardware counters:
 
-| Step | `execute_operation` |
-|---|---|
-| Before | 530 |
-| The interface, with the last currency cached | 596 |
-| Inlining the account lookup | 574 |
-| Comparing the owner as a prefix, without a search for `/` | OWN |
+| Step | `execute_operation` | `execute_frame`, without the growth of its hash tables |
+|---|---|---|
+| Before | 530 | 2,115 |
+| The interface, with the last currency cached | 596 | 2,173 |
+| Inlining the account lookup | 574 | 2,168 |
+| Comparing the owner as a prefix, without a search for `/` | 552 | 2,145 |
+| Inlining the lookups of permanent keys | 552 | 2,011 |
 
-The first step cost `execute_frame` 55 of about 2,100 instructions, not counting the growth of its hash tables. Parsing and leaves changed by under 0.1%.
+So the interface still costs 22 instructions, and the last step, which is independent of it, more than pays for them. From the third row on, `execute_frame` includes other changes to streams. Parsing, leaves and commits changed by under 0.1%.
 The benchmark had measured frames of version 1, which have no permanent keys or streams, so it was changed first, on both sides.
 
 The five structs with a transfer's fields stay. `Transfer` and `TransferRequest` are the library's API, `TransferFields` is what members sign, `LeafFields` is a stored format, and
@@ -51,7 +52,8 @@ Reading them from the previous snapshot would not, but a damaged piece would the
 
 Accounts keep their own table, since a movement is 16 bytes and a replaced account 128. `FrameSavepoint` covers both, and undoing a frame is a rollback to its first savepoint.
 
-TRIAL
+A trial, which was not kept, added an operation with a table of its own by the documented steps, apart from the browser. On three real replicas, its counter survived a restart from a snapshot,
+an audit and a disaster recovery, and `receipt verify` printed its result.
 
 A resident table has no committed view for reads, no iteration, and no hook for a secondary index. No table needs one yet, and the queue will need all three.
 
