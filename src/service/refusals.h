@@ -15,6 +15,11 @@ inline Error create_full_disk_error() {
 
 inline std::optional<Error> find_member_error(const Configuration& configuration, const SignedBatch& batch) {
   if (is_batch_authorized(configuration, batch)) return std::nullopt;
+  if (batch.rules_version > configuration.rules_version) {
+    return Error(ErrorCode::permission_denied,
+                 fmt::format("the batch needs rules_version {}, but governors have activated {}",
+                             batch.rules_version, configuration.rules_version));
+  }
   return Error(
       ErrorCode::permission_denied,
       fmt::format("the batch is not signed by the current key of an active member {}", batch.member));
