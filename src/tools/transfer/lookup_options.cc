@@ -16,6 +16,16 @@ uint32_t parse_day(const std::string& date) {
   return std::chrono::floor<std::chrono::days>(std::get<Duration>(start)).count();
 }
 
+// A reference belongs to one member. Under any other name, its status would be `unknown`.
+void require_member(Client& client, const std::string& name, bool is_explicit) {
+  if (client.get_context().get_configuration()->find_member(name) != nullptr ||
+      client.refresh_configuration()->find_member(name) != nullptr)
+    return;
+  if (is_explicit) throw_error(ErrorCode::invalid_argument, "--member {} is not a member", quote_text(name));
+  throw_error(ErrorCode::invalid_argument, "--reference requires --member, since {} is not a member",
+              quote_text(name));
+}
+
 }  // namespace
 
 void add_read_options(CLI::App& command, ReadOptions& options) {
@@ -61,6 +71,7 @@ TransferAnswer look_up_transfer(Client& client, const LookupOptions& options, bo
     query.key = parse_transaction_id(options.transaction_id);
   } else {
     ReferenceKey key{options.member.empty() ? client.get_name() : options.member, options.reference};
+    require_member(client, key.member, !options.member.empty());
     if (!options.created_at.empty()) key.created_at = parse_timestamp(options.created_at);
     if (!options.date.empty()) key.created_day = parse_day(options.date);
     query.key = std::move(key);
