@@ -11,6 +11,6 @@
 
 Whether a payload is a payment message is decided from its bytes, and not by the parser. Otherwise a sender could make ours fail, and so get `unchecked`, for a message that a bank's more lenient parser reads.
 
-Only the agent nearest to the ledger is compared, since a member may act for any bank. The configuration is that of the receipt's certificate, which we assumed to be close to the entry's. A tester (a model) showed that it is not: once a BIC has passed to another member, newly exported evidence of a correct payment fails. That is a known issue; a fix needs the configuration at the entry's index, also in evidence files. The same tester found that libxml2 stops at a zero byte, so a second message after one was a `match`. That is fixed.
+Only the agent nearest to the ledger is compared, since a member may act for any bank. The configuration is that of the receipt's certificate, which we assumed to be close to the entry's. A tester (a model) showed that it is not: once a BIC has passed to another member, newly exported evidence of a correct payment fails. Each verifier now finds the configuration at the entry's index from the links, since no transfer executes while a change is pending. An evidence file with shortcuts also has the next configuration, which proves when that one ended. An exporter can omit them, and then gets the certificate's BICs, as files of 1.2.0 do. The same tester found that libxml2 stops at a zero byte, so a second message after one was a `match`. That is fixed.
 
 `get_signed_transfer` in C++ stays raw, because the search for originals reads any payload with it. Python's `get_payload` is what a bank books from, so it raises.

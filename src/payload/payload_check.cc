@@ -143,6 +143,13 @@ PayloadCheck check_payload(const Configuration& configuration, const Transfer& t
   return {true, reason.empty() ? "" : "the payment message contradicts its transfer: " + reason};
 }
 
+PayloadCheck check_payload(const ConfigurationHistory& history, const Configuration& certifying_configuration,
+                           const Leaf& leaf, ByteView payload) {
+  return check_payload(
+      EntryConfigurations(history).find_configuration(leaf.id.index, certifying_configuration),
+      std::get<TransferBody>(leaf.body).fields, payload);
+}
+
 PayloadCheck check_payload(const Configuration& configuration, const TransferFields& fields,
                            ByteView payload) {
   return check_payload(configuration,

@@ -4,7 +4,8 @@
 // a payload therefore compares it with its transfer. docs/formats.md defines the comparison.
 
 #include "receipt/batch.h"
-#include "receipt/configuration.h"
+#include "receipt/entry_configurations.h"
+#include "receipt/leaf.h"
 
 namespace lemark {
 
@@ -18,9 +19,13 @@ struct PayloadCheck {
   void require_no_mismatch() const;
 };
 
-// `configuration` is that of the transfer's receipt, or the latest for one that is not sent yet.
+// For a transfer that is not sent yet, with the latest `configuration`.
 PayloadCheck check_payload(const Configuration& configuration, const Transfer& transfer);
-// The caller has verified `payload` against fields.payload_digest.
+// The caller has verified `payload` against the payload_digest of `leaf`, a transfer whose certificate is one
+// of `certifying_configuration`.
+PayloadCheck check_payload(const ConfigurationHistory& history, const Configuration& certifying_configuration,
+                           const Leaf& leaf, ByteView payload);
+// The same for many transfers, with the result of EntryConfigurations as `configuration`.
 PayloadCheck check_payload(const Configuration& configuration, const TransferFields& fields,
                            ByteView payload);
 

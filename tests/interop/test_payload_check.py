@@ -6,6 +6,7 @@ import lemark
 from interop.verifiers import get_browser_verdicts, get_cpp_verdicts, get_python_verdict
 from support.gateway import Gateway
 from support.governance import apply_change
+from support.messages import MessageSender, format_message, generate_uetr
 from support.programs import run_lemark, run_lemark_json
 
 
@@ -139,3 +140,40 @@ def test_gateway_sends_no_mismatch(shared_cluster, payments, tmp_path):
     for body, content_type in ((fields, "application/json"), (rows.encode(), "text/csv")):
         status, answer = gateway.send_request("POST", "/v1/transfers", body, content_type)
         assert status == 400 and "0.01 EUR" in answer["error"]["message"]
+
+
+@pytest.mark.parametrize("change_count", [0, 3], ids=["links", "shortcuts"])
+def test_verdicts_use_the_bics_at_the_time_of_the_transfer(cluster, browser, tmp_path, change_count):
+    sender, uetr, client = MessageSender(cluster, tmp_path), generate_uetr(), cluster.connect_client("bank01")
+
+    def change_debit_caps(first_amount):
+        for amount in range(first_amount, first_amount + change_count):
+            apply_change(cluster, "--debit-cap", f"bank04:EUR={amount}")
+
+    change_debit_caps(10)
+    payload = format_message("M", [sender.format_transaction(uetr)]).encode()
+    # The payload names bank02, so it contradicts the second transfer, until bank03 takes over its BIC.
+    receipts = [
+        client.submit_transfer(lemark.Transfer(name, "bank01", name, 100, "EUR", payload=payload)).receipt
+        for name in ("bank02", "bank03")
+    ]
+    change_debit_caps(20)
+    apply_change(cluster, "--bic=bank02=", f"--bic=bank03={sender.bics['bank02']}")
+
+    paths = [tmp_path / name for name in ("bank02", "bank03")]
+    for path in paths:
+        options = ("--member", "bank01", "--reference", path.name, "--output", path)
+        cluster.run_command("evidence", "export", *options)
+    for verdicts in (
+        get_cpp_verdicts(cluster.genesis_path, paths, None),
+        [get_python_verdict(cluster.genesis_path, path, None) for path in paths],
+        get_browser_verdicts(browser, [(cluster.genesis_path, path) for path in paths]),
+    ):
+        assert list(verdicts) == ["settled", "invalid"]
+    gateway = Gateway(cluster, "bank01", tmp_path / "token")
+    routes = [f"/v1/transactions/{receipt.leaf.transaction_id}/payload" for receipt in receipts]
+    assert [gateway.send_request("GET", route)[0] for route in routes] == [200, 409]
+    assert client.get_payload(client.get_status("bank02").receipt) == payload
+    options = ("--account", "bank02", "--currency", "EUR", "--output", tmp_path / "statement")
+    result = cluster.run_command("statement", "export", *options, "--camt053", tmp_path / "camt.xml")
+    assert "contradicts" not in result.stderr

@@ -196,7 +196,7 @@ class Client:
         """
         payload = read_payload(self._connections, receipt, self._get_deadline())
         if not allow_mismatch:
-            check_payload(receipt, payload)
+            check_payload(self._connections.verifier, receipt, payload)
         return payload
 
     def find_payments(

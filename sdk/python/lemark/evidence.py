@@ -69,5 +69,5 @@ def verify_evidence(
     if checkpoint_text is not None and linked != verifier.verify_checkpoint(checkpoint_text):
         raise VerificationError("the evidence has no consistency proof to the given checkpoint")
     if not allow_mismatch:
-        check_payload(receipt, payload)
+        check_payload(verifier, receipt, payload)
     return Evidence(receipt, payload, linked, lines.report_added_recoveries())

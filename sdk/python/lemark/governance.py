@@ -24,6 +24,7 @@ class Proposal:
     # The keys of the governors who have signed, and how many had to. A member's freeze needs none.
     signer_keys: tuple[bytes, ...] = field(default=(), compare=False)
     required_signer_count: int = field(default=0, compare=False)
+    start_index: int = field(default=0, compare=False)  # The configuration applies after this entry.
 
 
 def format_drill_origin(base_origin: str, first_term: int) -> str:

@@ -9,6 +9,7 @@ from .configuration import Configuration
 from .errors import PayloadMismatchError
 from .leaf import ExecutedTransfer
 from .receipt import Receipt
+from .verifier import Verifier
 
 # An entity could hide the message's name.
 _MESSAGE_PATTERN = re.compile(rb"[<:](FIToFICstmrCdtTrf|FICdtTrf|FinInstnCdtTrf)|<!ENTITY")
@@ -67,7 +68,7 @@ def _compare_agent(configuration: Configuration, account: str, agent_names: list
             return
 
 
-def check_payload(receipt: Receipt, payload: bytes) -> bool:
+def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
     """Returns True for a pacs.008 or pacs.009 that agrees with the transfer, and False for any other content.
 
     Raises PayloadMismatchError for a payment message that differs, is malformed or has several transactions.
@@ -76,7 +77,7 @@ def check_payload(receipt: Receipt, payload: bytes) -> bool:
     ascii_text = payload.replace(b"\0", b"")  # ASCII characters in UTF-16.
     if not _MESSAGE_PATTERN.search(ascii_text):
         return False
-    configuration, transfer = receipt.certificate.configuration, receipt.transfer
+    configuration, transfer = verifier.find_entry_configuration(receipt), receipt.transfer
     try:
         if b"<!DOCTYPE" in ascii_text:
             raise ValueError("it has a DOCTYPE")

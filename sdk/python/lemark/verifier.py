@@ -77,6 +77,15 @@ class Verifier:
         configuration = self._proposals[self._count_through(number) - 1].configuration
         return configuration if configuration.number == number else None
 
+    def find_entry_configuration(self, receipt: Receipt) -> Configuration:
+        """Returns the one under which the entry executed, or its certificate's if the history omits it."""
+        offset = max(
+            offset for offset, proposal in enumerate(self._proposals) if proposal.start_index < receipt.index
+        )
+        configuration = self._proposals[offset].configuration
+        is_exact = configuration is self.configuration or self.find_configuration(configuration.number + 1)
+        return configuration if is_exact else receipt.certificate.configuration
+
     def is_created_by_recovery(self, number: int) -> bool:
         proposal = self._proposals[self._count_through(number) - 1]
         return proposal.configuration.number == number and proposal.resume_checkpoint is not None
@@ -170,7 +179,8 @@ class Verifier:
         proposal = verify_proposal(self.configurations, signed_proposal, is_base_exact)
         if is_recovery != (proposal.resume_checkpoint is not None):
             raise VerificationError("a link has a resume checkpoint exactly if it is a recovery link")
-        return proposal
+        resumed = proposal.resume_checkpoint
+        return replace(proposal, start_index=resumed.tree_size - 1 if resumed else receipt.index)
 
     def _insert_proposal(self, proposal: Proposal) -> None:
         if proposal.is_drill and not self._proposals[0].configuration.expects_drill:

@@ -51,8 +51,7 @@ Json verify_evidence_stream(ConfigurationHistory& history, std::istream& input,
   const CommitCertificate& certificate = evidence.receipt.certificate;
   const Leaf leaf = parse_leaf(evidence.receipt.leaf);
   const Configuration& configuration = history.get_certifying_configuration(certificate.checkpoint);
-  const PayloadCheck check =
-      check_payload(configuration, std::get<TransferBody>(leaf.body).fields, evidence.payload);
+  const PayloadCheck check = check_payload(history, configuration, leaf, evidence.payload);
   if (!options.allow_mismatch && !check.mismatch.empty()) {
     throw_error(ErrorCode::invalid_argument, "{}; --allow-mismatch verifies that the member has signed both",
                 check.mismatch);

@@ -118,7 +118,7 @@ ReportFiles::ReportFiles(const std::filesystem::path& camt_path, const std::file
 StatementReports::StatementReports(ReportFiles& files, const ConfigurationHistory& history,
                                    const BalanceEntry& opening, const BalanceEntry& closing,
                                    StatementSummary summary, Client* client)
-    : configuration_(history.get_latest()),
+    : history_(history),
       currency_{closing.currency, get_minor_digits(configuration_, closing.currency)},
       camt_file_(files.camt),
       csv_file_(files.csv) {
@@ -142,7 +142,9 @@ void StatementReports::write_entry(const StatementEntry& entry) {
       throw_error(ErrorCode::unavailable, "a disaster recovery has replaced transaction {}; export again",
                   format_transaction_id(entry.id));
     }
-    const PayloadCheck check = check_payload(configuration_, entry.fields, to_byte_view(payload));
+    const PayloadCheck check =
+        check_payload(entry_configurations_.find_configuration(entry.id.index, configuration_), entry.fields,
+                      to_byte_view(payload));
     if (!check.mismatch.empty()) {
       fmt::print(stderr, "warning: the camt.053 omits the details of transaction {}, because {}\n",
                  format_transaction_id(entry.id), check.mismatch);

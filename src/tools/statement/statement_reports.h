@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/buffered_file.h"
+#include "receipt/entry_configurations.h"
 #include "receipt/statement.h"
 #include "tools/statement/payload_reader.h"
 #include "tools/statement/time_resets.h"
@@ -49,7 +50,9 @@ class StatementReports {
   std::string format_camt_entry(const StatementEntry& entry, std::string_view payload) const;
   std::string format_camt_agent(std::string_view element_name, std::string_view account) const;
 
-  Configuration configuration_;
+  const ConfigurationHistory history_;
+  const Configuration& configuration_ = history_.get_latest();
+  const EntryConfigurations entry_configurations_{history_};
   CurrencyRecord currency_;
   std::optional<PayloadReader> payload_reader_;
   std::optional<AtomicOutputFile>& camt_file_;

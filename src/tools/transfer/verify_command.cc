@@ -16,8 +16,8 @@ struct VerifyOptions {
   bool use_json = false;
 };
 
-PayloadCheck verify_payload_file(const Configuration& configuration, const Leaf& leaf,
-                                 const std::filesystem::path& payload_path) {
+PayloadCheck verify_payload_file(const ConfigurationHistory& history, const Configuration& configuration,
+                                 const Leaf& leaf, const std::filesystem::path& payload_path) {
   const std::string payload = read_text_file(payload_path, max_payload_bytes);
   const Digest digest = compute_sha256({to_byte_view(payload)});
   const auto* transfer = std::get_if<TransferBody>(&leaf.body);
@@ -25,7 +25,7 @@ PayloadCheck verify_payload_file(const Configuration& configuration, const Leaf&
     throw_error(ErrorCode::bad_signature, "{} is not the payload of transaction {}", payload_path.string(),
                 format_transaction_id(leaf.id));
   }
-  PayloadCheck check = check_payload(configuration, transfer->fields, to_byte_view(payload));
+  PayloadCheck check = check_payload(history, configuration, leaf, to_byte_view(payload));
   check.require_no_mismatch();
   return check;
 }
@@ -63,7 +63,8 @@ Json verify_receipt_file(const VerifyOptions& options, const ConfigurationHistor
   Json report = {{"valid", true}};
   report.update(describe_receipt(configuration, leaf, receipt.certificate));
   if (!options.payload_path.empty())
-    report["payload_check"] = verify_payload_file(configuration, leaf, options.payload_path).get_verdict();
+    report["payload_check"] =
+        verify_payload_file(history, configuration, leaf, options.payload_path).get_verdict();
   return report;
 }
 

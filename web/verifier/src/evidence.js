@@ -103,6 +103,6 @@ export async function verifyEvidence(verifier, text) {
         decodeValue(checkpointLinkCodec, values.consistency),
       )
     : null;
-  checkPayload(receipt.configuration, receipt.leaf.body.fields, authorization.payload);
+  checkPayload(verifier.findEntryConfiguration(receipt), receipt.leaf.body.fields, authorization.payload);
   return { ...receipt, payload: authorization.payload, linkedCheckpoint };
 }

@@ -108,6 +108,17 @@ export class Verifier {
     return configuration.number === number ? configuration : null;
   }
 
+  // Returns the one under which the entry of `receipt` has executed, or its certificate's if the history omits it.
+  findEntryConfiguration(receipt) {
+    const { configuration } = this.#proposals.findLast(
+      ({ resumeCheckpoint, entryIndex }) =>
+        (resumeCheckpoint?.index ?? entryIndex ?? 0n) < receipt.leaf.index,
+    );
+    const isExact =
+      configuration === this.getLatestConfiguration() || this.findConfiguration(configuration.number + 1n);
+    return isExact ? configuration : receipt.configuration;
+  }
+
   isCreatedByRecovery(number) {
     const { configuration, resumeCheckpoint } = this.#proposals[this.#countThrough(number) - 1];
     return configuration.number === number && resumeCheckpoint !== null;

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "receipt/configuration_history.h"
+
+namespace lemark {
+
+// A receipt can have the certificate of a later configuration than its entry, in which a BIC has passed to
+// another member. This class finds the configuration under which a transfer has executed.
+class EntryConfigurations {
+ public:
+  // `history` must outlive this object.
+  explicit EntryConfigurations(const ConfigurationHistory& history);
+
+  // Returns `fallback` if the history, as that of a proof file, omits a configuration that can be the one.
+  const Configuration& find_configuration(LogIndex index, const Configuration& fallback) const;
+
+ private:
+  // In order of their numbers, each with the index of the entry after which it applies.
+  std::vector<std::pair<LogIndex, const Configuration*>> starts_;
+};
+
+}  // namespace lemark
