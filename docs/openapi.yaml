@@ -20,6 +20,10 @@ paths:
         until the member has run `lemark import-payments`.
       parameters:
         - $ref: "#/components/parameters/receipt"
+        - name: confirm_new
+          in: query
+          description: The comma-separated references of ISO 20022 transactions that got AM05 but are separate payments
+          schema: {type: string}
       requestBody:
         required: true
         content:
@@ -82,7 +86,7 @@ paths:
       summary: Read the status of one of the member's transfers
       description: >-
         The reference of an ISO 20022 resend has the status of its original if it was answered as a replay,
-        and otherwise that of its own AM05 entry.
+        and `unknown` if it was refused.
       parameters:
         - $ref: "#/components/parameters/reference"
         - $ref: "#/components/parameters/createdAt"

@@ -84,6 +84,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [payment-search](payment-search.md) | Indexing payment identities in history, and what stays of the checks of release 1.2.0 |
 | [payment-file-reading](payment-file-reading.md) | Reading large payment files in bounded memory |
 | [leads-on-payments](leads-on-payments.md) | The outcome of each suspicion about payment files, resends and statements |
+| [held-references](held-references.md) | Unpaid and refused payments keep their references, and are not forgotten |
 | [stateless-payment-tools](stateless-payment-tools.md) | Resends without markers or a database, and what that loses |
 | [payment-fields-and-resends](payment-fields-and-resends.md) | Which ISO 20022 fields are honoured, and what counts as a resend |
 | [member-feeds](member-feeds.md) | Feeds and statements |
@@ -261,7 +262,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [database-failure-after-opening](bug-database-failure-after-opening.md) | A database that failed after opening stopped payment files |
 | [final-status-of-resend-changes](bug-final-status-of-resend-changes.md) | The final status of a resend changed |
 | [flagged-messages-block-gateway](bug-flagged-messages-block-gateway.md) | Flagged messages stopped a gateway's payment files for minutes |
-| [flagged-rerun-of-unpaid-file](bug-flagged-rerun-of-unpaid-file.md) | The flagged rerun of an unpaid file pays only one of its similar messages (open) |
+| [flagged-rerun-of-unpaid-file](bug-flagged-rerun-of-unpaid-file.md) | The flagged rerun of an unpaid file pays only one of its similar messages |
 | [flagged-resend-after-incomplete-search](bug-flagged-resend-after-incomplete-search.md) | On a busy account, a flagged resend paid twice |
 | [one-entry-twice-in-report](bug-one-entry-twice-in-report.md) | Two transactions of one message got `ACSC` with one entry |
 | [forged-alias-entry](bug-forged-alias-entry.md) | A payer made another party's lookup report an unpaid reference as settled |

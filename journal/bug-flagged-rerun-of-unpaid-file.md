@@ -1,4 +1,4 @@
-# The flagged rerun of an unpaid file pays only one of its similar messages (open)
+# The flagged rerun of an unpaid file pays only one of its similar messages
 
 **Found by** an independent tester (a model) of the fix for [two unused references](bug-two-unused-references.md), which introduced it.
 
@@ -16,4 +16,6 @@ All three messages then paid, and `test_resend_sequences.py` passed. But this se
 The records of these two histories have the same form. They differ only in whether the first attempts shared a file, which neither a marker nor the state directory stores.
 Storing it would change their formats. A wrong AM05 is the lesser error, so the attempt was undone.
 
-**Tests.** `tests/known_issues/test_flagged_rerun_of_unpaid_file.py` shows the bug. `test_flagged_file_with_an_unpaid_message_and_its_reissue_pays_once` in `tests/integration/test_refusal_of_flagged_rerun.py` fails with the attempt.
+**Since format version 4,** that refusal [uses nothing up](held-references.md), and the sender can confirm the payment.
+
+**Tests.** `test_flagged_file_with_an_unpaid_message_and_its_reissue_pays_once` in `tests/integration/test_refusal_of_flagged_rerun.py` fails with the attempt.

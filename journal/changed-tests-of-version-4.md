@@ -10,7 +10,7 @@ The reasons are the authors'. "None found" is the result of a text search of the
 
 | Change | Reason | Verdict |
 |---|---|---|
-| `resend_scenarios.py`: unflagged messages keep their `CreDtTm` while a flagged resend can have overtaken them | [The redated original pays twice](stateless-payment-tools.md#comparison-with-120) | **Weaker.** The workload was changed to avoid a double payment that 1.2.0 prevented. The README and a strict expected failure disclose it. Fix the system, and remove `original_times` |
+| `resend_scenarios.py`: unflagged messages keep their `CreDtTm` while a flagged resend can have overtaken them | [The redated original pays twice](stateless-payment-tools.md#comparison-with-120) | **Weaker.** The workload was changed to avoid a double payment that 1.2.0 prevented. [Held references](held-references.md) have since fixed it, and the workload is restored |
 | `test_random_resends.py` accepts AM05, and pays an unpaid payment again under a new UETR and `MsgId`. Of two equal `NONREF` messages in one file, one pays instead of both | Ambiguous resends are now refused | **Weaker.** Each payment had to settle from its own transmissions. The check for double payments remains. Restore that assertion, at least as a strict expected failure, and add the failing seed 106 of the test with several hosts |
 | `check_lost_entries` skips the ID of a discarded recovery's resume checkpoint | [Its reuse is a stated limit](recovery-epochs.md) | **Weaker,** as its author says. Skip it only if no source shows that recovery, and keep the other checks of that ID |
 | `Load(expects_fork=True)` checks neither `_failure` nor the end of its thread | [No replica answers the last batch](fork-proofs.md) | **Weaker.** Three tests now ignore every client error, including an invalid receipt. Accept only the errors of a fork or a closed client, and assert that the thread ends |

@@ -41,8 +41,7 @@ On three replicas of a loaded host, a file of 100,000 new payments took 5.3 s, a
 `tests/upgrade/test_resend_rules_of_release.py` sends 1,500 chains of four similar messages to both releases. With a `MsgId`, nothing paid that 1.2.0 stops.
 When messages could lack that mandatory element, 32 chains differed. 1.2.0 documents that such a resend pays, but stops it if its database happens to have the original's entry.
 
-1.2.0 also recorded attempts that never got an entry, and kept revoked ones in its database. Nothing does now, so the three cases of
-`tests/known_issues/test_resends_of_unrecorded_attempts.py` pay twice, although 1.2.0 stopped them. Each last message equals a new payment, given the ledger's entries.
+1.2.0 also recorded attempts that never got an entry, and kept revoked ones in its database. Without either, three resends paid twice that 1.2.0 had stopped. [Held references](held-references.md) fixed them.
 
 ## A tester's finds
 
@@ -50,15 +49,13 @@ When messages could lack that mandatory element, 32 chains differed. 1.2.0 docum
 |---|---|
 | The import dropped the flag, so a late original paid again | Fixed. The import entry has the payload's flag, execution stores its fingerprints permanently, and the rule for late originals accepts it. A payment without a `MsgId` counts as flagged, since 1.2.0 did not store its flag. The cost is an AM05 for a new payment that matches it |
 | A program had paid under its `TxId`, and the payload's UETR paid again after the import | Fixed. The import first reserves each unused UETR. It reserves no `TxId`, which can equal an unrelated reference of that program |
-| The status `expired` changes to `committed` if the original is repeated after its resend has settled | Open: `test_status_of_expired_original.py`. The repetition becomes a replay, and its entry equals that of an old resend, whose status must be the payment's |
+| The status `expired` changes to `committed` if the original is repeated after its resend has settled | Fixed. The [hold](held-references.md) of the expired attempt tells it from an old resend, whose status must be the payment's |
 | The audit failed after an import | Already fixed: the tester's data is now `VALID`. The test of the first find audits its ledger |
-| A gateway request pays a resend across a recovery that revokes the import | Open: `test_import_revoked_during_request.py`. The client library resubmits the transfer, so the gateway cannot repeat its check first |
+| A gateway request pays a resend across a recovery that revokes the import | Fixed in execution, since the client library resubmits the transfer before the gateway can repeat its check |
 
 The double payment in [execution-of-version-4.md](execution-of-version-4.md) is the first case of the [resends that pay twice](../docs/payment-files.md#resends-that-pay-twice).
 
 ## Tests that changed
-
-Seed 106 of `test_random_resends_from_several_hosts`, which CI does not run, leaves a payment unpaid with AM05, probably because it shares its amount and `EndToEndId` with others of its message.
 
 | Tests | Change |
 |---|---|

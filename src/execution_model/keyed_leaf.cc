@@ -69,7 +69,8 @@ const TransferCondition& KeyedLeaf::get_condition() const {
 
 bool is_stated_duplicate(const Leaf& leaf) {
   const ExecutionResult& result = std::get<TransferBody>(leaf.body).result;
-  return result.outcome == Outcome::duplicate && static_cast<LogIndex>(result.detail) < leaf.id.index;
+  return result.outcome == Outcome::duplicate && result.detail != 0 &&
+         static_cast<LogIndex>(result.detail) < leaf.id.index;
 }
 
 }  // namespace lemark

@@ -197,7 +197,7 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
     bool uses_configuration = false;
   };
   static const std::vector<Route> routes = {
-      {"POST", {"v1", "transfers"}, {"receipt"}, &GatewayApi::post_transfers, true},
+      {"POST", {"v1", "transfers"}, {"receipt", "confirm_new"}, &GatewayApi::post_transfers, true},
       {"GET",
        {"v1", "transfers", "*"},
        {"created_at", "receipt", "min_commit_index"},
@@ -367,7 +367,9 @@ void GatewayApi::submit_payment_file(const Call& call) const {
                                 instructions](const InstructionAnswers& answers) {
     return format_status_report(*configuration, format, *instructions, answers);
   };
-  InstructionSubmitter submitter(client_, run_task_);
+  ConfirmedReferences confirmed_references;
+  add_confirmed_references(call.find_parameter("confirm_new").value_or(""), confirmed_references);
+  InstructionSubmitter submitter(client_, run_task_, std::move(confirmed_references));
   const auto submit_item = [&](size_t index, Callback<InstructionAnswer> callback) {
     submitter.submit_instruction({instructions, &(*instructions)[index]}, std::move(callback));
   };
@@ -449,14 +451,15 @@ void GatewayApi::get_balance(const Call& call) const {
 
 void GatewayApi::get_payload(const Call& call) const {
   const EntryId id = parse_transaction_id(call.get_identifier());
-  const auto format_response = [id, allow_mismatch =
-                                        call.get_flag("allow_mismatch")](const SignedTransfer& transfer) {
+  const auto format_response = [id, &context = client_.get_context(),
+                                allow_mismatch =
+                                    call.get_flag("allow_mismatch")](const SignedTransfer& transfer) {
     if (transfer.receipt.get_leaf().id != id) {
       throw_error(ErrorCode::not_found, "transaction {} is invalid", format_transaction_id(id));
     }
     const PayloadCheck check =
-        check_payload(*transfer.receipt.get_range().configuration,
-                      std::get<TransferBody>(transfer.receipt.get_leaf().body).fields, transfer.payload);
+        check_payload(*context.get_configurations(), *transfer.receipt.get_range().configuration,
+                      transfer.receipt.get_leaf(), transfer.payload);
     if (!check.mismatch.empty() && !allow_mismatch)
       return make_error_response(HttpStatus::conflict, "payload_mismatch", check.mismatch);
     return HttpResponse{HttpStatus::ok, "application/octet-stream",

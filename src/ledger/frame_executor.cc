@@ -217,6 +217,9 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
     store_identity_record(record, previous);
   }
   if (transfer.duplicate_of != 0) return append_transfer(make_duplicate_result(transfer.duplicate_of));
+  // A permanent key does not say which entry has stored it.
+  if (has_version_4_ && !keys.has_identity() && get_guard().is_reference_held(keys))
+    return append_transfer(make_duplicate_result(0));
   if (input_.ledger_time > transfer.deadline) return append_transfer({Outcome::deadline_passed});
   return append_transfer(execute_operation(*frame_state_, transfer.fields));
 }
@@ -241,6 +244,8 @@ std::optional<Disposition> FrameExecutor::admit_transfer(const PreparedTransfer&
                                                          const TransferKeys& keys, bool is_duplicate) {
   PaymentGuard guard = get_guard();
   if (guard.is_marker_refused(keys)) return Disposition::marker_refused;
+  if (changes_.end.key_import.is_upgraded() && guard.lacks_import(keys, transfer.item->condition))
+    return Disposition::search_required;
   // Before the order, so that the search need not wait for another attempt.
   if (guard.is_search_required(keys, transfer.item->condition, get_next_index()))
     return Disposition::search_required;

@@ -5,8 +5,15 @@
 
 namespace lemark {
 
+// A member that has completed `import-payments`.
+struct ImportCompletion {
+  static constexpr TableNumber table_number = 3;
+
+  uint64_t key = 0;  // Of the member.
+};
+
 // To add a table to the state, list its record type here.
-using ResidentTables = ResidentTableList<StreamSlot>;
+using ResidentTables = ResidentTableList<StreamSlot, ImportCompletion>;
 
 // The keyed state of execution. `references` and `keys` have a segment for each interval between snapshot
 // points that the stored references lack.

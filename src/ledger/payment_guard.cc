@@ -1,9 +1,11 @@
-// The keys of the matching horizon: a fingerprint's, a message key's high word, a member key's high word for
-// the member's markers, and the number of a term for its last entry.
+// The keys of the matching horizon: a fingerprint's, the high word of a message key or a hold key, a member
+// key's high word for the member's markers, and the number of a term for its last entry.
 
 #include "ledger/payment_guard.h"
 
+#include "api/reference.h"
 #include "ledger/message_marker.h"
+#include "ledger/payment_hold.h"
 
 namespace lemark {
 namespace {
@@ -40,6 +42,16 @@ bool PaymentGuard::is_reference_used(const TransferKeys& keys) const {
   return has_key(keys.get_reference_set(), to_permanent_key(keys.reference_key));
 }
 
+bool PaymentGuard::is_reference_held(const TransferKeys& keys) const {
+  return has_key(KeySet::flags, keys.get_hold_key());
+}
+
+bool PaymentGuard::lacks_import(const TransferKeys& keys, const TransferCondition& condition) const {
+  return keys.has_identity() &&
+         tables_.resident.get_table<ImportCompletion>().find_record(keys.member_key.high) == nullptr &&
+         !condition.duplicate_of;
+}
+
 bool PaymentGuard::is_marker_refused(const TransferKeys& keys) const {
   return keys.is_marker && has_key(KeySet::names, keys.member_key);
 }
@@ -49,7 +61,7 @@ bool PaymentGuard::is_search_required(const TransferKeys& keys, const TransferCo
   if (!keys.has_identity()) return false;
   // The first test spares a new payment the cache miss of reading `condition`.
   if (!keys.has_searched_id || !condition.searched_id) {
-    return keys.is_flagged || collides_with_flag_key(keys) ||
+    return keys.is_flagged || collides_with_flag_key(keys) || is_reference_held(keys) ||
            (keys.message_key && is_message_key_reused(*keys.message_key, keys.message_digest, index));
   }
   const EntryId searched_id = *condition.searched_id;
@@ -80,7 +92,9 @@ bool PaymentGuard::is_known_entry(EntryId id, LogIndex last_index) const {
 }
 
 bool PaymentGuard::has_related_entry_after(const TransferKeys& keys, LogIndex searched_index) const {
-  if (horizon_.find_last_use_after(keys.member_key.high, searched_index) != nullptr) return true;
+  for (const uint64_t key : {keys.member_key.high, keys.get_hold_key().high}) {
+    if (horizon_.find_last_use_after(key, searched_index) != nullptr) return true;
+  }
   return has_colliding_key(keys, [&](const PermanentKey& key) {
     return horizon_.has_other_use_after(get_fingerprint_key(key), keys.message_digest, searched_index);
   });
@@ -90,7 +104,20 @@ void PaymentGuard::record_entry(const TransferKeys& keys, const BatchItem& item,
                                 bool is_duplicate) {
   if (keys.has_identity()) record_identity(keys, index, is_duplicate);
   if (keys.is_marker && !is_duplicate) record_marker(keys, item, index);
+  if (keys.has_reserved_reference) record_reserved_reference(keys, item, index);
   tables_.store_key(KeySet::names, to_permanent_key(keys.reference_key), index);
+}
+
+void PaymentGuard::record_reserved_reference(const TransferKeys& keys, const BatchItem& item,
+                                             LogIndex index) {
+  const std::string reference = normalize_reference(item.fields.reference);
+  if (reference == import_completion_reference)
+    tables_.resident.get_table<ImportCompletion>().store_record({keys.member_key.high});
+  const std::string_view held_reference = parse_held_reference(reference);
+  if (held_reference.empty()) return;
+  const PermanentKey key = to_hold_key(compute_permanent_reference_key(item.fields.member, held_reference));
+  tables_.store_key(KeySet::flags, key, index);
+  horizon_.record_use(key.high, 0, index);
 }
 
 void PaymentGuard::record_identity(const TransferKeys& keys, LogIndex index, bool is_duplicate) {

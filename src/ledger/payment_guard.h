@@ -16,7 +16,11 @@ class PaymentGuard {
 
   void prefetch_slots(const TransferKeys& keys) const;
   bool is_reference_used(const TransferKeys& keys) const;
+  bool is_reference_held(const TransferKeys& keys) const;
   bool is_marker_refused(const TransferKeys& keys) const;
+  // True for a new payment of a member that has not completed `import-payments`. On an upgraded ledger, no
+  // search could find its original.
+  bool lacks_import(const TransferKeys& keys, const TransferCondition& condition) const;
   // `index` is the one that the transfer's entry would have.
   bool is_search_required(const TransferKeys& keys, const TransferCondition& condition, LogIndex index) const;
 
@@ -34,6 +38,7 @@ class PaymentGuard {
   bool has_related_entry_after(const TransferKeys& keys, LogIndex searched_index) const;
   void record_identity(const TransferKeys& keys, LogIndex index, bool is_duplicate);
   void record_marker(const TransferKeys& keys, const BatchItem& item, LogIndex index);
+  void record_reserved_reference(const TransferKeys& keys, const BatchItem& item, LogIndex index);
 
   LedgerTables& tables_;
   MatchingHorizon horizon_ = tables_.get_matching_horizon();

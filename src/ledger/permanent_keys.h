@@ -16,6 +16,11 @@ PermanentKey compute_permanent_reference_key(std::string_view member, std::strin
 // In KeySet::names: the key of the reference of the message's first marker. `message_key` is not 0.
 PermanentKey compute_permanent_message_key(std::string_view member, ShortDigest message_key);
 
+// In KeySet::flags once an entry holds the reference that has `reference_key` in KeySet::names.
+constexpr PermanentKey to_hold_key(const PermanentKey& reference_key) {
+  return {~reference_key.high, reference_key.low};
+}
+
 // In KeySet::flags. The lowest bit is Fingerprint::is_weak, so the two keys of a value are adjacent.
 PermanentKey compute_flag_key(std::string_view member, const Fingerprint& fingerprint);
 constexpr bool is_weak_flag_key(const PermanentKey& key) { return (key.low & 1) != 0; }

@@ -56,6 +56,7 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
         reference = normalized = normalize_reference(reference);
         keys.reference_key = compute_identity_key(batch->member, reference);
       }
+      keys.has_reserved_reference = reference.starts_with(marker_reference_prefix);
       keys.is_marker = is_marker(item.fields.operation, reference);
       // An imported payment stores its message key, which must not block the first marker of that message.
       keys.is_permanent =
@@ -77,6 +78,7 @@ void append_required_keys(const TransferKeys& keys, KeyLists& lists) {
   if (keys.is_marker) lists.names.push_back(keys.member_key);
   if (keys.message_key) lists.names.push_back(*keys.message_key);
   if (keys.is_flagged || keys.has_searched_id) return;
+  lists.flags.push_back(keys.get_hold_key());
   for (const PermanentKey& flag_key : keys.get_flag_keys())
     visit_colliding_keys(flag_key, [&](const PermanentKey& key) { lists.flags.push_back(key); });
 }

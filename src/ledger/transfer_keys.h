@@ -21,8 +21,10 @@ struct TransferKeys {
 
   bool is_permanent = false;  // The reference is a UUID, or the transfer is checked.
   bool is_marker = false;
+  bool has_reserved_reference = false;  // It starts with marker_reference_prefix.
 
   bool has_identity() const { return fingerprint_count > 0; }
+  PermanentKey get_hold_key() const { return to_hold_key(to_permanent_key(reference_key)); }
   std::span<const PermanentKey> get_flag_keys() const { return {flag_keys.data(), fingerprint_count}; }
   // The set in which the key of the reference forbids its reuse. An upgrade imports the key of a reference
   // that was not normalised as a flag too, since its record in the duplicate window has another key.

@@ -55,7 +55,7 @@ struct PaymentInstruction {
   // Requires `keys`. Also sets the condition of `transfer`.
   void set_message(std::shared_ptr<const MessageSummary> summary) {
     transfer.condition.is_checked = true;
-    transfer.condition.identity = summary->create_identity(keys, is_flagged());
+    transfer.condition.identity = summary->create_identity(get_transaction());
     message = std::move(summary);
   }
   const PaymentIdentity& get_identity() const { return transfer.condition.identity.value(); }
@@ -69,6 +69,9 @@ struct InstructionAnswer {
   std::string_view reason_code;
   std::string reason;
 };
+
+// The normalized references of refused transactions that their sender confirms to be separate payments.
+using ConfirmedReferences = std::set<std::string, std::less<>>;
 
 // The instruction is valid only during the call.
 using InstructionHandler = std::function<void(const PaymentInstruction&)>;

@@ -1,5 +1,7 @@
 #include "payments/instruction_submitter.h"
 
+#include <absl/strings/str_split.h>
+
 #include <deque>
 #include <mutex>
 
@@ -83,8 +85,8 @@ class SentFingerprints {
 // The unanswered ISO 20022 transactions of the file, in order.
 class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
  public:
-  Queue(Client& client, TaskRunner run_task)
-      : client_(client), run_task_(std::move(run_task)), resolver_(client) {}
+  Queue(Client& client, TaskRunner run_task, ConfirmedReferences confirmed_references)
+      : client_(client), run_task_(std::move(run_task)), resolver_(client, std::move(confirmed_references)) {}
 
   void add_transaction(std::shared_ptr<const PaymentInstruction> instruction,
                        Callback<InstructionAnswer> callback) {
@@ -109,8 +111,9 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
     TransactionProgress progress;
     Callback<InstructionAnswer> callback;
     RetryLimit retry_limit;
-    bool is_deferred = false;        // It counts in deferred_count_.
-    State state = State::in_flight;  // Guarded by mutex_.
+    std::optional<TransactionSend> hold;  // If the transfer in flight is one.
+    bool is_deferred = false;             // It counts in deferred_count_.
+    State state = State::in_flight;       // Guarded by mutex_.
   };
   using SharedCall = std::shared_ptr<Call>;
 
@@ -140,11 +143,17 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
   void handle_result(const SharedCall& call, const Result<TransferAnswer>& result) {
     TransactionProgress& progress = call->progress;
     const auto* answer = std::get_if<TransferAnswer>(&result);
-    progress.is_reference_unused = answer != nullptr && answer->skip_reason == SkipReason::search_required;
+    const std::optional<TransactionSend> hold = std::exchange(call->hold, std::nullopt);
+    progress.is_reference_unused =
+        !hold && answer != nullptr && answer->skip_reason == SkipReason::search_required;
     if (answer == nullptr) {
       const auto& error = std::get<Error>(result);
       if (error.get_code() != ErrorCode::permission_denied) return finish_call(*call, error);
       progress.denial = error;
+    } else if (hold && answer->receipt) {
+      // Otherwise another sender has used the hold's number first.
+      if (get_original_index(*answer->receipt) == hold->condition.duplicate_of.value_or(0))
+        progress.held_answer = hold->held_answer;
     } else if (is_rejected_as_duplicate(result)) {
       progress.duplicate_entry = {answer->receipt, answer->is_replay};
     } else if (answer->receipt) {
@@ -193,9 +202,9 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
       const PaymentIdentity& identity = call->progress.instruction->get_identity();
       if (depends_on_collisions && sent_fingerprints.collides_with_other_message(identity)) break;
       if (std::exchange(call->is_deferred, false)) ++released_count;
-      if (const auto* condition = std::get_if<TransferCondition>(&action)) {
+      if (const auto* send = std::get_if<TransactionSend>(&action)) {
         sent_fingerprints.add_identity(identity);
-        send_with_condition(call, *condition);
+        send_with_condition(call, *send);
       } else if (const auto* answer = std::get_if<InstructionAnswer>(&action)) {
         finish_call(*call, *answer);
       } else {
@@ -210,19 +219,19 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
     schedule_round(std::move(lock));
   }
 
-  void send_with_condition(const SharedCall& call, const TransferCondition& condition) {
+  void send_with_condition(const SharedCall& call, const TransactionSend& send) {
     if (!call->retry_limit.try_add_retry(client_.get_timeout())) {
-      return finish_call(*call,
-                         Error(ErrorCode::unavailable,
-                               call->progress.has_expired
-                                   ? "the record of a resend keeps expiring; check the clock of this host"
-                                   : "other payments keep outdating the search for its original"));
+      return finish_call(
+          *call, Error(ErrorCode::unavailable,
+                       call->progress.has_expired
+                           ? "the record of the transaction keeps expiring; check the clock of this host"
+                           : "other payments keep outdating the search for its original"));
     }
     TransferRequest transfer = call->progress.instruction->transfer;
-    transfer.condition = condition;
-    transfer.condition.deadline = call->progress.instruction->transfer.condition.deadline;
+    transfer.condition = send.condition;
+    if (!send.hold_reference.empty()) transfer.reference = call->hold.emplace(send).hold_reference;
     // The time of the message is executable whenever its payments are, also if this host's clock is ahead.
-    if (const Timestamp time = get_current_timestamp(); condition.duplicate_of)
+    if (const Timestamp time = get_current_timestamp(); call->hold || send.condition.duplicate_of)
       transfer.created_at = call->progress.has_expired ? time : std::min(time, transfer.created_at);
     set_state(*call, State::in_flight);
     send_transfer(call, transfer);
@@ -241,8 +250,10 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
   bool has_round_ = false;
 };
 
-InstructionSubmitter::InstructionSubmitter(Client& client, TaskRunner run_task)
-    : client_(client), queue_(std::make_shared<Queue>(client, std::move(run_task))) {}
+InstructionSubmitter::InstructionSubmitter(Client& client, TaskRunner run_task,
+                                           ConfirmedReferences confirmed_references)
+    : client_(client),
+      queue_(std::make_shared<Queue>(client, std::move(run_task), std::move(confirmed_references))) {}
 
 void InstructionSubmitter::submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,
                                               Callback<InstructionAnswer> callback) {
@@ -250,6 +261,12 @@ void InstructionSubmitter::submit_instruction(std::shared_ptr<const PaymentInstr
   LEMARK_CHECK(instruction->message != nullptr, "transaction {} has no identity",
                instruction->transfer.reference);
   queue_->add_transaction(std::move(instruction), std::move(callback));
+}
+
+void add_confirmed_references(std::string_view list, ConfirmedReferences& references) {
+  references.insert(normalize_reference(list));
+  for (const std::string& reference : std::vector<std::string>(absl::StrSplit(std::string(list), ',')))
+    references.insert(normalize_reference(reference));
 }
 
 }  // namespace lemark

@@ -16,7 +16,7 @@ class InstructionSubmitter {
  public:
   // `client` must outlive the callbacks and the tasks. The submitter need not. Once the client has adopted
   // another disaster recovery, each transaction that needs a round fails with `unavailable`.
-  InstructionSubmitter(Client& client, TaskRunner run_task);
+  InstructionSubmitter(Client& client, TaskRunner run_task, ConfirmedReferences confirmed_references);
 
   // One thread calls this method. `callback` runs as a callback of Client does, or in a task.
   void submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,
@@ -28,5 +28,8 @@ class InstructionSubmitter {
   Client& client_;
   std::shared_ptr<Queue> queue_;
 };
+
+// Adds the references of a comma-separated `list`. A TxId can contain a comma, so the whole list is one too.
+void add_confirmed_references(std::string_view list, ConfirmedReferences& references);
 
 }  // namespace lemark

@@ -11,6 +11,14 @@ ShortDigest compute_transaction_digest(std::string_view reference, const Transac
   return compute_checksum(get_object_bytes(fingerprints), compute_checksum(to_byte_view(reference)));
 }
 
+// Returns 0 without an identifier that ISO 20022 requires to be unique.
+ShortDigest compute_copy_key(const TransactionKeys& keys) {
+  if (keys.transaction_id_key == 0 && !keys.has_instruction_id) return 0;
+  const std::array fingerprints = {
+      keys.value_key, keys.transaction_id_key != 0 ? keys.transaction_id_key : keys.instruction_key};
+  return compute_checksum(get_object_bytes(fingerprints)) | 1;
+}
+
 }  // namespace
 
 void MessageSummary::add_transaction(std::string_view reference, const TransactionKeys& keys) {
@@ -18,36 +26,43 @@ void MessageSummary::add_transaction(std::string_view reference, const Transacti
   message_key_ = static_cast<ShortDigest>(keys.message_key);
   transaction_digests_.push_back(compute_transaction_digest(reference, keys));
   for (const Fingerprint& fingerprint : list_fingerprints(keys, false))
-    fingerprints_.push_back(fingerprint.value);
+    repeated_keys_.push_back(fingerprint.value);
+  if (const ShortDigest key = compute_copy_key(keys); key != 0) repeated_keys_.push_back(key);
 }
 
 void MessageSummary::finish_message() {
   std::ranges::sort(transaction_digests_);
   const Digest digest = compute_sha256({encode_fields(message_key_), get_object_bytes(transaction_digests_)});
   digest_ = ByteReader(digest).read_value<ShortDigest>() | 1;
-  std::ranges::sort(fingerprints_);
-  std::vector<ShortDigest> repeated_values;
-  for (size_t index = 1; index < fingerprints_.size(); ++index) {
-    const ShortDigest value = fingerprints_[index];
-    if (value == fingerprints_[index - 1] && (repeated_values.empty() || repeated_values.back() != value))
-      repeated_values.push_back(value);
+  std::vector<ShortDigest> keys = std::exchange(repeated_keys_, {});
+  std::ranges::sort(keys);
+  for (size_t index = 1; index < keys.size(); ++index) {
+    if (keys[index] == keys[index - 1] && (repeated_keys_.empty() || repeated_keys_.back() != keys[index]))
+      repeated_keys_.push_back(keys[index]);
   }
-  fingerprints_ = std::move(repeated_values);
 }
 
-PaymentIdentity MessageSummary::create_identity(const TransactionKeys& keys, bool is_flagged) const {
+PaymentIdentity MessageSummary::create_identity(const PaymentTransaction& transaction) const {
   LEMARK_CHECK(digest_ != 0, "create_identity precedes finish_message");
-  return {message_key_, digest_, is_flagged, is_ambiguous(keys), list_fingerprints(keys, is_flagged)};
-}
-
-bool MessageSummary::is_ambiguous(const TransactionKeys& keys) const {
-  return std::ranges::all_of(list_fingerprints(keys, false), [this](const Fingerprint& fingerprint) {
-    return std::ranges::binary_search(fingerprints_, fingerprint.value);
+  PaymentIdentity identity{message_key_, digest_, transaction.is_flagged, true,
+                           list_fingerprints(transaction.keys, transaction.is_flagged)};
+  if (is_repeated(transaction.keys)) {
+    identity.message_digest = compute_checksum(to_byte_view(transaction.reference), digest_) | 1;
+    return identity;
+  }
+  identity.is_ambiguous = std::ranges::all_of(identity.fingerprints, [this](const Fingerprint& fingerprint) {
+    return std::ranges::binary_search(repeated_keys_, fingerprint.value);
   });
+  return identity;
 }
 
-bool MessageSummary::contains_transaction(std::string_view reference, const TransactionKeys& keys) const {
-  return std::ranges::binary_search(transaction_digests_, compute_transaction_digest(reference, keys));
+bool MessageSummary::is_repeated(const TransactionKeys& keys) const {
+  return !repeated_keys_.empty() && std::ranges::binary_search(repeated_keys_, compute_copy_key(keys));
+}
+
+bool MessageSummary::contains_transaction(const PaymentTransaction& transaction) const {
+  return std::ranges::binary_search(transaction_digests_,
+                                    compute_transaction_digest(transaction.reference, transaction.keys));
 }
 
 }  // namespace lemark

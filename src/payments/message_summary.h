@@ -14,8 +14,9 @@ struct PaymentTransaction {
   Timestamp created_at = 0;
 };
 
-// Equal transactions of one message are separate payments, so the identity of each depends on the whole
-// message. This class summarizes a message in at most 32 bytes per transaction, whatever their order.
+// Equal transactions of one message are separate payments, unless they also share a TxId or an InstrId. So
+// the identity of each depends on the whole message. This class summarizes a message in at most 40 bytes per
+// transaction, whatever their order.
 class MessageSummary {
  public:
   // All transactions have one message_key.
@@ -23,18 +24,20 @@ class MessageSummary {
   // Ends add_transaction, and precedes the other methods, which are then thread-safe.
   void finish_message();
 
-  PaymentIdentity create_identity(const TransactionKeys& keys, bool is_flagged) const;
+  // A repeated transaction has a message_digest of its own, so that execution compares it with its copies.
+  PaymentIdentity create_identity(const PaymentTransaction& transaction) const;
   size_t get_transaction_count() const { return transaction_digests_.size(); }
-  // True if each fingerprint of `keys` occurs twice in the message.
-  bool is_ambiguous(const TransactionKeys& keys) const;
-  // True if a transaction of the message has `reference` and the fingerprints of `keys`.
-  bool contains_transaction(std::string_view reference, const TransactionKeys& keys) const;
+  // True if another transaction of the message has the values of `keys`, and its TxId or else its InstrId.
+  bool is_repeated(const TransactionKeys& keys) const;
+  // True if a transaction of the message has the reference and the fingerprints of `transaction`.
+  bool contains_transaction(const PaymentTransaction& transaction) const;
 
  private:
   ShortDigest message_key_ = 0;
   ShortDigest digest_ = 0;  // Not 0 after finish_message.
   std::vector<ShortDigest> transaction_digests_;
-  std::vector<ShortDigest> fingerprints_;  // After finish_message, only the repeated ones.
+  // The fingerprints and the copy keys. After finish_message, only those that occur twice.
+  std::vector<ShortDigest> repeated_keys_;
 };
 
 }  // namespace lemark

@@ -1,6 +1,9 @@
 #include "payments/payment_entry.h"
 
+#include <numeric>
+
 #include "api/reference.h"
+#include "ledger/payment_hold.h"
 #include "payments/blocking_calls.h"
 
 namespace lemark {
@@ -12,21 +15,25 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
   if (is_marker(body.fields.operation, body.fields.reference)) {
     if (body.result.outcome == Outcome::duplicate) return;
     for (const MarkerRecord& record : decode_marker_records(transfer.payload))
-      marker_records.push_back(describe_marker_record(record, receipt.get_index(), ledger_time));
+      marker_records.push_back(describe_marker_record(record, receipt.get_leaf().id, ledger_time));
     return;
   }
   std::optional<PaymentTransaction> transaction = parse_payment_transaction(transfer);
-  if (!transaction) return;
+  // The refusal of a held reference names no original, and says nothing about the payment.
+  if (!transaction || (body.result.outcome == Outcome::duplicate && body.result.detail == 0)) return;
+  const bool is_hold = !parse_held_reference(body.fields.reference).empty();
   const std::optional<PaymentIdentity> identity =
       transfer.condition ? transfer.condition->identity : std::nullopt;
   transaction->is_flagged = identity && identity->is_flagged;
   transaction->created_at = std::max(body.fields.created_at, ledger_time);
   payment = RecordedPayment{.transaction = std::move(*transaction),
                             .ledger_reference = normalize_reference(body.fields.reference),
-                            .index = receipt.get_index(),
+                            .id = receipt.get_leaf().id,
+                            .message_digest = identity ? identity->message_digest : 0,
                             .original_index = get_original_index(receipt),
+                            .is_hold = is_hold,
                             .is_rejected = body.result.outcome != Outcome::settled,
-                            .is_identified = identity && !identity->is_ambiguous};
+                            .is_identified = identity && !identity->is_ambiguous && !is_hold};
 }
 
 LogIndex get_original_index(const Receipt& receipt) {
@@ -43,6 +50,30 @@ void PaymentEntryReader::read_entries(const std::set<LogIndex>& indexes,
   }
   read_signed_transfers(client_, uncached_indexes,
                         [&](const SignedTransfer& transfer) { handle_entry(cache_entry(transfer)); });
+}
+
+std::vector<std::vector<PaymentEntry>> PaymentEntryReader::read_holds(
+    const std::vector<std::string_view>& references) {
+  std::vector<std::vector<PaymentEntry>> holds(references.size());
+  std::vector<size_t> offsets(references.size());  // Of the references that may have a further hold.
+  std::iota(offsets.begin(), offsets.end(), 0);
+  for (size_t number = 0; !offsets.empty(); ++number) {
+    std::vector<std::string> hold_references;
+    for (const size_t offset : offsets)
+      hold_references.push_back(format_hold_reference(references[offset], number));
+    const std::vector<std::optional<Receipt>> receipts = find_first_uses(client_, hold_references);
+    std::map<LogIndex, size_t> offsets_by_index;
+    std::set<LogIndex> indexes;
+    for (size_t position = 0; position < offsets.size(); ++position) {
+      if (const std::optional<Receipt>& receipt = receipts[position])
+        offsets_by_index[*indexes.insert(receipt->get_index()).first] = offsets[position];
+    }
+    offsets.clear();
+    read_entries(indexes, [&](const PaymentEntry& entry) {
+      holds[offsets.emplace_back(offsets_by_index.at(entry.receipt.get_index()))].push_back(entry);
+    });
+  }
+  return holds;
 }
 
 const PaymentEntry& PaymentEntryReader::cache_entry(const SignedTransfer& transfer) {

@@ -32,6 +32,8 @@ class PaymentEntryReader {
   // Blocks, and throws the errors of the client. Calls `handle_entry` once per index, in any order.
   void read_entries(const std::set<LogIndex>& indexes,
                     const std::function<void(const PaymentEntry&)>& handle_entry);
+  // Returns the holds of each of `references`, in order.
+  std::vector<std::vector<PaymentEntry>> read_holds(const std::vector<std::string_view>& references);
   const PaymentEntry& cache_entry(const SignedTransfer& transfer);
   Client& get_client() const { return client_; }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "api/reference.h"
+#include "ledger/payment_hold.h"
 #include "payments/blocking_calls.h"
 #include "payments/payment_payload.h"
 #include "payments/resend_resolver.h"
@@ -10,12 +11,9 @@
 namespace lemark {
 namespace {
 
-// An entry with this reference says that the member has completed an import.
-std::string format_completion_reference() { return fmt::format("{}import", marker_reference_prefix); }
-
 // The payment's own reference would give it a later entry, which a status query could return.
 std::string format_import_reference(LogIndex index) {
-  return fmt::format("{}/{}", format_completion_reference(), index);
+  return fmt::format("{}/{}", import_completion_reference, index);
 }
 
 // Returns true if the ledger has begun with an earlier format version.
@@ -124,7 +122,7 @@ TransferRequest create_completion_record(const Client& client) {
   const MemberRecord* member = configuration->find_member(client.get_name());
   return {
       .operation = Operation::open_account,
-      .reference = format_completion_reference(),
+      .reference = std::string(import_completion_reference),
       .debtor_account = client.get_name(),
       .currency = member == nullptr || member->debit_caps.empty() ? "XXX" : member->debit_caps[0].currency,
       .condition = {.is_checked = true}};
@@ -181,7 +179,8 @@ ImportProgress import_payments(Client& client, LogIndex first_index,
 }
 
 void check_iso20022_support(Client& client) {
-  if (!check_identity_support(client) || find_first_uses(client, {format_completion_reference()}).front())
+  if (!check_identity_support(client) ||
+      find_first_uses(client, {std::string(import_completion_reference)}).front())
     return;
   throw_error(
       ErrorCode::unavailable,

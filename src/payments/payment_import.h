@@ -19,7 +19,7 @@ ImportProgress import_payments(Client& client, LogIndex first_index,
                                const std::function<void(const ImportProgress&)>& report_progress);
 
 // Throws Error(unavailable), with the next step of the upgrade, unless the ledger can recognise every resend
-// of the member's ISO 20022 payments.
+// of the member's ISO 20022 payments. Execution enforces the same, but cannot name that step.
 void check_iso20022_support(Client& client);
 
 }  // namespace lemark

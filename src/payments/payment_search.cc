@@ -1,245 +1,266 @@
 #include "payments/payment_search.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include "crypto/hash.h"
 #include "payments/blocking_calls.h"
 
 namespace lemark {
 namespace {
 
-// It bounds the memory of a search, at about 300 bytes each.
-constexpr size_t max_candidate_count = 1'000'000;
+using References = absl::flat_hash_set<std::string_view>;
 
-SearchedPayment create_searched_payment(const PaymentProbe& probe) {
-  return {.identity = {.message_key = probe.message_key, .fingerprints = {probe.fingerprint}},
-          .same_message_or_flagged = probe.message_key != 0 || probe.is_flagged_only};
+bool has_same_keys(const PaymentInstruction& instruction, const PaymentTransaction& transaction) {
+  return transaction.reference == instruction.transfer.reference &&
+         TransactionKeys::tie_fields(transaction.keys) == TransactionKeys::tie_fields(instruction.keys);
 }
 
-std::vector<PaymentProbe> list_query_probes(const PaymentSearch::Query& query) {
-  if (!query.is_reference_used) return list_payment_probes(query.instruction->get_transaction());
-  const PaymentIdentity& identity = query.instruction->get_identity();
-  return {{{identity.fingerprints[0].kind, identity.fingerprints[0].value}, identity.message_key}};
-}
-
-bool is_recorded_in(const PaymentTransaction& transaction, const RecordedPayment* payment) {
-  return payment->transaction.reference == transaction.reference &&
-         TransactionKeys::tie_fields(payment->transaction.keys) ==
-             TransactionKeys::tie_fields(transaction.keys);
+// An unpaid hold also has the CreDtTm, whose status it keeps `expired`.
+bool is_recorded_by_hold(const PaymentInstruction& instruction, bool is_refused, const PaymentEntry& hold) {
+  const std::optional<RecordedPayment>& payment = hold.payment;
+  return payment && payment->is_unpaid_hold() != is_refused &&
+         payment->transaction.is_flagged == instruction.is_flagged() &&
+         has_same_keys(instruction, payment->transaction) &&
+         (is_refused || hold.receipt.get_transfer().fields.payload_digest ==
+                            compute_sha256({to_byte_view(instruction.transfer.payload)}));
 }
 
 }  // namespace
 
+struct PaymentSearch::UnusedReference {
+  const PaymentInstruction& instruction;
+  Match& match;
+  const RecordedPayment attempt{.transaction = instruction.get_transaction(),
+                                .is_identified = !instruction.get_identity().is_ambiguous};
+  std::vector<PaymentEntry> holds;
+  const RecordedPayment* refusal = nullptr;  // The last of `holds` that has an original.
+  bool is_confirmed = false;
+  std::set<LogIndex> linked_indexes;  // Of the unpaid holds of other references.
+  References sibling_references;      // Of the messages of `holds`.
+  const RecordedPayment* original = nullptr;
+};
+
+// Of one attempt of a transaction with the ledger.
+struct PaymentSearch::Comparison {
+  UnusedReference* reference;
+  const RecordedPayment* attempt;
+  PaymentLinks links;
+};
+
 std::vector<PaymentSearch::Match> PaymentSearch::find_matches(const std::vector<Query>& queries) {
   if (queries.empty()) return {};
-  previous_payments_ = std::exchange(payments_, {});
-  std::vector<std::vector<PaymentProbe>> probe_lists;
-  std::ranges::transform(queries, std::back_inserter(probe_lists), list_query_probes);
-  update_probes(probe_lists);
-
+  index_.start_search();
   std::vector<Match> matches(queries.size());
-  Candidates originals(queries.size());
-  const auto match_query = [&](size_t index, const Candidates& candidates) {
-    const PaymentTransaction transaction = queries[index].instruction->get_transaction();
-    if (queries[index].is_reference_used) {
-      matches[index].is_recorded =
-          std::ranges::any_of(candidates, std::bind_front(is_recorded_in, transaction));
-    } else {
-      originals[index] = find_original(transaction, candidates);
-    }
-  };
-  // All payments without identifiers share their instruction fingerprint. It alone never makes a replay, so
-  // its candidates matter only if there is no other match.
-  std::vector<std::vector<PaymentProbe>> selective_lists = probe_lists;
-  for (std::vector<PaymentProbe>& probes : selective_lists) {
-    std::erase_if(probes, [](const PaymentProbe& probe) {
-      return probe.fingerprint.kind == FingerprintKind::instruction;
-    });
+  find_recorded_uses(queries, matches);
+  std::vector<UnusedReference> references;
+  for (size_t offset = 0; offset < queries.size(); ++offset) {
+    if (!queries[offset].is_reference_used)
+      references.push_back({*queries[offset].instruction, matches[offset]});
   }
-  visit_candidates(queries, selective_lists, match_query);
-  for (size_t index = 0; index < queries.size(); ++index) {
-    if (originals[index] != nullptr || queries[index].is_reference_used) probe_lists[index].clear();
+  for (std::vector<Comparison> comparisons = start_comparisons(references); !comparisons.empty();) {
+    run_comparisons(comparisons);
+    comparisons = follow_links(comparisons);
   }
-  visit_candidates(queries, probe_lists, match_query);
-
-  const std::vector<LogIndex> original_indexes = resolve_originals(originals);
-  for (size_t index = 0; index < queries.size(); ++index) {
-    if (originals[index] == nullptr) continue;
-    const PaymentInstruction& instruction = *queries[index].instruction;
-    matches[index].duplicate_of = original_indexes[index];
-    matches[index].is_late_original =
-        !instruction.get_identity().is_flagged &&
-        originals[index]->transaction.keys.message_key != instruction.keys.message_key;
+  for (Match& match : matches) match.searched_id = index_.get_searched_id();
+  resolve_originals(references);
+  for (UnusedReference& reference : references) {
+    Match& match = reference.match;
+    match.is_replay = reference.refusal == nullptr && match.original != nullptr &&
+                      is_replay_of_original(reference.attempt, *match.original);
+    match.is_recorded =
+        !match.is_replay && !(reference.is_confirmed && match.duplicate_of) &&
+        std::ranges::any_of(reference.holds, [&](const PaymentEntry& hold) {
+          return is_recorded_by_hold(reference.instruction, match.duplicate_of.has_value(), hold);
+        });
   }
-  previous_payments_.clear();
   return matches;
 }
 
-void PaymentSearch::update_probes(const std::vector<std::vector<PaymentProbe>>& probe_lists) {
-  auto previous_results = std::exchange(probe_results_, {});
-  std::vector<PaymentProbe> new_probes;
-  std::vector<PaymentProbe> known_probes;
-  for (const std::vector<PaymentProbe>& probes : probe_lists) {
-    for (const PaymentProbe& probe : probes) {
-      if (auto node = previous_results.extract(probe)) {
-        probe_results_.insert(std::move(node));
-        known_probes.push_back(probe);
-      } else if (probe_results_.try_emplace(probe).second) {
-        new_probes.push_back(probe);
-      }
-    }
+void PaymentSearch::find_recorded_uses(const std::vector<Query>& queries, std::vector<Match>& matches) {
+  std::vector<size_t> offsets;
+  std::vector<CandidateIndex::Lookup> lookups;
+  for (size_t offset = 0; offset < queries.size(); ++offset) {
+    if (!queries[offset].is_reference_used) continue;
+    const PaymentIdentity& identity = queries[offset].instruction->get_identity();
+    const Fingerprint fingerprint{identity.fingerprints[0].kind, identity.fingerprints[0].value};
+    offsets.push_back(offset);
+    lookups.push_back({queries[offset].instruction, {{fingerprint, identity.message_key}}, true});
   }
-  searched_id_ = {.index = UINT64_MAX};
-  for (std::span<const PaymentProbe> probes : {std::span(new_probes), std::span(known_probes)}) {
-    for (size_t count = 0; !probes.empty(); probes = probes.subspan(count)) {
-      count = std::min(probes.size(), max_searched_payment_count);
-      fetch_collisions(probes.first(count));
-    }
-  }
+  index_.visit_candidates(lookups, [&](size_t offset, const CandidateIndex::Candidates& candidates) {
+    matches[offsets[offset]].is_recorded =
+        std::ranges::any_of(candidates, [&](const RecordedPayment* payment) {
+          return has_same_keys(*lookups[offset].instruction, payment->transaction);
+        });
+  });
 }
 
-void PaymentSearch::fetch_collisions(std::span<const PaymentProbe> probes) {
-  PaymentQuery query{.member = client_.get_name(), .first_index = UINT64_MAX};
-  std::multimap<std::pair<ShortDigest, ShortDigest>, PaymentProbe> probes_by_key;
-  for (const PaymentProbe& probe : probes) {
-    query.payments.push_back(create_searched_payment(probe));
-    query.first_index = std::min(query.first_index, probe_results_.at(probe).next_index);
-    probes_by_key.emplace(std::pair(probe.fingerprint.value, probe.message_key), probe);
+std::vector<PaymentSearch::Comparison> PaymentSearch::start_comparisons(
+    std::span<UnusedReference> references) {
+  std::vector<CandidateIndex::Lookup> lookups;
+  std::vector<std::string_view> names;
+  for (const UnusedReference& reference : references) {
+    lookups.push_back({&reference.instruction, list_payment_probes(reference.attempt.transaction)});
+    names.push_back(reference.attempt.transaction.reference);
   }
-  const auto add_candidate = [&](const PaymentCandidate& candidate, ShortDigest value,
-                                 ShortDigest message_key) {
-    for (auto [entry, end] = probes_by_key.equal_range({value, message_key}); entry != end; ++entry) {
-      ProbeResult& result = probe_results_.at(entry->second);
-      if (candidate.index < result.next_index || !entry->second.finds_identity(candidate.identity)) continue;
-      std::vector<LogIndex>& indexes = result.indexes[candidate.identity.message_digest];
-      if (indexes.empty() || indexes.back() != candidate.index) indexes.push_back(candidate.index);
+  // This sets searched_id first, so execution refuses the result if the next call misses a hold.
+  index_.fetch_probes(lookups);
+  std::vector<std::vector<PaymentEntry>> holds = reader_.read_holds(names);
+
+  std::vector<Comparison> comparisons;
+  for (size_t offset = 0; offset < references.size(); ++offset) {
+    UnusedReference& reference = references[offset];
+    reference.holds = std::move(holds[offset]);
+    reference.match.hold_count = reference.holds.size();
+    for (const PaymentEntry& hold : reference.holds) {
+      if (hold.payment && !hold.payment->is_unpaid_hold()) reference.refusal = &*hold.payment;
     }
-  };
-  const PaymentAnswer answer = client_.find_payments(std::move(query));
-  for (const PaymentCandidate& candidate : answer.candidates) {
-    for (const Fingerprint& fingerprint : candidate.identity.fingerprints) {
-      add_candidate(candidate, fingerprint.value, 0);
-      add_candidate(candidate, fingerprint.value, candidate.identity.message_key);
+    reference.is_confirmed = reference.refusal != nullptr && confirmed_references_.contains(names[offset]);
+    if (!reference.is_confirmed) reference.original = reference.refusal;
+    if (reference.original != nullptr) continue;
+    // The holds come first, since they set sibling_references.
+    for (const PaymentEntry& hold : reference.holds) {
+      if (hold.payment) comparisons.push_back({&reference, &*hold.payment});
     }
+    comparisons.push_back({&reference, &reference.attempt});
   }
-  for (const PaymentProbe& probe : probes) {
-    LogIndex& next_index = probe_results_.at(probe).next_index;
-    next_index = std::max(next_index, answer.searched_id.index + 1);
-  }
-  if (answer.searched_id.index < searched_id_.index) searched_id_ = answer.searched_id;
+  return comparisons;
 }
 
-void PaymentSearch::visit_candidates(const std::vector<Query>& queries,
-                                     const std::vector<std::vector<PaymentProbe>>& probe_lists,
-                                     const std::function<void(size_t, const Candidates&)>& handler) {
-  const auto candidates_by_probe = load_candidates(queries, probe_lists);
-  // The candidates of one probe, split by whether the current message has them.
-  struct Partition {
-    Candidates foreign_payments;
-    std::multimap<std::string_view, const RecordedPayment*> own_payments;  // By reference.
-  };
-  absl::flat_hash_map<PaymentProbe, Partition> partitions;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    const PaymentInstruction& instruction = *queries[index].instruction;
-    if (index > 0 && instruction.message != queries[index - 1].instruction->message) partitions.clear();
-    Candidates candidates;
-    for (const PaymentProbe& probe : probe_lists[index]) {
-      const Candidates& payments = candidates_by_probe.at(probe);
-      if (payments.empty() || instruction.message->get_transaction_count() == 1) {
-        candidates.insert(candidates.end(), payments.begin(), payments.end());
-        continue;
-      }
-      const auto [entry, is_new] = partitions.try_emplace(probe);
-      auto& [foreign_payments, own_payments] = entry->second;
-      for (const RecordedPayment* payment : std::span(payments).first(is_new ? payments.size() : 0)) {
-        const PaymentTransaction& transaction = payment->transaction;
-        if (instruction.message->contains_transaction(transaction.reference, transaction.keys)) {
-          own_payments.emplace(transaction.reference, payment);
-        } else {
-          foreign_payments.push_back(payment);
-        }
-      }
-      candidates.insert(candidates.end(), foreign_payments.begin(), foreign_payments.end());
-      for (auto [own, end] = own_payments.equal_range(instruction.transfer.reference); own != end; ++own)
-        candidates.push_back(own->second);
+void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
+  const auto run_step = [&](const auto& list_probes) {
+    std::vector<Comparison*> selected;
+    std::vector<CandidateIndex::Lookup> lookups;
+    for (Comparison& comparison : comparisons) {
+      std::vector<PaymentProbe> probes = list_probes(comparison.attempt->transaction, comparison.links);
+      if (probes.empty()) continue;
+      selected.push_back(&comparison);
+      lookups.push_back({&comparison.reference->instruction, std::move(probes)});
     }
-    if (!candidates.empty()) handler(index, candidates);
-  }
-}
-
-absl::flat_hash_map<PaymentProbe, PaymentSearch::Candidates> PaymentSearch::load_candidates(
-    const std::vector<Query>& queries, const std::vector<std::vector<PaymentProbe>>& probe_lists) {
-  // If only the unused references of one message have a probe, the payloads of that message are not read.
-  absl::flat_hash_map<PaymentProbe, std::optional<ShortDigest>> skipped_digests;
-  for (size_t index = 0; index < queries.size(); ++index) {
-    const ShortDigest message_digest = queries[index].instruction->get_identity().message_digest;
-    for (const PaymentProbe& probe : probe_lists[index]) {
-      std::optional<ShortDigest>& digest = skipped_digests.try_emplace(probe, message_digest).first->second;
-      if (digest != message_digest || queries[index].is_reference_used) digest.reset();
-    }
-  }
-  const auto visit_indexes = [&](const PaymentProbe& probe, const auto& visitor) {
-    for (const auto& [message_digest, indexes] : probe_results_.at(probe).indexes) {
-      if (message_digest != skipped_digests.at(probe)) std::ranges::for_each(indexes, visitor);
-    }
-  };
-  std::set<LogIndex> indexes;
-  for (const auto& entry : skipped_digests)
-    visit_indexes(entry.first, [&](LogIndex index) { indexes.insert(index); });
-  load_payments(std::move(indexes));
-
-  absl::flat_hash_map<PaymentProbe, Candidates> candidates_by_probe;
-  for (const auto& entry : skipped_digests) {
-    const PaymentProbe& probe = entry.first;
-    Candidates& candidates = candidates_by_probe[probe];
-    visit_indexes(probe, [&](LogIndex index) {
-      for (const RecordedPayment& payment : payments_.at(index)) {
-        if (probe.finds_transaction(payment.transaction)) candidates.push_back(&payment);
-      }
+    index_.visit_candidates(lookups, [&](size_t offset, CandidateIndex::Candidates candidates) {
+      Comparison& comparison = *selected[offset];
+      remove_other_payments(comparison, candidates);
+      comparison.links = find_links(*comparison.attempt, candidates);
     });
-  }
-  return candidates_by_probe;
+  };
+  // All payments without identifiers share their instruction fingerprint. It alone never makes a replay, so
+  // its candidates matter only if there is no other match.
+  run_step([](const PaymentTransaction& transaction, const PaymentLinks& /*links*/) {
+    std::vector<PaymentProbe> probes = list_payment_probes(transaction);
+    std::erase_if(probes, [](const PaymentProbe& probe) {
+      return probe.fingerprint.kind == FingerprintKind::instruction;
+    });
+    return probes;
+  });
+  run_step([](const PaymentTransaction& transaction, const PaymentLinks& links) {
+    return links.original == nullptr ? list_payment_probes(transaction) : std::vector<PaymentProbe>();
+  });
+  run_step([](PaymentTransaction transaction, const PaymentLinks& links) {
+    transaction.is_flagged = true;
+    return links.is_late_original ? list_payment_probes(transaction) : std::vector<PaymentProbe>();
+  });
 }
 
-void PaymentSearch::load_payments(std::set<LogIndex> indexes) {
-  std::erase_if(indexes, [this](LogIndex index) {
-    payments_.insert(previous_payments_.extract(index));
-    return payments_.contains(index);
-  });
-  if (payments_.size() + indexes.size() > max_candidate_count) {
-    throw_error(ErrorCode::invalid_argument,
-                "over {} payments have the amounts and identifiers of these transactions, so they cannot be "
-                "shown to be new; send them with a new MsgId, a TxId each and no flag",
-                max_candidate_count);
-  }
-  reader_.read_entries(indexes, [this](const PaymentEntry& entry) {
-    payments_[entry.receipt.get_index()] = entry.payment ? Payments{*entry.payment} : entry.marker_records;
-  });
-}
-
-std::vector<LogIndex> PaymentSearch::resolve_originals(const Candidates& originals) {
-  std::vector<std::string> ledger_references;
-  for (const RecordedPayment* original : originals) {
-    if (original != nullptr && original->is_marker_record)
-      ledger_references.push_back(original->ledger_reference);
-  }
-  const std::vector<std::optional<Receipt>> first_uses = find_first_uses(client_, ledger_references);
-  auto next_use = first_uses.begin();
-  std::vector<LogIndex> indexes;
-  for (const RecordedPayment* original : originals) {
-    indexes.push_back(original == nullptr ? 0 : original->index);
-    if (original == nullptr || !original->is_marker_record) continue;
-    if (const std::optional<Receipt>& use = *next_use++) indexes.back() = use->get_index();
-  }
-  for (bool has_duplicate = true; std::exchange(has_duplicate, false);) {
-    std::set<LogIndex> entry_indexes(indexes.begin(), indexes.end());
-    entry_indexes.erase(0);
-    load_payments(std::move(entry_indexes));
-    for (LogIndex& index : indexes) {
-      if (index == 0 || payments_.at(index).empty() || payments_.at(index).front().original_index == 0)
+std::vector<PaymentSearch::Comparison> PaymentSearch::follow_links(std::span<const Comparison> comparisons) {
+  std::vector<Comparison> linked;
+  for (const auto& [reference, attempt, links] : comparisons) {
+    // The transaction's own match is the one that can be a replay.
+    if (links.original != nullptr && (reference->original == nullptr || !attempt->is_hold)) {
+      reference->original = links.original;
+      reference->match.is_late_original = links.is_late_original;
+    }
+    for (const RecordedPayment* hold : links.unpaid_holds) {
+      if (reference->original != nullptr || !reference->linked_indexes.insert(hold->id.index).second)
         continue;
-      index = payments_.at(index).front().original_index;
-      has_duplicate = true;
+      linked.push_back({reference, hold});
+      if (reference->linked_indexes.size() > max_linked_hold_count) reference->original = hold;
     }
   }
-  return indexes;
+  const auto has_original = [](const Comparison& comparison) {
+    return comparison.reference->original != nullptr;
+  };
+  std::erase_if(linked, has_original);
+
+  // A linked attempt can have paid under its own reference, with any other content.
+  std::vector<std::string> names;
+  names.reserve(linked.size());
+  for (const Comparison& comparison : linked) names.push_back(comparison.attempt->transaction.reference);
+  const std::vector<std::optional<Receipt>> first_uses = find_first_uses(reader_.get_client(), names);
+  std::set<LogIndex> indexes;
+  for (const std::optional<Receipt>& use : first_uses) {
+    if (use) indexes.insert(use->get_index());
+  }
+  index_.load_entries(std::move(indexes));
+  for (size_t offset = 0; offset < linked.size(); ++offset) {
+    if (const std::optional<Receipt>& use = first_uses[offset]; use && !has_original(linked[offset]))
+      linked[offset].reference->original = index_.find_payment(use->get_index());
+  }
+  std::erase_if(linked, has_original);
+  return linked;
+}
+
+void PaymentSearch::remove_other_payments(Comparison& comparison,
+                                          CandidateIndex::Candidates& candidates) const {
+  UnusedReference& reference = *comparison.reference;
+  const RecordedPayment& attempt = *comparison.attempt;
+  const std::string& own_reference = reference.attempt.transaction.reference;
+  References linked_siblings;
+  References& siblings =
+      attempt.transaction.reference == own_reference ? reference.sibling_references : linked_siblings;
+  for (const RecordedPayment* candidate :
+       std::span(candidates).first(attempt.is_hold ? candidates.size() : 0)) {
+    if (candidate->message_digest == attempt.message_digest &&
+        candidate->transaction.reference != attempt.transaction.reference)
+      siblings.insert(candidate->transaction.reference);
+  }
+  std::erase_if(candidates, [&](const RecordedPayment* candidate) {
+    // A duplicate stands for its original. If that was in the same message, it is another payment.
+    const ShortDigest digest =
+        candidate->original_index != 0 ? candidate->original_digest : candidate->message_digest;
+    if (digest == reference.instruction.get_identity().message_digest ||
+        (!siblings.empty() && siblings.contains(candidate->transaction.reference)))
+      return true;
+    // The reference has been used since its lookup, which execution will report.
+    if (!candidate->is_marker_record && candidate->ledger_reference == own_reference) return true;
+    // The sender cannot have known of a payment that follows the refusal.
+    return reference.is_confirmed &&
+           (candidate->id.index <= reference.refusal->id.index || candidate->is_hold ||
+            confirmed_references_.contains(candidate->transaction.reference));
+  });
+}
+
+void PaymentSearch::resolve_originals(std::span<UnusedReference> references) {
+  // A later call of this search can have found an entry after searched_id, which must not precede
+  // duplicate_of.
+  const auto set_original = [](Match& match, EntryId id) {
+    match.duplicate_of = id.index;
+    match.searched_id = std::max(match.searched_id, id);
+  };
+  std::vector<Match*> marker_matches;
+  std::vector<std::string> ledger_references;
+  for (const UnusedReference& reference : references) {
+    if (reference.original == nullptr) continue;
+    set_original(reference.match, reference.original->id);
+    if (!reference.original->is_marker_record) continue;
+    marker_matches.push_back(&reference.match);
+    ledger_references.push_back(reference.original->ledger_reference);
+  }
+  auto marker_match = marker_matches.begin();
+  for (const std::optional<Receipt>& use : find_first_uses(reader_.get_client(), ledger_references)) {
+    if (use) set_original(**marker_match, use->get_leaf().id);
+    ++marker_match;
+  }
+  std::set<LogIndex> indexes;
+  for (const UnusedReference& reference : references) {
+    if (reference.match.duplicate_of) indexes.insert(*reference.match.duplicate_of);
+  }
+  index_.load_entries(std::move(indexes));
+  for (const UnusedReference& reference : references) {
+    Match& match = reference.match;
+    if (!match.duplicate_of) continue;
+    while ((match.original = index_.find_payment(*match.duplicate_of)) != nullptr &&
+           match.original->original_index != 0)
+      match.duplicate_of = match.original->original_index;
+  }
 }
 
 }  // namespace lemark

@@ -1,6 +1,7 @@
 #include "payments/resend_resolver.h"
 
 #include "client/original_transfer.h"
+#include "ledger/payment_hold.h"
 #include "payments/blocking_calls.h"
 #include "payments/resolved_reference.h"
 #include "receipt/recovery.h"
@@ -10,9 +11,12 @@ namespace {
 
 using StepAction = decltype(TransactionStep::action);
 
-TransferCondition create_searched_condition(const TransactionProgress& progress, EntryId searched_id,
-                                            std::optional<LogIndex> duplicate_of) {
-  return {true, progress.instruction->get_identity(), searched_id, duplicate_of};
+TransactionSend create_searched_send(const TransactionProgress& progress, EntryId searched_id,
+                                     std::optional<LogIndex> duplicate_of) {
+  TransactionSend send{progress.instruction->transfer.condition};
+  send.condition.searched_id = searched_id;
+  send.condition.duplicate_of = duplicate_of;
+  return send;
 }
 
 bool is_unchanged_payment(const TransactionProgress& progress, const Receipt& first_use) {
@@ -20,12 +24,21 @@ bool is_unchanged_payment(const TransactionProgress& progress, const Receipt& fi
          has_same_content(progress.instruction->transfer, first_use.get_transfer().fields);
 }
 
+std::string describe_original(const RecordedPayment* original) {
+  if (original == nullptr)
+    return "it may repeat a payment that release 1.2.0 has recorded, whose unchanged message pays once";
+  return fmt::format("it may repeat transaction {}, with the reference {}",
+                     format_transaction_id(original->id), original->transaction.reference);
+}
+
 InstructionAnswer answer_used_reference(const TransactionProgress& progress, const ResolvedReference& use) {
   if (!use.has_transaction(progress.instruction->get_transaction()))
     return progress.duplicate_entry.value_or(create_other_content_answer(use.first_entry.receipt));
   if (const std::optional<Receipt> payment = use.find_payment())
     return progress.create_answer(*payment, true);
-  return {.reason_code = "AM05", .reason = use.describe_refusal()};
+  return {
+      .reason_code = "AM05",
+      .reason = describe_original(use.original && use.original->payment ? &*use.original->payment : nullptr)};
 }
 
 // An answer requires an entry with the transaction's keys, which stops its resends under other references.
@@ -36,11 +49,17 @@ bool may_need_record(const TransactionProgress& progress, const ResolvedReferenc
                           TransactionKeys::tie_fields(progress.instruction->keys));
 }
 
-StepAction decide_unused_reference(const TransactionProgress& progress, EntryId searched_id,
-                                   std::optional<LogIndex> duplicate_of) {
+// Returns nothing if the transaction can pay.
+std::optional<InstructionAnswer> find_held_answer(const TransactionProgress& progress,
+                                                  const PaymentSearch::Match& match) {
   const PaymentInstruction& instruction = *progress.instruction;
-  if (progress.denial) return *progress.denial;
-  if (duplicate_of) return create_searched_condition(progress, searched_id, duplicate_of);
+  if (match.duplicate_of) {
+    return InstructionAnswer{
+        .reason_code = "AM05",
+        .reason = fmt::format("{}. If it is a separate payment, send it again with "
+                              "--confirm-new {} (gateway: confirm_new)",
+                              describe_original(match.original), instruction.transfer.reference)};
+  }
   if (instruction.identifiers.resend_flag == ResendFlag::duplicate)
     return InstructionAnswer{.reason_code = "AG09", .reason = "CpyDplct is DUPL, but no original was found"};
   if (instruction.has_early_expiry) {
@@ -48,8 +67,20 @@ StepAction decide_unused_reference(const TransactionProgress& progress, EntryId 
         .reason_code = "DT01",
         .reason = "XpryDtTm precedes the end of the duplicate window, so the ledger cannot enforce it"};
   }
-  if (progress.has_expired) return create_expired_answer();
-  return create_searched_condition(progress, searched_id, std::nullopt);
+  return progress.has_expired ? std::optional(create_expired_answer()) : std::nullopt;
+}
+
+StepAction decide_unused_reference(const TransactionProgress& progress, const PaymentSearch::Match& match) {
+  const auto answer = match.is_replay ? std::nullopt : find_held_answer(progress, match);
+  if (answer && match.is_recorded) return *answer;
+  if (progress.denial) return *progress.denial;
+  TransactionSend send = create_searched_send(progress, match.searched_id, match.duplicate_of);
+  if (!answer) return send;
+  send.hold_reference = format_hold_reference(progress.instruction->transfer.reference, match.hold_count);
+  send.held_answer = *answer;
+  // A deadline that has passed keeps an entry without an original from moving money.
+  send.condition.deadline = 1;
+  return send;
 }
 
 }  // namespace
@@ -59,8 +90,11 @@ InstructionAnswer TransactionProgress::create_answer(const Receipt& receipt, boo
   return {.receipt = receipt, .is_replay = is_replay};
 }
 
-ResendResolver::ResendResolver(Client& client)
-    : client_(client), recovery_salt_(get_recovery_salt(client)), reader_(client), search_(reader_) {}
+ResendResolver::ResendResolver(Client& client, ConfirmedReferences confirmed_references)
+    : client_(client),
+      recovery_salt_(get_recovery_salt(client)),
+      reader_(client),
+      search_(reader_, std::move(confirmed_references)) {}
 
 std::vector<std::optional<Receipt>> ResendResolver::look_up_references(
     const std::vector<const TransactionProgress*>& transactions) {
@@ -104,7 +138,9 @@ std::vector<TransactionStep> ResendResolver::decide_steps(
     const auto use = first_use ? uses.find(first_use->get_index()) : uses.end();
     StepAction& action = steps[index].action;
     if (!progress.requires_lookup()) {
-      action = progress.instruction->transfer.condition;
+      action = TransactionSend{progress.instruction->transfer.condition};
+    } else if (!first_use && progress.held_answer) {
+      action = *progress.held_answer;
     } else if (first_use && use == uses.end()) {
       action = progress.create_answer(*first_use, true);
     } else if (first_use && !may_need_record(progress, use->second)) {
@@ -119,16 +155,15 @@ std::vector<TransactionStep> ResendResolver::decide_steps(
   for (const PaymentSearch::Match& match : search_.find_matches(queries)) {
     const size_t index = *searched_index++;
     const TransactionProgress& progress = *transactions[index];
-    const EntryId searched_id = search_.get_searched_id();
     if (const std::optional<Receipt>& first_use = first_uses[index]; !first_use) {
-      steps[index] = {decide_unused_reference(progress, searched_id, match.duplicate_of),
+      steps[index] = {decide_unused_reference(progress, match),
                       !match.duplicate_of || match.is_late_original};
     } else {
       // The AM05 for other content has a receipt, so that transaction is sent even if an entry has its keys.
       const ResolvedReference& use = uses.at(first_use->get_index());
       steps[index].action = match.is_recorded && use.has_transaction(progress.instruction->get_transaction())
                                 ? StepAction(answer_used_reference(progress, use))
-                                : create_searched_condition(progress, searched_id, first_use->get_index());
+                                : create_searched_send(progress, match.searched_id, first_use->get_index());
     }
   }
   if (get_recovery_salt(client_) != recovery_salt_)

@@ -12,6 +12,7 @@ struct TransactionProgress {
   bool has_expired = false;                              // With the created_at of its message.
   std::optional<Error> denial;                           // The member is suspended, so it can only read.
   std::optional<InstructionAnswer> duplicate_entry;      // The AM05 entry that has recorded it.
+  std::optional<InstructionAnswer> held_answer;          // That of the hold which this run has committed.
   std::vector<std::shared_ptr<BatchAttempts>> attempts;  // Skipped, but a retry of each can have executed.
 
   // False until the ledger has had a chance to execute it as a new payment.
@@ -22,8 +23,15 @@ struct TransactionProgress {
   InstructionAnswer create_answer(const Receipt& receipt, bool is_replay) const;
 };
 
+// Sends the transaction under its own reference, or else as a hold.
+struct TransactionSend {
+  TransferCondition condition;
+  std::string hold_reference;
+  InstructionAnswer held_answer;  // It is due once the hold has committed.
+};
+
 struct TransactionStep {
-  std::variant<TransferCondition, InstructionAnswer, Error> action;  // The first sends the transaction.
+  std::variant<TransactionSend, InstructionAnswer, Error> action;
   // It is outdated if a colliding transaction of another message is sent first.
   bool depends_on_collisions = false;
 };
@@ -33,7 +41,7 @@ struct TransactionStep {
 class ResendResolver {
  public:
   // `client` must outlive the resolver.
-  explicit ResendResolver(Client& client);
+  ResendResolver(Client& client, ConfirmedReferences confirmed_references);
 
   // Returns one step per transaction. Throws Error(unavailable) if the client has adopted a disaster recovery
   // since the construction, after which an index can name another entry.

@@ -44,49 +44,70 @@ bool may_repeat_payment(const TransactionKeys& keys, const TransactionKeys& earl
           (is_same_message && (keys.has_end_to_end_id || keys.creditor_key == earlier.creditor_key)));
 }
 
-// Recognises an unflagged transaction that may be the original of a flagged payment which has overtaken it.
+// A recurring payment can repeat everything but its dates, and a resend can have a new InstrId.
+bool is_certain_resend(const TransactionKeys& resend, const TransactionKeys& original) {
+  if (!has_same_values_and_creditor(resend, original) || resend.date_key != original.date_key) return false;
+  if (has_two_transaction_ids(resend, original)) return has_same_transaction_id(resend, original);
+  return resend.instruction_key == original.instruction_key &&
+         (resend.has_instruction_id || resend.has_end_to_end_id);
+}
+
+// Without a TxId or an InstrId, the values identify a transaction.
+bool has_same_identifiers(const TransactionKeys& keys, const TransactionKeys& other) {
+  if (has_two_transaction_ids(keys, other)) return has_same_transaction_id(keys, other);
+  return keys.instruction_key == other.instruction_key &&
+         (keys.has_instruction_id || keys.value_key == other.value_key);
+}
+
+// A flagged payment says that an original exists. This recognises an unflagged attempt that may be it.
 class LateOriginalRule {
  public:
-  LateOriginalRule(const PaymentTransaction& transaction, Candidates candidates) : transaction_(transaction) {
-    if (transaction.is_flagged) return;
+  LateOriginalRule(const RecordedPayment& attempt, Candidates candidates)
+      : attempt_(attempt), keys_(attempt.transaction.keys) {
+    if (attempt.transaction.is_flagged) return;
     std::ranges::copy_if(candidates, std::back_inserter(other_uses_), [&](const RecordedPayment* other) {
       const TransactionKeys& keys = other->transaction.keys;
-      return !other->transaction.is_flagged && has_same_transaction_id(keys, transaction.keys) &&
-             keys.message_key != transaction.keys.message_key;
+      return keys.message_key != keys_.message_key && !other->transaction.is_flagged &&
+             !other->is_unpaid_hold() && has_same_identifiers(keys_, keys);
     });
   }
 
   bool applies_to_payment(const RecordedPayment& payment) const {
     const PaymentTransaction& flagged = payment.transaction;
     // An import entry is a duplicate that has the identity of its original.
-    const bool is_import = payment.ledger_reference.starts_with(marker_reference_prefix);
+    const bool is_import = !payment.is_hold && payment.ledger_reference.starts_with(marker_reference_prefix);
     if (!flagged.is_flagged || (payment.original_index != 0 && !is_import) ||
         (payment.is_marker_record && flagged.reference != payment.ledger_reference))
       return false;
-    if (transaction_.created_at <= flagged.created_at) return true;
-    bool is_transaction_id_reused = false;
-    for (const RecordedPayment* other : other_uses_) {
-      if (other->transaction.keys.message_key == flagged.keys.message_key) continue;
-      // The payment has had its original. Otherwise a recurring one without dates would never pay again.
-      if (other->original_index == payment.index && is_replay_of_original(*other, payment)) return false;
-      is_transaction_id_reused = !is_certain_resend(transaction_.keys, flagged.keys);
-    }
-    return has_same_transaction_id(transaction_.keys, flagged.keys) &&
-           transaction_.keys.creditor_key == flagged.keys.creditor_key && !is_transaction_id_reused;
+    if (attempt_.id.index < payment.id.index || attempt_.transaction.created_at <= flagged.created_at)
+      return true;
+    if (payment.is_hold || !has_same_identifiers(keys_, flagged.keys) ||
+        keys_.creditor_key != flagged.keys.creditor_key)
+      return false;
+    // Once the payment has had its original, or the identifiers recur, a later message is a recurring
+    // payment.
+    return std::ranges::none_of(other_uses_, [&](const RecordedPayment* other) {
+      const TransactionKeys& keys = other->transaction.keys;
+      return keys.message_key != flagged.keys.message_key &&
+             (!is_certain_resend(keys_, flagged.keys) ||
+              (other->original_index == payment.id.index && is_certain_resend(keys, flagged.keys)));
+    });
   }
 
  private:
-  const PaymentTransaction& transaction_;
-  std::vector<const RecordedPayment*> other_uses_;  // Of the TxId, in unflagged messages with other MsgIds.
+  const RecordedPayment& attempt_;
+  const TransactionKeys& keys_;
+  // Of the identifiers, in unflagged messages with other MsgIds.
+  std::vector<const RecordedPayment*> other_uses_;
 };
 
 }  // namespace
 
-RecordedPayment describe_marker_record(const MarkerRecord& record, LogIndex index, Timestamp ledger_time) {
+RecordedPayment describe_marker_record(const MarkerRecord& record, EntryId id, Timestamp ledger_time) {
   return {.transaction = {normalize_reference(record.reference), record.keys,
                           record.get_identity().is_flagged, std::max(record.created_at, ledger_time)},
           .ledger_reference = normalize_reference(record.ledger_reference),
-          .index = index,
+          .id = id,
           .is_marker_record = true};
 }
 
@@ -124,50 +145,52 @@ std::vector<PaymentProbe> list_payment_probes(const PaymentTransaction& transact
   return probes;
 }
 
-bool is_sibling(const PaymentTransaction& transaction, const MessageSummary& message,
-                const RecordedPayment& candidate) {
-  return candidate.transaction.reference != transaction.reference &&
-         message.contains_transaction(candidate.transaction.reference, candidate.transaction.keys);
-}
-
-const RecordedPayment* find_original(const PaymentTransaction& transaction, Candidates candidates) {
+PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates) {
+  const PaymentTransaction& transaction = attempt.transaction;
+  const LateOriginalRule late_original_rule(attempt, candidates);
+  const auto may_repeat = [&](const RecordedPayment& candidate) {
+    const TransactionKeys& keys = candidate.transaction.keys;
+    // The match is not symmetric, and an entry that follows a hold can be its resend.
+    return may_repeat_payment(transaction.keys, keys,
+                              transaction.is_flagged || late_original_rule.applies_to_payment(candidate)) ||
+           (attempt.id.index < candidate.id.index &&
+            may_repeat_payment(keys, transaction.keys, /*is_flagged=*/false));
+  };
+  const auto is_own_marker_record = [&](const RecordedPayment& candidate) {
+    return candidate.is_marker_record && candidate.ledger_reference == transaction.reference;
+  };
+  PaymentLinks links;
   // The reference of a marker's record can pay once, even after the record has stopped a resend.
   std::vector<LogIndex> own_marker_indexes;
   for (const RecordedPayment* candidate : candidates) {
-    if (candidate->is_marker_record && candidate->ledger_reference == transaction.reference)
-      own_marker_indexes.push_back(candidate->index);
+    if (is_own_marker_record(*candidate)) own_marker_indexes.push_back(candidate->id.index);
+    // A shared EndToEndId alone would link all transactions of a payroll.
+    if (candidate->is_unpaid_hold() && links.unpaid_holds.size() <= max_linked_hold_count &&
+        candidate->transaction.reference != transaction.reference &&
+        (transaction.keys.value_key == candidate->transaction.keys.value_key ||
+         has_same_identifiers(transaction.keys, candidate->transaction.keys)) &&
+        may_repeat(*candidate)) {
+      links.unpaid_holds.push_back(candidate);
+    }
   }
-  const LateOriginalRule late_original_rule(transaction, candidates);
   const auto is_match = [&](const RecordedPayment& candidate) {
-    if (candidate.ledger_reference == transaction.reference ||
+    if (candidate.is_unpaid_hold() || is_own_marker_record(candidate) ||
         std::ranges::count(own_marker_indexes, candidate.original_index) > 0)
       return false;
-    return candidate.transaction.reference == transaction.reference ||
-           may_repeat_payment(transaction.keys, candidate.transaction.keys,
-                              transaction.is_flagged || late_original_rule.applies_to_payment(candidate));
+    return candidate.transaction.reference == transaction.reference || may_repeat(candidate);
   };
-  const auto compute_rank = [&](const RecordedPayment& candidate) {
-    const TransactionKeys& keys = candidate.transaction.keys;
-    return std::tuple(!is_certain_resend(transaction.keys, keys), !has_same_message(transaction.keys, keys),
-                      candidate.is_rejected, candidate.index);
-  };
-  const RecordedPayment* original = nullptr;
   std::tuple<bool, bool, bool, LogIndex> best_rank;
   for (const RecordedPayment* candidate : candidates) {
-    const auto rank = compute_rank(*candidate);
-    if ((original != nullptr && rank >= best_rank) || !is_match(*candidate)) continue;
-    original = candidate;
+    const TransactionKeys& keys = candidate->transaction.keys;
+    const std::tuple rank(!is_certain_resend(transaction.keys, keys),
+                          !has_same_message(transaction.keys, keys), candidate->is_rejected,
+                          candidate->id.index);
+    if ((links.original != nullptr && rank >= best_rank) || !is_match(*candidate)) continue;
+    links.original = candidate;
+    links.is_late_original = !transaction.is_flagged && !has_same_message(transaction.keys, keys);
     best_rank = rank;
   }
-  return original;
-}
-
-// A recurring payment can repeat everything but its dates, and a resend can have a new InstrId.
-bool is_certain_resend(const TransactionKeys& resend, const TransactionKeys& original) {
-  if (!has_same_values_and_creditor(resend, original) || resend.date_key != original.date_key) return false;
-  if (has_two_transaction_ids(resend, original)) return has_same_transaction_id(resend, original);
-  return resend.instruction_key == original.instruction_key &&
-         (resend.has_instruction_id || resend.has_end_to_end_id);
+  return links;
 }
 
 // A UETR or a flag says that a payment with a new date is the same one. A TxId alone can be that of a
@@ -177,13 +200,15 @@ bool repeats_first_use(const PaymentTransaction& request, const TransactionKeys&
          (request.is_flagged || is_uuid(request.reference) || request.keys.date_key == first_use.date_key);
 }
 
+// Many senders number their InstrIds per message, so in another message only a TxId shows the same payment.
+// The reissue of a rejected payment can keep even that.
 bool is_replay_of_original(const RecordedPayment& duplicate, const RecordedPayment& original) {
   const TransactionKeys& keys = duplicate.transaction.keys;
   const TransactionKeys& original_keys = original.transaction.keys;
   return duplicate.is_identified && original.is_identified && original.original_index == 0 &&
          is_certain_resend(keys, original_keys) &&
-         (duplicate.transaction.is_flagged || has_same_message(keys, original_keys) ||
-          has_same_transaction_id(keys, original_keys));
+         (has_same_message(keys, original_keys) ||
+          (has_same_transaction_id(keys, original_keys) && !original.is_rejected));
 }
 
 }  // namespace lemark

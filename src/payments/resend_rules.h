@@ -9,19 +9,25 @@
 
 namespace lemark {
 
-// A transaction that the ledger has, as an entry or as the record of a marker.
+// One attempt to pay a transaction: an entry, the record of a marker, or the one that is being sent.
 struct RecordedPayment {
-  // Its created_at is the later of the transaction's own and the ledger time of `index`.
+  // Its created_at is the later of the transaction's own and the ledger time of `id`.
   PaymentTransaction transaction;
-  std::string ledger_reference;  // Normalized. Of the entry, or of the record's payment.
-  LogIndex index = 0;            // Of the entry or the marker.
-  LogIndex original_index = 0;   // Of the entry that a duplicate repeats, or 0.
+  std::string ledger_reference;     // Normalized. Of the entry, or of the record's payment.
+  EntryId id{.index = UINT64_MAX};  // Of the entry or the marker.
+  ShortDigest message_digest = 0;   // 0 if no identity has it.
+  LogIndex original_index = 0;      // Of the entry that a duplicate repeats, or 0.
+  ShortDigest original_digest = 0;  // The message_digest of that entry. Only a search sets it.
   bool is_marker_record = false;
+  bool is_hold = false;
   bool is_rejected = false;
-  bool is_identified = false;  // The entry has signed an identity that is not ambiguous.
+  bool is_identified = false;  // It has signed an identity that is not ambiguous, and is no hold.
+
+  // The hold of an attempt that had no original. It stops nothing by itself.
+  bool is_unpaid_hold() const { return is_hold && original_index == 0; }
 };
 
-RecordedPayment describe_marker_record(const MarkerRecord& record, LogIndex index, Timestamp ledger_time);
+RecordedPayment describe_marker_record(const MarkerRecord& record, EntryId id, Timestamp ledger_time);
 
 // One lookup in the index of fingerprints.
 struct PaymentProbe {
@@ -40,30 +46,32 @@ struct PaymentProbe {
   }
 };
 
-// Returns the lookups that find every payment which can affect find_original for `transaction`.
+// Returns the lookups that find every payment which `transaction` may repeat.
 std::vector<PaymentProbe> list_payment_probes(const PaymentTransaction& transaction);
 
-// True if `candidate` is another transaction of the message of `transaction`, and so another payment.
-bool is_sibling(const PaymentTransaction& transaction, const MessageSummary& message,
-                const RecordedPayment& candidate);
+// A transaction with more links is refused, which bounds the time and the memory of its search.
+constexpr size_t max_linked_hold_count = 64;
 
-// Returns the candidate that `transaction`, whose reference has no entry, may repeat, or nullptr if it is a
-// new payment. `candidates` has the results of list_payment_probes in any order, without siblings.
+struct PaymentLinks {
+  const RecordedPayment* original = nullptr;  // The best candidate that the attempt may repeat.
+  // The other attempts of the same payment. The attempt also repeats whatever one of them repeats.
+  std::vector<const RecordedPayment*> unpaid_holds;
+  bool is_late_original = false;  // The attempt is unflagged, and `original` has another MsgId.
+};
+
+// Compares `attempt` with the results of list_payment_probes, in any order and without its siblings. A result
+// with is_late_original must be confirmed with the results for a flagged `attempt`.
 //
-// duplicate_of is then the first entry of a marker record's ledger_reference, or else the result's index.
+// duplicate_of is then the first entry of a marker record's ledger_reference, or else the original's index.
 // While that entry is a duplicate, it is its original_index.
-const RecordedPayment* find_original(const PaymentTransaction& transaction,
-                                     std::span<const RecordedPayment* const> candidates);
-
-// True if `resend` and `original`, which have different references, are certainly one payment.
-bool is_certain_resend(const TransactionKeys& resend, const TransactionKeys& original);
+PaymentLinks find_links(const RecordedPayment& attempt, std::span<const RecordedPayment* const> candidates);
 
 // True if `request` is the transaction of `first_use`, the first entry of its reference. Otherwise it gets
 // AM05.
 bool repeats_first_use(const PaymentTransaction& request, const TransactionKeys& first_use);
 
-// True if the entry `duplicate` has the status of `original`, the entry at its original_index, as a replay.
-// Otherwise it has AM05.
+// True if `duplicate` has the status of `original`, the entry at its duplicate_of, as a replay. Otherwise it
+// has AM05.
 bool is_replay_of_original(const RecordedPayment& duplicate, const RecordedPayment& original);
 
 }  // namespace lemark

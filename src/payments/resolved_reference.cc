@@ -37,14 +37,6 @@ std::optional<Receipt> ResolvedReference::find_payment() const {
   return is_replay ? std::optional(original->receipt) : std::nullopt;
 }
 
-std::string ResolvedReference::describe_refusal() const {
-  if (!original || !original->marker_records.empty())
-    return "it may repeat a payment that release 1.2.0 has recorded; repeat that message unchanged";
-  return fmt::format("it may repeat transaction {}, with the reference {}",
-                     format_transaction_id(original->receipt.get_leaf().id),
-                     original->receipt.get_transfer().fields.reference);
-}
-
 std::map<LogIndex, ResolvedReference> resolve_used_references(PaymentEntryReader& reader,
                                                               const std::set<LogIndex>& first_uses) {
   std::map<LogIndex, ResolvedReference> uses;

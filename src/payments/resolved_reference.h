@@ -14,8 +14,6 @@ struct ResolvedReference {
   bool has_transaction(const PaymentTransaction& request) const;
   // Returns the entry whose status that transaction has, or nothing if it is a resend with AM05.
   std::optional<Receipt> find_payment() const;
-  // Why a resend has AM05.
-  std::string describe_refusal() const;
 };
 
 // Returns one result for each of `first_uses`, by its index. Blocks, and throws the errors of the client.

@@ -68,7 +68,9 @@ StatusFields describe_status(const InstructionAnswer& answer) {
   StatusFields fields{"rejected", get_reason_code(result.outcome),
                       std::string(describe_outcome(result.outcome))};
   if (result.outcome == Outcome::duplicate) {
-    fields.reason += fmt::format(": the original, with other content, is at index {}", result.detail);
+    fields.reason += result.detail == 0
+                         ? ": an unpaid ISO 20022 transaction holds the reference"
+                         : fmt::format(": the original, with other content, is at index {}", result.detail);
   }
   return fields;
 }

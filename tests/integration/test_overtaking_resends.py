@@ -57,7 +57,7 @@ def format_payment(sender, message_id, uetr, header="", is_expired=False, amount
 
 def test_resend_finds_a_corrected_payment_of_a_library_after_an_import(sender):
     uetr = generate_uetr()
-    sender.send_text(format_payment(sender, "M", uetr, is_expired=True))
+    sender.send_text(format_payment(sender, "M", generate_uetr(), is_expired=True))
     payload = format_payment(sender, "N", uetr, amount="2").encode()
     client = sender.cluster.connect_client("bank01")
     client.submit_transfer(Transfer(uetr, "bank01", "bank02", 200, "EUR", payload=payload))

@@ -29,11 +29,13 @@ class Payment:
     instruction_id: str
     end_to_end_id: str
     creditor_member: str = "bank02"
-    is_reissued: bool = False  # Every copy was refused, so it has settled as a new payment.
 
-    def has_identifier(self):
-        has_transaction_id = self.transaction_id.startswith("T")
-        return has_transaction_id or bool(self.instruction_id) or self.end_to_end_id != "NOTPROVIDED"
+    def has_transaction_id(self):
+        return self.transaction_id.startswith("T")
+
+    def may_be_refused(self):
+        """A copy of its message can have paid another payment with its amount and identifiers."""
+        return self.end_to_end_id in ("SALARY", "NOTPROVIDED") and not self.instruction_id
 
 
 @dataclass
@@ -41,6 +43,7 @@ class Transmission:
     payments: list
     text: str
     has_copy: bool
+    is_regrouped: bool = False
 
 
 class Workload:
@@ -92,7 +95,8 @@ class Workload:
         payments = self.random.sample(payments, min(10, len(payments)))
         transactions = [self.format_payment(payment, True) for payment in payments]
         header = self.random.choice([POSSIBLE_DUPLICATE, DUPLICATE])
-        return Transmission(payments, format_message(self.generate_uetr()[:18], transactions, header), False)
+        text = format_message(self.generate_uetr()[:18], transactions, header)
+        return Transmission(payments, text, has_copy=False, is_regrouped=True)
 
 
 def submit_with_kill(sender, text, kill_delay):
@@ -114,7 +118,9 @@ def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp
             if status.code == "AG09" and transmission.has_copy:
                 continue
             if status.code == "AM05":
-                refused_texts.add(payment.text)
+                # Under a new MsgId, a replay needs the UETR or the TxId.
+                if payment.has_transaction_id() or not transmission.is_regrouped:
+                    refused_texts.add(payment.text)
                 continue
             assert status.code == "ACSC", payment
             assert transaction_ids.setdefault(payment.text, status.transaction_id) == status.transaction_id
@@ -151,10 +157,8 @@ def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp
         for payment in payments:
             if payment.text in transaction_ids:
                 continue
-            # A copy has paid part of the message, and the unpaid payment has the identifiers of a paid one.
-            assert payment.text in refused_texts and payment.end_to_end_id in ("SALARY", "NOTPROVIDED")
-            assert not payment.instruction_id
-            payment.uetr, payment.is_reissued = str(uuid.uuid4()), True
+            assert payment.text in refused_texts
+            payment.uetr = workload.generate_uetr()
             transaction = sender.format_transaction(payment.uetr, amount=payment.amount, text=payment.text)
             (status,) = sender.send_text(format_message(payment.text, [transaction]), gateways[0])
             transaction_ids[payment.text] = status.transaction_id
@@ -162,7 +166,7 @@ def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp
 
     assert sender.get_paid_minor() == sum(100 * int(payment.amount) for payment in all_payments)
     for payment in all_payments:
-        assert payment.text not in refused_texts or payment.is_reissued or not payment.has_identifier()
+        assert payment.text not in refused_texts or payment.may_be_refused()
         payload = gateways[0].send_request(
             "GET", f"/v1/transactions/{transaction_ids[payment.text]}/payload"
         )[1]

@@ -9,23 +9,22 @@ from support.payments import get_current_time
 
 
 @pytest.mark.parametrize(
-    "header, identifiers, text, code",
+    "header, identifiers, text",
     [
-        ("", ("", "", "E2E"), "Invoice", "ACSC replay"),
-        (POSSIBLE_DUPLICATE, ("", "1", "NOTPROVIDED"), "Rent", "AM05"),
+        ("", ("", "", "E2E"), "Invoice"),
+        (POSSIBLE_DUPLICATE, ("", "1", "NOTPROVIDED"), "Rent"),
     ],
     ids=["equal_values", "equal_instruction_id"],
 )
 def test_flagged_rerun_of_a_payment_that_a_later_message_can_have_made_pays_only_as_a_new_one(
-    cluster, tmp_path, header, identifiers, text, code
+    cluster, tmp_path, header, identifiers, text
 ):
     sender = MessageSender(cluster, tmp_path)
     payment = sender.format_transaction(generate_uetr(), *identifiers, text=text)
-    # The expired message leaves the same records as a run that is killed between binding and sending.
     created_at = get_current_time() - timedelta(days=30)
     sender.send_text(format_message("M", [payment], header, created_at=created_at))
     sender.send_text(format_message("N", [sender.format_transaction(generate_uetr(), *identifiers)]))
-    assert list_codes(sender.send_text(format_message("M", [payment], POSSIBLE_DUPLICATE))) == [code]
+    assert list_codes(sender.send_text(format_message("M", [payment], POSSIBLE_DUPLICATE))) == ["AM05"]
     assert sender.get_paid_minor() == 100
     new_payment = sender.format_transaction(generate_uetr(), *identifiers, text=text)
     assert list_codes(sender.send_text(format_message("O", [new_payment]))) == ["ACSC"]

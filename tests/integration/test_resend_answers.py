@@ -79,15 +79,15 @@ def test_uetr_of_an_answered_resend_has_that_answer_on_every_host(sender, cluste
         host.run_json("status", "--member", "bank01", "--reference", uetr),
         gateway.send_request("GET", f"/v1/transfers/{uetr}")[1],
     ):
-        assert report["status"] == "committed"
-        assert report["transaction_id"] == (resend.transaction_id or str(record.leaf.transaction_id))
-    assert (record.transfer.reference, record.is_settled) == (uetr, False)
+        assert report["status"] == ("committed" if is_settled else "unknown")
+        assert report.get("transaction_id") == resend.transaction_id
+    assert record.transfer.reference.endswith(uetr) and not record.is_settled
 
-    transfer = {"reference": uetr, "creditor_account": "bank02", "amount": "1", "currency": "EUR"}
-    assert gateway.send_request("POST", "/v1/transfers", transfer)[1]["reason_code"] == "AM05"
     other_sender = MessageSender(host, tmp_path)
     assert send_payment(other_sender, "N", uetr, text=text) == resend
     assert send_payment(other_sender, "N", text=text) == resend
+    transfer = {"reference": uetr, "creditor_account": "bank02", "amount": "1", "currency": "EUR"}
+    assert gateway.send_request("POST", "/v1/transfers", transfer)[1]["reason_code"] == "AM05"
     row = f"{CSV_HEADER}{uetr.upper()},{get_current_time().isoformat()},bank01,bank02,1,EUR\n"
     assert create_other_sender(sender).submit_path(sender.write_file(row))[0].returncode == 3
     assert not client.submit_transfer(Transfer(uetr, "bank01", "bank02", 100, "EUR")).receipt.is_settled
@@ -119,10 +119,17 @@ def test_original_that_follows_its_flagged_resend_is_a_replay(sender, is_other_h
     assert sender.get_paid_minor() == 100
 
 
-def test_equal_payment_without_a_transaction_id_pays_after_a_flagged_one(sender):
-    for message_id, header in (("N", POSSIBLE_DUPLICATE), ("M", "")):
-        text = format_message(message_id, [sender.format_transaction(generate_uetr())], header)
-        assert list_codes(sender.send_text(text)) == ["ACSC"]
+@pytest.mark.parametrize(
+    "instruction_ids, second_code", [("IJK", "ACSC"), ("III", "AM05"), ([""] * 3, "AM05")]
+)
+def test_recurring_payment_after_a_flagged_one_is_refused_only_once_and_without_a_new_identifier(
+    sender, instruction_ids, second_code
+):
+    codes = []
+    for message_id, header, instruction_id in zip("NMO", (POSSIBLE_DUPLICATE, "", ""), instruction_ids):
+        transaction = sender.format_transaction(generate_uetr(), "", instruction_id)
+        codes += list_codes(sender.send_text(format_message(message_id, [transaction], header)))
+    assert codes == ["ACSC", second_code, "ACSC"]
 
 
 def test_no_interface_of_the_command_reuses_the_reference_of_a_marker(sender, cluster, tmp_path):

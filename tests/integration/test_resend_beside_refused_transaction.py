@@ -31,7 +31,9 @@ def test_resend_beside_a_refused_transaction_pays_once(start_cluster, tmp_path, 
     (first_status,) = sender.send_text(format_message(message_ids[0], [original]))
     assert list_codes(sender.send_text(format_message(message_ids[1], [other], header))) == ["AM05"]
     statuses = sender.send_text(format_message(message_ids[2], [resend, other], header))
-    assert statuses[0] == first_status._replace(is_replay=True)
+    assert statuses[0] == (
+        ("AM05", None, False) if variant == "flagged" else first_status._replace(is_replay=True)
+    )
     assert statuses[1].code == "AM05" and sender.get_paid_minor() == 100
 
 
@@ -170,10 +172,11 @@ def test_resend_from_another_host_keeps_its_answer_beside_its_original(
     sender, other_sender = (MessageSender(host, tmp_path) for host in (cluster, create_other_host(cluster)))
     original, resend = format_dated_payments(sender, identifier, (1, 1))
     assert send_message(sender, "M", [original]) == ["ACSC"]
-    assert send_message(other_sender, "N", [resend], POSSIBLE_DUPLICATE) == ["ACSC replay"]
+    expected_code = "ACSC replay" if identifier == "transaction_id" else "AM05"
+    assert send_message(other_sender, "N", [resend], POSSIBLE_DUPLICATE) == [expected_code]
     for current_sender in (sender, MessageSender(create_other_host(cluster), tmp_path)):
         codes = send_message(current_sender, "O", [original, resend][::step])
-        assert codes == ["ACSC replay"] * 2
+        assert codes[::step] == ["ACSC replay", expected_code]
     assert sender.get_paid_minor() == 100
 
 
@@ -193,7 +196,7 @@ def test_resend_has_the_status_of_its_answer_after_an_expired_attempt(cluster, t
     uetr = ElementTree.fromstring(resend).findtext("PmtId/UETR")
     for host in (cluster, create_other_host(cluster)):
         result = host.run_command("status", "--member", "bank01", "--reference", uetr, "--json", check=False)
-        assert json.loads(result.stdout).get("reason_code", "ACSC") == status.code
+        assert json.loads(result.stdout).get("outcome") == ("settled" if status.code == "ACSC" else None)
     assert sender.get_paid_minor() == 100
 
 

@@ -50,15 +50,17 @@ def test_flagged_resend_in_another_version_or_with_a_repaired_value_never_pays(s
     assert sender.get_paid_minor() == 200
 
 
-@pytest.mark.parametrize("message_id, header", [("M", ""), ("N", POSSIBLE_DUPLICATE)])
-def test_transaction_id_that_repeats_the_uetr_may_change_with_it(sender, message_id, header):
+@pytest.mark.parametrize(
+    "message_id, header, code", [("M", "", "ACSC replay"), ("N", POSSIBLE_DUPLICATE, "AM05")]
+)
+def test_transaction_id_that_repeats_the_uetr_may_change_with_it(sender, message_id, header, code):
     original, resend = (
         sender.format_transaction(uetr, uetr.replace("-", "").upper()) for uetr in (
             generate_uetr(), generate_uetr()
         )
     )
     assert list_codes(sender.send_text(format_message("M", [original]))) == ["ACSC"]
-    assert list_codes(sender.send_text(format_message(message_id, [resend], header))) == ["ACSC replay"]
+    assert list_codes(sender.send_text(format_message(message_id, [resend], header))) == [code]
 
 
 @pytest.mark.parametrize("message_id", ["N", "O"])
@@ -148,7 +150,7 @@ def test_many_flagged_messages_with_equal_content_are_matched_in_linear_time(sen
 
     sender.send_text(format_messages("M", ""))
     # A quadratic match exceeds the timeout of the command.
-    assert set(list_codes(sender.send_text(format_messages("N", POSSIBLE_DUPLICATE)))) == {"ACSC replay"}
+    assert set(list_codes(sender.send_text(format_messages("N", POSSIBLE_DUPLICATE)))) == {"AM05"}
 
 
 def send_expired_payment(sender, transaction_id):
@@ -219,7 +221,7 @@ def test_uetr_of_a_resend_names_its_payment_on_every_route(sender, cluster, tmp_
         "transaction_id"
     ] == original.transaction_id
     assert gateway.send_request("GET", f"/v1/receipts/{uetr}")[0] == 200
-    assert gateway.send_request("GET", f"/v1/transfers/{refused_uetr}")[1]["reason_code"] == "AM05"
+    assert gateway.send_request("GET", f"/v1/transfers/{refused_uetr}")[1] == {"status": "unknown"}
     transfer = {"reference": uetr, "creditor_account": "bank02", "amount": "1", "currency": "EUR"}
     for fields in ({}, {"created_at": get_current_time().isoformat()}):
         assert gateway.send_request("POST", "/v1/transfers", transfer | fields)[1]["reason_code"] == "AM05"

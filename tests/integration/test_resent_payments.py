@@ -150,7 +150,7 @@ def test_reason_that_names_another_reference_stays_valid_xml(cluster, tmp_path):
     assert sender.send_xml(remove_element(format_with_new_uetr(cluster, reference, "M"), "UETR")) == ["ACSC"]
     text = format_with_new_uetr(cluster, reference, "M").replace("<Cdtr/>", "<Cdtr><Nm>Other</Nm></Cdtr>")
     report = ElementTree.fromstring(sender.send_file(text, "application/xml"))
-    assert report.findtext(".//{*}AddtlInf").endswith(reference)
+    assert f"with the reference {reference}." in report.findtext(".//{*}AddtlInf")
 
 
 def test_transactions_of_one_message_that_differ_only_in_their_uetr_each_pay_once(cluster, tmp_path):
@@ -201,6 +201,8 @@ def test_original_without_a_uetr_stops_two_equal_transactions_with_its_id(cluste
 def test_uetr_that_got_the_status_of_another_keeps_it_in_any_message(cluster, tmp_path, interfaces):
     first, second = (Sender(cluster, interface, tmp_path) for interface in interfaces)
     for amount, (message_id, header) in enumerate([("M", ""), ("N", POSSIBLE_DUPLICATE)], 1):
+        # Without a TxId, a replay needs the MsgId of the original.
+        expected_codes = ["AM05" if header else "ACSC replay"]
         original, resend, third = ([str(uuid.uuid4())] for _ in range(3))
         assert first.send_xml(format_equal_payments(cluster, original, "M", amount)) == ["ACSC"]
         for sender, text in [
@@ -208,10 +210,8 @@ def test_uetr_that_got_the_status_of_another_keeps_it_in_any_message(cluster, tm
             (second, format_equal_payments(cluster, resend, message_id, amount)),
             (second, format_equal_payments(cluster, resend, "regrouped", amount)),
         ]:
-            assert sender.send_xml(text) == ["ACSC replay"]
-        # Without a flag, a replay needs the MsgId of the original.
-        codes = second.send_xml(format_equal_payments(cluster, third, message_id, amount))
-        assert codes == ["AM05" if header else "ACSC replay"]
+            assert sender.send_xml(text) == expected_codes
+        assert second.send_xml(format_equal_payments(cluster, third, message_id, amount)) == expected_codes
         assert second.send_xml(format_equal_payments(cluster, resend, "other", 9)) == ["AM05"]
     assert first.get_paid_minor() == 300
 

@@ -143,12 +143,15 @@ class MessageSender:
         process.communicate()
         return path
 
-    def send_text(self, text, gateway=None):
+    def send_text(self, text, gateway=None, confirmed_references=()):
+        confirmed_list = ",".join(confirmed_references)
         if gateway:
-            status, report = gateway.send_request("POST", "/v1/transfers", text.encode(), "application/xml")
+            path = "/v1/transfers" + f"?confirm_new={confirmed_list}" * bool(confirmed_list)
+            status, report = gateway.send_request("POST", path, text.encode(), "application/xml")
             assert status == 200, report
             return parse_statuses(report)
-        result, statuses = self.submit_path(self.write_file(text))
+        options = ("--confirm-new", confirmed_list) * bool(confirmed_list)
+        result, statuses = self.submit_path(self.write_file(text), *options)
         assert statuses, result.stderr
         assert result.returncode == (0 if all(status.code == "ACSC" for status in statuses) else 3)
         return statuses

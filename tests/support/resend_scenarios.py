@@ -1,8 +1,7 @@
 """Payments with hidden identities are resent from two hosts. The ledger's entries are the oracle.
 
 The workload has only resends that something identifies: an unflagged one keeps its MsgId, and a payment
-has one variant beside its original, since two different changes can leave nothing in common. While a
-flagged resend can have overtaken its original, the unflagged messages keep their CreDtTm too.
+has one variant beside its original, since two different changes can leave nothing in common.
 """
 
 import csv
@@ -21,7 +20,6 @@ from functools import partial
 from itertools import zip_longest
 
 from lemark import InvalidArgumentError, Transfer
-import pytest
 
 from support.clock_steps import restart_with_fake_clock, send_future_transfer
 from support.gateway import Gateway
@@ -93,7 +91,7 @@ class Scenario:
         self.variants = {}  # The changed fields, by number.
         self.answers = []  # The transactions with their statuses, in the order of completion.
         self.history = defaultdict(list)  # The sends of each payment, for the message of a failure.
-        self.original_times = {}  # The CreDtTm of each original that may have no entries, by MsgId.
+        self.plain_uetrs = set()  # Those that a transfer without an identity has used up.
 
     def generate_uetr(self):
         return str(uuid.UUID(int=self.random.getrandbits(128), version=4))
@@ -130,6 +128,11 @@ class Scenario:
             resends.append(payment)
         return resends
 
+    def format_transaction(self, item):
+        identifiers = (item.uetr, item.transaction_id, item.instruction_id, item.end_to_end_id)
+        text = f"Payment {item.number}{item.text_suffix}"
+        return self.hosts[0].sender.format_transaction(*identifiers, item.amount, text)
+
     def format_text(self, message_id, elements, header, created_at):
         return format_message(message_id, elements, header, created_at=created_at)
 
@@ -137,19 +140,8 @@ class Scenario:
         """Returns a function that sends the message through a random host and interface."""
         host, uses_gateway = self.random.choice(self.hosts), self.random.random() < 0.6
         kill_delay = self.random.uniform(0, 0.1) if may_kill and self.random.random() < 0.5 else None
-        elements = [
-            host.sender.format_transaction(
-                item.uetr,
-                item.transaction_id,
-                item.instruction_id,
-                item.end_to_end_id,
-                item.amount,
-                f"Payment {item.number}{item.text_suffix}",
-            )
-            for item in transactions
-        ]
-        created_at = not header and self.original_times.get(message_id) or get_current_time()
-        created_at -= timedelta(days=30 * is_expired)
+        elements = [self.format_transaction(item) for item in transactions]
+        created_at = get_current_time() - timedelta(days=30 * is_expired)
         text = self.format_text(message_id, elements, header, created_at)
 
         def send_message():
@@ -197,8 +189,6 @@ class Scenario:
         else:
             rejected = None
         start = choose(["settled", "unexecuted", "concurrent"])
-        if start != "settled":
-            self.original_times[message_id] = get_current_time()
         if start == "concurrent":
             self.run_concurrently(
                 [self.create_send(message_id, self.renew_uetrs(payments), may_kill=True) for _ in range(3)]
@@ -214,7 +204,6 @@ class Scenario:
         ]
         for step in self.random.sample(steps, len(steps)):
             step()
-        self.original_times.pop(message_id, None)
         for other_id, others in ((f"attempt-{message_id}", attempts), (f"rejected-{message_id}", rejected)):
             for _ in range(2 if others else 0):
                 resend_id = choose([other_id, other_id, self.generate_uetr()[:18]])
@@ -223,17 +212,39 @@ class Scenario:
             self.create_send(f"rejected-{message_id}", self.generate_resends(rejected))()
         self.resend_at_random(message_id, payments)
 
-    def check_answers(self):
-        client = self.cluster.connect_client("bank01")
-        numbers, settled_numbers = {}, []  # The first is by transaction ID and settlement.
+    def read_entry_numbers(self):
+        """Returns the number of each entry's payment, by transaction ID and settlement."""
+        client, numbers = self.cluster.connect_client("bank01"), {}
         for receipt in read_entries(client):
             if match := re.search(rb"<Ustrd>Payment (\d+)", client.get_payload(receipt)):
                 numbers[str(receipt.leaf.transaction_id), receipt.is_settled] = int(match[1])
-                settled_numbers += [int(match[1])] * receipt.is_settled
-        counts = Counter(settled_numbers)
-        unpaid_numbers = self.find_refusals_after_rejection() - counts.keys()
-        for number in self.variants.keys() - unpaid_numbers:
-            assert counts[number] == 1, "\n".join(self.history[number])
+        return numbers
+
+    def confirm_payment(self, number):
+        """Pays a payment of which every attempt was refused, as its sender would after checking its books."""
+        answers = [(item, status) for item, status in self.answers if item.number == number]
+        is_rejected = any(status.code == "AM04" for _, status in answers)
+        refused = [item for item, status in answers if status.code == "AM05"]
+        history = "\n".join(self.history[number])
+        # Only a rejected attempt, or identifiers that other payments share, can raise a doubt.
+        assert is_rejected or (refused and not answers[0][0].end_to_end_id.startswith("E")), history
+        payment = refused[-1] if refused else answers[-1][0]
+        if not refused or payment.uetr in self.plain_uetrs:
+            payment = replace(payment, uetr=self.generate_uetr())
+        sender = self.hosts[0].sender
+        text = format_message(f"confirmed-{number}", [self.format_transaction(payment)])
+        (status,) = sender.send_text(text, confirmed_references=[payment.uetr])
+        if payment not in refused and status.code == "AM05":
+            (status,) = sender.send_text(text, confirmed_references=[payment.uetr])
+        assert (status.code, status.is_replay) == ("ACSC", False), history
+
+    def check_answers(self):
+        numbers = self.read_entry_numbers()
+        counts = Counter(number for (_, is_settled), number in numbers.items() if is_settled)
+        for number in self.variants:
+            assert counts[number] <= 1, "\n".join(self.history[number])
+            if counts[number] == 0:
+                self.confirm_payment(number)
         final_statuses = {}
         for transaction, status in self.answers:
             if status.code in ("ACSC", "AM04"):
@@ -243,14 +254,6 @@ class Scenario:
                 assert status.is_replay if final_status.code == "AM05" else status[:2] == final_status[:2]
             elif status.code == "AM05":
                 assert final_statuses.setdefault(transaction, status).code == "AM05"
-        if unpaid_numbers:
-            pytest.xfail(f"known issue: payments {unpaid_numbers} got AM05 after the replay of a rejection")
-
-    def find_refusals_after_rejection(self):
-        answers = {(item.number, status.code, status.is_replay) for item, status in self.answers}
-        return {
-            number for number in self.variants if {(number, "AM04", True), (number, "AM05", False)} <= answers
-        }
 
 
 class FaultScenario(Scenario):
@@ -274,7 +277,6 @@ class FaultScenario(Scenario):
         self.create_send(message_id, payments)()
 
     def run_revoked_tail(self, messages, backup_directory):
-        self.original_times |= dict.fromkeys(messages, get_current_time())
         steps = [
             partial(step, *message)
             for message in messages.items()
@@ -299,7 +301,6 @@ class FaultScenario(Scenario):
         else:
             self.create_send(message_id, resends, self.random.choice(["", POSSIBLE_DUPLICATE]))()
         self.send_original(message_id, payments)
-        del self.original_times[message_id]
         self.resend_at_random(message_id, payments)
 
 
@@ -323,6 +324,7 @@ class InterfaceScenario(FaultScenario):
     def send_plain_transfer(self, payment):
         """Sends the UUID of `payment` through a random host and interface. Returns the ID, if it settled."""
         host, reference = self.random.choice(self.hosts), self.spell_uuid(payment.uetr)
+        self.plain_uetrs.add(payment.uetr)
         payload, created_at = f"<Ustrd>Payment {payment.number}", get_current_time()
         interface = self.random.choice(["csv_file", "csv_request", "json", "command", "python"])
         if interface == "python":

@@ -7,6 +7,7 @@
 #include "common/file.h"
 #include "common/text.h"
 #include "payments/branch_admissions.h"
+#include "payments/instruction_submitter.h"
 #include "presentation/created_at.h"
 #include "presentation/formats.h"
 #include "tools/common/connect.h"
@@ -228,6 +229,16 @@ void register_submit_command(CLI::App& app) {
       .add_option("--max-receipt-files", submission.max_receipt_file_count,
                   "Write one file per receipt if FILE has at most this many transfers")
       ->capture_default_str();
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--confirm-new",
+          [&submission](const std::vector<std::string>& lists) {
+            for (const std::string& list : lists)
+              add_confirmed_references(list, submission.confirmed_references);
+          },
+          "Pay these ISO 20022 transactions, which got AM05 but are separate payments")
+      ->type_name("REFERENCE,...")
+      ->allow_extra_args(false);
   command.add_flag("--check", options->is_check_only, "Check FILE and print its totals, without sending");
   command
       .add_option("--control-sum", submission.file.control_sum,

@@ -227,19 +227,21 @@ std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const Payment
 // replaces the other one once it has the answers to all instructions that the other one covers.
 // `own_entries` are those of this run's previous pass, which stay no replays, and then those of this pass.
 size_t send_instructions(InstructionSpool& spool, ReceiptJournal& saved_journal, ReceiptJournal& new_journal,
-                         Client& client, ResultWriter& results, OwnEntries& own_entries) {
+                         Client& client, const ConfirmedReferences& confirmed_references,
+                         ResultWriter& results, OwnEntries& own_entries) {
   const OwnEntries previous_entries = std::exchange(own_entries, {});
   size_t answer_count = 0;
-  OrderedSubmitter submitter(client, [&](const PaymentInstruction& instruction, InstructionAnswer answer) {
-    const size_t index = answer_count++;
-    if (answer.receipt) {
-      new_journal.append_receipt(*answer.receipt);
-      const EntryId id = answer.receipt->get_leaf().id;
-      answer.is_replay = answer.is_replay && !previous_entries.contains_entry(index, id);
-      if (!answer.is_replay) own_entries.add_entry(index, id);
-    }
-    results.write_result(instruction, answer);
-  });
+  OrderedSubmitter submitter(
+      client, confirmed_references, [&](const PaymentInstruction& instruction, InstructionAnswer answer) {
+        const size_t index = answer_count++;
+        if (answer.receipt) {
+          new_journal.append_receipt(*answer.receipt);
+          const EntryId id = answer.receipt->get_leaf().id;
+          answer.is_replay = answer.is_replay && !previous_entries.contains_entry(index, id);
+          if (!answer.is_replay) own_entries.add_entry(index, id);
+        }
+        results.write_result(instruction, answer);
+      });
   bool is_replaced = false;
   size_t resumed_count = 0;
   spool.rewind_spool();
@@ -293,7 +295,8 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
   std::filesystem::remove(partial_path);
   ReceiptJournal new_journal(partial_path, ReceiptJournal::Access::read_write, client.get_context());
   try {
-    summary.resumed_count = send_instructions(spool, journal, new_journal, client, results, own_entries);
+    summary.resumed_count = send_instructions(spool, journal, new_journal, client,
+                                              options.confirmed_references, results, own_entries);
   } catch (const Error& error) {
     new_journal.sync_journal();
     std::filesystem::remove(partial_path);

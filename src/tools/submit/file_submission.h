@@ -12,6 +12,7 @@ struct SubmissionOptions {
   std::filesystem::path input_path;
   std::filesystem::path output_directory;
   PaymentFileOptions file;
+  ConfirmedReferences confirmed_references;
   size_t max_receipt_file_count = 1000;  // A file with more transfers gets only the receipt journal.
 };
 

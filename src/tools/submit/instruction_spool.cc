@@ -38,7 +38,8 @@ void InstructionSpool::append_instruction(const PaymentInstruction& instruction)
     if (std::exchange(message_index_, instruction.message_index) != instruction.message_index &&
         instruction_count_ > 0)
       key_file_.write_record(encode_fields(false));
-    key_file_.write_record(encode_fields(true, instruction.transfer.reference, keys));
+    key_file_.write_record(
+        encode_fields(true, instruction.transfer.reference, keys, keys.has_instruction_id));
   }
   std::apply([this](const auto&... fields) { ByteWriter(record_).write_fields(fields...); },
              tie_derived_fields(instruction, keys));
@@ -58,7 +59,9 @@ void InstructionSpool::read_next_message() {
     ByteReader reader(*record);
     if (!reader.read_value<bool>()) break;
     const auto reference = reader.read_value<std::string_view>();
-    message->add_transaction(reference, reader.read_value<TransactionKeys>());
+    TransactionKeys keys;
+    reader.read_fields(keys, keys.has_instruction_id);
+    message->add_transaction(reference, keys);
   }
   message->finish_message();
   message_ = message;

@@ -21,9 +21,10 @@ struct OrderedSubmitter::Chunk {
   std::atomic<size_t> unanswered_count = 0;
 };
 
-OrderedSubmitter::OrderedSubmitter(Client& client, AnswerHandler handler)
+OrderedSubmitter::OrderedSubmitter(Client& client, ConfirmedReferences confirmed_references,
+                                   AnswerHandler handler)
     : handler_(std::move(handler)),
-      submitter_(client, std::bind_front(post_task, std::weak_ptr(state_))),
+      submitter_(client, std::bind_front(post_task, std::weak_ptr(state_)), std::move(confirmed_references)),
       delivery_thread_(std::bind_front(&OrderedSubmitter::deliver_chunks, this)) {}
 
 void OrderedSubmitter::post_task(const std::weak_ptr<SharedState>& weak_state, std::function<void()> task) {

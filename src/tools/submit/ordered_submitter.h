@@ -16,7 +16,7 @@ class OrderedSubmitter {
   using AnswerHandler = std::function<void(const PaymentInstruction&, const InstructionAnswer&)>;
 
   // `client` must outlive the submitter.
-  OrderedSubmitter(Client& client, AnswerHandler handler);
+  OrderedSubmitter(Client& client, ConfirmedReferences confirmed_references, AnswerHandler handler);
 
   // The instruction waits until it fills a chunk, or until wait_for_answers.
   // One with a `saved_receipt` is not sent, and gets that as a replay.

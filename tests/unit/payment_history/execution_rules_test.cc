@@ -1,6 +1,7 @@
 // One test for each rule of format version 4 in docs/execution.md.
 
 #include "ledger/message_marker.h"
+#include "ledger/payment_hold.h"
 #include "unit/payment_history/ledger_pair.h"
 
 namespace lemark {
@@ -104,6 +105,19 @@ TEST_P(ExecutionRulesTest, UuidsAndCheckedReferencesArePermanent) {
   EXPECT_EQ(commit_batch(make_test_batch("bank01", {{.reference = lower_uuid}})).disposition, reference_used);
   EXPECT_EQ(commit_batch(make_test_batch("bank01", {{.reference = "plain"}})).disposition, too_old);
   EXPECT_NE(send_transfer("plain").result.debtor_sequence, 0);
+}
+
+TEST_P(ExecutionRulesTest, HeldReferencePaysOnlyAfterALaterSearch) {
+  send_transfer("first");
+  const EntryId early_id = get_last_id();
+  for (const char* reference : {upper_uuid, "plain"}) send_transfer(format_hold_reference(reference, 0), 0);
+  EXPECT_EQ(send_payment({.reference = lower_uuid, .searched_id = early_id}), search_required);
+  pass_horizon();
+  const int64_t credit = get_credit();
+  EXPECT_EQ(send_payment({lower_uuid}), search_required);
+  EXPECT_EQ(send_transfer(" plain"), (TransferResult{appended, {.outcome = Outcome::duplicate}}));
+  EXPECT_EQ(send_payment({.reference = lower_uuid, .searched_id = get_last_id()}), appended);
+  EXPECT_EQ(get_credit(), credit + 1);
 }
 
 TEST_P(ExecutionRulesTest, OnlyTheFirstMessageOfAKeyNeedsNoSearchAndOnlyWithinTheHorizon) {

@@ -116,6 +116,7 @@ class GeneratedHistory {
                 draw_percent(30), draw_percent(50)};
       }
       if (keys.transaction_id_key != 0) keys.transaction_id_key = draw_key();
+      if (keys.has_instruction_id) keys.instruction_key = draw_key();
       add_payment(message, keys, groups_.size() - 1);
     }
     send_message(std::move(message));
@@ -174,8 +175,7 @@ class GeneratedHistory {
   void queue_transfer(PaymentRequest& request, std::optional<EntryId> searched_id = {},
                       std::optional<LogIndex> duplicate_of = {}) {
     const PaymentTransaction& transaction = request.get_transaction();
-    const PaymentIdentity identity =
-        request.message->summary.create_identity(transaction.keys, transaction.is_flagged);
+    const PaymentIdentity identity = request.message->summary.create_identity(transaction);
     queued_requests_.push_back(&request);
     queued_transfers_.push_back({.reference = (draw_percent(10) ? " " : "") + transaction.reference,
                                  .created_at = duplicate_of ? ledgers_.time : transaction.created_at,
@@ -268,10 +268,10 @@ class GeneratedHistory {
     transaction.created_at = ledgers_.time;
     entries_[index] = {.transaction = transaction,
                        .ledger_reference = transaction.reference,
-                       .index = index,
+                       .id = {.index = index},
                        .original_index = static_cast<LogIndex>(result.detail),
                        .is_rejected = !is_settled,
-                       .is_identified = !request.message->summary.is_ambiguous(transaction.keys)};
+                       .is_identified = !request.message->summary.create_identity(transaction).is_ambiguous};
   }
 
   void handle_result(PaymentRequest& request, const TransferCondition& condition,
@@ -311,13 +311,13 @@ class GeneratedHistory {
                                    std::bind_front(&Fingerprint::collides_with, probe.fingerprint));
       };
       if (std::ranges::any_of(probes, is_selected) &&
-          !is_sibling(transaction, request.message->summary, entry.second))
+          (other.reference == transaction.reference || !request.message->summary.contains_transaction(other)))
         candidates.push_back(&entry.second);
     }
-    const RecordedPayment* original = find_original(transaction, candidates);
+    const RecordedPayment* original = find_links({transaction}, candidates).original;
     while (original != nullptr && original->original_index != 0)
       original = &entries_.at(original->original_index);
-    return original != nullptr ? std::optional(original->index) : std::nullopt;
+    return original != nullptr ? std::optional(original->id.index) : std::nullopt;
   }
 
   std::mt19937_64 random_;

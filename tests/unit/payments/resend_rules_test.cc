@@ -41,7 +41,7 @@ RecordedPayment create_entry(const TransactionFields& fields, LogIndex index = 1
                              LogIndex original_index = 0) {
   return {.transaction = create_transaction(fields),
           .ledger_reference = fields.reference,
-          .index = index,
+          .id = {1, index},
           .original_index = original_index,
           .is_rejected = original_index != 0,
           .is_identified = true};
@@ -60,8 +60,8 @@ LogIndex find_original_index(const TransactionFields& fields, const std::vector<
   std::vector<const RecordedPayment*> candidates;
   candidates.reserve(payments.size());
   for (const RecordedPayment& payment : payments) candidates.push_back(&payment);
-  const RecordedPayment* original = find_original(create_transaction(fields), candidates);
-  return original == nullptr ? 0 : original->index;
+  const RecordedPayment* original = find_links({create_transaction(fields)}, candidates).original;
+  return original == nullptr ? 0 : original->id.index;
 }
 
 std::string_view answer_resend(const TransactionFields& original, TransactionFields resend) {
@@ -72,7 +72,7 @@ std::string_view answer_resend(const TransactionFields& original, TransactionFie
 
 TEST(MessageSummary, DigestCoversMessageIdReferencesAndFingerprintsInAnyOrder) {
   const auto compute_digest = [](const std::vector<TransactionFields>& transactions) {
-    return summarize_fields(transactions).create_identity({}, false).message_digest;
+    return summarize_fields(transactions).create_identity({}).message_digest;
   };
   EXPECT_EQ(compute_digest({{"A"}, {"B"}}), compute_digest({{"B"}, {.reference = "A", .date = 1}}));
   EXPECT_NE(compute_digest({{"A"}}), compute_digest({{"A"}, {"B"}}));
@@ -84,11 +84,30 @@ TEST(MessageSummary, DigestCoversMessageIdReferencesAndFingerprintsInAnyOrder) {
 TEST(MessageSummary, EqualSalariesAreAmbiguousSiblings) {
   const MessageSummary message = summarize_fields({{"A"}, {"B"}, {.reference = "C", .text = 1}});
   const PaymentTransaction transaction = create_transaction({"A"});
-  EXPECT_TRUE(message.create_identity(transaction.keys, false).is_ambiguous);
-  EXPECT_FALSE(message.is_ambiguous(create_transaction({.text = 1}).keys));
-  EXPECT_TRUE(is_sibling(transaction, message, create_entry({"B"})));
-  EXPECT_FALSE(is_sibling(transaction, message, create_entry({"D"})));
-  EXPECT_FALSE(is_sibling(transaction, message, create_entry({"C"})));
+  EXPECT_TRUE(message.create_identity(transaction).is_ambiguous);
+  EXPECT_FALSE(message.create_identity(create_transaction({.text = 1})).is_ambiguous);
+  EXPECT_TRUE(message.contains_transaction(create_transaction({"B"})));
+  EXPECT_FALSE(message.contains_transaction(create_transaction({"D"})));
+  EXPECT_FALSE(message.contains_transaction(create_transaction({"C"})));
+}
+
+TEST(MessageSummary, CopiesWithAUniqueIdentifierHaveDigestsOfTheirOwn) {
+  const std::vector<TransactionFields> transactions = {
+      {"A", 1, 1}, {.reference = "B", .transaction_id = 1, .date = 1}, {"C", 1, 2}, {"D", 1, 3}};
+  const MessageSummary message = summarize_fields(transactions);
+  std::set<ShortDigest> digests;
+  for (const TransactionFields& fields : transactions)
+    digests.insert(message.create_identity(create_transaction(fields)).message_digest);
+  EXPECT_EQ(digests.size(), 3);
+}
+
+TEST(ResendRules, UnpaidHoldIsALinkAndNoOriginal) {
+  RecordedPayment hold = create_entry({"B"});
+  hold.is_hold = true;
+  const RecordedPayment attempt{create_transaction({})};
+  const PaymentLinks links = find_links(attempt, std::array{&std::as_const(hold)});
+  EXPECT_EQ(links.original, nullptr);
+  EXPECT_EQ(links.unpaid_holds.size(), 1);
 }
 
 TEST(ResendRules, EqualTransactionIdsNeedTheMessageIdOrAFlag) {
@@ -131,7 +150,10 @@ TEST(ResendRules, PlaceholderMessageIdLinksOnlyEqualIdentifiers) {
 TEST(ResendRules, FlaggedPaymentStopsOneLateOriginal) {
   const TransactionFields flagged{.end_to_end_id = 1, .is_flagged = true};
   EXPECT_EQ(answer_resend(flagged, {.message_id = 2, .end_to_end_id = 1}), "AM05");
-  EXPECT_EQ(answer_resend(flagged, {.message_id = 2, .end_to_end_id = 1, .created_at = 101}), "new");
+  EXPECT_EQ(answer_resend(flagged, {.message_id = 2, .end_to_end_id = 1, .created_at = 101}), "AM05");
+  EXPECT_EQ(
+      answer_resend(flagged, {.message_id = 2, .instruction_id = 1, .end_to_end_id = 1, .created_at = 101}),
+      "new");
 
   std::vector payments = {create_entry({.transaction_id = 1, .is_flagged = true})};
   const TransactionFields third{.reference = "C", .message_id = 3, .transaction_id = 1, .created_at = 101};
@@ -158,7 +180,7 @@ TEST(ResendRules, RecordOfAMarkerStopsResendsButNotItsOwnReference) {
                             .is_origin = true};
   const std::vector<MarkerRecord> records = decode_marker_records(encode_fields(uint8_t{1}, record, 'x'));
   ASSERT_EQ(records.size(), 1);
-  std::vector payments = {describe_marker_record(records[0], 1, 100)};
+  std::vector payments = {describe_marker_record(records[0], {1, 1}, 100)};
   const TransactionFields resend{.reference = "B", .transaction_id = 1};
   EXPECT_EQ(find_original_index(resend, payments), 1);
   payments.push_back(create_entry(resend, 2, 1));

@@ -1,0 +1,79 @@
+# Held references
+
+## Problem
+
+Version 4 knew only transactions with an entry, and every entry used up its reference. Eight known issues came from those two facts.
+
+- An expired attempt left no trace. So three resends paid twice that 1.2.0 had stopped, and a status changed from `expired` to `committed`.
+- A doubtful match got an AM05 entry under its own UETR. If it was a separate payment, it could never pay under that UETR, which a correspondent bank must not change.
+
+The two groups pull in opposite directions: a refused UETR must not pay by accident, and must still be able to pay.
+
+## Design
+
+**Every answered transaction has an entry, and only a payment, a rejection or a replay uses up its reference.** Any other answer first commits a *hold*, an entry under `lemark-message/held/<number>/<reference>`.
+Execution stores one permanent key for it, and then admits that reference only with a later search. The tools do the rest:
+
+- The hold of an unpaid attempt stops nothing. It is a link: a transaction repeats whatever any linked attempt repeats.
+- The hold of a refusal stays in force until the sender names the reference in `--confirm-new`.
+
+| Option | Result |
+|---|---|
+| A refusal without an entry | Its UETR pays under a new `MsgId`, which 1.2.0 stops |
+| An expired attempt uses up its reference | No message could be sent again with a new `CreDtTm` |
+| Bind each payment to its first reference, as 1.2.0 did | It brings back alias entries, and a refusal stays final |
+| Pay a confirmed transaction under a derived reference | The libraries would report a paid UETR as rejected |
+| Lift a refusal when the whole message arrives | The bank may have reissued the payment after the AM05 |
+| Skip a plain transfer with a held reference | Each client needs a new answer. An AM05 entry needs none, and is what 1.2.0 gave for a refused resend |
+| **Holds** | Chosen. One more filter probe per transfer, and one more lookup per searched transaction |
+
+Three rules of the match changed with it, because a refusal now costs less than a wrong guess:
+
+| Rule | Reason | Cost |
+|---|---|---|
+| A flagged payment stops the first later message with its identifiers, and not only with its `TxId` | An interrupted or revoked original has no hold | A recurring payment without a new `TxId` or `InstrId` is refused once after a flagged one |
+| Transactions of one message with equal values and `TxId`, or else `InstrId`, are compared | ISO 20022 requires those to be unique | Equal salaries with a constant `TxId` need a confirmation |
+| A replay needs the `MsgId` of its original, or the `TxId` of a settled one | Senders number `InstrId`s per message, so an unpaid payment got another's `ACSC`. A reissue got its predecessor's rejection | Such a true resend gets AM05 |
+
+On an upgraded ledger, execution also skips a member's identities until its import has completed. The gateway's own check could not cover a request that was in flight when a recovery revoked the import.
+
+The execution model accepts the AM05 of a held reference as stated, since the hold can precede the range that it checks.
+
+## What was wrong at first
+
+`test_resend_rules_of_release.py` now also sends chains with expired messages to both releases, and compares the number of payments. It and the scenarios found:
+
+- A linked attempt had paid under its own UETR with other content, so no fingerprint led to it. The search now looks up each linked reference.
+- With a placeholder `MsgId` the match is not symmetric, so an expired original missed the resend that had paid in its place.
+- A later step of a search found an entry after `searched_id`, and the ledger refused that `duplicate_of`.
+
+1.2.0 refuses a changed resend of an unpaid attempt, and pays the original. Here the first to arrive pays, and the other is refused.
+
+## What no design can tell apart
+
+Each row has two histories that give the ledger the same bytes, in which the last message is owed in one and not in the other.
+
+| Input | Owed if | Not owed if | Answer |
+|---|---|---|---|
+| `M` with A; `M` with B and the same identifiers, but another text | B was in `M` too, and was interrupted | B is the repaired A | A refusal that can be confirmed |
+| Flagged `M` and `N`, with equal `InstrId`s | They are two interrupted payments | `N` is a reissue of `M` | The same |
+| `M` is rejected; `N` arrives flagged, and then unflagged | It is a reissue | It is another copy, and the bank has booked the rejection | The same |
+| Equal transactions of one message, without a `TxId` or an `InstrId` | They are salaries | One is a copy | Both pay, as the brief demands for salaries |
+| A flagged payment; an unflagged message that matches it; a second one | The first was its original | The first was a recurring payment, and the original has no hold | It pays. Otherwise that recurring payment would need a confirmation for ever |
+| Equal `TxId` or `MsgId`, identifiers, values and dates | The sender has reused identifiers that must be unique | It is a resend | A replay. Otherwise no resend could get its status |
+
+A status query with an expired `created_at` answers `expired` for a message that the ledger has never seen. If that message then arrives as the resend of a paid payment, its status is that payment's, as in 1.2.0.
+No earlier answer could have known the link, and `expired` after an `ACSC` would invite a second payment.
+
+## Tests that changed
+
+| Tests | Change and reason |
+|---|---|
+| Those of a resend under a new `MsgId`, without the `TxId` of a settled payment | They expect AM05 instead of a replay |
+| Those of a refused resend's status | They expect `unknown`, as in 1.2.0 |
+| `test_equal_payment_without_a_transaction_id_pays_after_a_flagged_one` | Its input is that of a revoked original. Its replacement requires that the payment settles with a new `InstrId`, and is otherwise refused once |
+| `test_resend_finds_a_corrected_payment_of_a_library_after_an_import` | The library uses another UETR than the expired attempt, whose reference is now held |
+| `support/resend_scenarios` | A run had an expected failure if a payment stayed unpaid after a rejection. Now each unpaid payment needs a rejected attempt or shared identifiers, and must settle once it is confirmed. Originals get a new `CreDtTm` again |
+| `test_random_resends` | A payment with a shared `EndToEndId` and no `InstrId` may be refused in one copy of its message, and settle in another |
+| `upgrade/test_import_revoked_during_request` | It was an expected failure. Its control case is gone |
+| `generated_history_test` | Equal salaries have distinct `InstrId`s |
