@@ -8,11 +8,13 @@ import signal
 import subprocess
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import LEMARK, Cluster, Load, start_cluster
 from harness.common import (
     Report,
     create_parser,
+    fetch_metrics,
     print_run,
     print_summary,
     run_json_command,
@@ -23,6 +25,8 @@ from harness.usage import read_peak_memory_mb, read_proc_field
 PAUSE_INTERVAL_SECONDS = 60
 PAUSE_SECONDS = 0.8
 OFFLINE_RUN_COUNT = 3
+FAULT_SECONDS = 3
+FAULT_NAMES = ("pause_leader", "kill_leader", "pause_site", "kill_site")
 # Each pair of settings is run alternately.
 COMPARISONS = {
     "check-cost": {"checked": (), "unchecked": ("check_steps=false",)},
@@ -111,6 +115,52 @@ def measure_speed(options: argparse.Namespace) -> Report:
         )
 
 
+def sample_max_lag_ms(metrics_address: str, seconds: float) -> tuple[int, int]:
+    """Returns the highest reported lag, and the longest time in which the validator saw no commit."""
+    progress_time = time.monotonic()
+    end_time, max_lag_seconds, max_gap_seconds, certified_index = progress_time + seconds, 0.0, 0.0, 0.0
+    while time.monotonic() < end_time:
+        metrics = fetch_metrics(metrics_address)
+        max_lag_seconds = max(max_lag_seconds, metrics["lemark_validator_lag_seconds"])
+        max_gap_seconds = max(max_gap_seconds, time.monotonic() - progress_time)
+        if metrics["lemark_validator_certified_index"] > certified_index:
+            certified_index, progress_time = metrics["lemark_validator_certified_index"], time.monotonic()
+        time.sleep(0.01)
+    return round(1000 * max_lag_seconds), round(1000 * max_gap_seconds)
+
+
+def measure_fault_lag(options: argparse.Namespace) -> Report:
+    """Returns the validator's highest lag during each fault, and in the same time after its repair."""
+    report: Report = {}
+    with start_cluster() as cluster:
+        status = run_json_command(LEMARK, "cluster", "status", "--directory", cluster.directory, "--json")
+        metrics_address = status["validator"]["monitoring_address"]
+
+        def record_lag(name: str) -> None:
+            lag_ms, gap_ms = sample_max_lag_ms(metrics_address, FAULT_SECONDS)
+            report.update({f"{name}_lag_ms": lag_ms, f"{name}_gap_ms": gap_ms})
+
+        run = cluster.start_bench(Load(options.rate, (2 * FAULT_SECONDS + 1) * len(FAULT_NAMES)))
+        run.wait_for_load()
+        for fault_name in FAULT_NAMES:
+            action, target = fault_name.split("_")
+            key = "id" if target == "leader" else "site"
+            leader = cluster.get_leader()
+            replicas = [replica for replica in cluster.get_replicas() if replica[key] == leader[key]]
+            for replica in replicas:
+                os.kill(replica["pid"], signal.SIGSTOP if action == "pause" else signal.SIGKILL)
+            record_lag(fault_name)
+            with ThreadPoolExecutor(len(replicas)) as executor:
+                for replica in replicas:
+                    if action == "pause":
+                        os.kill(replica["pid"], signal.SIGCONT)
+                    else:
+                        executor.submit(cluster.run_command, "cluster", "start", "--replica", replica["id"])
+                record_lag(f"after_{fault_name}")
+        run.wait_for_report()
+    return report
+
+
 def compare_settings(options: argparse.Namespace) -> Report:
     runs: dict[str, list[Report]] = {}
     for _ in range(options.runs):
@@ -152,7 +202,7 @@ def profile_checks(options: argparse.Namespace) -> Report:
 
 def main() -> None:
     parser = create_parser(__doc__, 10)
-    parser.add_argument("case", choices=["speed", "check-profile", *COMPARISONS])
+    parser.add_argument("case", choices=["speed", "faults", "check-profile", *COMPARISONS])
     parser.add_argument("--rate", type=int, default=25_000, help="transfers per second")
     parser.add_argument("--transfers-per-signature", type=int, default=8, help="and per frame, for speed")
     parser.add_argument("--read-fraction", type=float, default=0.86, help="share of reads, for speed")
@@ -165,6 +215,10 @@ def main() -> None:
         measure_run = measure_speed
         maximized.append("offline_events_per_second")
         minimized.append("validator_peak_memory_mb")
+    elif options.case == "faults":
+        measure_run, maximized = measure_fault_lag, []
+        minimized = [f"{prefix}{name}_{kind}_ms" for name in FAULT_NAMES for prefix in ("", "after_")
+                     for kind in ("lag", "gap")]
     else:
         measure_run = profile_checks
         minimized += [f"{part}_percent" for part in (*CHECK_PARTS, "total")]

@@ -120,7 +120,8 @@ LiveValidator::Stream& LiveValidator::get_stream(ReplicaId replica) {
 }
 
 void LiveValidator::set_awaited(ReplicaId replica, bool is_awaited) {
-  get_stream(replica).is_awaited = is_awaited;
+  Stream& stream = get_stream(replica);
+  if (!std::exchange(stream.is_awaited, is_awaited)) stream.return_time = get_current_timestamp();
   validator_.set_silent(replica, !is_awaited);
 }
 
@@ -304,7 +305,8 @@ Duration LiveValidator::get_lag() const {
   for (const auto& [replica, stream] : streams_) {
     if (!stream.is_awaited) continue;
     const Timestamp pending_time = validator_.get_oldest_pending_time(to_replica_set(replica)).value_or(now);
-    checked_time = std::min({checked_time, stream.complete_time, pending_time});
+    checked_time =
+        std::min(checked_time, std::max(std::min(stream.complete_time, pending_time), stream.return_time));
   }
   return Duration(now - checked_time);
 }

@@ -83,8 +83,9 @@ class LiveValidator {
     bool is_behind = true;
     // False while the replay rebuilds the replica's messages instead of waiting for its events.
     bool is_awaited = true;
-    PublicKey replica_key{};  // Zero until the ID's latest holder has opened a stream.
-    PruningPermit permit;     // For the latest checkpoint that this process has saved.
+    Timestamp return_time = 0;  // When is_awaited last became true. Earlier events lag only from then on.
+    PublicKey replica_key{};    // Zero until the ID's latest holder has opened a stream.
+    PruningPermit permit;       // For the latest checkpoint that this process has saved.
     Bytes signed_permit;
   };
 

@@ -72,6 +72,14 @@ Signature Interception::sign_proposal(const Checkpoint& checkpoint) const {
   return sign_statement(encode_proposal_statement(components.runtime.get_origin(), checkpoint)).signature;
 }
 
+void Interception::attest_skips(FrameContent& content) const {
+  const std::vector<SharedBatch> batches = decompress_batches(content.batches);
+  content.skip_attestation.reset();
+  if (!needs_skip_attestation(content, batches)) return;
+  const Bytes statement = encode_skip_statement(components.runtime.get_origin(), content, batches);
+  content.skip_attestation = {.signature = sign_statement(statement).signature};
+}
+
 const std::vector<Attack>& get_attacks() {
   static const std::vector<Attack> all_attacks = [] {
     std::vector<Attack> attacks;
@@ -145,13 +153,7 @@ SharedFrame seal_forged_frame(Interception& interception, FrameContent content, 
   content.header.entry_count =
       content.control_entries.size() + (content.proposal ? 1 : 0) +
       std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
-  const std::vector<SharedBatch> batches = decompress_batches(content.batches);
-  content.skip_attestation.reset();
-  if (needs_skip_attestation(content, batches)) {
-    const Bytes statement =
-        encode_skip_statement(interception.components.runtime.get_origin(), content, batches);
-    content.skip_attestation = {.signature = interception.sign_statement(statement).signature};
-  }
+  interception.attest_skips(content);
   const LeafList leaves = build_frame_leaves(*encode_frame(content));
   for (size_t offset = 0; offset < leaves.size(); ++offset) {
     tree.append_leaf_hash(hash_leaf(leaves.get_leaf(offset)));

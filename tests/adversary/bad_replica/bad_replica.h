@@ -61,6 +61,8 @@ struct Interception {
   ReplicaSignature sign_statement(ByteView statement) const;
   ReplicaSignature cosign_checkpoint(const Checkpoint& checkpoint) const;
   Signature sign_proposal(const Checkpoint& checkpoint) const;
+  // Sets or removes content.skip_attestation.
+  void attest_skips(FrameContent& content) const;
 
   ReplicaComponents& components;
   simulation::RandomSource& random;

@@ -21,16 +21,30 @@ SharedFrame make_padded_frame(const Interception& interception, const FrameHeade
   const SharedBatch batch =
       sign_batch(components.runtime.get_origin(), "bank01", load_own_key(components), {&transfer, 1});
   const TransferResult result{Disposition::unauthorized};
-  return encode_frame(
-      {.header = header,
-       .control_entries = {{EntryKind::nonce, encode_nonce_entry(components.runtime.get_self(), 0)}},
-       .results = SharedBytes(encode_results({&result, 1})),
-       .batches = compress_batches({&batch, 1}),
-       .salt_key = SaltKey{},
-       .version = max_format_version});
+  FrameContent content{
+      .header = header,
+      .control_entries = {{EntryKind::nonce, encode_nonce_entry(components.runtime.get_self(), 0)}},
+      .results = SharedBytes(encode_results({&result, 1})),
+      .batches = compress_batches({&batch, 1}),
+      .salt_key = SaltKey{},
+      .version = max_format_version};
+  interception.attest_skips(content);
+  return encode_frame(content);
+}
+
+// Only the leader can sign a skipped batch, so a relay pads with nonce entries.
+SharedFrame make_frame_of_nonces(const Interception& interception, FrameHeader header) {
+  const ControlEntry entry{EntryKind::nonce,
+                           encode_nonce_entry(interception.components.runtime.get_self(), 0)};
+  header.entry_count = padding_bytes / encode_fields(entry).size();
+  return encode_frame({.header = header,
+                       .control_entries = std::vector(header.entry_count, entry),
+                       .salt_key = SaltKey{},
+                       .version = max_format_version});
 }
 
 // Replaces each subscriber's stream by valid frames that no checkpoint ever follows.
+template <auto make_frame>
 bool extend_unsigned_tail(Interception& interception) {
   send_whole_frames(interception);
   AttackState::UnsignedTail& tail = interception.state.tails[interception.peer];
@@ -44,9 +58,9 @@ bool extend_unsigned_tail(Interception& interception) {
   }
   const auto* progress = interception.find_incoming<Progress>();
   if (progress == nullptr || progress->subscription_id != tail.subscription_id) return false;
-  const SharedFrame frame = make_padded_frame(interception, tail.next_header);
+  const SharedFrame frame = make_frame(interception, tail.next_header);
   interception.send_message(interception.peer, FrameDelivery{tail.subscription_id, frame->encoded});
-  ++tail.next_header.first_index;
+  tail.next_header.first_index += frame->header.entry_count;
   return true;
 }
 
@@ -63,6 +77,7 @@ bool flood_uncommitted_frames(Interception& interception) {
     results.push_back({Disposition::unauthorized});
     content.batches = compress_batches(batches);
     content.results = SharedBytes(encode_results(results));
+    interception.attest_skips(content);
     delivery->tail = encode_frame(content)->encoded;
   }
   if (withhold_certificates(interception))
@@ -145,8 +160,9 @@ std::vector<Attack> list_leader_attacks() {
       {"withhold_frames", leader, withhold_frames},
       {"withhold_relayed_frames", relay, withhold_frames},
       {"withhold_certificates", leader, withhold_certificates},
-      {"extend_unsigned_tail", leader, extend_unsigned_tail},
-      {"extend_relayed_tail", relay, extend_unsigned_tail},
+      {"extend_unsigned_tail", leader, extend_unsigned_tail<make_padded_frame>},
+      {"extend_relayed_tail", relay, extend_unsigned_tail<make_frame_of_nonces>},
+      {"forge_skip_attestation", relay, extend_unsigned_tail<make_padded_frame>},
       {"flood_uncommitted_frames", leader, flood_uncommitted_frames},
       {"understate_cosignatures", leader, understate_cosignatures},
       {"forge_candidacy", leader, forge_candidacy},
