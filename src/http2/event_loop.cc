@@ -14,7 +14,10 @@ namespace lemark::http2 {
 namespace {
 
 constexpr int max_event_count = 256;
-constexpr auto poll_interval_per_socket = std::chrono::microseconds(2);
+constexpr auto poll_interval_per_socket = std::chrono::microseconds(8);
+// A sleep is itself a wakeup, so it saves one only if more than one event arrives meanwhile.
+constexpr double min_events_per_poll_interval = 1.25;
+constexpr std::chrono::duration<double> event_rate_smoothing_time{0.02};
 constexpr Clock::duration max_wait_duration = std::chrono::hours(1);
 
 int require_descriptor(int descriptor) {
@@ -137,10 +140,16 @@ void EventLoop::poll_sockets() {
     lock.lock();
     inbox_->is_waiting = false;
   }
-  poll_time_ = Clock::now();
-  if (event_count < max_event_count) {
-    next_poll_time_ = poll_time_ + std::min<Clock::duration>(
-                                       max_poll_interval_, poll_interval_per_socket * std::ssize(handlers_));
+  const TimePoint now = Clock::now();
+  const std::chrono::duration<double> elapsed_time = now - std::exchange(poll_time_, now);
+  // Posted tasks would have woken the loop too.
+  events_per_second_ = (events_per_second_ * event_rate_smoothing_time.count() + std::max(event_count, 1)) /
+                       (event_rate_smoothing_time + elapsed_time).count();
+  const Clock::duration interval =
+      std::min<Clock::duration>(max_poll_interval_, poll_interval_per_socket * std::ssize(handlers_));
+  if (event_count < max_event_count &&
+      events_per_second_ * std::chrono::duration<double>(interval).count() >= min_events_per_poll_interval) {
+    next_poll_time_ = now + interval;
   }
   for (int index = 0; index < event_count; ++index)
     ready_sockets_.emplace_back(int{events[index].data.fd}, uint32_t{events[index].events});

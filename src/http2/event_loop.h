@@ -33,8 +33,8 @@ class EventLoop {
  public:
   using TimerId = std::pair<TimePoint, uint64_t>;
 
-  // Iterations start 2 us apart per socket, and at most `max_poll_interval` apart. One wakeup then serves
-  // many sockets, and a loop with few sockets adds no latency.
+  // Under load, iterations start 8 us apart per socket, and at most `max_poll_interval` apart. One wakeup
+  // then serves many sockets, and a loop with few sockets or events adds no latency.
   //
   // With `max_read_duration`, output goes first: an iteration also runs the posted and deferred tasks before
   // the sockets, and leaves the sockets that it has not reached in that time to the next one. A handler can
@@ -90,6 +90,7 @@ class EventLoop {
   std::vector<Task> deferred_tasks_;
   TimePoint poll_time_;
   TimePoint next_poll_time_;
+  double events_per_second_ = 0;
   std::deque<std::pair<int, uint32_t>> ready_sockets_;  // Descriptors with their events.
   std::jthread thread_;
 };

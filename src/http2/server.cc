@@ -11,7 +11,7 @@ namespace lemark::http2 {
 namespace {
 
 constexpr size_t max_handshake_count = 4096;
-constexpr size_t max_established_count = 16'384;
+constexpr size_t max_established_count = 32'768;
 constexpr int max_accepts_per_iteration = 32;
 // Per iteration, so that a flood of requests does not delay the responses.
 constexpr auto max_read_duration = std::chrono::milliseconds(1);

@@ -43,7 +43,9 @@ void merge_field(const Field& field, v1::SubmitRequest& request) {
   google::protobuf::io::CodedInputStream input(field.encoded.data(), static_cast<int>(field.encoded.size()));
   if (!request.MergeFromCodedStream(&input))
     throw_error(ErrorCode::invalid_argument, "the message is not a SubmitRequest");
-  request.DiscardUnknownFields();
+  // The call visits every field by reflection.
+  static const auto* const reflection = v1::SubmitRequest::GetReflection();
+  if (!reflection->GetUnknownFields(request).empty()) request.DiscardUnknownFields();
 }
 
 // The list may be packed, in several parts, or have a field per element.

@@ -3,8 +3,8 @@
 namespace lemark {
 namespace {
 
-// Adds half of this on average, to a request and to its response (journal/rpc-server.md).
-constexpr auto max_poll_interval = std::chrono::microseconds(500);
+// Adds half of this on average, to a request and to its response (journal/flow-control.md).
+constexpr auto max_poll_interval = std::chrono::milliseconds(1);
 
 // The call of a key that belongs to no party of the replica's configuration. It keeps none of its input.
 class UnknownKeyCall final : public http2::Stream {

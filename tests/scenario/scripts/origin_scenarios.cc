@@ -61,6 +61,25 @@ LEMARK_SCENARIO(origin_that_starts_to_lag_redirects_its_open_batches, 3) {
   wait_for_receipt(script, submit_to_origin(script, 1, script.make_batch()));
 }
 
+LEMARK_SCENARIO(retry_of_open_batch_does_not_leave_its_origin, 1) {
+  script.start_cluster(3);
+  script.drop_messages<CoSignature>(all_replicas);
+  const SharedBatch batch = script.make_batch();
+  std::vector<SharedRecord> records;
+  for (const SharedBatch& attempt : {batch, batch, sign_first_transfer_again(*batch)}) {
+    records.push_back(submit_to_origin(script, 1, attempt));
+    script.run_for(10ms);
+  }
+  script.clear_message_rules();
+  for (const SharedRecord& record : records) wait_for_receipt(script, record);
+  size_t sent_count = 0;
+  for (const Packet& packet : script.get_network().get_sent_packets()) {
+    if (is_message<BatchGroup>(packet))
+      sent_count += std::get<BatchGroup>(decode_envelope(packet.bytes).message).lookup_indexes.size();
+  }
+  require_condition(sent_count == 1, "the origin has sent {} copies", sent_count);
+}
+
 LEMARK_SCENARIO(poll_of_open_transfer_needs_no_history_job, 2) {
   script.start_cluster(3);
   for (const ReplicaId replica : {0, 1, 2})
