@@ -5,6 +5,7 @@
 // Protobuf builds up to 100 bytes of objects from 2 bytes of input, so fields are counted before it runs.
 
 #include "common/bytes.h"
+#include "common/types.h"
 #include "lemark/v1/ledger.pb.h"
 
 namespace lemark {

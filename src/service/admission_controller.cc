@@ -14,6 +14,8 @@ constexpr int min_standing_period_count = 2;
 // In this time, a member's admitted fraction changes by the factor e. It spans several commits, which empty
 // the queue.
 constexpr double fraction_adjustment_seconds = 0.3;
+// What a client is assumed to send when its retry delay ends.
+constexpr double batches_per_retry = 2;
 // In batches.
 constexpr int delay_smoothing_count = 16;
 
@@ -107,10 +109,16 @@ std::optional<Duration> AdmissionController::find_retry_delay(Account& account,
   if (account.rank_request(get_age(), waiting_count >= limit, now) && waiting_count < 2 * limit)
     return std::nullopt;
   period_.has_refusal = true;
-  // The member's queue is half empty by then, so a client that pauses does not leave its share unused.
-  const std::chrono::duration<double> delay(waiting_count / member_rate / 2);
-  return std::chrono::round<Duration>(
-      std::clamp<std::chrono::duration<double>>(delay, min_retry_delay, max_retry_delay));
+  const auto compute_drain_time = [&](double batch_count) {
+    return std::chrono::round<Duration>(std::chrono::duration<double>(
+        std::min(batch_count / member_rate, to_fractional_seconds(max_retry_delay))));
+  };
+  // The first client returns when the member's queue is half empty, so that its share is not left unused. The
+  // others follow at the rate at which it drains.
+  const Duration first_time = now + std::max(min_retry_delay, compute_drain_time(waiting_count / 2));
+  account.retry_time_ = std::clamp(account.retry_time_ + compute_drain_time(batches_per_retry), first_time,
+                                   now + max_retry_delay);
+  return account.retry_time_ - now;
 }
 
 Duration AdmissionController::get_queue_delay(Duration now) const {

@@ -38,6 +38,7 @@ class AdmissionController {
     // While there is a limit, only this fraction of its requests is admitted: the oldest.
     double admitted_fraction_ = 1;
     Duration request_time_{};
+    Duration retry_time_{};  // Of its latest refusal.
     std::array<Duration, 64> recent_ages_{};
     size_t request_count_ = 0;
   };

@@ -37,6 +37,10 @@ OpenBatch& LeaderStream::enqueue_batch(const QueuedBatch& queued, uint8_t stream
   return *open;
 }
 
+void LeaderStream::add_retry(const OpenBatches::SharedOpenBatch& open, uint8_t stream_number) {
+  queue_.add_retry(open, stream_number);
+}
+
 void LeaderStream::redirect_batches() {
   while (auto open = queue_.pop_batch([](const MemberUsage& /*usage*/) { return true; }))
     window_.push_back(std::move(open));

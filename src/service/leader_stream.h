@@ -43,9 +43,7 @@ class LeaderStream : public Component {
 
   OpenBatch& enqueue_batch(const QueuedBatch& queued, uint8_t stream_number);
   // Keeps the later batches of a client stream behind `open`, which that stream has sent again.
-  void add_retry(const OpenBatches::SharedOpenBatch& open, uint8_t stream_number) {
-    queue_.add_retry(open, stream_number);
-  }
+  void add_retry(const OpenBatches::SharedOpenBatch& open, uint8_t stream_number);
   // Sends again what the log lacks. While the ledger is busy, that is only a batch without a group_number.
   void resend_batches();
 

@@ -96,6 +96,22 @@ TEST_F(AdmissionControllerTest, AdmitsOlderRequestsFirst) {
   EXPECT_GT(admitted_counts[2], 7500);
 }
 
+TEST_F(AdmissionControllerTest, SpreadsRetriesAtTheRateOfTheQueue) {
+  simulate_load(2s, {30, 0}, 10);
+  now_ += 1s;
+  std::vector<Duration> delays;
+  while (delays.size() < 1000) {
+    if (const auto delay = controller_.find_retry_delay(
+            members_[0].account, [] { return Duration(); }, now_)) {
+      delays.push_back(*delay);
+    } else {
+      members_[0].tickets.emplace_back(controller_, &members_[0].account, now_);
+    }
+  }
+  EXPECT_LE(delays.front(), 60ms);
+  EXPECT_NEAR(delays.back() / 1ms, delays.front() / 1ms + 200, 20);
+}
+
 TEST_F(AdmissionControllerTest, IdleTimeEndsTheLimit) {
   simulate_load(2s, {30, 0}, 10);
   members_[0].tickets.clear();
