@@ -17,6 +17,10 @@ With syncs of 100 ms, the case now has 976 of 1,000 receipts/s and a p99 of 416 
 
 A refused batch used to be signed again, and so were all its successors. Now the stream pauses and resends the same bytes. Failover uses the same queue of resends, so the window limits those too.
 
+The first version still collapsed, with 500 connections, resubmissions, and seven replicas on four contended cores. Each second had 7,300 refused batches, 20,000 refused reads and 370 receipts.
+A window cannot fall below one batch per client, so the pause now doubles while refusals continue. Refused reads had been retried at once elsewhere; they now shrink a window per stream. Polls and requests for configurations became rarer too.
+Together, that gave 700 refused batches and 2,400 receipts a second in the same phase, in single runs on a loaded host. The replicas then still spent much of their CPU on the banks' status polls.
+
 ## Origins
 
 All clients of a context left a replica that was slow for 300 ms. Now they leave in ten groups, 45 ms apart, and only while the replica stays slow. A context with one client is in a random group, so separate processes also leave gradually.

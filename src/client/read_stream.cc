@@ -1,5 +1,7 @@
 #include "client/read_stream.h"
 
+#include "client/replica_tracker.h"
+
 namespace lemark {
 namespace {
 
@@ -10,6 +12,9 @@ constexpr int latency_timeout_factor = 3;
 // Bounds the time for which a replica that answers slowly on purpose can hold an attempt.
 constexpr Duration max_read_latency_sample = std::chrono::seconds(1);
 constexpr Duration scan_interval_per_query = std::chrono::microseconds(50);
+constexpr double min_window_query_count = 2;
+// Per answer. Under overload, about one query in nine is then refused.
+constexpr double query_window_growth = 1.0 / 8;
 
 }  // namespace
 
@@ -84,8 +89,30 @@ void ReadStream::accept_answer(const v1::ReadResponse::Answer& message) {
     return handle_answer(replica_, create_bad_answer_error(replica_, *error));
   }
   auto& value = std::get<ReadAnswer>(answer);
-  if (const auto* error = std::get_if<Error>(&value)) value = attribute_error(replica_, *error);
+  const auto* error = std::get_if<Error>(&value);
+  update_window(error != nullptr && error->get_code() == ErrorCode::overloaded);
+  if (error != nullptr) value = attribute_error(replica_, *error);
   handle_answer(replica_, std::move(value));
+}
+
+size_t ReadStream::get_free_query_count() const {
+  const auto window_count = Clock::now() < resume_time_ ? 0 : static_cast<size_t>(window_query_count_);
+  return window_count - std::min(window_count, open_queries_.size());
+}
+
+void ReadStream::update_window(bool is_refusal) {
+  if (!is_refusal) {
+    window_query_count_ = std::min<double>(window_query_count_ + query_window_growth, max_open_query_count);
+    if (window_query_count_ >= min_window_query_count + 1) pause_backoff_.reset_delay();
+    return;
+  }
+  const TimePoint now = Clock::now();
+  connections_.get_context().get_tracker().record_overload(now);
+  // A refused query is not replaced, so the window falls within one round trip to what the replica answers.
+  const double query_count = std::min(window_query_count_ - 1, static_cast<double>(open_queries_.size()));
+  window_query_count_ = std::max(query_count, min_window_query_count);
+  if (query_count < min_window_query_count && now >= resume_time_)
+    resume_time_ = now + pause_backoff_.take_delay();
 }
 
 void ReadStream::handle_end(const Error& error) {

@@ -20,6 +20,8 @@ struct ReadAttempt {
 //
 // A query occupies the stream's window until the replica answers it, even after its attempt has timed out.
 // Timeouts also grow with the latency of the answers. So retries add no load to a replica that is behind.
+// A query that the replica refuses for overload shrinks the window, or pauses the stream if that is
+// already least, so further reads wait in the client.
 class ReadStream final : public StreamCall<v1::ReadResponse> {
  public:
   // `handle_progress` runs after each response, and after the stream has ended.
@@ -33,7 +35,7 @@ class ReadStream final : public StreamCall<v1::ReadResponse> {
   // replica can answer. Returns true if others remain.
   bool expire_attempts(TimePoint now, bool is_failing);
 
-  size_t get_free_query_count() const { return max_open_query_count - open_queries_.size(); }
+  size_t get_free_query_count() const;
   // How long the replica has left its open queries without any answer.
   Clock::duration get_silence(TimePoint now) const {
     return open_queries_.empty() ? Clock::duration() : now - silence_start_time_;
@@ -52,10 +54,14 @@ class ReadStream final : public StreamCall<v1::ReadResponse> {
   void handle_response(const v1::ReadResponse& response) override;
   void handle_end(const Error& error) override;
   void accept_answer(const v1::ReadResponse::Answer& message);
+  void update_window(bool is_refusal);
 
   const std::function<void()> handle_progress_;
   std::optional<Error> bad_answer_error_;
   std::map<uint64_t, OpenQuery> open_queries_;  // By query ID.
+  double window_query_count_ = max_open_query_count;
+  TimePoint resume_time_;
+  Backoff pause_backoff_{std::chrono::milliseconds(20), std::chrono::milliseconds(500)};
   uint64_t next_query_id_ = 0;
   uint64_t first_attempt_id_ = 0;  // The open queries before it have timed out.
   TimePoint next_scan_time_;

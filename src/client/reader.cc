@@ -18,6 +18,8 @@ constexpr Duration initial_attempt_timeout = 300ms;
 constexpr Duration initial_search_timeout = 1s;
 constexpr Duration search_timeout_per_payment = 2ms;
 constexpr Duration max_attempt_timeout = 10s;
+// Of the requests for configurations after failed attempts, which an overload causes all the time.
+constexpr Duration failure_refresh_interval = 500ms;
 // Further requests for a confirmation wait for the backoff.
 constexpr size_t max_immediate_confirmation_count = 2;
 
@@ -334,6 +336,7 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, Attempt attemp
       accept_answer(read, replica, std::move(*answer));
       return tracker.record_success(replica);
     } catch (const Error& error) {
+      connections_.refresh_configurations(replica);  // The answer may name a new configuration.
       result = create_bad_answer_error(replica, error);
     }
   }
@@ -353,9 +356,12 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, Attempt attemp
   if (!is_current) return;
   if (error.get_code() == ErrorCode::unavailable && replica != no_replica) {
     tracker.record_failure(replica, Clock::now());
-    // The answer may name a new configuration, or a new configuration may have removed the replica.
-    connections_.refresh_configurations(replica);
-    connections_.refresh_configurations(tracker.select_replica(to_replica_set(replica), Clock::now()));
+    // A new configuration may have removed the replica.
+    if (const TimePoint now = Clock::now(); now >= next_refresh_time_) {
+      next_refresh_time_ = now + failure_refresh_interval;
+      connections_.refresh_configurations(replica);
+      connections_.refresh_configurations(tracker.select_replica(to_replica_set(replica), now));
+    }
   }
   if (Clock::now() >= attempt.deadline) {
     read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);

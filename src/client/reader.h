@@ -113,6 +113,7 @@ class Reader {
   Connections& connections_;
   ReadBatcher batcher_;
   uint64_t call_count_ = 0;
+  TimePoint next_refresh_time_;
   std::atomic<size_t> read_count_ = 0;
   std::atomic<TimePoint> overload_end_time_{};
 };

@@ -12,6 +12,9 @@ constexpr Duration max_requested_poll_interval = 100ms;
 // While a replica answers, but may be slow.
 constexpr Duration suspicion_poll_interval = 45ms;
 constexpr Duration max_poll_interval = 500ms;
+// An overload keeps some client waiting at all times. So for this long after a refusal, polls have the
+// longest interval that a client can request.
+constexpr Duration refusal_lifetime = 2s;
 // These follow each other closely. The first includes the TLS handshakes.
 constexpr uint64_t initial_poll_round_count = 5;
 constexpr Duration idle_timeout = 2s;
@@ -114,6 +117,7 @@ std::vector<ReplicaId> ReplicaTracker::start_polls(TimePoint now) {
                             : health_.has_suspected_replica(now)         ? suspicion_poll_interval
                                                                          : max_poll_interval;
   if (now - last_poll_time_ < std::min(interval, requested_poll_interval_)) return {};
+  if (now < overload_expiry_time_ && now - last_poll_time_ < max_requested_poll_interval) return {};
   last_poll_time_ = now;
   requested_poll_interval_ = Duration::max();
   std::vector<ReplicaId> due_replicas;
@@ -212,6 +216,12 @@ bool ReplicaTracker::reserve_move(TimePoint now) {
 void ReplicaTracker::postpone_moves(TimePoint now) {
   const std::lock_guard lock(mutex_);
   next_move_time_ = now + move_postponement;
+}
+
+void ReplicaTracker::record_overload(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  overload_expiry_time_ = now + refusal_lifetime;
+  next_move_time_ = std::max(next_move_time_, overload_expiry_time_);
 }
 
 void ReplicaTracker::record_refusal(ReplicaId replica, TimePoint now) {

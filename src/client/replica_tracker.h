@@ -60,6 +60,8 @@ class ReplicaTracker {
   bool reserve_move(TimePoint now);
   // A connection is lost. The handshakes that restore service go first.
   void postpone_moves(TimePoint now);
+  // A replica has refused a request for overload. Polls become rare, and optional moves wait.
+  void record_overload(TimePoint now);
   // As in ReplicaHealth.
   void record_refusal(ReplicaId replica, TimePoint now);
   void record_delay(ReplicaId replica, TimePoint start_time, TimePoint now);
@@ -112,6 +114,7 @@ class ReplicaTracker {
   TimePoint confirmation_expiry_time_;
   TimePoint last_poll_time_;
   Duration requested_poll_interval_ = Duration::max();  // The least since last_poll_time_.
+  TimePoint overload_expiry_time_;
   TimePoint next_move_time_;
   uint64_t poll_round_count_ = 0;
   ReplicaId last_selected_ = 0;

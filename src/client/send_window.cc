@@ -6,7 +6,12 @@
 namespace lemark {
 namespace {
 
-constexpr double min_window_batch_count = 2;
+// So few batches cannot cause a queue, which may be that of a host that is short of CPU. Only refusals lower
+// the limit further.
+constexpr double min_queueing_batch_count = 8;
+constexpr Duration min_pause_duration = std::chrono::milliseconds(20);
+// It also bounds the effect of one replica's retry_delay_ms.
+constexpr Duration max_pause_duration = std::chrono::seconds(1);
 // A limit grows once per round trip, which is too slow if commits have since become slow. So it expires,
 // unless the origin still has a queue.
 constexpr Duration window_limit_lifetime = std::chrono::seconds(2);
@@ -30,11 +35,13 @@ void SendWindow::record_response(uint64_t request_id, const Response& response, 
   if (!node) return;
   const Request& request = node.mapped();
   answer_time_ = now;
-  if (response.is_refusal) {
-    refusal_time_ = now;
-    return lower_limit(request, 0.5, now);
+  const auto batch_count = static_cast<double>(request.batch_count);
+  if (response.retry_delay) {
+    start_pause(*response.retry_delay, now);
+    return lower_limit(request, std::max(1.0, batch_count / 2), now);
   }
   if (!response.queue_delay) return;
+  pause_duration_ /= 2;
   const Duration latency = std::max(std::chrono::ceil<Duration>(now - request.send_time), Duration(1));
   smoothed_latency_ += (latency - smoothed_latency_) / window_latency_smoothing;
 
@@ -51,15 +58,30 @@ void SendWindow::record_response(uint64_t request_id, const Response& response, 
     queueing_start_time_ = now;
   } else if (request.send_time >= *queueing_start_time_) {
     // By Little's law, this fraction of the batches has the same throughput without the excess delay.
-    lower_limit(request, std::max(0.5, 1 - divide_durations(excess_delay, latency)), now);
+    const double fraction = std::max(0.5, 1 - divide_durations(excess_delay, latency));
+    if (batch_count > min_queueing_batch_count)
+      lower_limit(request, std::max(min_queueing_batch_count, fraction * batch_count), now);
   }
 }
 
-void SendWindow::lower_limit(const Request& request, double factor, TimePoint now) {
+void SendWindow::lower_limit(const Request& request, double batch_count, TimePoint now) {
   if (request.send_time < decrease_time_) return;
   decrease_time_ = now;
   limit_expiry_time_ = now + window_limit_lifetime;
-  max_batch_count_ = std::max(min_window_batch_count, factor * static_cast<double>(request.batch_count));
+  max_batch_count_ = batch_count;
+}
+
+void SendWindow::start_pause(Duration retry_delay, TimePoint now) {
+  if (now - std::exchange(refusal_time_, now) >= window_limit_lifetime) pause_duration_ = {};
+  retry_delay = std::min(retry_delay, max_pause_duration);
+  if (now < resume_time_) {
+    resume_time_ = std::max(resume_time_, now + retry_delay);
+    return;
+  }
+  const Duration duration = std::max({retry_delay, pause_duration_, min_pause_duration});
+  if (is_enabled_) pause_duration_ = std::min(2 * duration, max_pause_duration);
+  // With jitter, so that clients do not resume together.
+  resume_time_ = now + draw_duration(std::max(retry_delay, duration / 2), duration * 5 / 4);
 }
 
 Duration SendWindow::get_max_gap(Duration timeout) const { return 2 * smoothed_latency_ + timeout / 30; }

@@ -14,11 +14,14 @@ constexpr Duration target_queue_delay = std::chrono::milliseconds(20);
 // One client's congestion control. It limits the unanswered batches, so that a backlog waits in the client,
 // unsigned. Only the origin's refusals and its reports of queueing set a limit, never the latency: a slow
 // disk or a long link needs more batches in flight, not fewer.
+//
+// A member can have more clients than its origins have room for batches. So refusals also pause the client,
+// for a time that doubles while they continue.
 class SendWindow {
  public:
   struct Response {
     std::optional<Duration> queue_delay;  // Only if the batch has created an entry.
-    bool is_refusal = false;
+    std::optional<Duration> retry_delay;  // Only if the origin has refused it for overload.
   };
 
   explicit SendWindow(bool is_enabled = true) : is_enabled_(is_enabled) {}
@@ -26,12 +29,17 @@ class SendWindow {
   // A request occupies the window until the replica responds, even after its batch has timed out.
   // `open_batch_count` also includes the batches that wait for a retry.
   bool has_capacity(size_t open_batch_count, TimePoint now) const;
+  // No refused batch is resent before it.
+  TimePoint get_resume_time() const { return resume_time_; }
   void record_request(uint64_t request_id, TimePoint now) {
     requests_[request_id] = {requests_.size() + 1, now};
   }
   void record_response(uint64_t request_id, const Response& response, TimePoint now);
   // The stream was replaced.
-  void clear_requests() { requests_.clear(); }
+  void clear_requests() {
+    requests_.clear();
+    resume_time_ = {};
+  }
 
   // A waiting batch is dropped this long before its deadline. That is zero during an
   // outage, and most of `timeout` once batches have kept expiring although the ledger answers: otherwise
@@ -45,8 +53,9 @@ class SendWindow {
     TimePoint send_time;
   };
 
-  // Lowers the limit to `factor` of the batches that `request` was sent with, at most once per round trip.
-  void lower_limit(const Request& request, double factor, TimePoint now);
+  // Sets the limit to `batch_count`, unless `request` was sent before the last decrease.
+  void lower_limit(const Request& request, double batch_count, TimePoint now);
+  void start_pause(Duration retry_delay, TimePoint now);
   // The longest gap within a continuous series of answers or drops.
   Duration get_max_gap(Duration timeout) const;
 
@@ -56,6 +65,8 @@ class SendWindow {
   TimePoint limit_expiry_time_;
   TimePoint decrease_time_;
   TimePoint refusal_time_;
+  TimePoint resume_time_;
+  Duration pause_duration_{};                     // The least one of the next pause.
   std::optional<TimePoint> queueing_start_time_;  // Every queue delay since then has exceeded the target.
   Duration smoothed_latency_{};
   TimePoint answer_time_;

@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 constexpr int max_iteration_batch_count = 128;
 // Bounds the effect of one replica's retry_delay_ms.
 constexpr Duration max_retry_delay = 1s;
-constexpr Duration min_refusal_delay = 20ms;
 // A replica executes a transfer that is up to 5 s ahead of ledger time. One that it has refused further ahead
 // of this host's clock than the first value is sent again only at this interval.
 constexpr Duration min_postdating = 5s;
@@ -132,7 +131,7 @@ void Submitter::advance_state() {
     check_deadlines(now);
   }
   send_batches(now);
-  if (resume_time_ > now) schedule_wakeup(resume_time_);
+  if (window_.get_resume_time() > now) schedule_wakeup(window_.get_resume_time());
   const TimePoint partial_time = get_next_partial_time();
   schedule_wakeup(partial_time > now && !queue_.is_empty() ? std::min(partial_time, next_check_time_)
                                                            : next_check_time_);
@@ -196,12 +195,12 @@ TimePoint Submitter::get_next_partial_time() const {
 }
 
 bool Submitter::is_paused(TimePoint now) const {
-  return options_.uses_congestion_control && (now < resume_time_ || !resend_ids_.empty());
+  return options_.uses_congestion_control && (now < window_.get_resume_time() || !resend_ids_.empty());
 }
 
 void Submitter::send_batches(TimePoint now) {
   if (!stream_.accepts_batches()) return;
-  if (now >= resume_time_) resend_attempts(now);
+  if (now >= window_.get_resume_time()) resend_attempts(now);
   send_ordered_batches(now);
   drop_late_batches(now);
   if (!is_paused(now)) send_waiting_transfers(now);
@@ -293,7 +292,7 @@ void Submitter::handle_stream_start() {
     batch.retry_time = {};
     if (batch.signed_batch && !batch.is_confirming) resend_ids_.insert(resend_ids_.end(), batch_id);
   }
-  resume_time_ = next_check_time_ = {};
+  next_check_time_ = {};
   schedule_wakeup({});
 }
 
@@ -313,8 +312,10 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, OriginSt
   const bool is_refusal = update.error && update.error->get_code() == ErrorCode::overloaded;
   if (update.is_final) {
     const bool has_entry = !update.error && !std::ranges::all_of(update.receipts, &ReceiptRun::is_replay);
-    window_.record_response(
-        request_id, {has_entry ? std::optional(delays.queue_delay) : std::nullopt, is_refusal}, Clock::now());
+    window_.record_response(request_id,
+                            {has_entry ? std::optional(delays.queue_delay) : std::nullopt,
+                             is_refusal ? std::optional(delays.retry_delay) : std::nullopt},
+                            Clock::now());
     if (!queue_.is_empty() || !resend_ids_.empty()) schedule_wakeup({});
   }
   const auto position = batches_.find(request_id);
@@ -339,7 +340,7 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, OriginSt
   } else if (update.error && !is_retryable(*update.error)) {
     fail_batch(position, *update.error);
   } else if (is_refusal) {
-    handle_refusal(position, *update.error, delays.retry_delay);
+    handle_refusal(position, *update.error);
   } else if (update.error) {
     // After not_leader, the next origin gets the same attempt.
     if (update.error->get_code() != ErrorCode::not_leader)
@@ -356,20 +357,16 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, OriginSt
   if (batches_.empty()) cancel_wakeup();
 }
 
-void Submitter::handle_refusal(BatchMap::iterator position, const Error& error, Duration retry_delay) {
+void Submitter::handle_refusal(BatchMap::iterator position, const Error& error) {
   auto& [batch_id, batch] = *position;
-  const TimePoint now = Clock::now();
-  const Duration delay = std::clamp(retry_delay, min_refusal_delay, max_retry_delay);
-  // The first refusal of a pause adds the jitter, so that clients do not resume together.
-  resume_time_ = now < resume_time_ ? std::max(resume_time_, now + std::min(retry_delay, max_retry_delay))
-                                    : now + draw_duration(delay, delay * 5 / 4);
+  connections_.get_context().get_tracker().record_overload(Clock::now());
   batch.failure_message = error.what();
   if (count_unanswered_transfers(batch.callbacks) < batch.callbacks.size()) {
-    prepare_attempt(position, resume_time_);
+    prepare_attempt(position, window_.get_resume_time());
   } else {
     resend_ids_.insert(batch_id);
   }
-  schedule_wakeup(resume_time_);
+  schedule_wakeup(window_.get_resume_time());
 }
 
 void Submitter::report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const {

@@ -81,7 +81,7 @@ class Submitter {
   void handle_stream_start();
   void handle_stream_failure(const Error& error);
   void handle_update(uint64_t request_id, SubmitUpdate update, OriginStream::Delays delays);
-  void handle_refusal(BatchMap::iterator position, const Error& error, Duration retry_delay);
+  void handle_refusal(BatchMap::iterator position, const Error& error);
   void report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const;
   // Answers the transfers that have a receipt in `update`. Throws an Error if `update` is wrong.
   Skips deliver_update(BatchMap::iterator position, ReplicaId replica, SubmitUpdate& update);
@@ -115,7 +115,6 @@ class Submitter {
   size_t postdated_bytes_ = 0;  // A part of in_flight_bytes_.
   BatchPacer pacer_;
   TimePoint last_batch_time_;
-  TimePoint resume_time_;  // The end of the origin's refusal.
   TimePoint next_check_time_;
   TimePoint wakeup_time_ = TimePoint::max();
   Executor::Timer wakeup_timer_;  // Valid unless wakeup_time_ is the maximum.

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "client/replica_tracker.h"
+#include "http2/status.h"
 #include "testing/error_matchers.h"
 #include "testing/test_genesis.h"
 #include "unit/client/mock_cluster.h"
@@ -80,6 +81,22 @@ TEST_F(ReadTest, RetriesAddLittleLoadToASilentReplica) {
   cluster_.set_behavior(0, {});
   unanswered_reads.wait();
   EXPECT_LE(cluster_.get_log(0).min_commit_indexes.size(), read_count + 2 * max_open_query_count);
+}
+
+TEST_F(ReadTest, RefusedReadsWaitInTheClient) {
+  constexpr size_t read_count = 200;
+  cluster_.set_behavior(
+      0, {.edit_read_response = [](v1::ReadResponse& response) {
+        for (auto& answer : *response.mutable_answers())
+          answer.mutable_failure()->set_code(static_cast<uint32_t>(http2::StatusCode::resource_exhausted));
+      }});
+  const auto client = cluster_.create_client({.timeout = std::chrono::seconds(1)});
+  std::latch unanswered_reads(read_count);
+  for (size_t index = 0; index < read_count; ++index)
+    client->get_balance_async(
+        {"bank01", "EUR"}, [&](const auto&) { unanswered_reads.count_down(); }, 0);
+  unanswered_reads.wait();
+  EXPECT_LE(cluster_.get_log(0).min_commit_indexes.size(), 2 * read_count);
 }
 
 // Each replica answers only one query, long after the timeout of its attempt.

@@ -69,16 +69,35 @@ TEST_F(SendWindowTest, OneStallSetsNoLimit) {
 }
 
 TEST_F(SendWindowTest, RefusalHalvesTheWindowOncePerRoundTripAndSlowsItsGrowth) {
-  run_round_trip(1ms, {.is_refusal = true});
-  EXPECT_EQ(run_round_trip(1ms, {.is_refusal = true}), 500);
+  run_round_trip(1ms, {.retry_delay = 0ms});
+  EXPECT_EQ(run_round_trip(1ms, {.retry_delay = 0ms}), 500);
   EXPECT_EQ(run_round_trip(1ms, {/*a replay*/}), 250);
   EXPECT_EQ(run_round_trip(30ms), 250);
   EXPECT_EQ(run_round_trip(30ms), 281);
 }
 
+TEST_F(SendWindowTest, PauseGrowsWhileRefusalsContinueAndShrinksWithCommits) {
+  const auto measure_pause = [this](Duration retry_delay) {
+    run_round_trip(1ms, {.retry_delay = retry_delay});
+    return window_.get_resume_time() - std::exchange(now_, window_.get_resume_time());
+  };
+  EXPECT_LE(measure_pause(20ms), 25ms);
+  for (int count = 0; count < 5; ++count) measure_pause(20ms);
+  EXPECT_GE(measure_pause(20ms), 500ms);
+  EXPECT_LE(measure_pause(1h), 1250ms);
+  for (int count = 0; count < 6; ++count) run_round_trip(10ms);
+  EXPECT_LE(measure_pause(20ms), 25ms);
+  EXPECT_GE(measure_pause(300ms), 300ms);
+}
+
+TEST_F(SendWindowTest, QueueOfOtherClientsLeavesAFewBatchesInFlight) {
+  for (int count = 0; count < 20; ++count) run_round_trip(200ms, {190ms});
+  EXPECT_EQ(run_round_trip(200ms), 8);
+}
+
 TEST_F(SendWindowTest, LimitExpiresIfCommitsBecomeSlowAfterAnOverload) {
-  for (int count = 0; count < 20; ++count) run_round_trip(1ms, {.is_refusal = true});
-  EXPECT_EQ(run_round_trip(3s), 2);
+  for (int count = 0; count < 20; ++count) run_round_trip(1ms, {.retry_delay = 0ms});
+  EXPECT_EQ(run_round_trip(3s), 1);
   EXPECT_EQ(run_round_trip(3s), backlog_batch_count);
 }
 
