@@ -39,6 +39,19 @@ On an upgraded ledger, execution also skips a member's identities until its impo
 
 The execution model accepts the AM05 of a held reference as stated, since the hold can precede the range that it checks.
 
+## Payments without an identity
+
+A member's own program, or release 1.0.0, sends a pacs.008 as a plain payload. 1.2.0 found it in the member's feed; version 4 paid its resend until the next import.
+
+| Option | Result |
+|---|---|
+| Refuse the member's ISO 20022 files until it has imported again | A bank that uses both interfaces could never send one |
+| Import in each run | A copy of every plain payment in the ledger, and a scan of the feed |
+| Require a search for each amount that a plain payment has had | Every later payment of a common amount would read all those payloads |
+| **Scan the bytes for the `MsgId`, and index the accounts and the amount** | Chosen. Only a resend with that `MsgId` or a flag reads them |
+
+It costs a permanent key and two index keys per plain payment. Three replicas on a loaded host took 28.4 to 28.8 s of CPU for 200,000 of them before, and 27.8 to 30.6 s after, in three alternating runs.
+
 ## What was wrong at first
 
 `test_resend_rules_of_release.py` now also sends chains with expired messages to both releases, and compares the number of payments. It and the scenarios found:

@@ -1,6 +1,7 @@
 #include "ledger/entry_payments.h"
 
 #include "ledger/message_marker.h"
+#include "ledger/plain_payment.h"
 
 namespace lemark {
 
@@ -17,9 +18,16 @@ std::vector<EntryPayment> list_entry_payments(const FrameContent& frame,
       if (result->disposition != Disposition::appended) continue;
       const LogIndex index = next_index++;
       if (item->condition.identity) payments.push_back({member, index, *item->condition.identity});
-      if (!is_marker(item->fields.operation, item->fields.reference) ||
-          result->result.outcome == Outcome::duplicate)
-        continue;
+      if (result->result.outcome == Outcome::duplicate) continue;
+      const TransferFields& fields = item->fields;
+      // `import-payments` covers the earlier frames.
+      if (const auto message_key =
+              frame.version >= format_version_4 ? scan_plain_payment(*item) : std::nullopt) {
+        const Fingerprint fingerprint = compute_plain_fingerprint(
+            fields.debtor_account, fields.creditor_account, fields.amount_minor, fields.currency);
+        payments.push_back({member, index, {.message_key = *message_key, .fingerprints = {fingerprint}}});
+      }
+      if (!is_marker(fields.operation, fields.reference)) continue;
       for (const MarkerRecord& record : decode_marker_records(item->payload)) {
         const PaymentIdentity identity = record.get_identity();
         if (!identity.fingerprints.empty()) payments.push_back({member, index, identity, /*is_marker=*/true});

@@ -6,7 +6,8 @@
 
 namespace lemark {
 
-// A payment identity that an entry records: its transfer's own, or that of one record of a marker.
+// A payment identity that an entry records: its transfer's own, that of a plain payment, or that of one
+// record of a marker.
 struct EntryPayment {
   std::string member;
   LogIndex index = 0;

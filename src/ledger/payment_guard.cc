@@ -31,7 +31,7 @@ void PaymentGuard::prefetch_slots(const TransferKeys& keys) const {
   for (const PermanentKey& flag_key : keys.get_flag_keys()) prefetch_use(get_fingerprint_key(flag_key));
   if (!keys.message_key) return;
   tables_.prefetch_key(KeySet::names, *keys.message_key);
-  prefetch_use(keys.message_key->high);
+  if (keys.has_identity()) prefetch_use(keys.message_key->high);
 }
 
 bool PaymentGuard::has_key(KeySet set, const PermanentKey& key) const {
@@ -103,6 +103,7 @@ bool PaymentGuard::has_related_entry_after(const TransferKeys& keys, LogIndex se
 void PaymentGuard::record_entry(const TransferKeys& keys, const BatchItem& item, LogIndex index,
                                 bool is_duplicate) {
   if (keys.has_identity()) record_identity(keys, index, is_duplicate);
+  if (keys.message_key) tables_.store_key(KeySet::names, *keys.message_key, index);
   if (keys.is_marker && !is_duplicate) record_marker(keys, item, index);
   if (keys.has_reserved_reference) record_reserved_reference(keys, item, index);
   tables_.store_key(KeySet::names, to_permanent_key(keys.reference_key), index);
@@ -127,7 +128,6 @@ void PaymentGuard::record_identity(const TransferKeys& keys, LogIndex index, boo
     // Without a search, is_search_required has found that the key is not reused.
     const bool is_reused = keys.has_searched_id && is_message_key_reused(*key, keys.message_digest, index);
     tables_.recent_uses.store_record({key->high, keys.message_digest, index, is_reused ? index : 0});
-    tables_.store_key(KeySet::names, *key, index);
   }
   for (const PermanentKey& flag_key : keys.get_flag_keys()) {
     horizon_.record_use(get_fingerprint_key(flag_key), keys.message_digest, index);

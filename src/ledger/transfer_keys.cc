@@ -4,6 +4,7 @@
 
 #include "api/reference.h"
 #include "ledger/message_marker.h"
+#include "ledger/plain_payment.h"
 
 namespace lemark {
 namespace {
@@ -61,9 +62,9 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
       // An imported payment stores its message key, which must not block the first marker of that message.
       keys.is_permanent =
           (item.condition.is_checked && (batch->has_conditions || !keys.is_marker)) || is_uuid(reference);
-      if (!item.condition.identity) continue;
-      set_identity_keys(item, *item.condition.identity, keys);
-      const ShortDigest message_key = item.condition.identity->message_key;
+      const std::optional<PaymentIdentity>& identity = item.condition.identity;
+      if (identity) set_identity_keys(item, *identity, keys);
+      const ShortDigest message_key = identity ? identity->message_key : scan_plain_payment(item).value_or(0);
       if (message_key == 0) continue;
       if (message_key != last_message.first)
         last_message = {message_key, compute_permanent_message_key(batch->member, message_key)};
@@ -76,7 +77,7 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
 void append_required_keys(const TransferKeys& keys, KeyLists& lists) {
   lists[keys.get_reference_set()].push_back(to_permanent_key(keys.reference_key));
   if (keys.is_marker) lists.names.push_back(keys.member_key);
-  if (keys.message_key) lists.names.push_back(*keys.message_key);
+  if (keys.message_key && keys.has_identity()) lists.names.push_back(*keys.message_key);
   if (keys.is_flagged || keys.has_searched_id) return;
   lists.flags.push_back(keys.get_hold_key());
   for (const PermanentKey& flag_key : keys.get_flag_keys())

@@ -11,8 +11,9 @@ struct TransferKeys {
   uint64_t content_tag = 0;
   PermanentKey member_key;  // In KeySet::names once the member has ended its markers.
 
+  std::optional<PermanentKey> message_key;  // Of an identity, or of a plain payment.
+
   // These are set with has_identity.
-  std::optional<PermanentKey> message_key;
   ShortDigest message_digest = 0;
   std::array<PermanentKey, max_fingerprint_count> flag_keys;
   uint8_t fingerprint_count = 0;

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "crypto/hash.h"
+#include "ledger/plain_payment.h"
 #include "payments/blocking_calls.h"
 
 namespace lemark {
@@ -13,6 +14,18 @@ using References = absl::flat_hash_set<std::string_view>;
 bool has_same_keys(const PaymentInstruction& instruction, const PaymentTransaction& transaction) {
   return transaction.reference == instruction.transfer.reference &&
          TransactionKeys::tie_fields(transaction.keys) == TransactionKeys::tie_fields(instruction.keys);
+}
+
+// Adds the lookup of the payments that have signed no identity.
+std::vector<PaymentProbe> list_all_probes(const TransferRequest& transfer,
+                                          const PaymentTransaction& attempt) {
+  std::vector<PaymentProbe> probes = list_payment_probes(attempt);
+  const auto message_key = static_cast<ShortDigest>(attempt.is_flagged ? 0 : attempt.keys.message_key);
+  if (!attempt.is_flagged && message_key == 0) return probes;
+  const Fingerprint fingerprint = compute_plain_fingerprint(
+      transfer.debtor_account, transfer.creditor_account, transfer.amount_minor, transfer.currency);
+  probes.push_back({.fingerprint = fingerprint, .message_key = message_key, .is_plain = true});
+  return probes;
 }
 
 // An unpaid hold also has the CreDtTm, whose status it keeps `expired`.
@@ -99,7 +112,8 @@ std::vector<PaymentSearch::Comparison> PaymentSearch::start_comparisons(
   std::vector<CandidateIndex::Lookup> lookups;
   std::vector<std::string_view> names;
   for (const UnusedReference& reference : references) {
-    lookups.push_back({&reference.instruction, list_payment_probes(reference.attempt.transaction)});
+    lookups.push_back({&reference.instruction,
+                       list_all_probes(reference.instruction.transfer, reference.attempt.transaction)});
     names.push_back(reference.attempt.transaction.reference);
   }
   // This sets searched_id first, so execution refuses the result if the next call misses a hold.
@@ -131,7 +145,7 @@ void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
     std::vector<Comparison*> selected;
     std::vector<CandidateIndex::Lookup> lookups;
     for (Comparison& comparison : comparisons) {
-      std::vector<PaymentProbe> probes = list_probes(comparison.attempt->transaction, comparison.links);
+      std::vector<PaymentProbe> probes = list_probes(comparison);
       if (probes.empty()) continue;
       selected.push_back(&comparison);
       lookups.push_back({&comparison.reference->instruction, std::move(probes)});
@@ -144,19 +158,22 @@ void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
   };
   // All payments without identifiers share their instruction fingerprint. It alone never makes a replay, so
   // its candidates matter only if there is no other match.
-  run_step([](const PaymentTransaction& transaction, const PaymentLinks& /*links*/) {
-    std::vector<PaymentProbe> probes = list_payment_probes(transaction);
+  run_step([](const Comparison& comparison) {
+    std::vector<PaymentProbe> probes = list_payment_probes(comparison.attempt->transaction);
     std::erase_if(probes, [](const PaymentProbe& probe) {
       return probe.fingerprint.kind == FingerprintKind::instruction;
     });
     return probes;
   });
-  run_step([](const PaymentTransaction& transaction, const PaymentLinks& links) {
-    return links.original == nullptr ? list_payment_probes(transaction) : std::vector<PaymentProbe>();
+  run_step([](const Comparison& comparison) {
+    if (comparison.links.original != nullptr) return std::vector<PaymentProbe>();
+    return list_all_probes(comparison.reference->instruction.transfer, comparison.attempt->transaction);
   });
-  run_step([](PaymentTransaction transaction, const PaymentLinks& links) {
+  run_step([](const Comparison& comparison) {
+    if (!comparison.links.is_late_original) return std::vector<PaymentProbe>();
+    PaymentTransaction transaction = comparison.attempt->transaction;
     transaction.is_flagged = true;
-    return links.is_late_original ? list_payment_probes(transaction) : std::vector<PaymentProbe>();
+    return list_all_probes(comparison.reference->instruction.transfer, transaction);
   });
 }
 

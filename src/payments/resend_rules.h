@@ -34,6 +34,7 @@ struct PaymentProbe {
   Fingerprint fingerprint;
   ShortDigest message_key = 0;  // If not 0, selects the payments of that MsgId.
   bool is_flagged_only = false;
+  bool is_plain = false;  // `fingerprint` is one of compute_plain_fingerprint, which no transaction has.
 
   bool finds_identity(const PaymentIdentity& identity) const;
   bool finds_transaction(const PaymentTransaction& transaction) const;

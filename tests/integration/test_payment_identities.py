@@ -69,6 +69,22 @@ def test_import_protects_the_payments_of_a_program(sender, cluster, message_id, 
     assert all(client.get_status(uetr).receipt.is_settled for uetr in uetrs.values())
 
 
+@pytest.mark.parametrize("message_id, header", [("M", ""), ("N", POSSIBLE_DUPLICATE)])
+@pytest.mark.parametrize("has_prefixes", [False, True])
+def test_payment_of_a_program_stops_its_resends_without_an_import(
+    sender, cluster, message_id, header, has_prefixes
+):
+    uetr = generate_uetr()
+    payload = format_message("M", [sender.format_transaction(uetr, "T")])
+    if has_prefixes:
+        payload = payload.replace("<", "<p:").replace("<p:/", "</p:").replace("xmlns", "xmlns:p")
+        payload = "\ufeff" + payload.replace(">M<", ">\n M <")
+    transfer = Transfer(uetr, "bank01", "bank02", 100, "EUR", payload=payload.encode())
+    assert cluster.connect_client("bank01").submit_transfer(transfer).receipt.is_settled
+    resends = [sender.format_transaction(generate_uetr(), name, text=name) for name in "TU"]
+    assert list_codes(sender.send_text(format_message(message_id, resends, header))) == ["AM05", "ACSC"]
+
+
 def test_resend_of_a_payment_from_an_earlier_term_is_recorded(sender, cluster):
     uetr = generate_uetr()
     sender.send_text(format_message("M", [sender.format_transaction(uetr)]))

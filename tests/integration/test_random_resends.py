@@ -1,5 +1,6 @@
 """Payments with known identities are resent at random, concurrently and across kills. Each settles once."""
 
+import os
 import random
 import re
 import time
@@ -16,6 +17,7 @@ from support.messages import DUPLICATE, POSSIBLE_DUPLICATE, MessageSender, forma
 from support.payments import get_current_time
 
 ROUND_COUNT = 12
+SEEDS = range(1, 1 + int(os.environ.get("LEMARK_RESEND_SEED_COUNT", "3")))
 
 
 @dataclass
@@ -104,7 +106,7 @@ def submit_with_kill(sender, text, kill_delay):
     return sender.submit_path(sender.kill_submission(text, kill_delay))[1]
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("seed", SEEDS)
 def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp_path, seed):
     sender = MessageSender(cluster, tmp_path)
     workload = Workload(sender, seed)
@@ -173,7 +175,7 @@ def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp
         assert f"<Ustrd>{payment.text}</Ustrd>" in payload
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("seed", SEEDS)
 def test_reordered_and_repaired_resend_of_an_interrupted_message_pays_nothing_twice(cluster, tmp_path, seed):
     sender = MessageSender(cluster, tmp_path)
     workload = Workload(sender, seed)

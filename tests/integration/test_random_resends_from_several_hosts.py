@@ -31,7 +31,7 @@ def test_each_payment_settles_once_across_faults_and_a_recovery(start_cluster, t
     scenario.check_answers()
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+@pytest.mark.parametrize("seed", range(1, 2 + len(FAULT_SEEDS)))
 def test_each_payment_settles_once_and_every_report_agrees_with_the_ledger(cluster, tmp_path, seed):
     scenario = Scenario(cluster, [Host(create_other_host(cluster), tmp_path) for _ in range(2)], seed)
     for index in range(MESSAGE_COUNT):

@@ -65,12 +65,14 @@ def test_tools_name_each_step_of_the_switch(cluster, old_sender, new_sender, tmp
     upgrade_replicas(new_sender)
     check_refusal("run `lemark import-payments` once")
     assert send_payment(old_sender, "", "U") == "ACSC" and import_payments(cluster) == 1
-    # An import does not end the markers, and the first payment with an identity does.
+    # Neither an import nor a plain payment with its MsgId stops a marker. A payment with an identity does.
+    path = old_sender.write_file(format_payment(old_sender, "N", "plain"))
+    run_transfer(old_sender.cluster, "bank01", "bank02", "--payload-file", path, check=True)
     assert send_payment(old_sender, "N", "V") == "ACSC"
     assert list_codes(new_sender.send_text(text, gateway)) == ["ACSC"]
     result, statuses = old_sender.submit_path(old_sender.write_file(format_payment(old_sender, "M", "T")))
     assert (result.returncode, statuses) == (1, None)
-    assert send_payment(new_sender, "N", "V") == "AM05" and new_sender.get_paid_minor() == 300
+    assert send_payment(new_sender, "N", "V") == "AM05" and new_sender.get_paid_minor() == 400
 
 
 def test_payments_with_and_without_markers_stop_their_resends(cluster, old_sender, new_sender):
