@@ -12,6 +12,9 @@ namespace {
 
 constexpr size_t max_handshake_count = 4096;
 constexpr size_t max_established_count = 32'768;
+// A handshake costs as much as about 30 requests. Beyond this burst and rate, it runs at a low priority.
+constexpr int max_prompt_handshake_count = 512;
+constexpr auto prompt_handshake_interval = std::chrono::milliseconds(50);
 constexpr int max_accepts_per_iteration = 32;
 // Per iteration, so that a flood of requests does not delay the responses.
 constexpr auto max_read_duration = std::chrono::milliseconds(1);
@@ -91,7 +94,7 @@ class Server::Listener final : public SocketHandler {
           accept4(descriptor_, address.get_pointer(), &address.size, SOCK_NONBLOCK | SOCK_CLOEXEC);
       if (descriptor < 0)
         return errno == EAGAIN || errno == ECONNABORTED ? void() : pause_accepting(accept_retry_delay);
-      EventLoop& loop = server_.handshake_loops_[accepted_count_++ % server_.handshake_loops_.size()];
+      EventLoop& loop = select_handshake_loop();
       ++*queued_count_;
       loop.post_task(
           [&server = server_, &loop, descriptor, queued_count = queued_count_,
@@ -100,6 +103,16 @@ class Server::Listener final : public SocketHandler {
             std::make_shared<ServerConnection>(server, loop)->start_handshake(descriptor, key);
           });
     }
+  }
+
+  EventLoop& select_handshake_loop() {
+    const TimePoint now = Clock::now();
+    const TimePoint start_time =
+        std::max(budget_time_, now - prompt_handshake_interval * max_prompt_handshake_count);
+    const bool is_prompt = start_time < now;
+    if (is_prompt) budget_time_ = start_time + prompt_handshake_interval;
+    std::deque<EventLoop>& loops = is_prompt ? server_.handshake_loops_ : server_.background_handshake_loops_;
+    return loops[accepted_count_++ % loops.size()];
   }
 
   void pause_accepting(Clock::duration duration) {
@@ -113,6 +126,7 @@ class Server::Listener final : public SocketHandler {
   const int descriptor_;
   const std::shared_ptr<std::atomic<int>> queued_count_ = std::make_shared<std::atomic<int>>(0);
   size_t accepted_count_ = 0;
+  TimePoint budget_time_ = TimePoint::min();  // The prompt handshakes have used the budget until then.
 };
 
 Server::Server(ServerOptions options, const TlsIdentity& identity)
@@ -149,6 +163,7 @@ Server::Server(ServerOptions options, const TlsIdentity& identity)
   for (size_t index = 0; index < options_.thread_count; ++index) {
     loops_.emplace_back("rpc", ThreadClass::relay, options_.max_poll_interval, max_read_duration);
     handshake_loops_.emplace_back("handshake", ThreadClass::computation);
+    background_handshake_loops_.emplace_back("handshake", ThreadClass::background);
   }
   handshake_loops_.front().post_task([this, listeners = std::move(listeners)] {
     for (const auto& [host, entry] : listeners)
@@ -159,6 +174,7 @@ Server::Server(ServerOptions options, const TlsIdentity& identity)
 // Each loop posts only to later ones.
 Server::~Server() {
   for (EventLoop& loop : handshake_loops_) loop.stop_loop();
+  for (EventLoop& loop : background_handshake_loops_) loop.stop_loop();
   for (EventLoop& loop : loops_) loop.stop_loop();
 }
 

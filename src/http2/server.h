@@ -28,9 +28,9 @@ struct ServerOptions {
   std::function<std::shared_ptr<Stream>(const IncomingCall& call)> accept_call;
 };
 
-// Serves the gRPC wire protocol over mutual TLS. Handshakes run on threads of their own, so they delay no
-// established connection. Incomplete handshakes may use a quarter of the process's file descriptors, and
-// established connections half.
+// Serves the gRPC wire protocol over mutual TLS. Handshakes run on threads of their own, and those of a storm
+// at a low priority, so they delay no established connection. Incomplete handshakes may use a quarter of the
+// process's file descriptors, and established connections half.
 class Server {
  public:
   // Listens at once. Throws Error(io_failure) if it cannot.
@@ -57,6 +57,7 @@ class Server {
   std::atomic<size_t> established_count_ = 0;
   uint16_t port_ = 0;
   std::deque<EventLoop> loops_;
+  std::deque<EventLoop> background_handshake_loops_;
   std::deque<EventLoop> handshake_loops_;
 };
 
