@@ -62,7 +62,7 @@ A batch that is wholly outside the duplicate window by the client's clock signs 
 | The same without resubmission | 0.23, 0.92 |
 
 So on a starved host, resubmission collapses this design more readily than 1.2.0 without UUIDs. The likely cause, which was not isolated: a resubmission goes to another connection, makes no entry there,
-and so makes the batches behind it `out_of_order`. Their added round trips cause more resubmissions. A fix needs a stream that advances without an entry, or one signature for all skipped batches.
+and so makes the batches behind it `out_of_order`. Their added round trips cause more resubmissions. [flow-control](flow-control.md) confirms and fixes that.
 
 **Python on a slow link.** `test_large_list_settles_at_1_mbit_per_second` failed at times, and a cancelled upload was the suspect. In six traced runs none was cancelled, but the list took 12.5 to 13.7 s of its 14, for an upload of 9 s.
 With compact receipts, and slower polls while a link is busy, it takes 10.0 to 10.8 s; the two were not measured apart. An observation of a busy link also counts for up to 1 s now, so that one late poll cancels no upload.

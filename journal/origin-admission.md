@@ -1,5 +1,7 @@
 # Overload control in the replicas
 
+[flow-control](flow-control.md) replaces the refusals, and changes the window.
+
 ## Problem
 
 After [overload.md](overload.md), three times the capacity gave 54,500 receipts a second, with new terms, and relied on the C++ client's window. The first second

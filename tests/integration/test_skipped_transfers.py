@@ -17,6 +17,7 @@ from lemark.identity import (
 )
 from lemark.transfer import Operation, StreamCondition, encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import GetStatusResponse, SubmitError, SubmitRequest, SubmitResponse
+from support.audit import run_audit
 from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
 from support.payments import get_current_time
 from support.raw_client import RawClient
@@ -57,6 +58,18 @@ def test_batch_of_version_4_lists_each_skipped_transfer(cluster):
     assert [run.first_offset for run in response.receipts] == [1] and not response.HasField("error")
     response = submit_checked(client, {"early": TransferCondition()}, StreamPosition(7, 2, True))
     assert [item.reason for item in response.skipped_transfers] == [SKIPPED.OUT_OF_ORDER]
+
+
+def test_batch_without_an_entry_advances_its_stream_and_passes_the_audit(cluster):
+    client = RawClient(cluster, "r1", "bank01")
+    response = submit_checked(client, {"used": TransferCondition()})
+    assert response.receipts and response.queue_delay_us > 0
+    response = submit_checked(client, {"used": TransferCondition()}, StreamPosition(7, 1, False))
+    assert [item.reason for item in response.skipped_transfers] == [SKIPPED.REFERENCE_USED]
+    assert submit_checked(client, {"next": TransferCondition()}, StreamPosition(7, 2, True)).receipts
+    cluster.stop_replica("r1")
+    assert run_audit(cluster, cluster.directory / "data" / "r1")["valid"]
+    cluster.start_replica("r1")
 
 
 def test_archived_payments_are_found_in_the_largest_call(start_cluster, archives):
