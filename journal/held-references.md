@@ -58,7 +58,10 @@ It costs a permanent key and two index keys per plain payment. Three replicas on
 
 - A linked attempt had paid under its own UETR with other content, so no fingerprint led to it. The search now looks up each linked reference.
 - With a placeholder `MsgId` the match is not symmetric, so an expired original missed the resend that had paid in its place.
+- A confirmation failed after any later entry that matched, also one that had moved no money.
 - A later step of a search found an entry after `searched_id`, and the ledger refused that `duplicate_of`.
+
+A hold without an original was at first a transfer with a passed deadline. Its outcome, AB03, would have stopped every reader of 1.2.0 in that member's feed, so execution now rejects any hold with AM05.
 
 1.2.0 refuses a changed resend of an unpaid attempt, and pays the original. Here the first to arrive pays, and the other is refused.
 

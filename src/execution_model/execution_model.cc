@@ -156,9 +156,9 @@ uint64_t ExecutionModel::get_debit_cap(std::string_view name, std::string_view c
 ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf) {
   const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
   // The hold of a reference can precede the checked range, so its effect is accepted as stated.
-  if (leaf.frame_version >= format_version_4 && !leaf.get_condition().identity &&
-      std::get<TransferBody>(leaf.body).result.outcome == Outcome::duplicate)
-    return {Outcome::duplicate};
+  const bool is_held = !leaf.get_condition().identity &&
+                       std::get<TransferBody>(leaf.body).result.outcome == Outcome::duplicate;
+  if (leaf.frame_version >= format_version_4 && (leaf.is_hold || is_held)) return {Outcome::duplicate};
   if (leaf.ledger_time > leaf.get_condition().deadline.value_or(leaf.ledger_time))
     return {Outcome::deadline_passed};
   if (parse_owner(fields.debtor_account) != fields.member) return {Outcome::forbidden};

@@ -40,6 +40,9 @@ KeyedLeaf::KeyedLeaf(const Leaf& leaf, FormatVersion frame_version, SignedItem s
              starts_with_pattern(reference, uuid_pattern, "0123456789abcdefABCDEF");
   is_marker = fields.operation == Operation::open_account &&
               starts_with_pattern(reference, "lemark-message/################/", "0123456789abcdef");
+  constexpr std::string_view hold_prefix = "lemark-message/held/";
+  is_hold =
+      reference.starts_with(hold_prefix) && reference.find('/', hold_prefix.size()) < reference.size() - 1;
   std::array<char, uuid_pattern.size()> lower_case{};
   if (has_uuid) {
     std::ranges::transform(reference, lower_case.begin(),

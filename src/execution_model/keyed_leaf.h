@@ -26,6 +26,7 @@ struct KeyedLeaf : Leaf {
   NameKey creditor_key{};
   bool has_uuid = false;
   bool is_marker = false;
+  bool is_hold = false;
   std::optional<NameKey> message_key;
   std::array<NameKey, max_fingerprint_count> fingerprint_keys{};  // As in IdentityUse.
 };

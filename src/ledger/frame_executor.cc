@@ -217,8 +217,8 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
     store_identity_record(record, previous);
   }
   if (transfer.duplicate_of != 0) return append_transfer(make_duplicate_result(transfer.duplicate_of));
-  // A permanent key does not say which entry has stored it.
-  if (has_version_4_ && !keys.has_identity() && get_guard().is_reference_held(keys))
+  // A hold has no original, and a permanent key does not say which entry has held a reference.
+  if (has_version_4_ && (keys.is_hold || (!keys.has_identity() && get_guard().is_reference_held(keys))))
     return append_transfer(make_duplicate_result(0));
   if (input_.ledger_time > transfer.deadline) return append_transfer({Outcome::deadline_passed});
   return append_transfer(execute_operation(*frame_state_, transfer.fields));

@@ -105,18 +105,15 @@ void PaymentGuard::record_entry(const TransferKeys& keys, const BatchItem& item,
   if (keys.has_identity()) record_identity(keys, index, is_duplicate);
   if (keys.message_key) tables_.store_key(KeySet::names, *keys.message_key, index);
   if (keys.is_marker && !is_duplicate) record_marker(keys, item, index);
-  if (keys.has_reserved_reference) record_reserved_reference(keys, item, index);
+  if (keys.is_hold) record_hold(item, index);
+  if (keys.completes_import)
+    tables_.resident.get_table<ImportCompletion>().store_record({keys.member_key.high});
   tables_.store_key(KeySet::names, to_permanent_key(keys.reference_key), index);
 }
 
-void PaymentGuard::record_reserved_reference(const TransferKeys& keys, const BatchItem& item,
-                                             LogIndex index) {
-  const std::string reference = normalize_reference(item.fields.reference);
-  if (reference == import_completion_reference)
-    tables_.resident.get_table<ImportCompletion>().store_record({keys.member_key.high});
-  const std::string_view held_reference = parse_held_reference(reference);
-  if (held_reference.empty()) return;
-  const PermanentKey key = to_hold_key(compute_permanent_reference_key(item.fields.member, held_reference));
+void PaymentGuard::record_hold(const BatchItem& item, LogIndex index) {
+  const PermanentKey key = to_hold_key(compute_permanent_reference_key(
+      item.fields.member, parse_held_reference(normalize_reference(item.fields.reference))));
   tables_.store_key(KeySet::flags, key, index);
   horizon_.record_use(key.high, 0, index);
 }

@@ -38,7 +38,7 @@ class PaymentGuard {
   bool has_related_entry_after(const TransferKeys& keys, LogIndex searched_index) const;
   void record_identity(const TransferKeys& keys, LogIndex index, bool is_duplicate);
   void record_marker(const TransferKeys& keys, const BatchItem& item, LogIndex index);
-  void record_reserved_reference(const TransferKeys& keys, const BatchItem& item, LogIndex index);
+  void record_hold(const BatchItem& item, LogIndex index);
 
   LedgerTables& tables_;
   MatchingHorizon horizon_ = tables_.get_matching_horizon();

@@ -4,6 +4,7 @@
 
 #include "api/reference.h"
 #include "ledger/message_marker.h"
+#include "ledger/payment_hold.h"
 #include "ledger/plain_payment.h"
 
 namespace lemark {
@@ -57,7 +58,8 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
         reference = normalized = normalize_reference(reference);
         keys.reference_key = compute_identity_key(batch->member, reference);
       }
-      keys.has_reserved_reference = reference.starts_with(marker_reference_prefix);
+      keys.is_hold = !parse_held_reference(reference).empty();
+      keys.completes_import = reference == import_completion_reference;
       keys.is_marker = is_marker(item.fields.operation, reference);
       // An imported payment stores its message key, which must not block the first marker of that message.
       keys.is_permanent =

@@ -22,7 +22,8 @@ struct TransferKeys {
 
   bool is_permanent = false;  // The reference is a UUID, or the transfer is checked.
   bool is_marker = false;
-  bool has_reserved_reference = false;  // It starts with marker_reference_prefix.
+  bool is_hold = false;
+  bool completes_import = false;
 
   bool has_identity() const { return fingerprint_count > 0; }
   PermanentKey get_hold_key() const { return to_hold_key(to_permanent_key(reference_key)); }

@@ -19,9 +19,10 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
     return;
   }
   std::optional<PaymentTransaction> transaction = parse_payment_transaction(transfer);
-  // The refusal of a held reference names no original, and says nothing about the payment.
-  if (!transaction || (body.result.outcome == Outcome::duplicate && body.result.detail == 0)) return;
   const bool is_hold = !parse_held_reference(body.fields.reference).empty();
+  // The refusal of a held reference names no original, and says nothing about the payment.
+  if (!transaction || (!is_hold && body.result.outcome == Outcome::duplicate && body.result.detail == 0))
+    return;
   const std::optional<PaymentIdentity> identity =
       transfer.condition ? transfer.condition->identity : std::nullopt;
   transaction->is_flagged = identity && identity->is_flagged;

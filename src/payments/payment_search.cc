@@ -238,9 +238,9 @@ void PaymentSearch::remove_other_payments(Comparison& comparison,
       return true;
     // The reference has been used since its lookup, which execution will report.
     if (!candidate->is_marker_record && candidate->ledger_reference == own_reference) return true;
-    // The sender cannot have known of a payment that follows the refusal.
+    // The sender cannot have known of a payment that has settled since the refusal.
     return reference.is_confirmed &&
-           (candidate->id.index <= reference.refusal->id.index || candidate->is_hold ||
+           (candidate->id.index <= reference.refusal->id.index || candidate->is_rejected ||
             confirmed_references_.contains(candidate->transaction.reference));
   });
 }

@@ -78,8 +78,6 @@ StepAction decide_unused_reference(const TransactionProgress& progress, const Pa
   if (!answer) return send;
   send.hold_reference = format_hold_reference(progress.instruction->transfer.reference, match.hold_count);
   send.held_answer = *answer;
-  // A deadline that has passed keeps an entry without an original from moving money.
-  send.condition.deadline = 1;
   return send;
 }
 

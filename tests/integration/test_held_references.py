@@ -155,6 +155,8 @@ def test_reissue_of_a_rejected_payment_that_its_flagged_resend_overtakes_pays_on
     assert send_message(sender, "M", [rejected]) == ["AM04"]
     apply_change(sender.cluster, "--debit-cap", "bank01:EUR=100")
     assert send_message(sender, "N", [resend], POSSIBLE_DUPLICATE) == ["AM05"]
+    assert send_message(sender, "N", [reissue], POSSIBLE_DUPLICATE) == ["AM05"]
+    assert send_message(sender, "M", [sender.format_transaction(generate_uetr(), "T")]) == ["AM04 replay"]
     assert send_message(sender, "N", [reissue]) == ["AM05"]
     assert send_message(sender, "N", [reissue], confirmed_references=[uetr]) == ["ACSC"]
 

@@ -234,7 +234,8 @@ class Scenario:
         sender = self.hosts[0].sender
         text = format_message(f"confirmed-{number}", [self.format_transaction(payment)])
         (status,) = sender.send_text(text, confirmed_references=[payment.uetr])
-        if payment not in refused and status.code == "AM05":
+        # A new UETR needs a refusal first, and a payment that has settled since a refusal causes another.
+        if status.code == "AM05":
             (status,) = sender.send_text(text, confirmed_references=[payment.uetr])
         assert (status.code, status.is_replay) == ("ACSC", False), history
 

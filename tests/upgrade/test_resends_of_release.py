@@ -75,6 +75,15 @@ def test_tools_name_each_step_of_the_switch(cluster, old_sender, new_sender, tmp
     assert send_payment(new_sender, "N", "V") == "AM05" and new_sender.get_paid_minor() == 400
 
 
+def test_previous_release_verifies_a_hold(cluster, old_sender, new_sender):
+    upgrade_replicas(new_sender)
+    import_payments(cluster)
+    expired_time = get_current_time() - timedelta(days=30)
+    assert send_payment(new_sender, "M", "T", "", created_at=expired_time) == "DT01"
+    options = ("--member", "bank01", "--reference", "lemark-message/held/0/T")
+    assert old_sender.cluster.run_json("status", *options)["reason_code"] == "AM05"
+
+
 def test_payments_with_and_without_markers_stop_their_resends(cluster, old_sender, new_sender):
     uetrs = {name: generate_uetr() for name in ("marked", "unmarked", "flagged")} | {"without_uetr": ""}
     for name in ("marked", "without_uetr"):

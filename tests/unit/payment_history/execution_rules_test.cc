@@ -110,7 +110,8 @@ TEST_P(ExecutionRulesTest, UuidsAndCheckedReferencesArePermanent) {
 TEST_P(ExecutionRulesTest, HeldReferencePaysOnlyAfterALaterSearch) {
   send_transfer("first");
   const EntryId early_id = get_last_id();
-  for (const char* reference : {upper_uuid, "plain"}) send_transfer(format_hold_reference(reference, 0), 0);
+  for (const char* reference : {upper_uuid, "plain"})
+    EXPECT_EQ(send_transfer(format_hold_reference(reference, 0)).result.outcome, Outcome::duplicate);
   EXPECT_EQ(send_payment({.reference = lower_uuid, .searched_id = early_id}), search_required);
   pass_horizon();
   const int64_t credit = get_credit();
