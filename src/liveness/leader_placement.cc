@@ -108,11 +108,14 @@ void LeaderPlacement::handle_tick() {
   const bool is_pinned = pinned_leader_ == runtime_.get_self() && runtime_.get_time() < pin_deadline_;
   const bool has_slow_syncs = runtime_.status.storage.quorum_sync_duration >
                               runtime_.options.election_timeout * timeouts::max_placement_sync_duration;
+  // Round trips then measure queues, and not distances.
+  const bool has_slow_links = runtime_.status.replication.is_commit_waiting_for_links ||
+                              runtime_.status.replication.has_slow_origin_link;
   // Under overload, the leader's links are slow because it leads.
-  const auto reason =
-      candidate == no_replica || is_pinned || has_slow_syncs || runtime_.status.work.has_write_backlog
-          ? std::nullopt
-          : find_placement_reason(model, candidate);
+  const auto reason = candidate == no_replica || is_pinned || has_slow_syncs || has_slow_links ||
+                              runtime_.status.work.has_write_backlog
+                          ? std::nullopt
+                          : find_placement_reason(model, candidate);
   const bool is_slow = track_slowness(ranking_.is_slow_to_respond(model, runtime_.get_self()), elapsed_time);
   const bool is_misplaced = track_misplacement(reason.has_value(), elapsed_time);
   if (is_slow && candidate != no_replica) return start_handover(candidate, HandoverReason::slow_leader);

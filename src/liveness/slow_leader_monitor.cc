@@ -10,8 +10,6 @@ namespace lemark {
 namespace {
 
 constexpr uint64_t min_speedup_factor = 2;
-// One peer may be bad, and send its probe to one receiver at a time.
-constexpr int min_faster_peer_count = 2;
 // A probe has the bytes that the leader sends per election timeout, so that TCP's slow start does not
 // dominate.
 constexpr uint64_t min_broadcast_probe_bytes = uint64_t{64} << 10;
@@ -96,7 +94,8 @@ bool SlowLeaderMonitor::has_faster_peers(const SlowPeriod& period) const {
     ++peer_count;
     if (period.probes[peer].rate > min_rate) ++faster_peer_count;
   }
-  return faster_peer_count >= std::clamp(peer_count, 1, min_faster_peer_count);
+  // A bad peer can send its probe to one receiver at a time, and a link that drops packets favours some.
+  return 2 * faster_peer_count > peer_count;
 }
 
 // The followers that a leader must slow down to stop commits can be too few to replace it.
