@@ -32,6 +32,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [leads-on-bad-replicas](leads-on-bad-replicas.md) | Suspected faults of handovers, catch-up and the adversary |
 | [leads-on-outages](leads-on-outages.md) | Suspected outages and limits, and what became of each |
 | [overload-elections](overload-elections.md) | Timeouts under overload |
+| [slow-is-not-dead](slow-is-not-dead.md) | Timeouts that follow measured disks and links, and ledgers of 64 voters |
 | [truncation-and-votes](truncation-and-votes.md) | Proving that a truncation or a vote is safe |
 | [checkpoint-survey](checkpoint-survey.md) | Asking every voter before a new connection counts |
 | [fork-proofs](fork-proofs.md) | Stopping the ledger when two certificates conflict |

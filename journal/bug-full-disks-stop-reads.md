@@ -17,6 +17,8 @@ before its lag or the lack of a leader.
 
 ## Still open
 
+[slow-is-not-dead](slow-is-not-dead.md#full-disks) has since fixed this.
+
 A frame can be in flight when the last majority with space is lost: a disk falls from the reserve to below half of it within a heartbeat, or a replica fails while others are below half. Reads then fail until space is freed,
 or until a replica without that frame wins an election and discards it. No data is lost. tests/known_issues/test_suddenly_full_majority.py shows it.
 

@@ -9,7 +9,9 @@
 namespace lemark {
 namespace {
 
-constexpr uint64_t min_speedup_factor = 2;
+// Another leader must be twice as fast. A probe can overstate that twofold, since a link that drops packets
+// serves short transfers one after another.
+constexpr uint64_t min_speedup_factor = 4;
 // A probe has the bytes that the leader sends per election timeout, so that TCP's slow start does not
 // dominate.
 constexpr uint64_t min_broadcast_probe_bytes = uint64_t{64} << 10;

@@ -10,7 +10,7 @@ namespace lemark {
 // or whose own uplink is bad, but only in those cases does another leader help.
 //
 // So once commits have waited for slow frames for a while, each follower broadcasts a probe, as a leader does
-// a frame. A follower complains only if most peers' probes arrive at least twice as fast as the leader's
+// a frame. A follower complains only if most peers' probes arrive several times as fast as the leader's
 // frames.
 class SlowLeaderMonitor : public Component {
  public:

@@ -166,7 +166,7 @@ void FrameReceiver::record_input_time(Duration time) {
   if (has_lost_frame() || byte_count > max_unproductive_bytes << stall_count_) return;
   if (is_subscribed_to_relay()) {
     if (time >= slow_relay_deadline_) return;
-  } else if (time - subscription_.wait_start_time > get_stall_timeout()) {
+  } else if (time - subscription_.wait_start_time > get_silence_timeout()) {
     slow_relay_deadline_ = time + runtime_.options.election_timeout * timeouts::max_slow_link_duration;
   }
   subscription_.input_time = std::max(subscription_.input_time, time);
@@ -175,9 +175,18 @@ void FrameReceiver::record_input_time(Duration time) {
 
 // A frame beyond a gap shows a loss. Silence more often means a full link, which subscribing again would fill
 // further.
-Duration FrameReceiver::get_stall_timeout() const {
+Duration FrameReceiver::get_silence_timeout() const {
   const Duration timeout = runtime_.options.election_timeout * (has_lost_frame() ? 1 : 3) / 2;
   return timeout * (1 << stall_count_);
+}
+
+// A frame that has begun to arrive slowly may wait for a retransmission, and so would a new subscription's.
+Duration FrameReceiver::get_stall_timeout() const {
+  const bool is_frame_arriving =
+      !has_lost_frame() && subscription_.input_time > subscription_.wait_start_time;
+  return std::max(get_silence_timeout(), is_frame_arriving
+                                             ? runtime_.options.election_timeout * timeouts::retransmission
+                                             : Duration{});
 }
 
 // A leader that commits serves a majority, which would not replace it. The fault is then probably here.

@@ -128,6 +128,7 @@ class FrameReceiver : public Component {
   bool has_lost_frame() const;
   void restart_frame_wait();
   void record_input_time(Duration time);
+  Duration get_silence_timeout() const;
   Duration get_stall_timeout() const;
   void check_commit_progress();
   void distrust_stalled_leader();

@@ -83,7 +83,8 @@ constexpr int max_slow_sync_lifetime = 64;             // How long a finished sy
 constexpr Fraction max_placement_sync_duration{1, 4};  // A handover pauses writes for up to eight syncs.
 
 // Slow links and bad peers.
-constexpr int slow_frames = 16;  // After this long, followers compare their uplinks with the leader's.
+constexpr int retransmission = 8;  // The longest pause within a frame that arrives slowly.
+constexpr int slow_frames = 16;    // After this long, followers compare their uplinks with the leader's.
 constexpr int slow_leader_memory = 128;  // The time without slow frames that resets a doubled slow_frames.
 // How long slow links may postpone the choice of a relay, a reference check, or the leader's own demotion.
 constexpr int max_slow_link_duration = 128;

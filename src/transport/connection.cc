@@ -8,6 +8,9 @@ namespace {
 constexpr unsigned timeout_tick_count = 8;
 // Below the kernel's first SYN retransmission, so that a new attempt follows a healed partition soon.
 constexpr unsigned connect_timeout_tick_count = 4;
+// On a full link, TCP can wait for seconds before it retransmits, and a new connection would repeat a whole
+// frame. So timeouts are this many times as long, for as long after any message has progressed slowly.
+constexpr unsigned congested_timeout_factor = 8;
 constexpr size_t max_hello_bytes = 1024;
 constexpr size_t initial_input_bytes = 8192;
 constexpr size_t max_copied_tail_bytes = 8192;
@@ -74,10 +77,24 @@ void Connection::set_phase(Phase phase) {
   phase_ = phase;
 }
 
+bool Connection::is_link_congested() const {
+  return options_.congestion_deadline &&
+         std::chrono::steady_clock::now() < options_.congestion_deadline->load();
+}
+
+void Connection::record_progress(unsigned message_tick_count) const {
+  if (message_tick_count < 2 || !options_.congestion_deadline) return;
+  *options_.congestion_deadline =
+      std::chrono::steady_clock::now() + options_.timeout * congested_timeout_factor;
+}
+
 void Connection::schedule_tick() {
   tick_timer_.expires_after(options_.timeout / timeout_tick_count);
   tick_timer_.async_wait(continue_with([this] {
-    const unsigned limit = phase_ == Phase::connecting ? connect_timeout_tick_count : timeout_tick_count;
+    unsigned limit = phase_ == Phase::connecting ? connect_timeout_tick_count : timeout_tick_count;
+    if (is_established() && is_link_congested()) limit *= congested_timeout_factor;
+    ++input_tick_count_;
+    output_tick_count_ = writing_bytes_.empty() ? 0 : output_tick_count_ + 1;
     if (++silent_tick_count_ >= limit) return close_connection("timeout");
     if (!has_written_since_tick_.exchange(false)) try_send_message(encode_fields(uint32_t{0}), {});
     schedule_tick();
@@ -122,6 +139,8 @@ void Connection::handle_input(ByteView ciphertext) {
 // It counts ciphertext, because a TLS record yields no plaintext until all its 16 KiB have arrived.
 void Connection::report_partial_input(size_t byte_count) {
   const bool is_new_message = std::exchange(has_completed_message_, false);
+  if (is_new_message || partial_input_bytes_ == 0) input_tick_count_ = 0;
+  if (is_established()) record_progress(input_tick_count_);
   partial_input_bytes_ = is_new_message ? 0 : partial_input_bytes_ + byte_count;
   if (handlers_.handle_partial_input) handlers_.handle_partial_input(partial_input_bytes_, is_new_message);
 }
@@ -223,7 +242,9 @@ void Connection::flush_queue() {
   has_written_since_tick_ = true;
   writing_bytes_.swap(output);
   // The default condition would write at most 64 KiB per system call.
-  const auto get_write_limit = [](const SocketError& error, size_t /*byte_count*/) {
+  output_tick_count_ = 0;
+  const auto get_write_limit = [this](const SocketError& error, size_t /*byte_count*/) {
+    if (!error) record_progress(output_tick_count_);
     return error ? 0 : SIZE_MAX;
   };
   asio::async_write(socket_, asio::buffer(writing_bytes_), get_write_limit,

@@ -23,9 +23,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
  public:
   struct Options {
     Bytes hello;
-    // The connection closes after this long without input. Keepalives are 8 times as frequent.
+    // The connection closes after this long without input, or 8 times as long while a message on any
+    // connection progresses slowly. Keepalives are 8 times as frequent.
     Duration timeout{};
     size_t max_queue_bytes = 0;
+    // Optional, and shared by the connections of one replica, whose link any of them can fill.
+    std::shared_ptr<std::atomic<std::chrono::steady_clock::time_point>> congestion_deadline;
   };
   struct Handlers {
     // Returns the size limit of later messages. Throws an Error to refuse the peer.
@@ -71,6 +74,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   auto continue_with(Continuation continuation);
   void start_handshake(TlsRole type);
   void set_phase(Phase phase);
+  bool is_link_congested() const;
+  // A part of a message that has been in transit for `message_tick_count` ticks has been read or written.
+  void record_progress(unsigned message_tick_count) const;
   void schedule_tick();
   void read_input();
   void handle_input(ByteView ciphertext);
@@ -87,6 +93,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Handlers handlers_;
   // Counted in ticks, not clock time, so that a pause of this process does not count as silence.
   unsigned silent_tick_count_ = 0;
+  unsigned input_tick_count_ = 0;   // Since the first bytes of the incomplete message.
+  unsigned output_tick_count_ = 0;  // Since the start of the pending write.
   std::atomic<bool> has_written_since_tick_ = false;
   std::atomic<FormatVersion> peer_version_ = 0;
 

@@ -107,7 +107,8 @@ class PeerTransport::State {
     return {.hello = encode_hello({.origin = configuration.origin, .sender = id_, .channel = channel},
                                   configuration.number),
             .timeout = options_.peer_timeout * get_timeout_factor(configuration),
-            .max_queue_bytes = max_queue_bytes};
+            .max_queue_bytes = max_queue_bytes,
+            .congestion_deadline = congestion_deadline_};
   }
 
   std::optional<PeerLink::Target> find_target(const Configuration& configuration, ReplicaId peer,
@@ -175,6 +176,8 @@ class PeerTransport::State {
   }
 
   const TransportOptions options_;
+  const decltype(Connection::Options::congestion_deadline) congestion_deadline_ =
+      std::make_shared<std::atomic<std::chrono::steady_clock::time_point>>();
   const ReplicaId id_;
   const decltype(TransportHandlers::handle_peer_configuration) handle_peer_configuration_;
   TransportCounters counters_;

@@ -149,6 +149,21 @@ LEMARK_SCENARIO(repeated_large_frames_on_slow_links_depose_no_leader, 2) {
   for (Bottleneck* link : links) link->set_rate(1'000'000'000);
 }
 
+// As on a full link that drops packets, the frame pauses for 1.5 s at a time.
+LEMARK_SCENARIO(pauses_within_a_slow_frame_cause_no_second_copy, 2) {
+  start_direct_cluster(script, 3);
+  Bottleneck& uplink = limit_all_uplinks(script, 400'000);
+  const auto record = script.submit_batch(0, make_random_batch(script, 20));
+  for (int count = 0; count < 3; ++count) {
+    script.run_for(1s);
+    uplink.set_rate(1365);
+    script.run_for(1500ms);
+    uplink.set_rate(400'000);
+  }
+  LEMARK_REQUIRE(run_until(script, 3s, [&] { return record->has_receipts(); }));
+  LEMARK_REQUIRE(script.get_counter("subscription_stalled") + script.get_counter("complaint_sent") == 0);
+}
+
 // Each upload needs 50 s.
 LEMARK_SCENARIO(long_uploads_of_all_origins_depose_no_leader, 2) {
   start_direct_cluster(script, 3);

@@ -188,6 +188,30 @@ TEST_F(PeerTransportTest, ClosesSilentConnection) {
   EXPECT_TRUE(wait_until([&] { return detector.transport.get_counters().lost_connection_count > 3; }));
 }
 
+// r2 sends a keepalive only every 3.75 s, so r0 keeps closing its connections until a write to r1 is slow.
+TEST_F(PeerTransportTest, KeepsSilentConnectionWhileAnotherProgressesSlowly) {
+  constexpr Duration timeout = std::chrono::seconds(1);
+  TestPeer sender(configuration_, 0, make_replica_key(0), timeout);
+  TestPeer receiver(configuration_, 1, make_replica_key(1), timeout);
+  const auto silent_peer = start_peer(2);
+  const auto& lost_count = sender.transport.get_counters().lost_connection_count;
+  ASSERT_TRUE(wait_until([&] { return lost_count > 0 && sender.is_connected_to(1); }));
+  const SharedBytes tail(Bytes(1 << 20));
+  // The receiver stops reading, and the sender's queue fills.
+  const auto& dropped_count = sender.transport.get_counters().dropped_message_count;
+  ASSERT_TRUE(wait_until([&] {
+    sender.transport.send_message(1, Channel::frames, {0}, tail);
+    return dropped_count > 20 && receiver.get_messages().size() >= 32;
+  }));
+  std::this_thread::sleep_for(timeout);
+  const size_t message_count = receiver.get_messages().size();
+  receiver.release_credits();
+  ASSERT_TRUE(wait_until([&] { return receiver.get_messages().size() >= message_count + 24; }));
+  const uint64_t initial_lost_count = lost_count;
+  std::this_thread::sleep_for(timeout * 3 / 2);
+  EXPECT_EQ(lost_count, initial_lost_count);
+}
+
 TEST_F(PeerTransportTest, SlowReceiverBoundsQueuesAndKeepsControlChannelOpen) {
   const auto sender = start_peer(0);
   const auto receiver = start_peer(1);
