@@ -17,6 +17,10 @@ for others, so every replica stood meanwhile. With a slow majority, each read ti
 
 An election is extended only while some voter reports that it is saving a vote. A fixed extension would make each split vote cost five more syncs, and a stale measurement would delay a failover.
 
+**Wrong guesses,** which an independent tester (a model) found. Voters that could not lead counted last, although draining ones co-sign. A leader whose disk hung was then part of the fastest quorum,
+its allowance grew with its own stall, and writes stopped for good. Only full and recovering voters count last now. A handover fixed its deadline from a hang that had ended, so a failed successor
+paused writes for 82 s. Every allowance is now evaluated when it is used, and one fast cycle of syncs ends it.
+
 | 7 replicas, 2,000/s, real processes | Elections | Longest transfer | Longest read |
 |---|---|---|---|
 | All at 0.1 s | 0 | 4.5 syncs | 2.2 syncs |

@@ -28,7 +28,11 @@ StorageNotice StorageMonitor::get_notice(ReplicaId replica) const {
 void StorageMonitor::sample_sync_duration() {
   const Duration now = runtime_.get_time();
   const Duration age = std::max(runtime_.status.disk.log_stall_duration, signer_.get_save_duration());
-  if (now >= sync_expiry_time_) sync_duration_ = {};
+  // Both disks have synced between two saved marks, so a fast cycle shows that earlier syncs are outdated.
+  const EntryId mark = consensus_.get_saved_signer_state().mark;
+  const bool has_new_mark = std::exchange(sampled_mark_, mark) != mark;
+  if (now >= sync_expiry_time_ || (has_new_mark && max_cycle_age_ < sync_duration_ / 4)) sync_duration_ = {};
+  max_cycle_age_ = has_new_mark ? age : std::max(max_cycle_age_, age);
   if (age <= runtime_.options.heartbeat_interval || age < sync_duration_ / 2) return;
   if (age > sync_duration_) sync_duration_ = age + age / sync_rounding_divisor;
   sync_expiry_time_ = now + std::min(sync_duration_ * sync_lifetime_factor,
@@ -45,6 +49,7 @@ void StorageMonitor::update_own_notice() {
       .sync_duration_milliseconds = static_cast<uint32_t>(std::min<int64_t>(milliseconds, UINT32_MAX)),
       .is_saving_vote = has_unsaved_vote && milliseconds > 0,
       .is_full = !runtime_.status.disk.has_space_for_frames,
+      .is_recovering = consensus_.is_recovering(),
       .is_backfilling = runtime_.status.work.is_backfilling && !consensus_.is_voter(runtime_.get_self())};
   const bool has_changed = std::exchange(own_notice_, notice) != notice;
   if (!has_changed && (notice == StorageNotice{} || runtime_.get_time() < next_notice_time_)) return;
@@ -54,15 +59,14 @@ void StorageMonitor::update_own_notice() {
 
 void StorageMonitor::update_status() {
   status_ = {};
-  // A voter that cannot lead may be recovering, lagging or full, so it is the last to count toward a quorum.
+  // A voter that cannot co-sign new transfers is the last to count toward a quorum.
   std::vector<std::tuple<bool, uint32_t, ReplicaId>> voters;
   ReplicaSet full_voters = 0;
   ReplicaSet other_voters = 0;
   for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
-    const LinkReport* report = consensus_.is_voter(replica) ? link_monitor_.find_report(replica) : nullptr;
-    if (report == nullptr) continue;
+    if (!consensus_.is_voter(replica) || link_monitor_.find_report(replica) == nullptr) continue;
     const StorageNotice notice = get_notice(replica);
-    voters.emplace_back(!report->can_lead, notice.sync_duration_milliseconds, replica);
+    voters.emplace_back(notice.is_full || notice.is_recovering, notice.sync_duration_milliseconds, replica);
     (notice.is_full ? full_voters : other_voters) |= to_replica_set(replica);
     status_.is_vote_pending = status_.is_vote_pending || notice.is_saving_vote;
   }

@@ -48,6 +48,8 @@ class StorageMonitor : public Component {
   Duration next_notice_time_{};
   Duration sync_duration_{};  // The longest since the last expiry, rounded up.
   Duration sync_expiry_time_{};
+  EntryId sampled_mark_;
+  Duration max_cycle_age_{};  // Of any sync since sampled_mark_ changed.
 };
 
 }  // namespace lemark

@@ -128,6 +128,7 @@ class Leadership : public Component {
   Duration next_reelection_time_{};
 
   ReplicaId successor_ = no_replica;
+  Duration handover_start_time_{};
   Duration handover_deadline_{};
   bool is_drained_ = false;
   std::vector<HandoverRequest> handover_requests_;

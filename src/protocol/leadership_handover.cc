@@ -51,18 +51,16 @@ void Leadership::hand_over_leadership(ReplicaId target, Callback<ReplicaId> call
         Error(ErrorCode::unavailable, fmt::format("{} is {} entries behind; retry when it has caught up",
                                                   format_replica_name(target), lag)));
   }
-  handover_requests_.push_back(
-      {std::move(callback), runtime_.get_time() +
-                                runtime_.options.election_timeout * timeouts::handover_request +
-                                runtime_.status.storage.get_sync_allowance() * 2});
+  handover_requests_.push_back({std::move(callback), runtime_.get_time() + runtime_.options.election_timeout *
+                                                                               timeouts::handover_request});
   if (successor_ == no_replica) start_handover(successor);
 }
 
 void Leadership::start_handover(ReplicaId successor) {
   spdlog::info("handing term {} over to {}", consensus_.get_term(), format_replica_name(successor));
   successor_ = successor;
-  handover_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * timeouts::handover +
-                       runtime_.status.storage.get_sync_allowance();
+  handover_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * timeouts::handover;
+  handover_start_time_ = runtime_.get_time();
   is_drained_ = false;
 }
 
@@ -75,7 +73,11 @@ void Leadership::advance_handover() {
     return resign_leadership(successor_);
   }
   if (is_drained && !std::exchange(is_drained_, true)) send_heartbeats();
-  if (runtime_.get_time() > handover_deadline_) successor_ = no_replica;
+  // Only the commits wait for syncs. A successor that has failed gets no further time.
+  const Duration now = runtime_.get_time();
+  if (!is_drained && now - handover_start_time_ < runtime_.status.storage.get_sync_allowance())
+    handover_deadline_ = now + runtime_.options.election_timeout * timeouts::handover;
+  if (now > handover_deadline_) successor_ = no_replica;
 }
 
 void Leadership::resign_leadership(ReplicaId successor) {
@@ -100,7 +102,7 @@ void Leadership::answer_handover_requests() {
   for (HandoverRequest& request : std::exchange(handover_requests_, {})) {
     if (has_new_leader) {
       request.callback(leader);
-    } else if (runtime_.get_time() > request.deadline) {
+    } else if (runtime_.get_time() > request.deadline + runtime_.status.storage.get_sync_allowance() * 2) {
       request.callback(Error(ErrorCode::unavailable, "no successor took over before the timeout"));
     } else {
       handover_requests_.push_back(std::move(request));

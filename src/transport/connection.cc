@@ -249,6 +249,7 @@ void Connection::flush_queue() {
   };
   asio::async_write(socket_, asio::buffer(writing_bytes_), get_write_limit,
                     continue_with([this](size_t /*byte_count*/) {
+                      record_progress(output_tick_count_);
                       {
                         const std::scoped_lock write_lock(mutex_);
                         writing_bytes_.clear();

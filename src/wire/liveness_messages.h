@@ -19,11 +19,13 @@ struct StorageNotice {
       0;                        // Of its longest recent sync, if that exceeds a heartbeat interval.
   bool is_saving_vote = false;  // Set only along with a sync duration.
   bool is_full = false;         // It stores only the frames that a commit needs.
+  bool is_recovering = false;   // It co-signs nothing.
   bool is_backfilling = false;  // It is a learner whose history may lack entries.
 
   bool operator==(const StorageNotice&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.sync_duration_milliseconds, self.is_saving_vote, self.is_full, self.is_backfilling);
+    return std::tie(self.sync_duration_milliseconds, self.is_saving_vote, self.is_full, self.is_recovering,
+                    self.is_backfilling);
   }
 };
 

@@ -119,6 +119,61 @@ LEMARK_SCENARIO(handover_completes_with_slow_syncs, 3) {
   LEMARK_REQUIRE((*result)->index() == 0 && std::get<ReplicaId>(**result) == 2);
 }
 
+// With seed 1, site_b and r5 drain. With seed 2, their disks are below the reserve. They still co-sign.
+LEMARK_SCENARIO(leader_with_hung_disk_hands_over_although_a_minority_cannot_lead, 2) {
+  start_three_sites(script, 0);
+  for (const ReplicaId replica : {3, 4, 5}) {
+    SimulatedHost& host = script.get_host(replica);
+    if (script.get_options().seed == 1) {
+      host.post_call([](Replica& process) { process.set_draining(true); });
+    } else {
+      host.limit_available_bytes(script.get_options().replica.min_available_disk_bytes * 3 / 4);
+    }
+  }
+  script.run_for(1s);
+  script.get_host(0).get_queues().set_stalled(JobQueue::log, true);
+  script.commit_transfer();
+  script.run_for(1s);
+  LEMARK_REQUIRE(script.get_cluster().find_leader(make_set({1, 2, 6})) != no_replica);
+}
+
+LEMARK_SCENARIO(hung_signer_of_an_unneeded_voter_delays_no_failover, 3) {
+  start_three_sites(script, 0);
+  script.get_host(6).get_queues().set_stalled(JobQueue::signer, true);
+  for (const ReplicaId replica : {4, 5})
+    script.get_host(replica).post_call([](Replica& process) { process.set_draining(true); });
+  script.get_host(0).post_call([](Replica& process) { process.hand_over_leadership(1, [](const auto&) {}); });
+  script.run_for(2s);
+  script.crash_replicas(make_set({1}));
+  script.run_for(500ms);
+  LEMARK_REQUIRE(script.get_cluster().find_leader() != no_replica);
+}
+
+// All disks have hung for 15 s. With seed 2, the ledger is idle afterwards, so no sync shows that they are
+// fast.
+LEMARK_SCENARIO(failed_successor_after_hung_disks_pauses_writes_briefly, 2) {
+  script.start_cluster(3);
+  for (const ReplicaId replica : {0, 1, 2})
+    script.get_host(replica).get_queues().set_stalled(JobQueue::signer, true);
+  script.submit_batch(0, script.make_batch());
+  script.run_for(15s);
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).clear_faults();
+  for (int count = 0; count < 5; ++count) {
+    if (script.get_options().seed == 1) script.commit_transfer();
+    script.run_for(50ms);
+  }
+  script.get_host(1).set_paused(true);
+  script.submit_batch(0, script.make_batch());
+  script.wait_for_step(0, Step::append_frame);
+  script.get_host(0).post_call([](Replica& process) { process.hand_over_leadership(1, [](const auto&) {}); });
+  script.run_for(10ms);
+  const auto record = script.submit_batch(0, script.make_batch());
+  script.run_for(100ms);
+  LEMARK_REQUIRE(!record->final_update);
+  script.run_for(700ms);
+  LEMARK_REQUIRE(record->has_receipts());
+}
+
 LEMARK_SCENARIO(false_storage_notices_delay_no_failover, 3) {
   start_three_sites(script, 0);
   const Duration deadline = script.get_cluster().get_context().get_time() + 500ms;
