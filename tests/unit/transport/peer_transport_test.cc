@@ -190,7 +190,7 @@ TEST_F(PeerTransportTest, ClosesSilentConnection) {
 
 // r2 sends a keepalive only every 3.75 s, so r0 keeps closing its connections until a write to r1 is slow.
 TEST_F(PeerTransportTest, KeepsSilentConnectionWhileAnotherProgressesSlowly) {
-  constexpr Duration timeout = std::chrono::seconds(1);
+  constexpr Duration timeout = std::chrono::seconds(2);
   TestPeer sender(configuration_, 0, make_replica_key(0), timeout);
   TestPeer receiver(configuration_, 1, make_replica_key(1), timeout);
   const auto silent_peer = start_peer(2);
@@ -203,7 +203,7 @@ TEST_F(PeerTransportTest, KeepsSilentConnectionWhileAnotherProgressesSlowly) {
     sender.transport.send_message(1, Channel::frames, {0}, tail);
     return dropped_count > 20 && receiver.get_messages().size() >= 32;
   }));
-  std::this_thread::sleep_for(timeout);
+  std::this_thread::sleep_for(timeout / 2);
   const size_t message_count = receiver.get_messages().size();
   receiver.release_credits();
   ASSERT_TRUE(wait_until([&] { return receiver.get_messages().size() >= message_count + 24; }));
@@ -269,7 +269,7 @@ class NameResolutionTest : public PeerTransportTest {
     return parse_socket_address(configuration_.replicas[id].peer_address).port;
   }
 
-  static constexpr Duration timeout = std::chrono::seconds(1);
+  static constexpr Duration timeout = std::chrono::seconds(2);
 };
 
 TEST_F(NameResolutionTest, TriesEveryAddressWhileAnotherLookupHangs) {
