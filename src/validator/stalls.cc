@@ -64,23 +64,46 @@ bool Validator::resolve_stall() {
   bool can_reject = true;
   for (const ReplicaTrace* trace : traces_) {
     if (trace->complete_poll > *newest_poll || trace->is_silent || trace->is_rejected) continue;
-    if (trace->queue.get_pending_count() == 0) return false;
+    if (trace->queue.get_pending_count() == 0) return try_rebuild_earliest_event();
     can_reject &= trace->queue.get_pending_count() >= max_pending_event_count;
   }
   for (ReplicaTrace* trace : traces_) end_replayed_gaps(global_state_, *trace);
   std::vector<ReplicaTrace*> stalled_traces = traces_;
   std::erase_if(stalled_traces,
                 [](const ReplicaTrace* trace) { return trace->queue.get_pending_count() == 0; });
-  // Lamport times only order the attempts. They are no evidence: they restart with each process, and a bad
-  // replica can raise them until the others ignore them.
-  std::ranges::sort(stalled_traces, {}, [this](const ReplicaTrace* trace) {
-    return std::tuple(is_waiting_for_cause(*trace), trace->queue.get_next_event().order_time, trace->id);
-  });
+  std::ranges::sort(stalled_traces, {},
+                    [this](const ReplicaTrace* trace) { return get_attempt_order(*trace); });
   for (ReplicaTrace* trace : stalled_traces) {
     if (try_rebuild(*trace)) return true;
   }
   if (can_reject) judge_stalled_traces(stalled_traces);
   return can_reject;
+}
+
+// Lamport times only order the attempts. They are no evidence: they restart with each process, and a bad
+// replica can raise them until the others ignore them.
+std::tuple<bool, uint64_t, ReplicaId> Validator::get_attempt_order(const ReplicaTrace& trace) {
+  return {is_waiting_for_cause(trace), trace.queue.get_next_event().order_time, trace.id};
+}
+
+// While the other traces advance, one of them always has a new event that waits for the next poll. So a
+// stalled trace that nobody cites, as during a restart, would wait indefinitely for all of them to stall.
+bool Validator::try_rebuild_earliest_event() {
+  if (!options_.is_live) return false;
+  ReplicaTrace* earliest = nullptr;
+  for (size_t index = 0; index < traces_.size(); ++index) {
+    ReplicaTrace* trace = traces_[index];
+    if (trace->queue.get_pending_count() == 0) continue;
+    if (earliest == nullptr || get_attempt_order(*trace) < get_attempt_order(*earliest)) earliest = trace;
+  }
+  if (earliest == nullptr) return false;
+  const auto has_all_causes = [poll =
+                                   earliest->queue.get_next_event().arrival_poll](const ReplicaTrace* trace) {
+    return trace->complete_poll > poll || trace->is_silent || trace->is_rejected;
+  };
+  if (!std::ranges::all_of(traces_, has_all_causes)) return false;
+  for (ReplicaTrace* trace : traces_) end_replayed_gaps(global_state_, *trace);
+  return try_rebuild(*earliest);
 }
 
 void Validator::judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_traces) {

@@ -130,6 +130,8 @@ class Validator {
 
   // These are in stalls.cc. A result of true means that the replay can go on.
   bool resolve_stall();
+  std::tuple<bool, uint64_t, ReplicaId> get_attempt_order(const ReplicaTrace& trace);
+  bool try_rebuild_earliest_event();
   void judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_traces);
   // Whether the next event cites one that may be in the part of its sender's trace that is not read yet.
   bool is_cause_unread(const ReplicaTrace& trace);

@@ -119,6 +119,36 @@ TEST_F(LiveValidatorTest, DoesNotWaitForTheBacklogOfAReturningReplica) {
   EXPECT_EQ(get_report().get_verdict(), "valid");
 }
 
+// r1 needs a frame of r0, which is silent. Meanwhile r2 always has a new event that waits for the next poll
+// of r3.
+TEST(LiveReplayTest, RebuildsAStalledTraceWhileTheOthersAdvance) {
+  ScriptedRun run(0b1111);
+  Validator validator({.is_live = true});
+  std::array<size_t, 4> next_indexes{};
+  const auto answer_poll = [&](ReplicaId replica) {
+    const uint64_t poll = validator.start_poll();
+    for (size_t& index = next_indexes.at(replica); index < run.get_recording().size(); ++index) {
+      const RecordedEvent& recorded = run.get_recording()[index];
+      if (recorded.replica == replica) validator.add_record(replica, {recorded.event.value()});
+    }
+    validator.mark_complete(replica, poll);
+    validator.replay_global_parts();
+  };
+  run.elect_leader(0, 1, {1, 2, 3});
+  for (const ReplicaId replica : {0, 1, 2, 3}) answer_poll(replica);
+  validator.set_silent(0, true);
+  run.append_checkpoint(0, {1});
+  for (int round = 0; round < 3; ++round) {
+    for (const auto& [sender, receiver] : {std::pair<ReplicaId, ReplicaId>(3, 2), {2, 3}}) {
+      run[sender].reject_message({});
+      run[receiver].reject_message(run.cite_latest_event(sender));
+      answer_poll(receiver);
+      answer_poll(1);
+    }
+  }
+  EXPECT_EQ(validator.get_pending_count(1), 0);
+}
+
 // The stream of a process connects before its first event.
 TEST_F(LiveValidatorTest, JudgesARestoredReplicaOnlyAfterItsSecondEvent) {
   const SignerState restored_state = run_[1].get_signer_state();
