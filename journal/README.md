@@ -138,6 +138,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [lost-trace-tails](lost-trace-tails.md) | Checking traces whose tails were lost to power |
 | [lost-trace-verdict](lost-trace-verdict.md) | The verdict after a lost tail |
 | [inferred-rollbacks](inferred-rollbacks.md) | Verdicts after a restore, an unreadable trace or a reused ID |
+| [validator-lag](validator-lag.md) | The validator's lag through pauses and kills |
 | [bounded-tails](bounded-tails.md) | A power loss that keeps the verdict |
 | [violation-attribution](violation-attribution.md) | Which replica a violation is charged to |
 | [overlapping-faults](overlapping-faults.md) | Overlapping faults, a power loss of real processes, and ThreadSanitizer's suppressions |

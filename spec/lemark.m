@@ -1370,6 +1370,15 @@ ruleset self: Replica; requester: Replica; nonce: Nonce; term: Term; index: Inde
   end;
 end;
 
+-- A follower takes a peer's nonce in order to pass it to the leader. Nothing changes, but the event cites the
+-- request, so that a replay orders append_nonce after the step that has drawn the nonce.
+ruleset self: Replica do
+  rule "forward_nonce"
+    true
+  ==> begin
+  end;
+end;
+
 -- The replica finds its current nonce in its log.
 ruleset self: Replica; nonce: Nonce; term: Term; index: Index do
   rule "find_nonce"

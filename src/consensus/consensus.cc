@@ -146,6 +146,8 @@ void Consensus::vouch_for_signer() {
   record_step(Step::vouch_for_signer, {});
 }
 
+void Consensus::forward_nonce(const Cause& cause) { record_step(Step::forward_nonce, {}, cause); }
+
 void Consensus::reject_message(const Cause& cause) { record_step(Step::reject_message, {}, cause); }
 
 }  // namespace lemark

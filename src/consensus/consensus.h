@@ -95,6 +95,7 @@ class Consensus {
   void load_earlier_recovery(EntryId resume_checkpoint);
   void save_signer();
   void append_nonce(ReplicaId requester, uint64_t nonce, LogIndex index, const Cause& cause);
+  void forward_nonce(const Cause& cause);
   void find_nonce(EntryId id, const Cause& cause);
   bool can_restore_signer(ReplicaSet commit_signers) const;
   void restore_signer(ReplicaSet commit_signers);

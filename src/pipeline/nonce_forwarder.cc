@@ -25,6 +25,7 @@ void NonceForwarder::handle_message(const Cause& cause, const NonceRequest& mess
   if (timed_nonce_ || leader == no_replica || leader == cause.sender ||
       runtime_.status.log.format_version < ForwardedNonce::min_version)
     return;
+  log_.forward_nonce(cause);
   timed_nonce_ = {nonce, leader};
   timer_.reset_timer();
 }

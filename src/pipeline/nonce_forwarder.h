@@ -13,8 +13,7 @@ namespace lemark {
 class NonceForwarder : public Component, public FrameObserver {
  public:
   NonceForwarder(Runtime& runtime, const Consensus& consensus, Messenger& messenger,
-                 LeaderMonitor& leader_monitor, const ProtocolLog& log, FrameLog& frame_log,
-                 Proposer& proposer)
+                 LeaderMonitor& leader_monitor, ProtocolLog& log, FrameLog& frame_log, Proposer& proposer)
       : Component(runtime),
         consensus_(consensus),
         messenger_(messenger),
@@ -46,7 +45,7 @@ class NonceForwarder : public Component, public FrameObserver {
   const Consensus& consensus_;
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
-  const ProtocolLog& log_;
+  ProtocolLog& log_;
   Proposer& proposer_;
 
   // One is enough to expose a leader. A bad requester can occupy it only under a correct leader.

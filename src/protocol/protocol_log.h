@@ -52,6 +52,8 @@ class ProtocolLog {
   void append_unsigned_frame(LogIndex last_index);
   // Precedes the frame that starts with the nonce entry.
   void append_nonce(ReplicaId requester, uint64_t nonce, const Cause& cause);
+  // Precedes the messages that pass the nonce of a peer's request to the leader.
+  void forward_nonce(const Cause& cause) { consensus_.forward_nonce(cause); }
   // The leader has appended its own nonce at `index`.
   void find_own_nonce(LogIndex index) { consensus_.find_nonce({consensus_.get_term(), index}, {}); }
 

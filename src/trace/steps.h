@@ -56,6 +56,7 @@ enum class Step : uint8_t {
   confirm_signer,
   vouch_for_signer,
   load_earlier_recovery,
+  forward_nonce,
 };
 
 }  // namespace lemark
