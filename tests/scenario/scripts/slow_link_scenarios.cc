@@ -491,11 +491,18 @@ LEMARK_SCENARIO(backfill_leaves_a_slow_peer_for_a_fast_one, 2) {
       run_until(script, 8s, [&] { return script.get_status(2).history.missing_entry_count == 0; }));
 }
 
-// Each frame has a retry. r0 is the source of r3, and r1, which replies every 700 ms, is its next peer.
+// Each frame has a retry, and version 3, in which nothing signs that. r0 is the source of r3, and r1, which
+// replies every 700 ms, is its next peer.
 LEMARK_SCENARIO(backfill_asks_a_slow_peer_last_for_confirmations, 2) {
   script.get_options().replica.history.segment_entry_count = 16;
   script.get_options().replica.snapshots = {.interval_entry_count = 4000, .catch_up_entry_count = 100};
-  start_direct_cluster(script, 4);
+  script.get_options().replica.topology = Topology::direct;
+  script.start_replicas(4);
+  for (const ReplicaId replica : {0, 1, 2, 3})
+    script.get_host(replica).set_outdated_peers(make_set({2}), guarded_format_version);
+  script.elect_leader(0);
+  script.commit_transfer();
+  script.wait_until_converged();
   script.crash_replicas(make_set({3}));
   for (int count = 0; count < 200; ++count) {
     const TestTransfer transfer{.reference = std::to_string(count),
