@@ -29,6 +29,6 @@ def test_list_of_archived_uuids_gets_its_receipts(s3_mock, start_cluster, monkey
         client.submit_transfers(transfers[-100:])
     wait_until_evicted(cluster)
     wait_for_window_to_pass(cluster)
-    s3_mock.read_delay_seconds = 0.2
+    s3_mock.read_delay_seconds = 0.3
     answers = cluster.connect_client("bank01", timeout=10).submit_transfers(transfers[:260])
     assert all(answer.is_settled for answer in answers)
