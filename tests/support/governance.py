@@ -55,7 +55,9 @@ def verify_receipt_file(cluster, receipt_path, history_path=None):
 def start_without_history(cluster, name, settings=None):
     history_path = cluster.directory / "history.txt"
     history_text = history_path.read_text()
-    history_path.unlink()
+    # With its saved links, the command would not ask a removed replica for its status.
+    for path in (history_path, *cluster.directory.glob("client-state/*.history")):
+        path.unlink()
     cluster.start_replica(name, settings)
     history_path.write_text(history_text)
 
