@@ -156,6 +156,12 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
       std::make_shared<TrackedBatch>(TrackedBatch{std::move(submission), list_runs(execution)});
   std::optional<Error>& error = tracked->final_update.error;
   std::vector<SkippedTransfer>& skipped_transfers = tracked->final_update.skipped_transfers;
+  // A joined submission has the results of another batch, which may have signed a condition that it lacks.
+  const auto report_skip = [&](bool has_condition, SkippedTransfer skipped) {
+    if (has_condition) return skipped_transfers.push_back(skipped);
+    error =
+        Error(ErrorCode::unavailable, "a concurrent batch of the same transfer was skipped; send it again");
+  };
   for (uint32_t offset = 0; offset < execution.results.size(); ++offset) {
     const TransferFields& fields = batch->items[offset].fields;
     switch (execution.results[offset].disposition) {
@@ -184,10 +190,11 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
         }
         break;
       case Disposition::search_required:
-        skipped_transfers.push_back({offset, SkipReason::search_required});
+        report_skip(batch->items[offset].condition.identity.has_value(),
+                    {offset, SkipReason::search_required});
         break;
       case Disposition::out_of_order:
-        skipped_transfers.push_back({offset, SkipReason::out_of_order});
+        report_skip(batch->stream.has_value(), {offset, SkipReason::out_of_order});
         break;
       case Disposition::marker_refused:
         add_permanent_error(

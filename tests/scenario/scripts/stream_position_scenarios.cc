@@ -68,6 +68,23 @@ LEMARK_SCENARIO(successor_of_open_replay_takes_one_attempt, 8) {
   LEMARK_REQUIRE(sender.wait_for_entry(original) < sender.wait_for_entry(next));
 }
 
+LEMARK_SCENARIO(joined_batch_without_a_position_gets_a_retryable_error, 2) {
+  script.start_cluster(3);
+  const TestTransfer transfer{.created_at = script.get_cluster().get_context().get_wall_time()};
+  script.drop_messages<CoSignature>(all_replicas);
+  script.submit_batch(1, make_stream_batch("bank01", {transfer}, {{1, 2, true}}), /*may_forward=*/true);
+  script.run_for(10ms);
+  const SharedBatch batch = make_test_batch("bank01", {transfer});
+  const auto joined = script.submit_batch(1, batch, /*may_forward=*/true);
+  script.run_for(10ms);
+  script.clear_message_rules();
+  script.wait_until([&] { return joined->final_update.has_value(); });
+  const SubmitUpdate& update = *joined->final_update;
+  LEMARK_REQUIRE(update.skipped_transfers.empty() && update.error &&
+                 update.error->get_code() == ErrorCode::unavailable);
+  LEMARK_REQUIRE(!script.commit_batch(batch).receipts.empty());
+}
+
 LEMARK_SCENARIO(replay_lets_no_debit_pass_a_withheld_funding, 2) {
   PositionedSender sender(script);
   sender.wait_for_entry(sender.submit_transfer(1, "paid", {1, 1}));
