@@ -32,7 +32,7 @@ Three rules of the match changed with it, because a refusal now costs less than 
 | Rule | Reason | Cost |
 |---|---|---|
 | A flagged payment stops the first later message with its identifiers, and not only with its `TxId` | An interrupted or revoked original has no hold | A recurring payment without a new `TxId` or `InstrId` is refused once after a flagged one |
-| Transactions of one message with equal values and `TxId`, or else `InstrId`, are compared | ISO 20022 requires those to be unique | Equal salaries with a constant `TxId` need a confirmation |
+| Transactions of one message with equal values and `TxId` or `InstrId` are compared | ISO 20022 requires those to be unique | Equal salaries with a constant `TxId` need a confirmation |
 | A replay needs the `MsgId` of its original, or the `TxId` of a settled one | Senders number `InstrId`s per message, so an unpaid payment got another's `ACSC`. A reissue got its predecessor's rejection | Such a true resend gets AM05 |
 
 On an upgraded ledger, execution also skips a member's identities until its import has completed. The gateway's own check could not cover a request that was in flight when a recovery revoked the import.
@@ -60,6 +60,16 @@ It costs a permanent key and two index keys per plain payment. Three replicas on
 - With a placeholder `MsgId` the match is not symmetric, so an expired original missed the resend that had paid in its place.
 - A confirmation failed after any later entry that matched, also one that had moved no money.
 - A later step of a search found an entry after `searched_id`, and the ledger refused that `duplicate_of`.
+
+An independent tester (a model) found these:
+
+| Find | Result |
+|---|---|
+| A repeated confirmation paid after the resend had settled, since its own AM05 counted as the refusal that the sender had seen | Only the first refusal counts. A later payment must be named in the list |
+| `M` and `N` expire with one UETR, `N` pays under a second, and `M` paid again under a third | The search reads all holds of a linked reference |
+| A copy in the same message paid if it had a `TxId` and its original only the `InstrId` | Either identifier makes a copy |
+| A flagged payment of 1.2.0 refused its recurring payment for ever | The refusal names the payment, and the rule expected its marker or import entry |
+| A program pays under its own reference, and the payload's `TxId` pays again under a new `MsgId` without a flag | A limit: it equals a recurring payment with a constant `TxId`. A reservation would refuse that program's unrelated references |
 
 A hold without an original was at first a transfer with a passed deadline. Its outcome, AB03, would have stopped every reader of 1.2.0 in that member's feed, so execution now rejects any hold with AM05.
 

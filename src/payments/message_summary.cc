@@ -11,12 +11,14 @@ ShortDigest compute_transaction_digest(std::string_view reference, const Transac
   return compute_checksum(get_object_bytes(fingerprints), compute_checksum(to_byte_view(reference)));
 }
 
-// Returns 0 without an identifier that ISO 20022 requires to be unique.
-ShortDigest compute_copy_key(const TransactionKeys& keys) {
-  if (keys.transaction_id_key == 0 && !keys.has_instruction_id) return 0;
-  const std::array fingerprints = {
-      keys.value_key, keys.transaction_id_key != 0 ? keys.transaction_id_key : keys.instruction_key};
-  return compute_checksum(get_object_bytes(fingerprints)) | 1;
+// One key for each identifier that ISO 20022 requires to be unique, or 0 if the transaction lacks it.
+std::array<ShortDigest, 2> compute_copy_keys(const TransactionKeys& keys) {
+  const auto compute_key = [&keys](int64_t identifier_key) {
+    const std::array fingerprints = {keys.value_key, identifier_key};
+    return compute_checksum(get_object_bytes(fingerprints)) | 1;
+  };
+  return {keys.transaction_id_key != 0 ? compute_key(keys.transaction_id_key) : 0,
+          keys.has_instruction_id ? compute_key(keys.instruction_key) : 0};
 }
 
 }  // namespace
@@ -27,7 +29,9 @@ void MessageSummary::add_transaction(std::string_view reference, const Transacti
   transaction_digests_.push_back(compute_transaction_digest(reference, keys));
   for (const Fingerprint& fingerprint : list_fingerprints(keys, false))
     repeated_keys_.push_back(fingerprint.value);
-  if (const ShortDigest key = compute_copy_key(keys); key != 0) repeated_keys_.push_back(key);
+  for (const ShortDigest key : compute_copy_keys(keys)) {
+    if (key != 0) repeated_keys_.push_back(key);
+  }
 }
 
 void MessageSummary::finish_message() {
@@ -57,7 +61,9 @@ PaymentIdentity MessageSummary::create_identity(const PaymentTransaction& transa
 }
 
 bool MessageSummary::is_repeated(const TransactionKeys& keys) const {
-  return !repeated_keys_.empty() && std::ranges::binary_search(repeated_keys_, compute_copy_key(keys));
+  return !repeated_keys_.empty() && std::ranges::any_of(compute_copy_keys(keys), [this](ShortDigest key) {
+    return std::ranges::binary_search(repeated_keys_, key);
+  });
 }
 
 bool MessageSummary::contains_transaction(const PaymentTransaction& transaction) const {

@@ -15,7 +15,7 @@ struct PaymentTransaction {
 };
 
 // Equal transactions of one message are separate payments, unless they also share a TxId or an InstrId. So
-// the identity of each depends on the whole message. This class summarizes a message in at most 40 bytes per
+// the identity of each depends on the whole message. This class summarizes a message in at most 48 bytes per
 // transaction, whatever their order.
 class MessageSummary {
  public:
@@ -27,7 +27,7 @@ class MessageSummary {
   // A repeated transaction has a message_digest of its own, so that execution compares it with its copies.
   PaymentIdentity create_identity(const PaymentTransaction& transaction) const;
   size_t get_transaction_count() const { return transaction_digests_.size(); }
-  // True if another transaction of the message has the values of `keys`, and its TxId or else its InstrId.
+  // True if another transaction of the message has the values of `keys`, and its TxId or its InstrId.
   bool is_repeated(const TransactionKeys& keys) const;
   // True if a transaction of the message has the reference and the fingerprints of `transaction`.
   bool contains_transaction(const PaymentTransaction& transaction) const;

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <list>
+
 #include "crypto/hash.h"
 #include "ledger/plain_payment.h"
 #include "payments/blocking_calls.h"
@@ -46,10 +48,11 @@ struct PaymentSearch::UnusedReference {
   const RecordedPayment attempt{.transaction = instruction.get_transaction(),
                                 .is_identified = !instruction.get_identity().is_ambiguous};
   std::vector<PaymentEntry> holds;
-  const RecordedPayment* refusal = nullptr;  // The last of `holds` that has an original.
+  const RecordedPayment* refusal = nullptr;  // The first of `holds` that has an original.
   bool is_confirmed = false;
-  std::set<LogIndex> linked_indexes;  // Of the unpaid holds of other references.
-  References sibling_references;      // Of the messages of `holds`.
+  std::set<LogIndex> linked_indexes;        // Of the unpaid holds of other references.
+  std::list<RecordedPayment> linked_holds;  // Those that were found by their references.
+  References sibling_references;            // Of the messages of `holds`.
   const RecordedPayment* original = nullptr;
 };
 
@@ -80,9 +83,9 @@ std::vector<PaymentSearch::Match> PaymentSearch::find_matches(const std::vector<
     Match& match = reference.match;
     match.is_replay = reference.refusal == nullptr && match.original != nullptr &&
                       is_replay_of_original(reference.attempt, *match.original);
+    match.follows_refusal = reference.is_confirmed && match.original != nullptr;
     match.is_recorded =
-        !match.is_replay && !(reference.is_confirmed && match.duplicate_of) &&
-        std::ranges::any_of(reference.holds, [&](const PaymentEntry& hold) {
+        !match.is_replay && std::ranges::any_of(reference.holds, [&](const PaymentEntry& hold) {
           return is_recorded_by_hold(reference.instruction, match.duplicate_of.has_value(), hold);
         });
   }
@@ -126,7 +129,8 @@ std::vector<PaymentSearch::Comparison> PaymentSearch::start_comparisons(
     reference.holds = std::move(holds[offset]);
     reference.match.hold_count = reference.holds.size();
     for (const PaymentEntry& hold : reference.holds) {
-      if (hold.payment && !hold.payment->is_unpaid_hold()) reference.refusal = &*hold.payment;
+      if (reference.refusal == nullptr && hold.payment && !hold.payment->is_unpaid_hold())
+        reference.refusal = &*hold.payment;
     }
     reference.is_confirmed = reference.refusal != nullptr && confirmed_references_.contains(names[offset]);
     if (!reference.is_confirmed) reference.original = reference.refusal;
@@ -179,39 +183,45 @@ void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
 
 std::vector<PaymentSearch::Comparison> PaymentSearch::follow_links(std::span<const Comparison> comparisons) {
   std::vector<Comparison> linked;
+  const auto link_hold = [&linked](UnusedReference& reference, const RecordedPayment& hold) {
+    if (reference.original != nullptr || !reference.linked_indexes.insert(hold.id.index).second) return;
+    linked.push_back({&reference, &hold});
+    if (!hold.is_unpaid_hold() || reference.linked_indexes.size() > max_linked_hold_count)
+      reference.original = &hold;
+  };
+  const auto remove_decided = [&linked] {
+    std::erase_if(linked, [](const Comparison& item) { return item.reference->original != nullptr; });
+  };
   for (const auto& [reference, attempt, links] : comparisons) {
     // The transaction's own match is the one that can be a replay.
     if (links.original != nullptr && (reference->original == nullptr || !attempt->is_hold)) {
       reference->original = links.original;
       reference->match.is_late_original = links.is_late_original;
     }
-    for (const RecordedPayment* hold : links.unpaid_holds) {
-      if (reference->original != nullptr || !reference->linked_indexes.insert(hold->id.index).second)
-        continue;
-      linked.push_back({reference, hold});
-      if (reference->linked_indexes.size() > max_linked_hold_count) reference->original = hold;
-    }
+    for (const RecordedPayment* hold : links.unpaid_holds) link_hold(*reference, *hold);
   }
-  const auto has_original = [](const Comparison& comparison) {
-    return comparison.reference->original != nullptr;
-  };
-  std::erase_if(linked, has_original);
+  remove_decided();
 
-  // A linked attempt can have paid under its own reference, with any other content.
+  // Every entry of a linked reference is an attempt of the same payment, whatever its MsgId and its content.
   std::vector<std::string> names;
   names.reserve(linked.size());
   for (const Comparison& comparison : linked) names.push_back(comparison.attempt->transaction.reference);
   const std::vector<std::optional<Receipt>> first_uses = find_first_uses(reader_.get_client(), names);
+  const std::vector<std::vector<PaymentEntry>> holds = reader_.read_holds({names.begin(), names.end()});
   std::set<LogIndex> indexes;
   for (const std::optional<Receipt>& use : first_uses) {
     if (use) indexes.insert(use->get_index());
   }
   index_.load_entries(std::move(indexes));
-  for (size_t offset = 0; offset < linked.size(); ++offset) {
-    if (const std::optional<Receipt>& use = first_uses[offset]; use && !has_original(linked[offset]))
-      linked[offset].reference->original = index_.find_payment(use->get_index());
+  for (size_t offset = 0; offset < names.size(); ++offset) {
+    UnusedReference& reference = *linked[offset].reference;
+    if (const std::optional<Receipt>& use = first_uses[offset]; use && reference.original == nullptr)
+      reference.original = index_.find_payment(use->get_index());
+    for (const PaymentEntry& hold : holds[offset]) {
+      if (hold.payment) link_hold(reference, reference.linked_holds.emplace_back(*hold.payment));
+    }
   }
-  std::erase_if(linked, has_original);
+  remove_decided();
   return linked;
 }
 
@@ -238,7 +248,8 @@ void PaymentSearch::remove_other_payments(Comparison& comparison,
       return true;
     // The reference has been used since its lookup, which execution will report.
     if (!candidate->is_marker_record && candidate->ledger_reference == own_reference) return true;
-    // The sender cannot have known of a payment that has settled since the refusal.
+    // The sender cannot have known of a payment that has settled since the first refusal. No later one
+    // counts, so a repeated confirmation covers nothing more.
     return reference.is_confirmed &&
            (candidate->id.index <= reference.refusal->id.index || candidate->is_rejected ||
             confirmed_references_.contains(candidate->transaction.reference));

@@ -23,6 +23,7 @@ class PaymentSearch {
     const RecordedPayment* original = nullptr;  // The payment at duplicate_of, until the next search.
     bool is_replay = false;
     bool is_late_original = false;
+    bool follows_refusal = false;  // A confirmation covers `original` only if it names that too.
   };
 
   // `reader` must outlive the search.

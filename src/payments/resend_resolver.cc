@@ -54,11 +54,13 @@ std::optional<InstructionAnswer> find_held_answer(const TransactionProgress& pro
                                                   const PaymentSearch::Match& match) {
   const PaymentInstruction& instruction = *progress.instruction;
   if (match.duplicate_of) {
+    const std::string& reference =
+        match.follows_refusal ? match.original->transaction.reference : instruction.transfer.reference;
     return InstructionAnswer{
         .reason_code = "AM05",
-        .reason = fmt::format("{}. If it is a separate payment, send it again with "
-                              "--confirm-new {} (gateway: confirm_new)",
-                              describe_original(match.original), instruction.transfer.reference)};
+        .reason = fmt::format(
+            "{}. If it is a separate payment, send it again {} --confirm-new {} (gateway: confirm_new)",
+            describe_original(match.original), match.follows_refusal ? "and add" : "with", reference)};
   }
   if (instruction.identifiers.resend_flag == ResendFlag::duplicate)
     return InstructionAnswer{.reason_code = "AG09", .reason = "CpyDplct is DUPL, but no original was found"};

@@ -90,7 +90,8 @@ class LateOriginalRule {
       const TransactionKeys& keys = other->transaction.keys;
       return keys.message_key != flagged.keys.message_key &&
              (!is_certain_resend(keys_, flagged.keys) ||
-              (other->original_index == payment.id.index && is_certain_resend(keys, flagged.keys)));
+              (other->original_index != 0 && other->id.index > payment.id.index &&
+               is_certain_resend(keys, flagged.keys)));
     });
   }
 

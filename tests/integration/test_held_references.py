@@ -140,10 +140,35 @@ def test_confirmation_does_not_cover_a_payment_after_the_refusal(sender):
     copies = [sender.format_transaction(uetr, text="Second") for uetr in uetrs]
     assert send_message(sender, "M", [sender.format_transaction(generate_uetr())]) == ["ACSC"]
     assert [send_message(sender, "M", [copy]) for copy in copies] == [["AM05"]] * 2
-    codes = [
-        send_message(sender, "M", [copy], confirmed_references=[uetr]) for uetr, copy in zip(uetrs, copies)
-    ]
-    assert codes == [["ACSC"], ["AM05"]] and sender.get_paid_minor() == 200
+    assert send_message(sender, "M", copies[:1], confirmed_references=uetrs[:1]) == ["ACSC"]
+    for header in ("", "", POSSIBLE_DUPLICATE, ""):
+        path = sender.write_file(format_message("M", copies[1:], header))
+        result, _ = sender.submit_path(path, "--confirm-new", uetrs[1])
+        assert f"and add --confirm-new {uetrs[0]}" in result.stdout
+    assert sender.get_paid_minor() == 200
+    assert send_message(sender, "M", copies[1:], confirmed_references=uetrs) == ["ACSC"]
+
+
+def test_every_hold_of_a_linked_reference_links_its_message(sender):
+    first, second, third = ([sender.format_transaction(generate_uetr(), "T")] for _ in range(3))
+    for message_id in "MN":
+        send_expired_message(sender, message_id, first)
+    assert send_message(sender, "N", second) + send_message(sender, "M", third) == ["ACSC", "ACSC replay"]
+
+
+def test_copy_without_a_uetr_in_the_same_message_does_not_pay(sender):
+    original = sender.format_transaction(generate_uetr(), "", "I")
+    assert send_message(sender, "M", [original, sender.format_transaction("", "T", "I")]) == ["ACSC", "AM05"]
+
+
+def test_imported_flagged_payment_refuses_its_recurring_payment_once(sender):
+    text = format_message("M", [sender.format_transaction(generate_uetr())], POSSIBLE_DUPLICATE)
+    path = sender.write_file(f"<Envelope>{text}</Envelope>")
+    run_transfer(sender.cluster, "bank01", "bank02", "--payload-file", path, check=True)
+    sender.cluster.run_command("import-payments", "--member", "bank01")
+    transactions = [[sender.format_transaction(generate_uetr())] for _ in range(2)]
+    codes = [send_message(sender, *item, age=timedelta(seconds=-2)) for item in zip("NO", transactions)]
+    assert codes == [["AM05"], ["ACSC"]]
 
 
 def test_reissue_of_a_rejected_payment_that_its_flagged_resend_overtakes_pays_once_it_is_confirmed(sender):

@@ -233,10 +233,11 @@ class Scenario:
             payment = replace(payment, uetr=self.generate_uetr())
         sender = self.hosts[0].sender
         text = format_message(f"confirmed-{number}", [self.format_transaction(payment)])
-        (status,) = sender.send_text(text, confirmed_references=[payment.uetr])
-        # A new UETR needs a refusal first, and a payment that has settled since a refusal causes another.
-        if status.code == "AM05":
-            (status,) = sender.send_text(text, confirmed_references=[payment.uetr])
+        # A payment that has settled since a refusal must be named too, and a new UETR needs a refusal first.
+        others = [item.transfer.reference for item in read_entries(self.cluster.connect_client("bank02"))]
+        (status,) = sender.send_text(text, confirmed_references=[payment.uetr, *others])
+        if payment not in refused and status.code == "AM05":
+            (status,) = sender.send_text(text, confirmed_references=[payment.uetr, *others])
         assert (status.code, status.is_replay) == ("ACSC", False), history
 
     def check_answers(self):
