@@ -53,8 +53,15 @@ start_steps() {
 
 has_stage() { [[ " ${stages[*]} " == *" $1 "* ]]; }
 
-# Usage: run_ctest PRESET [CTEST_ARGUMENT...]
-run_ctest() { ctest --preset "$1" -j "$(get_job_count)" "${@:2}"; }
+# Tests with the label real_time race the product's timeouts, so the others run at a lower priority.
+# Usage: run_ctest PRESET
+run_ctest() {
+  local command=(ctest --preset "$1" -j "$(get_job_count)") exit_status=0
+  "${command[@]}" --label-regex real_time &
+  local real_time_pid=$!
+  nice -n 19 "${command[@]}" --label-exclude real_time || exit_status=1
+  wait $real_time_pid && return $exit_status
+}
 
 # Unlike the default, loadgroup hands out single tests, so that no worker ends with a long queue.
 # Usage: run_pytest PRESET WORKER_COUNT [PYTEST_ARGUMENT...]

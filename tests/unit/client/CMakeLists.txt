@@ -1,1 +1,2 @@
 lemark_add_test(client lemark_client lemark_ledger lemark_transport lemark_testing)
+set_tests_properties(client.0 PROPERTIES LABELS real_time)

@@ -252,7 +252,12 @@ std::vector<SharedBatch> MockCluster::list_batches() {
 }
 
 void MockCluster::wait_for_batches(ReplicaId replica, size_t batch_count) {
-  while (get_log(replica).batches.size() < batch_count) std::this_thread::sleep_for(poll_interval);
+  const auto deadline = Clock::now() + std::chrono::minutes(1);
+  while (get_log(replica).batches.size() < batch_count) {
+    if (Clock::now() > deadline)
+      throw_error(ErrorCode::unavailable, "r{} got fewer than {} batches", replica, batch_count);
+    std::this_thread::sleep_for(poll_interval);
+  }
 }
 
 SubmitUpdate MockCluster::execute_batch(const SharedBatch& batch) {
