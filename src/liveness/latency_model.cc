@@ -31,11 +31,11 @@ LatencyModel::LatencyModel(Reports reports, Quorum quorum)
     : reports_(std::move(reports)),
       quorum_(quorum),
       id_count_(reports_.empty() ? 0 : reports_.rbegin()->first + 1),
-      measurements_(id_count_ * id_count_) {
+      measurements_(size_t{id_count_} * id_count_) {
   for (const auto& [reporter, report] : reports_) {
     for (const LinkMeasurement& link : report->links) {
       if (link.peer < id_count_ && link.peer != reporter)
-        measurements_[reporter * id_count_ + link.peer] = &link;
+        measurements_[size_t{reporter} * id_count_ + link.peer] = &link;
     }
   }
   for (const auto& entry : reports_) {

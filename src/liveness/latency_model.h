@@ -31,7 +31,7 @@ class LatencyModel {
 
  private:
   const LinkMeasurement* find_measurement(ReplicaId reporter, ReplicaId peer) const {
-    return measurements_[reporter * id_count_ + peer];
+    return measurements_[size_t{reporter} * id_count_ + peer];
   }
   Duration get_one_way_latency(ReplicaId first, ReplicaId second) const;
   // The time from `leader` until `origin` has the co-signatures of a majority of `voters`, out of `signers`.
@@ -41,7 +41,7 @@ class LatencyModel {
   Reports reports_;
   Quorum quorum_;
   ReplicaSet replicas_ = 0;                           // The keys of reports_.
-  size_t id_count_;                                   // Exceeds each of them.
+  ReplicaId id_count_;                                // Exceeds each of them.
   std::vector<const LinkMeasurement*> measurements_;  // By reporter, then by peer.
   std::array<Duration, max_replica_count> queueing_delays_{};
 };
