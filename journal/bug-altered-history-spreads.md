@@ -32,7 +32,8 @@ These frames are no longer fetched twice. Earlier frames keep the limit above, a
 
 **Cost.** One signature check per checkpoint of a rebuilt segment. Chunks with a skipped transfer are fetched twice, and a peer that is down adds up to a tenth to the time of such a backfill.
 
-**Tests.** `tests/adversary/test_backfill.py`.
+**Tests.** `tests/adversary/test_backfill.py`, and for both versions the scenario `backfill_rejects_edited_retries`.
+`backfill_asks_a_slow_peer_last_for_confirmations` now runs at version 3, and the attack `extend_relayed_tail` pads with nonces, since a relay cannot sign a skipped batch.
 Their shared setup first waited for the rebuild of entry 1, and timed out in about 1 of 80 runs: the wiped replica had received its first segments by replication, and backfilled the rest.
 It waits for health instead, audits after every wipe, and wipes again until the first segment was requested from the edited replica.
 In 1 of 32 runs the expected failure then passed, since the audit reads a frame from the log if that has it. So a second audit runs without the log's first files.

@@ -40,4 +40,5 @@ Three tests asserted the charge, and now assert `partial` with an unbounded tail
 ## A stream that precedes its process
 
 An independent tester (a model) had a restored replica charged in 7 of 12 runs under load. Its stream connects before its first event, and only the second shows that it is unconfirmed.
-In between, the validator took the trace for complete, and missed a co-signature of the abandoned tail. Such an answer now counts as none. `JudgesARestoredReplicaOnlyAfterItsSecondEvent` has the sequence.
+In between, the validator took the trace for complete, and missed a co-signature of the abandoned tail. Such an answer now counts as none. `JudgesARestoredReplicaOnlyAfterItsSecondEvent` fails without that.
+The tester's script passed 6 of 6 runs on my host before the fix, and 12 of 12 after it, so the cause is inferred.

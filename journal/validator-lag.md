@@ -22,6 +22,11 @@ and the replay waited for a returning replica's backlog although that gets only 
 
 A shorter timeout would rebuild more messages on a busy host, and each rebuilt one is checked less.
 
+## Speed
+
+The goal is 5 million events a second on one core, and 3.8 million had been measured. Nothing was changed. One trace of 3.8 million events took 6.7, 6.5 and 4.9 million a second on that busy host,
+and with release 1.2.0, alternately, 5.7, 7.5 and 4.3. On a trace of 1.1 million, the check of the last segments against their anchors took 13% of the time, so short traces give lower figures.
+
 ## A message that is passed on
 
 A follower that passed a nonce to the leader recorded no event, so nothing ordered the leader's `append_nonce` after the step that drew the nonce, and a correct replica could be charged.

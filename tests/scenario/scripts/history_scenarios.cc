@@ -165,12 +165,10 @@ LEMARK_SCENARIO(lagging_replica_adopts_only_a_certified_catalog, 8) {
   LEMARK_REQUIRE(script.read_status(2, id) == TransferStatus::committed);
 }
 
-// r0 answers with frames that differ from the committed ones only in their ledger time.
-LEMARK_SCENARIO(backfill_rejects_edited_frames, 2) {
-  start_history_cluster(script, false);
-  const EntryId id = script.commit_transfer();
-  script.crash_replicas(make_set({2}));
-  commit_batches(script, 20);
+// r2 has been down since `id` committed. It backfills from r0, whose host edits the frames, while r1 is
+// silent.
+static void require_rejected_backfill(Script& script, EntryId id,
+                                      const std::function<void(FrameContent&)>& edit_frame) {
   script.run_for(1s);
   script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
   script.start_processes(make_set({2}));
@@ -184,7 +182,7 @@ LEMARK_SCENARIO(backfill_rejects_edited_frames, 2) {
       Bytes edited;
       for (const SharedFrame& frame : parse_frames(reply.tail)) {
         FrameContent content = *frame;
-        ++content.header.ledger_time;
+        edit_frame(content);
         ByteWriter(edited).write_fields(encode_frame(content)->encoded);
       }
       reply.tail = SharedBytes(std::move(edited));
@@ -195,6 +193,44 @@ LEMARK_SCENARIO(backfill_rejects_edited_frames, 2) {
   script.clear_message_rules();
   script.wait_until_converged();
   LEMARK_REQUIRE(script.read_status(2, id) == TransferStatus::committed);
+}
+
+LEMARK_SCENARIO(backfill_rejects_edited_frames, 2) {
+  start_history_cluster(script, false);
+  const EntryId id = script.commit_transfer();
+  script.crash_replicas(make_set({2}));
+  commit_batches(script, 20);
+  require_rejected_backfill(script, id, [](FrameContent& content) { ++content.header.ledger_time; });
+}
+
+// Each batch ends with a retry. Seeds 1 and 2 use version 3, in which no leader signs that. Seed 5 declares
+// the frames of version 4 to be such frames.
+LEMARK_SCENARIO(backfill_rejects_edited_retries, 5) {
+  const uint64_t seed = script.get_options().seed;
+  start_history_cluster(script, false, seed <= 2 ? guarded_format_version : format_version_4);
+  const EntryId id = script.commit_transfer();
+  script.crash_replicas(make_set({2}));
+  for (int batch_number = 0; batch_number < 20; ++batch_number) {
+    std::vector<TestTransfer> transfers;
+    for (int count = 0; count < 40; ++count) {
+      transfers.push_back({.reference = fmt::format("retry-{}-{}", batch_number, count),
+                           .created_at = script.get_cluster().get_context().get_wall_time(),
+                           .amount_minor = 1});
+    }
+    transfers.push_back(transfers.back());
+    script.commit_batch(make_test_batch("bank01", transfers));
+  }
+  require_rejected_backfill(script, id, [seed](FrameContent& content) {
+    if (seed == 5) {
+      content.version = guarded_format_version;
+      return;
+    }
+    std::vector<TransferResult> results = decode_results(content.results.get_view());
+    if (results.empty() || results.back().disposition != Disposition::retry) return;
+    --results.back().result.detail;
+    if (seed % 2 == 0) results.back() = {Disposition::too_old};
+    content.results = SharedBytes(encode_results(results));
+  });
 }
 
 }  // namespace lemark::simulation

@@ -127,6 +127,7 @@ TEST(LiveReplayTest, RebuildsAStalledTraceWhileTheOthersAdvance) {
   std::array<size_t, 4> next_indexes{};
   const auto answer_poll = [&](ReplicaId replica) {
     const uint64_t poll = validator.start_poll();
+    validator.set_silent(replica, false);
     for (size_t& index = next_indexes.at(replica); index < run.get_recording().size(); ++index) {
       const RecordedEvent& recorded = run.get_recording()[index];
       if (recorded.replica == replica) validator.add_record(replica, {recorded.event.value()});
