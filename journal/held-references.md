@@ -91,6 +91,13 @@ Each row has two histories that give the ledger the same bytes, in which the las
 A status query with an expired `created_at` answers `expired` for a message that the ledger has never seen. If that message then arrives as the resend of a paid payment, its status is that payment's, as in 1.2.0.
 No earlier answer could have known the link, and `expired` after an `ACSC` would invite a second payment.
 
+### A review of that table
+
+The tester attacked these arguments, and two rows are known issues instead of limits:
+
+- The first does not stand. A's digest covers its whole message, so the two histories differ. Recording a message's transactions before its payments would tell them apart, at the cost of the round trip that version 4 removed.
+- The fifth is a trade-off. Refusing every later match would never pay twice. So would a record on the sender's host, with which 1.2.0 stopped a revoked original. The same holds if the flagged resend has changed an identifier.
+
 ## Tests that changed
 
 | Tests | Change and reason |
