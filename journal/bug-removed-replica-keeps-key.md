@@ -18,6 +18,7 @@ if they returned. Such a start is refused and keeps the key. `test_abandoned_rec
 
 **Reused IDs.** A third independent tester (a model) found that no notice reached an ID's earlier holder, because the transport had one link per ID. Notices now have their own links, by key.
 They end with the link of the removal, so the receiver never sees its ID with another key. `test_removal_of_reused_id.py` shows it.
+It has the suite's usual timeout, as does the test of a replacement without a validator. Their 10 and 5 s only bounded the expected failures, and no promise has such a limit.
 
 **Test.** `test_replica_that_missed_its_removal_erases_its_key` in `tests/integration/test_replica_replacement.py`.
 

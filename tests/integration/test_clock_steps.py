@@ -1,5 +1,6 @@
 """A member's clock steps forward together with those of a majority of the replicas."""
 
+import time
 from datetime import timedelta
 
 import pytest
@@ -72,3 +73,24 @@ def test_payments_continue_after_a_majority_of_slow_clocks_is_corrected(cluster)
         *("--timeout", 90),
         env=member_clock.environment,
     )
+
+
+def test_one_stepped_member_of_an_idle_ledger_expires_no_other_transfer(cluster):
+    """The leader has seen its own clock step, and r2 keeps the right time."""
+    clock = restart_with_fake_clock(cluster, ["r0", "r1"])
+    cluster.run_command("replica", "transfer-leadership", "--to", "r0")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    clock.set_offset("+10d")
+    time.sleep(11)
+    list(send_future_transfer(cluster, timedelta(days=10)))
+    assert run_transfer(cluster, "bank01", "bank02", "--timeout", 10).returncode == 0
+
+
+def test_future_transfer_is_refused_after_a_followed_step_is_corrected(start_cluster):
+    cluster = start_cluster(replicas=1)
+    clock = restart_with_fake_clock(cluster, ["r0"], "+15")
+    list(send_future_transfer(cluster, timedelta(seconds=15)))
+    clock.set_offset("+0")
+    time.sleep(15)
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    assert not list(send_future_transfer(cluster, timedelta(seconds=15), reference="second"))[-1].receipts
