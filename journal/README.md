@@ -146,6 +146,8 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [final-check](final-check.md) | The counts of the final check, and what it left open |
 | [changed-tests](changed-tests.md) | Independent checks of the tests that fixes have changed |
 | [changed-tests-of-version-4](changed-tests-of-version-4.md) | An independent review of the fault tests that changed since release 1.2.0 |
+| [changed-tests-of-flow-control](changed-tests-of-flow-control.md) | An independent review of later changes of tests, and of the removed known issues |
+| [earlier-bug-scripts](earlier-bug-scripts.md) | Which reproductions of earlier bugs pass, and why the others end in their setup |
 | [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 | [fast-ci](fast-ci.md) | A shorter CI |
 
