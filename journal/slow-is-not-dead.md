@@ -28,6 +28,7 @@ paused writes for 82 s. Every allowance is now evaluated when it is used, and on
 | All at 3 s | 0 | 7.0 syncs | 2.0 syncs |
 
 In the simulator, whose clients do not retry, the longest is 3 syncs. The excess was the client's: it left its origin after 2 s without a receipt, and sent the batch again.
+On a later commit, with further changes to the client and the origin, it was 3.3 syncs for four replicas at 1.5 s, and 5.3 syncs and one election for all at 3 s.
 Holding reads was not enough by itself either. The longest took 17 s until the client kept a slow attempt open, and 4.5 s afterwards.
 
 ## Slow links
@@ -76,7 +77,8 @@ is indistinguishable from an omission, so a promotion replaces at most one leade
 | Scenario | Change | Reason |
 |---|---|---|
 | `large_frame_commits_over_slow_uplinks`, `shared_block_commits_over_slow_links`, `origin_sends_large_batch_once_over_slow_links` | All uplinks are slow. The last allows for one probe per peer | With fast followers, the slow leader must now be replaced. `leader_that_imitates_a_slow_link_is_replaced_within_six_seconds` has the old setup |
-| `leader_that_trickles_one_frame_after_another_is_replaced`, `leader_that_alternates_trickling_and_commits_is_replaced` | Smaller frames and shorter pauses. The first has a limit of 8 s instead of 45 | The first of the old frames now ends the term, so they no longer tested the sum of delays |
+| `leader_that_trickles_one_frame_after_another_is_replaced`, `leader_that_alternates_trickling_and_commits_is_replaced` | Smaller frames. The first has a limit of 8 s instead of 45 | The first of the old frames now ends the term, so they no longer tested the sum of delays |
 | `leader_that_waits_for_a_learner_stays` | The learner gets no frames | It had caught up. That case now costs one election, as `bad_learner_deposes_only_one_leader` shows |
 | `election_succeeds_although_every_sync_takes_seconds`, `false_backlog_notice_delays_complaints_about_a_large_batch_within_the_limit` | 15 s instead of 90, and 8 s instead of 42 | Stricter |
+| `test_followers_replace_a_leader_that_omits_a_promotion` | It waits up to 100 s for the promotion itself, instead of 10 s for a complaint | A loaded host makes replication busy, which quadruples that timeout. The scenario `leader_that_omits_a_promotion_is_replaced` has a limit of 8 s |
 | `test_repeated_large_batches.py` | Now the scenario `repeated_large_frames_on_slow_links_depose_no_leader` | It takes minutes on real processes |

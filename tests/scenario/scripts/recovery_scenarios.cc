@@ -273,9 +273,11 @@ LEMARK_SCENARIO(replica_that_lags_for_full_disk_names_it_in_its_health, 2) {
 }
 
 // The leader appends a frame just before the third of five disks fills. With seed 2, r2 has only its
-// preallocated log segment.
-LEMARK_SCENARIO(suddenly_full_majority_stops_no_read, 2) {
-  script.get_options().replica.log.segment_bytes = 2 << 20;
+// preallocated log segment. With seed 3, the frame needs a new segment.
+LEMARK_SCENARIO(suddenly_full_majority_stops_no_read, 3) {
+  const uint64_t seed = script.get_options().seed;
+  if (seed > 1) script.get_options().replica.log.segment_bytes = seed == 2 ? 2 << 20 : 4 << 10;
+  const int64_t transfer_count = seed == 3 ? 1000 : 1;
   script.start_cluster(5);
   const Term term = script.get_status(0).term;
   const uint64_t available_bytes = script.get_options().replica.min_available_disk_bytes / 4;
@@ -283,15 +285,16 @@ LEMARK_SCENARIO(suddenly_full_majority_stops_no_read, 2) {
   script.run_for(1s);
   script.commit_transfer(make_set({0, 1, 2}));
   script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
-  script.append_batch(0, script.make_batch());
+  script.append_batch(0, script.make_batch(transfer_count));
   script.get_host(2).limit_available_bytes(available_bytes);
-  if (script.get_options().seed == 2) {
+  if (seed == 2) {
     for (const ReplicaId replica : {2, 3, 4}) script.get_host(replica).limit_available_bytes(0);
   }
   script.run_for(500ms);
   script.clear_message_rules();
   script.run_for(1s);
-  for (const ReplicaId replica : {0, 1, 2}) LEMARK_REQUIRE(script.read_settled_count(replica) == 3);
+  for (const ReplicaId replica : {0, 1, 2})
+    LEMARK_REQUIRE(script.read_settled_count(replica) == 2 + transfer_count);
   const auto record = script.submit_batch(0, script.make_batch());
   script.run_for(10s);
   LEMARK_REQUIRE(record->final_update && record->final_update->error && script.get_status(0).term == term);

@@ -298,7 +298,7 @@ LEMARK_SCENARIO(follower_that_trickles_to_all_peers_deposes_no_leader, 2) {
   uplink.set_rate(1'000'000'000);
 }
 
-// After each slow frame of 4 s, small ones commit promptly for 4 s.
+// After each slow frame of 4 s, small ones commit promptly for 10 s.
 LEMARK_SCENARIO(leader_that_alternates_trickling_and_commits_is_replaced, 2) {
   start_direct_cluster(script, 3);
   const Term term = script.get_status(0).term;
@@ -308,7 +308,7 @@ LEMARK_SCENARIO(leader_that_alternates_trickling_and_commits_is_replaced, 2) {
     LEMARK_REQUIRE(round < 4);
     const auto record = script.submit_batch(0, make_random_batch(script, 2));
     run_until(script, 20s, [&] { return record->final_update || has_term_ended(); });
-    for (int count = 0; count < 8 && !has_term_ended(); ++count) {
+    for (int count = 0; count < 20 && !has_term_ended(); ++count) {
       script.submit_batch(0, script.make_batch());
       script.run_for(500ms);
     }

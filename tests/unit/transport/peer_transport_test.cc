@@ -269,7 +269,7 @@ class NameResolutionTest : public PeerTransportTest {
     return parse_socket_address(configuration_.replicas[id].peer_address).port;
   }
 
-  static constexpr Duration timeout = std::chrono::seconds(2);
+  static constexpr Duration timeout = std::chrono::seconds(1);
 };
 
 TEST_F(NameResolutionTest, TriesEveryAddressWhileAnotherLookupHangs) {
