@@ -13,4 +13,4 @@ The cancelled pages are already in the replicas' socket buffers, and share the l
 | Await the first slow page | One slow replica then [holds the feed](bug-client-slow-download.md) |
 | Keep the first attempt open beside the second | It is the likely fix, also for [two slow sites](bug-two-slow-sites.md). But a read's retries and its confirmation assume one attempt at a time |
 
-**Test.** `test_slow_link_carries_no_discarded_pages` in `tests/integration/test_slow_downloads.py` counts the pages on a faster link. The original test at 256 kbit/s passed once, but takes 36 s.
+**Test.** `test_slow_link_carries_no_discarded_pages` in `tests/integration/test_slow_downloads.py` counts the pages, at 1 Mbit/s and at the original 256 kbit/s. There its timeout is 45 s instead of 30, because the two pages alone take 23 s, and longer through a proxy that is short of CPU.

@@ -16,4 +16,4 @@
 
 A safe fix would keep the slow download while it tries the third site. The libraries' reads have only one attempt at a time.
 
-**Test.** `test_lookups_leave_two_slow_sites` in `tests/integration/test_slow_sites.py` has the Python case. It compares the bytes from each site instead of a duration.
+**Test.** `test_lookups_leave_two_slow_sites` in `tests/integration/test_slow_sites.py` has the Python case. It also compares the bytes from each site. No test reads a page with two slow sites.

@@ -21,6 +21,13 @@ The first version still collapsed, with 500 connections, resubmissions, and seve
 A window cannot fall below one batch per client, so the pause now doubles while refusals continue. Refused reads had been retried at once elsewhere; they now shrink a window per stream. Polls and requests for configurations became rarer too.
 Together, that gave 700 refused batches and 2,400 receipts a second in the same phase, in single runs on a loaded host. The replicas then still spent much of their CPU on the banks' status polls.
 
+## A collapse that remains
+
+On a quiet host, `bank` survives a surge with the library's congestion control, and [collapses without it](../docs/performance.md#version-130). The generator was then saturated too.
+One run on a loaded host counted 4,460 answered batches a second, of which 3,430 were `batch_sent_in_vain`, and 1,030 receipts.
+The likely cause, which was not isolated: such a client sends a new batch while its predecessor is refused or abandoned. The origin admits and orders it, and execution skips it as out of order, at almost the cost of a payment.
+The origin could refuse a batch whose predecessor it has not forwarded. That was not tried, and no test shows the collapse deterministically.
+
 ## Origins
 
 All clients of a context left a replica that was slow for 300 ms. Now they leave in ten groups, 45 ms apart, and only while the replica stays slow. A context with one client is in a random group, so separate processes also leave gradually.
@@ -60,7 +67,7 @@ In 1.2.0, 58 threads made 63,000 context switches a second at 25,000/s, and 1% o
 | A direct-mapped cache of certificates | The old one's search was 1.5% of the profile |
 | The heap in huge pages | No gain in one pair of runs. Not kept |
 
-Together, the generator went from 230 us per transfer without UUIDs to **168 us** with them, on a host with 23 of 32 virtual cores busy. **The goal of 100 us is missed.** The profile is flat, at 12,000/s on a loaded host:
+Together, the generator went from 230 us per transfer without UUIDs to **168 us** with them, in runs of 20 s with 23 of 32 virtual cores busy. The replicas then used 1.09 times the CPU of 1.2.0. In later runs of 60 s, the three pairs had 1.12, 1.13 and 1.06. **The goal of 100 us is missed.** The profile is flat, at 12,000/s on a loaded host:
 
 | Part | Share |
 |---|---|

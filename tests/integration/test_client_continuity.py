@@ -152,7 +152,7 @@ def test_command_finds_the_majority_without_a_history_file(cluster):
     history_path.unlink()
     cluster.run_command(*arguments)
     cluster.stop_replica("r2")
-    result = cluster.run_command(*arguments, check=False)
+    result = cluster.run_command(*arguments, "--timeout", 5, check=False)
     history_path.write_text(history_text)
     cluster.run_command(*arguments)
     assert result.returncode == 0, result.stderr

@@ -34,15 +34,16 @@ def test_backlog_is_read_at_3_mbit_per_second(cluster, tmp_path):
         assert len(set(result.stdout.splitlines())) == result.stdout.count("\n") == len(references)
 
 
-def test_slow_link_carries_no_discarded_pages(start_cluster, tmp_path):
-    """A page takes 3 s. A read needs it from two replicas, and used to request it from almost all seven."""
+@pytest.mark.parametrize(("bytes_per_second", "timeout"), [(BYTES_PER_MEGABIT, 30), (32_000, 45)])
+def test_slow_link_carries_no_discarded_pages(start_cluster, tmp_path, bytes_per_second, timeout):
+    """A page takes 3 or 12 s. A read needs it from two replicas, and used to request it from almost all."""
     cluster = start_cluster(replicas=7, settings={"segment_bytes": 1 << 20})
     path = tmp_path / "payments.csv"
     path.write_text(format_payments(f"INV-{index}" for index in range(1800)))
     cluster.run_command("submit", path, "--member", "bank01")
     with ExitStack() as stack:
-        proxies = limit_member_link(stack, cluster, BYTES_PER_MEGABIT).values()
-        gateway = Gateway(cluster, "bank02", tmp_path / "token")
+        proxies = limit_member_link(stack, cluster, bytes_per_second).values()
+        gateway = Gateway(cluster, "bank02", tmp_path / "token", "--timeout", timeout)
         status, page = gateway.send_request("GET", "/v1/incoming-payments?cursor=0&limit=2048")
         assert status == 200, page
         min_page_bytes = 1800 * 100

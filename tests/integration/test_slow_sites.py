@@ -67,7 +67,9 @@ def test_lookups_leave_two_slow_sites(cluster):
         client = connect_to_nearest_site(cluster)
         for name in ("r0", "r1"):
             proxies[name].bytes_per_second = 32_000
+        start_time = time.monotonic()
         assert all(answer.is_settled and answer.is_replay for answer in client.submit_transfers(transfers))
+        assert time.monotonic() - start_time < 15
         assert proxies["r2"].response_bytes > max(proxies[name].response_bytes for name in ("r0", "r1"))
 
 
