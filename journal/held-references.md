@@ -102,7 +102,7 @@ The tester attacked these arguments, and two rows are known issues instead of li
 
 | Tests | Change and reason |
 |---|---|
-| Those of a resend under a new `MsgId`, without the `TxId` of a settled payment | They expect AM05 instead of a replay |
+| Those of a resend under a new `MsgId`, without the `TxId` of a settled payment, or beside a copy with its `InstrId` | They expect AM05 instead of a replay |
 | Those of a refused resend's status | They expect `unknown`, as in 1.2.0 |
 | `test_equal_payment_without_a_transaction_id_pays_after_a_flagged_one` | Its input is that of a revoked original. Its replacement requires that the payment settles with a new `InstrId`, and is otherwise refused once |
 | `test_resend_finds_a_corrected_payment_of_a_library_after_an_import` | The library uses another UETR than the expired attempt, whose reference is now held |

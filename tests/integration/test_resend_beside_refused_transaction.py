@@ -32,7 +32,7 @@ def test_resend_beside_a_refused_transaction_pays_once(start_cluster, tmp_path, 
     assert list_codes(sender.send_text(format_message(message_ids[1], [other], header))) == ["AM05"]
     statuses = sender.send_text(format_message(message_ids[2], [resend, other], header))
     assert statuses[0] == (
-        ("AM05", None, False) if variant == "flagged" else first_status._replace(is_replay=True)
+        ("AM05", None, False) if header else first_status._replace(is_replay=True)
     )
     assert statuses[1].code == "AM05" and sender.get_paid_minor() == 100
 
