@@ -97,6 +97,7 @@ The tester attacked these arguments, and two rows are known issues instead of li
 
 - The first does not stand. A's digest covers its whole message, so the two histories differ. Recording a message's transactions before its payments would tell them apart, at the cost of the round trip that version 4 removed.
 - The fifth is a trade-off. Refusing every later match would never pay twice. So would a record on the sender's host, with which 1.2.0 stopped a revoked original. The same holds if the flagged resend has changed an identifier.
+  A confirmation of the first match would even tell the two histories apart, but the rule does not use it.
 
 ## Tests that changed
 
@@ -108,5 +109,5 @@ The tester attacked these arguments, and two rows are known issues instead of li
 | `test_resend_finds_a_corrected_payment_of_a_library_after_an_import` | The library uses another UETR than the expired attempt, whose reference is now held |
 | `support/resend_scenarios` | A run had an expected failure if a payment stayed unpaid after a rejection. Now each unpaid payment needs a rejected attempt or shared identifiers, and must settle once it is confirmed. Originals get a new `CreDtTm` again |
 | `test_random_resends` | A payment with a shared `EndToEndId` and no `InstrId` may be refused in one copy of its message, and settle in another |
-| `upgrade/test_import_revoked_during_request` | It was an expected failure. Its control case is gone |
+| `upgrade/test_import_revoked_during_request` | It was an expected failure |
 | `generated_history_test` | Equal salaries have distinct `InstrId`s |

@@ -53,7 +53,10 @@ def test_redated_original_does_not_pay_after_its_flagged_resend(
 
 @pytest.mark.parametrize("identifiers", [("T", ""), ("", "I")])
 @pytest.mark.parametrize("header", ["", POSSIBLE_DUPLICATE])
-def test_payment_that_one_message_has_twice_pays_once(sender, identifiers, header):
+@pytest.mark.parametrize("has_expired_original", [False, True])
+def test_payment_that_one_message_has_twice_pays_once(sender, identifiers, header, has_expired_original):
+    if has_expired_original:
+        send_expired_message(sender, "L", [sender.format_transaction(generate_uetr(), *identifiers)])
     first, second = (sender.format_transaction(generate_uetr(), *identifiers) for _ in range(2))
     second = second.replace("<ChrgsInf>", "<IntrBkSttlmDt>2020-01-02</IntrBkSttlmDt><ChrgsInf>")
     transactions = [first, second, sender.format_transaction(generate_uetr(), *identifiers, text="Other")]
@@ -62,16 +65,18 @@ def test_payment_that_one_message_has_twice_pays_once(sender, identifiers, heade
 
 
 @pytest.mark.parametrize("interface", ["transfer", "new_message_id"])
-def test_uetr_of_an_expired_resend_and_its_original_pay_once(sender, interface):
+@pytest.mark.parametrize("transaction_id", ["", "T"])
+def test_uetr_of_an_expired_resend_and_its_original_pay_once(sender, interface, transaction_id):
     uetr = generate_uetr()
-    original, resend = (sender.format_transaction(item) for item in (generate_uetr(), uetr))
+    original, resend = (sender.format_transaction(item, transaction_id) for item in (generate_uetr(), uetr))
     for transaction in (original, resend):
         send_expired_message(sender, "M", [transaction])
     if interface == "transfer":
         assert "AM05" in run_transfer(sender.cluster, "bank01", "bank02", "--reference", uetr).stdout
         assert send_message(sender, "M", [original]) == ["ACSC"]
     else:
-        assert send_message(sender, "N", [resend]) + send_message(sender, "M", [original]) == ["ACSC", "AM05"]
+        assert send_message(sender, "N", [resend]) == ["ACSC"]
+        assert send_message(sender, "M", [original]) == ["ACSC replay" if transaction_id else "AM05"]
     assert sender.get_paid_minor() == 100
     sender.cluster.stop_all()
     options = ("--genesis", sender.cluster.genesis_path, sender.cluster.directory / "data/r0")

@@ -36,6 +36,8 @@ from support.payments import CSV_HEADER, get_current_time
 from support.programs import wait_until
 from support.recovery import back_up_replica, recover_ledger
 
+MAX_MESSAGE_SIZE = 12
+
 
 @dataclass(frozen=True)
 class Transaction:
@@ -180,7 +182,7 @@ class Scenario:
 
     def run_message(self, message_id):
         choose = self.random.choice
-        payments = [self.generate_payment() for _ in range(choose([1, 1, 3, 12]))]
+        payments = [self.generate_payment() for _ in range(choose([1, 1, 3, MAX_MESSAGE_SIZE]))]
         if self.random.random() < 0.15:
             rejected = self.renew_uetrs(payments)
             apply_change(self.cluster, "--debit-cap", "bank01:EUR=0")
@@ -233,11 +235,14 @@ class Scenario:
             payment = replace(payment, uetr=self.generate_uetr())
         sender = self.hosts[0].sender
         text = format_message(f"confirmed-{number}", [self.format_transaction(payment)])
-        # A payment that has settled since a refusal must be named too, and a new UETR needs a refusal first.
-        others = [item.transfer.reference for item in read_entries(self.cluster.connect_client("bank02"))]
-        (status,) = sender.send_text(text, confirmed_references=[payment.uetr, *others])
-        if payment not in refused and status.code == "AM05":
-            (status,) = sender.send_text(text, confirmed_references=[payment.uetr, *others])
+        references = [payment.uetr]
+        # A new UETR needs a refusal first. Each sibling can have settled since the refusal.
+        for _ in range(MAX_MESSAGE_SIZE + 1):
+            path = sender.write_file(text)
+            result, (status,) = sender.submit_path(path, "--confirm-new", ",".join(references))
+            if status.code != "AM05":
+                break
+            references += re.findall(r"and add --confirm-new (\S+)", result.stdout)
         assert (status.code, status.is_replay) == ("ACSC", False), history
 
     def check_answers(self):
@@ -247,6 +252,8 @@ class Scenario:
             assert counts[number] <= 1, "\n".join(self.history[number])
             if counts[number] == 0:
                 self.confirm_payment(number)
+        settled_numbers = [item for (_, is_settled), item in self.read_entry_numbers().items() if is_settled]
+        assert [settled_numbers.count(number) for number in self.variants] == [1] * len(self.variants)
         final_statuses = {}
         for transaction, status in self.answers:
             if status.code in ("ACSC", "AM04"):

@@ -4,6 +4,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
+import pytest
+
 from support.gateway import Gateway
 from support.governance import run_transfer
 from support.messages import MessageSender, format_message, generate_uetr, post_message, read_entries
@@ -18,7 +20,8 @@ from support.programs import TIMEOUT_SECONDS, wait_until
 from support.recovery import back_up_replica, recover_ledger
 
 
-def test_resend_in_flight_across_a_recovery_does_not_pay(tmp_path):
+@pytest.mark.parametrize("is_import_revoked", [True, False])
+def test_resend_in_flight_across_a_recovery_does_not_pay(tmp_path, is_import_revoked):
     with start_release_cluster(tmp_path / "cluster") as cluster, ThreadPoolExecutor() as executor:
         sender, uetr = MessageSender(cluster, tmp_path), generate_uetr()
 
@@ -35,8 +38,9 @@ def test_resend_in_flight_across_a_recovery_does_not_pay(tmp_path):
         run_transfer(PreviousReleaseCluster(cluster.directory), "bank01", "bank02", *options, check=True)
         restart_processes(cluster, *REPLICA_NAMES)
         wait_until(lambda: "has been upgraded" in sender.submit_path(path)[0].stderr, "version 4 is active")
-        backup = create_backup()
+        backup = create_backup() if is_import_revoked else None
         cluster.run_command("import-payments", "--member", "bank01")
+        backup = backup or create_backup()
         gateway = Gateway(cluster, "bank01", tmp_path / "token", "--timeout", TIMEOUT_SECONDS)
         # The gateway caches the check of the import that this request makes.
         statuses = sender.send_text(format_payment(generate_uetr()), gateway)
@@ -47,6 +51,7 @@ def test_resend_in_flight_across_a_recovery_does_not_pay(tmp_path):
         request = executor.submit(post_message, gateway, text)
         time.sleep(4)
         cluster.kill_replicas(*REPLICA_NAMES)
+        assert not request.done(), "the request has ended before the replicas were killed"
         cluster.stop_all()
         recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
         statuses = request.result()
