@@ -1,6 +1,7 @@
 """With one archive, a replica adopts the certified catalog, and is healthy once it has copied it."""
 
 import shutil
+import time
 import uuid
 
 import pytest
@@ -16,6 +17,9 @@ from support.lost_segment import (
     start_with_archive,
 )
 from support.programs import wait_until
+
+# It exceeds the 30 s after which an unreadable object counts as absent.
+FAULT_DURATION_SECONDS = 35
 
 
 @pytest.mark.parametrize("keeps_catalog", [True, False])
@@ -49,6 +53,7 @@ def test_outage_of_the_only_archive_does_not_end_the_backfill(start_cluster, arc
     cluster, paths = recover_with_unreadable_frames(start_cluster, archives)
     for name in NAMES:
         wait_until(lambda: cluster.read_log(name).count("of history yet") >= 4, f"{name} has failed 8 times")
+    time.sleep(FAULT_DURATION_SECONDS)
     for path in paths:
         path.with_suffix(".hidden").replace(path)
     cluster.wait_until_healthy(*NAMES)
@@ -66,6 +71,7 @@ def test_failing_local_disk_does_not_end_the_backfill(start_cluster, archives):
         (directory / "entry").mkdir(parents=True, exist_ok=True)
     start_with_archive(cluster, archives[0])
     wait_until(lambda: "local copies are kept" in cluster.read_log("r3"), "a copy of r3 has failed")
+    time.sleep(FAULT_DURATION_SECONDS)
     assert cluster.get_metric("r3", "lemark_is_healthy") == 0
     for directory in directories:
         shutil.rmtree(directory, ignore_errors=True)
