@@ -19,7 +19,7 @@ arrive at the same keys, no single replica may omit one, and restarts, audits an
   The audit recomputes each import from the old frames, which also exposes a colluding majority.
 - **The clock condition is part of signing.** No replica signs before the first import while ledger time is over 5 s ahead of its clock.
 - **The leaf holds a digest.** Keys are unsalted hashes, so whoever reads them can test guessed references of other members.
-- **Lost history stops the import,** unless governors have [signed the loss](lost-ranges.md). The references of surviving leaves are imported, but not those that only the duplicate window has.
+- **Lost history stops the import,** unless governors have [signed the loss](lost-ranges.md). The references of surviving leaves and of the duplicate window are then imported.
 
 ## Measured
 

@@ -14,13 +14,26 @@ the certified catalog, the reference tree, `FindPayments` and the key import. Go
 | What proves the entries before the range? | A certificate in the recovery link, about 600 bytes | A new request for a peer's last certificate before an index: peers store none apart from their segments. A signed root: it gives no receipt |
 | What do governors sign? | The damage, widened to what the replicas can prove | The damaged frames alone. The frames between them and the next stored frontier cannot be verified, so replicas would skip entries that nobody had signed |
 | A reference table over the range | None is built. A search reads up to 15 more parts per level | One without those keys, which would hide them after a copy has returned |
-| The keys of a lost range at the import | The references of a surviving index | None. [That was tried](key-import.md), and paid a UUID twice although its leaf was readable |
+| The keys of a lost range at the import | The references of a surviving index and of [the duplicate window](#keys-from-the-duplicate-window) | None. [That was tried](key-import.md), and paid a UUID twice although its leaf was readable |
 | A search that hits a block whose frames are lost | It fails | Skipping it: the index shows that the payment probably is a resend |
 
 ## One archive
 
 Such a replica used to backfill all history before it could answer a resend, so that its disk got the second copy. It adopted the catalog only after a loss, by a rule that had needed three fixes.
 It now adopts at once, and the archiver downloads the adopted segments. A file marks that state, because a replica that has merely lost one of two archives must not fill its disk with what it has evicted.
+
+## Keys from the duplicate window
+
+An independent review (a model) found that the import had turned a safe stall into a double payment: without the segment's index, a UUID paid again although the snapshot had its record.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a record become permanent? | The import signs its key, like any other | Execution that retains the range's records for good: it would forbid the reuse of every other reference too |
+| What if it expires before the import reaches it? | Snapshots drop no record while a signed range awaits its import. That is a function of the ledger's state | Keeping only the range's records: runs expire whole, so each would have to be rewritten |
+| Which snapshot? | Each replica's certified one. A replica whose signature has not led to an import scans a later one | That of the recovery, whose pieces are deleted |
+| Runs are sorted by key, not by index | One scan caches 2 to 4 million records, by index | One scan of the window for each 16,384 entries |
+
+The scan is not timed. It reads the whole window, on the history queue. No test fills the cache, or gives the replicas different records.
 
 ## Wrong guesses
 
@@ -30,7 +43,8 @@ It now adopts at once, and the archiver downloads the adopted segments. A file m
 
 ## What remains
 
-- Without a manifest after the damage, the range extends to the snapshot, although the salvaged log has those frames. Their keys are not imported either, since only one replica has them.
+- Without a manifest after the damage, the range extends to the snapshot, although the salvaged log has those frames. Only one replica has them, so the import has only the keys that the duplicate window has too.
+- The window has hashes of exact spellings, so it gives no key for a UUID in upper case, and no records of a marker.
 - A hole within a signed range hides the range's earlier entries from the backfill, unless a certified catalog has them.
 - History that is lost without a disaster cannot be signed. The replicas then wait, as before.
 - The audit from genesis stops at the range. `--from-snapshot` audits the rest.
@@ -39,6 +53,6 @@ It now adopts at once, and the archiver downloads the adopted segments. A file m
 
 | Test | Change | Reason |
 |---|---|---|
-| `test_uuid_in_lost_history_never_pays_again` | Is `test_uuid_in_lost_frames_never_pays_again`, waits for a certified catalog, and requires health and version 4 | It passed because the ledger stayed at version 3. If the index is lost too, that UUID can now pay again, as the governors have signed |
+| `test_uuid_in_lost_history_never_pays_again` | Also requires health and version 4. A wait for a certified catalog was added, and removed after the review | It passed because the ledger stayed at version 3. A UUID that has also left the window and lost its index pays again: `test_uuid_in_lost_range.py` is an expected failure |
 | `Disaster::check_partial_history` | Requires health, and a receipt of every entry outside the signed ranges | It required only those after the last range |
-| `test_failing_local_disk_does_not_end_the_backfill`, `test_outage_of_the_only_archive_does_not_end_the_backfill` | No longer forbid an adoption | Both still require that every segment ends up on the local disk |
+| `test_failing_local_disk_does_not_end_the_backfill`, `test_outage_of_the_only_archive_does_not_end_the_backfill` | No longer forbid an adoption | Both still require that every segment ends up on the local disk. Their faults were shortened, and last 35 s again since the review |

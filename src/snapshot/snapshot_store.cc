@@ -2,6 +2,7 @@
 
 #include "common/codec.h"
 #include "io/unreadable_blocks.h"
+#include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
@@ -30,6 +31,19 @@ class SnapshotReferences final : public StoredReferences {
   RunTree runs_;
   KeyLevels keys_;
 };
+
+// The duplicate window can have the only copy of a lost entry's key, so it drops nothing until the key import
+// has passed every lost range.
+Timestamp compute_record_horizon(const LedgerSummary& summary) {
+  const KeyImportProgress& progress = summary.key_import;
+  if (progress.is_complete()) return summary.time.get_final_horizon();
+  for (const Recovery& recovery : list_recoveries(summary.configuration_state.history)) {
+    for (const LostRange& range : recovery.lost_ranges) {
+      if (range.last_index > progress.imported_index && range.first_index <= progress.target_index) return 0;
+    }
+  }
+  return summary.time.get_final_horizon();
+}
 
 // Changes no file, unlike PieceStore::read_piece.
 Bytes read_saved_manifest(FileSystem& file_system, const std::filesystem::path& directory) {
@@ -97,7 +111,7 @@ BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& d
   delta.verify_checksums();
   const LedgerSummary& summary = delta.summary;
   RunTree runs = builder_state_.runs;
-  runs.add_table(pieces_, *delta.tables.references, summary.time.get_final_horizon());
+  runs.add_table(pieces_, *delta.tables.references, compute_record_horizon(summary));
   KeyLevels keys = builder_state_.keys;
   keys.add_keys(pieces_, delta.tables.list_keys());
   builder_state_.runs = std::move(runs);

@@ -14,10 +14,22 @@ constexpr size_t max_import_payment_count = 2048;
 constexpr Duration import_request_delay = std::chrono::milliseconds(5);
 constexpr Duration import_warning_interval = std::chrono::minutes(1);
 
-// A segment's index has the references too, and can outlast its frames.
-KeyImportContent read_surviving_references(const History& history, IndexRange range) {
+struct ImportSources {
+  const History& history;
+  const PieceStore& pieces;
+  SharedSnapshot snapshot;  // The certified one, or null.
+  WindowKeyReader& window_reader;
+};
+
+// A segment's index has the references too, and can outlast its frames. So can the duplicate window, which
+// drops no record until the lost ranges are imported (SnapshotStore::build_snapshot).
+// Later imports can need the window through `limit_index`.
+KeyImportContent read_surviving_references(const ImportSources& sources, IndexRange range,
+                                           LogIndex limit_index) {
+  if (!sources.snapshot || sources.snapshot->id.last_id.index < range.first_index)
+    throw_error(ErrorCode::not_found, "no certified snapshot covers the lost index {}", range.first_index);
   KeyImportContent content{range.first_index, range.last_index};
-  history.read_surviving_segments(range, [&](SegmentReader& segment) {
+  sources.history.read_surviving_segments(range, [&](SegmentReader& segment) {
     const LeafList leaves = segment.read_leaves(intersect_ranges(range, segment.get_range()));
     for (size_t offset = 0; offset < leaves.size(); ++offset) {
       const Leaf leaf = parse_leaf(leaves.get_leaf(offset));
@@ -25,21 +37,27 @@ KeyImportContent read_surviving_references(const History& history, IndexRange ra
         content.add_reference(transfer->fields);
     }
   });
+  std::vector<PermanentKey>& names = content.keys.names;
+  sources.window_reader.append_keys(sources.pieces, *sources.snapshot, range, limit_index, names);
+  std::ranges::sort(names);
+  names.erase(std::unique(names.begin(), names.end()), names.end());
   return content;
 }
 
-KeyImportContent read_import_content(const History& history, const KeyImportRequest& request) {
+KeyImportContent read_import_content(const ImportSources& sources, const KeyImportRequest& request) {
+  const History& history = sources.history;
   KeyImportContent content{request.first_index};
   while (true) {
     const LogIndex index = content.last_index + 1;
     if (const auto range = history.get_lost_ranges().find_abandoned_range({index, index})) {
       if (index > request.first_index) return content;
-      return read_surviving_references(history, {index, std::min(range->last_index, request.limit_index)});
+      return read_surviving_references(sources, {index, std::min(range->last_index, request.limit_index)},
+                                       range->last_index);
     }
     for (const SharedFrame& frame : history.read_frames(index)) {
       // The previous import has ended within this frame, before a copy of it returned.
       if (frame->header.first_index < index && history.get_lost_ranges().is_signed({index, index}))
-        return read_surviving_references(history, {index, frame->header.get_last_id().index});
+        return read_surviving_references(sources, {index, frame->header.get_last_id().index}, index);
       content.add_frame(*frame, decompress_batches(frame->batches));
       if (content.last_index >= request.limit_index || content.keys.names.size() >= max_import_entry_count ||
           content.payments.size() >= max_import_payment_count) {
@@ -86,18 +104,37 @@ void KeyImporter::handle_message(const Cause& cause, const KeyImportRequest& mes
   send_signature();
 }
 
-void KeyImporter::read_content() {
-  if (is_reading_) return;
+void KeyImporter::discard_stale_content() {
   // The replicas abandon a range at different times, and must then agree on the content.
   if (const auto ranges = history_.get_lost_ranges().list_abandoned_ranges();
       std::exchange(abandoned_ranges_, ranges) != ranges)
     content_.reset();
+  // Two snapshots differ in the records that a reuse has replaced, so the replicas converge on the latest.
+  const LogIndex snapshot_index = window_reader_.get_snapshot_index();
+  if (content_ && snapshot_index != 0 && snapshot_index != snapshotter_.get_certified_index() &&
+      runtime_.get_time() >= next_rescan_time_) {
+    content_.reset();
+    window_reader_ = {};
+  }
+}
+
+void KeyImporter::read_content() {
+  if (is_reading_) return;
+  discard_stale_content();
   if (content_) return;
   is_reading_ = true;
-  const auto read_range = std::bind_front(read_import_content, std::cref(history_), request_);
-  runtime_.submit_job(JobQueue::history, [this, request = request_, read_range]() -> Completion {
-    return [this, request, result = capture_error(read_range)]() mutable {
+  const auto& certified = snapshotter_.get_certified();
+  const ImportSources sources{history_, snapshotter_.get_store().get_pieces(),
+                              certified ? certified->snapshot : nullptr, window_reader_};
+  const auto read_range = std::bind_front(read_import_content, sources, request_);
+  const Duration start_time = runtime_.get_time();
+  runtime_.submit_job(JobQueue::history, [this, request = request_, read_range, start_time]() -> Completion {
+    return [this, request, start_time, result = capture_error(read_range)]() mutable {
       is_reading_ = false;
+      // Slower peers need time for the same scan.
+      const Duration now = runtime_.get_time();
+      max_read_duration_ = std::max(max_read_duration_, now - start_time);
+      next_rescan_time_ = now + runtime_.options.election_timeout + 2 * max_read_duration_;
       finish_read(request, std::move(result));
     };
   });
@@ -182,6 +219,9 @@ void KeyImporter::hand_over_if_unable_to_read() {
 }
 
 void KeyImporter::make_progress() {
+  if (!is_reading_ && window_reader_.get_snapshot_index() != 0 &&
+      ledger_.get_committed_key_import().is_complete())
+    window_reader_ = {};
   if (!snapshotter_.can_append_entry() || !is_import_allowed()) return;
   const auto [imported_index, target_index] = ledger_.get_key_import();
   const uint64_t entry_count =

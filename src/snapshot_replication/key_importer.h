@@ -3,6 +3,7 @@
 #include "history/history.h"
 #include "ledger/key_import.h"
 #include "snapshot_replication/snapshotter.h"
+#include "snapshot_replication/window_key_reader.h"
 
 namespace lemark {
 
@@ -12,7 +13,8 @@ namespace lemark {
 // reads the range's keys from its own history and signs them, and the leader appends them with a majority's
 // signatures. The first such entry is the first frame of version 4. Clients see the version after the last.
 // While a majority cannot read a range, the import waits, and the ledger serves its clients at version 3.
-// Only of an abandoned range (see LostRanges) does it import no more than the references that remain.
+// Only of an abandoned range (see LostRanges) does it import no more than the references that a surviving
+// index or the duplicate window has.
 class KeyImporter : public Component {
  public:
   KeyImporter(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
@@ -41,6 +43,7 @@ class KeyImporter : public Component {
  private:
   bool is_import_allowed() const;
   void select_request(const KeyImportRequest& request);
+  void discard_stale_content();
   void read_content();
   void finish_read(const KeyImportRequest& request, Result<KeyImportContent> result);
   void send_signature();
@@ -69,6 +72,9 @@ class KeyImporter : public Component {
   bool is_reading_ = false;
   Duration read_start_time_{};  // Of the first attempt for request_.
   Duration next_warning_time_{};
+  WindowKeyReader window_reader_;  // While is_reading_, only the job uses it.
+  Duration max_read_duration_{};
+  Duration next_rescan_time_{};
 
   // The leader's state: the latest signature of each replica, verified in one configuration.
   std::map<ReplicaId, KeyImportSignature> signatures_;

@@ -62,7 +62,7 @@ def finish_recovery(cluster, first_name):
     )
 
 
-def recover_ledger(cluster, sources, names, *options):
+def sign_recovery(cluster, sources, names, *options):
     """Returns the result of `recovery prepare`."""
     report = cluster.validate_traces()
     assert report["valid"] and report["lost_event_count"] == 0, report
@@ -75,6 +75,12 @@ def recover_ledger(cluster, sources, names, *options):
     assert "1 of the 2 required" in finish_recovery(cluster, names[0]).stderr
     sign_proposal(cluster, proposal_path, ["governor2"])
     assert finish_recovery(cluster, names[0]).returncode == 0
+    return result
+
+
+def recover_ledger(cluster, sources, names, *options):
+    """Like sign_recovery, and starts the new replicas."""
+    result = sign_recovery(cluster, sources, names, *options)
     old_names = set(cluster.get_replica_names())
     cluster.start_all()
     cluster.stopped_names.update(old_names)

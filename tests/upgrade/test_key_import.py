@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 import uuid
 
 import pytest
@@ -10,13 +11,24 @@ from client_load import BenchLoad
 from lemark import Transfer
 from lemark.transfer import encode_transfer, sign_batch
 from support.audit import copy_directory, run_audit, submit_archived_history, wait_until_archives_have_no_gap
-from support.governance import run_transfer
-from support.history import SMALL_HISTORY, format_directories_option, get_history_metric, submit_history
+from support.governance import apply_change, run_transfer
+from support.history import submit_history
+from support.key_import import (
+    NEW_REPLICA_NAMES,
+    delete_first_segment,
+    pay_with_expired_record,
+    pay_with_uuid,
+    recover_without_first_segment,
+    resend_after_window,
+    resend_payment,
+    start_archived_release_cluster,
+    wait_for_version_4,
+)
 from support.payments import get_current_time, wait_for_window_to_pass
-from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster, start_release_cluster
+from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster
 from support.programs import wait_until
 from support.raw_client import RawClient
-from support.recovery import recover_ledger
+from support.recovery import recover_ledger, sign_recovery
 
 RESEND_BATCH_SIZE = 100
 UUID = re.compile(r"[0-9a-f-]{36}")
@@ -24,8 +36,7 @@ UUID = re.compile(r"[0-9a-f-]{36}")
 
 @pytest.fixture
 def cluster(tmp_path, archives):
-    options = ("--duplicate-window", 20, format_directories_option(archives))
-    with start_release_cluster(tmp_path / "cluster", *options, settings=SMALL_HISTORY) as cluster:
+    with start_archived_release_cluster(tmp_path / "cluster", archives) as cluster:
         yield cluster
 
 
@@ -45,11 +56,6 @@ def find_middle_segment(archives):
     """Returns the path of its frames in each archive."""
     paths = sorted(archives[0].glob("*/*.frames"), key=lambda path: path.name)
     return [next(archive.glob(f"*/{paths[len(paths) // 2].name}")) for archive in archives]
-
-
-def wait_for_version_4(cluster, names=REPLICA_NAMES):
-    for name in names:
-        wait_until(lambda: cluster.get_metric(name, "lemark_format_version") == 4, f"{name} has version 4")
 
 
 def assert_no_second_payment(cluster, *loads):
@@ -147,18 +153,6 @@ def test_recovered_ledger_of_version_3_keeps_every_uuid(cluster, archives):
     assert_no_second_payment(cluster, load)
 
 
-def recover_without_first_segment(cluster, archives, pattern):
-    """Deletes its objects that match `pattern`, and returns once the new replicas have version 4."""
-    submit_archived_history(cluster, "later")
-    cluster.stop_all()
-    for archive in archives:
-        for path in archive.glob(f"0*/{1:020}-{pattern}"):
-            path.unlink()
-    names = ("r3", "r4", "r5")
-    recover_ledger(cluster, [*cluster.directory.glob("data/r[01]"), archives[1]], names, "--allow-damage")
-    wait_for_version_4(cluster, names)
-
-
 def test_ledger_without_a_segment_imports_all_other_keys(cluster, archives):
     submit_history(cluster.connect_client("bank01"), "lost", batch_count=3)
     load = pay_until_evicted(cluster)
@@ -166,18 +160,34 @@ def test_ledger_without_a_segment_imports_all_other_keys(cluster, archives):
     assert_no_second_payment(cluster, load)
 
 
-def test_uuid_in_lost_frames_never_pays_again(cluster, archives):
-    """The segment's index has the reference."""
-    release_cluster = PreviousReleaseCluster(cluster.directory)
-    payment = ("bank01", "bank02", "--reference", uuid.uuid4())
-    run_transfer(release_cluster, *payment, check=True)
-    submit_archived_history(cluster, "certified")
-    for name in REPLICA_NAMES:
-        wait_until(lambda: get_history_metric(cluster, name, "certified_index") > 0, f"{name} has a catalog")
+def test_uuid_in_lost_history_never_pays_again(cluster, archives):
+    payment = pay_with_uuid(cluster)
     recover_without_first_segment(cluster, archives, "*.frames")
-    wait_for_window_to_pass(cluster)
+    assert resend_after_window(cluster, payment) == (False, 0)
 
-    creditor = cluster.connect_client("bank02")
-    balance_minor = creditor.get_balance("bank02", "EUR").balance_minor
-    assert run_transfer(cluster, *payment, "--timeout", 5).returncode != 0
-    assert creditor.get_balance("bank02", "EUR").balance_minor == balance_minor
+
+def test_uuid_that_only_an_index_has_never_pays_again(cluster, archives):
+    payment = pay_with_expired_record(cluster)
+    recover_without_first_segment(cluster, archives, "*.frames")
+    assert resend_after_window(cluster, payment) == (False, 0)
+
+
+def test_uuid_that_only_the_duplicate_window_has_never_pays_again(tmp_path, archives):
+    """Its record expires between the recovery and the import, which waits for r5."""
+    with start_archived_release_cluster(tmp_path / "cluster", archives, window_seconds=3600) as cluster:
+        payment = pay_with_uuid(cluster)
+        sources = delete_first_segment(cluster, archives, "*")
+        sign_recovery(cluster, sources, NEW_REPLICA_NAMES, "--allow-damage")
+        for name in ("validator", "r3", "r4"):
+            cluster.start_replica(name)
+        cluster.wait_for_leader()
+        apply_change(cluster, "--duplicate-window", 10)
+        time.sleep(11)  # Version 3 cannot answer an expired probe, which the lost range may hold.
+        submit_archived_history(cluster, "expired", "r3", "r4")
+        assert cluster.get_metric("r3", "lemark_format_version") == 3
+        assert resend_payment(cluster, payment) == (False, 0)
+
+        cluster.start_replica("r5")
+        wait_for_version_4(cluster, NEW_REPLICA_NAMES)
+        assert resend_payment(cluster, payment) == (False, 0)
+        run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), check=True)
