@@ -161,9 +161,9 @@ struct ReplicaComponents final {
                            frame_log,      proposer, snapshotter};
   PieceScrub piece_scrub{runtime, ledger, snapshotter};
   SnapshotSender snapshot_sender{runtime, messenger, snapshotter};
-  SnapshotFetcher snapshot_fetcher{runtime,    status.fetch,   consensus,     configurations,
-                                   messenger,  leader_monitor, input_monitor, log,
-                                   log_writer, frame_receiver, snapshotter,   bandwidth_monitor};
+  SnapshotFetcher snapshot_fetcher{runtime,        status.fetch,   consensus,        configurations,
+                                   messenger,      leader_monitor, input_monitor,    log_writer,
+                                   frame_receiver, snapshotter,    bandwidth_monitor};
   HistoryIndexer history_indexer{runtime,    ledger,  consensus, configurations, log,
                                  log_writer, history, frame_log, snapshotter};
   HistoryVerifier history_verifier{runtime, consensus, history};

@@ -9,7 +9,6 @@
 #include "protocol/configuration_chain.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/messenger.h"
-#include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
 #include "snapshot/piece_assembler.h"
 #include "snapshot/snapshot_store.h"
@@ -28,8 +27,8 @@ class SnapshotFetcher : public Component {
  public:
   SnapshotFetcher(Runtime& runtime, SnapshotFetchStatus& status, const Consensus& consensus,
                   const ConfigurationChain& configurations, Messenger& messenger,
-                  LeaderMonitor& leader_monitor, const InputMonitor& input_monitor, ProtocolLog& log,
-                  LogWriter& log_writer, const FrameReceiver& frame_receiver, Snapshotter& snapshotter,
+                  LeaderMonitor& leader_monitor, const InputMonitor& input_monitor, LogWriter& log_writer,
+                  const FrameReceiver& frame_receiver, Snapshotter& snapshotter,
                   BandwidthMonitor& bandwidth_monitor)
       : Component(runtime),
         status_(status),
@@ -38,7 +37,6 @@ class SnapshotFetcher : public Component {
         messenger_(messenger),
         leader_monitor_(leader_monitor),
         input_monitor_(input_monitor),
-        log_(log),
         log_writer_(log_writer),
         frame_receiver_(frame_receiver),
         snapshotter_(snapshotter),
@@ -118,7 +116,6 @@ class SnapshotFetcher : public Component {
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
   const InputMonitor& input_monitor_;
-  ProtocolLog& log_;
   LogWriter& log_writer_;
   const FrameReceiver& frame_receiver_;
   Snapshotter& snapshotter_;
