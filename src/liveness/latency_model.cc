@@ -45,7 +45,7 @@ LatencyModel::LatencyModel(Reports reports, Quorum quorum)
     if (2 * reachable_count > std::ssize(reports_)) replicas_ |= to_replica_set(entry.first);
   }
   std::erase_if(reports_, [this](const auto& entry) { return !contains_replica(replicas_, entry.first); });
-  for (ReplicaId replica = 0; replica < id_count_; ++replica) {
+  for (ReplicaId replica = 0; std::cmp_less(replica, id_count_); ++replica) {
     std::vector<Duration> delays;
     for (const auto& [reporter, report] : reports_) {
       if (const LinkMeasurement* link = find_measurement(reporter, replica))

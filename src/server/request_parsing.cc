@@ -39,6 +39,9 @@ Field take_field(ByteView& message) {
   return field;
 }
 
+// Created before any thread starts, because ThreadSanitizer cannot see the library's own synchronization.
+[[maybe_unused]] const auto& empty_field_set = google::protobuf::UnknownFieldSet::default_instance();
+
 void merge_field(const Field& field, v1::SubmitRequest& request) {
   google::protobuf::io::CodedInputStream input(field.encoded.data(), static_cast<int>(field.encoded.size()));
   if (!request.MergeFromCodedStream(&input))
