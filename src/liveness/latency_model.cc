@@ -1,6 +1,7 @@
 #include "liveness/latency_model.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lemark {
 namespace {
