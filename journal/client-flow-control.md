@@ -25,8 +25,37 @@ Together, that gave 700 refused batches and 2,400 receipts a second in the same 
 
 On a quiet host, `bank` survives a surge with the library's congestion control, and [collapses without it](../docs/performance.md#version-130). The generator was then saturated too.
 One run on a loaded host counted 4,460 answered batches a second, of which 3,430 were `batch_sent_in_vain`, and 1,030 receipts.
-The likely cause, which was not isolated: such a client sends a new batch while its predecessor is refused or abandoned. The origin admits and orders it, and execution skips it as out of order, at almost the cost of a payment.
-The origin could refuse a batch whose predecessor it has not forwarded. That was not tried, and no test shows the collapse deterministically.
+
+**The replicas collapse, also without a saturated generator.** With three replicas on one core, 800/s and a surge of 6,000/s, the generator reported no limit, and goodput fell below 100/s. Of 1,203 batches answered a second without an error, 1,029 were sent in vain.
+
+**The cause is that admission ignored the signed order.** Such a client resends its whole backlog after each retry delay. By then the oldest batch has often timed out, so every other one follows a position that will never execute.
+The origin admitted those like any other, and all replicas stored and skipped them. The same generator without signed positions keeps nearly the goodput of congestion control, under even more refusals.
+
+The origin now answers `out_of_order` itself, in two stages. Neither acts on a stream that has had no refusal, since the predecessor may then be at another origin. The answer is always safe: it only makes the client sign again.
+
+- `StreamAdmission` does so before admission and the signature check, if it has refused the predecessor.
+- `LeaderStream` does so before sending, if the predecessor has neither executed nor been sent. That covers one that timed out in the queue.
+
+Seven replicas on 12 cores of a quiet host had 5,000/s and a surge of 35,000/s for 5 s, with 10,000 accounts and `--timeout 7`. Rates are means of the 2nd to the 8th second after the surge began.
+Each row is one run of a prototype with switches, so differences of 2,000/s mean nothing. The generator had a saturated thread in every run without congestion control.
+
+| Variant | Receipts/s | Sent in vain/s | Missed, of 240,000 |
+|---|---|---|---|
+| Before | 1,800 | 12,900 | 181,000 |
+| The check in `LeaderStream` | 7,500 | 1,200 | 102,000 |
+| **Both checks** | **11,500** | 600 | 72,000 |
+| Both, and `out_of_order` also during the retry delay, which makes the libraries sign again | 11,300 | Under 100 | 74,000 |
+| Both, and no timeout within 500 ms of arrival, which would execute abandoned batches | 9,100 | 300 | 91,000 |
+| The last, and 16 more requests admitted per message | 10,700 | 200 | 69,000 |
+| No checks, and a generator that signs no positions | 17,200 | 2,300 | 25,000 |
+| With congestion control: no checks; both checks and the 500 ms | 19,300; 19,500 | 300; under 100 | 20,000; 25,000 |
+
+Wrong guesses: that not ordering those batches would suffice, and that the timeout of the oldest batch was the rest of the cause.
+
+**The goal of 90% is missed, at 30 to 60%.** The generator still sends 390,000 requests a second, and the RPC threads use 4.6 of the 12 cores, against 3.4 with congestion control. A faster answer only makes it resend sooner.
+The final code had one pair of runs, with three replicas on three contended cores that can complete 11,500/s. At 2,000/s and a surge of 22,000/s, it kept 3,200/s, against 1,200 before.
+On one contended core for three replicas, where those threads take 60% of the CPU, the checks gain much less: 100 to 500/s, against 1,500 to 2,700/s with congestion control. No profile was taken.
+Not tried: to stop reading a stream that ignores its retry delay.
 
 ## Origins
 

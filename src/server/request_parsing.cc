@@ -88,6 +88,15 @@ ParsedSubmitRequest parse_submit_request(ByteView message, size_t max_further_co
   return parsed;
 }
 
+// Returns the transfer count.
+uint32_t read_batch_header(ByteReader& reader) {
+  reader.read_value<uint8_t>();
+  reader.read_value<std::string_view>();
+  reader.read_value<PublicKey>();
+  reader.read_value<Signature>();
+  return reader.read_value<uint32_t>();
+}
+
 }  // namespace
 
 void require_field_count(ByteView message, size_t max_field_count) {
@@ -111,15 +120,26 @@ std::vector<ParsedSubmitRequest> parse_submit_message(ByteView message) {
 std::optional<Timestamp> peek_created_at(ByteView batch) {
   const Result<Timestamp> result = capture_error([&] {
     ByteReader reader(batch);
-    reader.read_value<uint8_t>();
-    reader.read_value<std::string_view>();
-    reader.read_value<PublicKey>();
-    reader.read_value<Signature>();
-    reader.read_value<uint32_t>();
+    read_batch_header(reader);
     return reader.read_value<Transfer>().created_at;
   });
   const auto* created_at = std::get_if<Timestamp>(&result);
   return created_at != nullptr ? std::optional(*created_at) : std::nullopt;
+}
+
+std::optional<BatchPosition> peek_batch_position(ByteView batch) {
+  if (batch.empty() || batch.front() != format_version_4) return std::nullopt;
+  const auto result = capture_error([&]() -> std::optional<BatchPosition> {
+    ByteReader reader(batch);
+    const uint32_t transfer_count = read_batch_header(reader);
+    if (transfer_count == 0 || transfer_count > max_batch_transfer_count) return std::nullopt;
+    for (uint32_t offset = 0; offset < transfer_count; ++offset) reader.read_value<Transfer>();
+    reader.read_value<SaltSeed>();
+    const auto position = reader.read_value<std::optional<StreamPosition>>();
+    return position ? std::optional(BatchPosition{*position, transfer_count}) : std::nullopt;
+  });
+  const auto* position = std::get_if<std::optional<BatchPosition>>(&result);
+  return position != nullptr ? *position : std::nullopt;
 }
 
 }  // namespace lemark

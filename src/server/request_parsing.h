@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "common/types.h"
 #include "lemark/v1/ledger.pb.h"
+#include "receipt/payment_identity.h"
 
 namespace lemark {
 
@@ -26,5 +27,13 @@ std::vector<ParsedSubmitRequest> parse_submit_message(ByteView message);
 
 // Returns the created_at of the first transfer of an encoded batch, without validating any other field.
 std::optional<Timestamp> peek_created_at(ByteView batch);
+
+struct BatchPosition {
+  StreamPosition position;
+  uint32_t transfer_count = 0;
+};
+
+// Returns nothing if the encoded batch has no position, or is malformed before it. Verifies nothing.
+std::optional<BatchPosition> peek_batch_position(ByteView batch);
 
 }  // namespace lemark

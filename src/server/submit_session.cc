@@ -42,6 +42,7 @@ size_t count_receipts(const SubmitUpdate& update) {
 }
 
 BatchResult classify_result(const SubmitUpdate& update) {
+  if (!update.error && leaves_stream_gap(update)) return BatchResult::refused;
   if (!update.error) return update.expired_offsets.empty() ? BatchResult::receipted : BatchResult::expired;
   const ErrorCode code = update.error->get_code();
   const bool is_invalid = code == ErrorCode::invalid_argument || code == ErrorCode::bad_signature ||
@@ -92,15 +93,6 @@ v1::SubmitResponse encode_response(const SubmitJob& job, SubmitUpdate& update) {
   if (update.is_final && job.ticket)
     response.set_queue_delay_us(to_saturated_microseconds(job.ticket->get_queue_delay()));
   return response;
-}
-
-// A client without age_ms has still signed a created_at, which precedes the payload of an uncompressed batch.
-Duration estimate_request_age(const v1::SubmitRequest& request) {
-  const Duration stated_age = std::chrono::milliseconds(request.age_ms());
-  const auto created_at =
-      request.uncompressed_size() == 0 ? peek_created_at(to_byte_view(request.batch())) : std::nullopt;
-  const Timestamp now = get_current_timestamp();
-  return std::max(stated_age, Duration(now - std::min(now, created_at.value_or(now))));
 }
 
 // Omits the batch, which a request that only awaits its refusal need not keep.
@@ -188,35 +180,31 @@ void SubmitSession::accept_request(ParsedSubmitRequest& parsed, const Result<Sha
   const Duration timeout = std::chrono::milliseconds(job->request.timeout_ms());
   const bool has_timeout = timeout > Duration::zero();
   if (has_timeout) job->deadline = get_arrival_time(now) + timeout - std::min(timeout / 4, max_answer_margin);
+  if (auto refusal = admission_.find_order_refusal(job->request, to_monotonic_time(now))) {
+    context_.metrics.count_event("request_refused_out_of_order");
+    usage_.quota.input_limiter.reserve_events(refusal_input_bytes, now);
+    if (!has_timeout) charge_calls(1);
+    return add_response(*job, std::move(*refusal));
+  }
   if (!try_admit_job(*job, now) || !queue_.try_add_job(job)) {
+    admission_.record_refusal(job->request);
     static const Error overload_error(ErrorCode::overloaded, "too many of the member's batches are waiting");
     // In a throttled stream, every later request would age until just before its timeout.
     if (has_timeout) return add_response(*job, {.error = overload_error, .is_final = true});
     return refuse_job(*job, overload_error);
   }
+  admission_.record_admission(job->request);
   waiting_bytes_ += job->waiting_bytes;
   if (has_timeout) schedule_expiry(job->deadline);
 }
 
 bool SubmitSession::try_admit_job(SubmitJob& job, http2::TimePoint now) {
   const v1::SubmitRequest& request = job.request;
-  // It probably follows the refused batch, and would only be skipped as out of order.
-  if (request.has_age_ms() && now < retry_time_) {
-    job.retry_delay = std::chrono::ceil<Duration>(retry_time_ - now);
-    return false;
-  }
   const bool is_refusable = (request.has_age_ms() || usage_.stream_count > max_ordered_stream_count) &&
                             request.batch().size() + request.uncompressed_size() <= max_refusable_bytes;
-  AdmissionController& controller = context_.admission_controller;
-  if (is_refusable) {
-    job.retry_delay = controller.find_retry_delay(
-        usage_.admission_account, [&] { return estimate_request_age(request); }, to_monotonic_time(now));
-  }
-  if (job.retry_delay) {
-    retry_time_ = now + *job.retry_delay;
-    return false;
-  }
-  job.ticket.emplace(controller, is_refusable ? &usage_.admission_account : nullptr,
+  job.retry_delay = admission_.find_retry_delay(request, is_refusable, to_monotonic_time(now));
+  if (job.retry_delay) return false;
+  job.ticket.emplace(context_.admission_controller, is_refusable ? &usage_.admission_account : nullptr,
                      to_monotonic_time(job.arrival_time));
   return true;
 }
@@ -264,7 +252,8 @@ void SubmitSession::handle_checked_job(SubmitJob& job, const std::optional<Error
          .is_cancelled = {next, &next->is_cancelled},
          .reference_checks = parse_reference_checks(request),
          .stream_number = stream_number_,
-         .ticket = {next, &next->ticket.value()}},
+         .ticket = {next, &next->ticket.value()},
+         .checks_predecessor = admission_.checks_predecessors(to_monotonic_time(next->arrival_time))},
         next->arrival_time);
   }
 }
@@ -343,6 +332,7 @@ void SubmitSession::add_response(SubmitJob& job, SubmitUpdate update) {
     metrics.count_request_error(update.error->get_code());
     usage_.quota.input_limiter.reserve_events(refusal_input_bytes, http2::Clock::now());
   }
+  admission_.record_update(update, to_monotonic_time(http2::Clock::now()));
   if (is_open()) {
     if (!response_ && groups_responses_)
       get_loop().defer_task([self = share_as<SubmitSession>()] { self->send_responses(); });

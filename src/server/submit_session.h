@@ -3,6 +3,7 @@
 #include "server/denial_check.h"
 #include "server/request_parsing.h"
 #include "server/server_call.h"
+#include "server/stream_admission.h"
 #include "server/submit_queue.h"
 
 namespace lemark {
@@ -45,7 +46,7 @@ class SubmitSession final : public ServerCall, public SubmitJobOwner {
   std::list<SharedSubmitJob> open_jobs_;
   std::deque<SharedSubmitJob> dequeued_jobs_;  // Until they and all earlier ones are checked.
   size_t waiting_bytes_ = 0;
-  http2::TimePoint retry_time_;  // Of the last request that the AdmissionController has refused.
+  StreamAdmission admission_{context_.admission_controller, usage_.admission_account};
   std::optional<http2::EventLoop::TimerId> throttle_timer_;
   std::optional<http2::EventLoop::TimerId> expiry_timer_;
   std::optional<http2::Status> end_status_;  // Set once the input has ended.

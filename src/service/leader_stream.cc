@@ -18,6 +18,14 @@ SubmitUpdate create_stale_lookup_refusal() {
   return refusal;
 }
 
+// A joined submission without a position must not get out_of_order.
+bool checks_predecessor(const OpenBatch& open) {
+  return std::ranges::any_of(open.submissions, &Submission::checks_predecessor) &&
+         std::ranges::all_of(open.submissions, [](const Submission& submission) {
+           return submission.batch->stream.has_value();
+         });
+}
+
 bool is_cancelled(const OpenBatch& open) { return !open.submissions.empty() && open.is_abandoned(); }
 
 }  // namespace
@@ -168,13 +176,19 @@ void LeaderStream::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
   }
   if (precedes_snapshot(open.queued.lookup_index))
     return open_batches_.refuse_batch(open, create_stale_lookup_refusal());
+  std::vector<SharedBatch> replays = open_batches_.charge_predecessors(open);
+  if (!open.delivery && checks_predecessor(open) &&
+      open_batches_.lacks_predecessor(replays.empty() ? *open.queued.batch : *replays.front())) {
+    runtime_.environment.increment_counter("batch_refused_out_of_order");
+    return open_batches_.refuse_batch(open, create_out_of_order_refusal(open.queued.batch->items.size()));
+  }
   open.send_time = runtime_.get_time();
   for (const Submission& submission : open.submissions) {
     if (submission.ticket) submission.ticket->record_departure(runtime_.environment.get_monotonic_time());
   }
   open.delivery = create_delivery(stream_.first, is_leader_new ? Duration::zero() : get_age(open));
   const uint64_t deadline_milliseconds = compute_deadline(open);
-  for (SharedBatch& replay : open_batches_.charge_predecessors(open)) {
+  for (SharedBatch& replay : replays) {
     runtime_.environment.increment_counter("replay_sent_for_successor");
     group_sender_.send_batch({std::move(replay), runtime_.get_self()}, deadline_milliseconds);
   }

@@ -57,6 +57,21 @@ void OpenBatches::count_batch(const OpenBatch& open, int sign) {
     if (open.execution ? open.execution->was_sent : open.group_number.has_value())
       sums->in_flight_bytes += change;
   }
+  const std::optional<StreamPosition>& position = open.queued.batch->stream;
+  if (!position || open.execution || !open.group_number) return;
+  if (sign > 0) {
+    sent_positions_.emplace(position->stream_id, position->sequence);
+  } else {
+    const bool was_counted = !sent_positions_.extract({position->stream_id, position->sequence}).empty();
+    LEMARK_CHECK(was_counted, "sent_positions_ lacks sequence {} of a sent batch", position->sequence);
+  }
+}
+
+bool OpenBatches::lacks_predecessor(const SignedBatch& batch) const {
+  if (!batch.stream || !batch.stream->follows_previous) return false;
+  const uint64_t previous_sequence = batch.stream->sequence - 1;
+  return !sent_positions_.contains({batch.stream->stream_id, previous_sequence}) &&
+         ledger_.find_stream_sequence(batch.member, batch.stream->stream_id) < previous_sequence;
 }
 
 SubmissionId OpenBatches::create_submission_id() {

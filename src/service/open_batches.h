@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <unordered_map>
 
 #include "consensus/consensus.h"
@@ -103,6 +104,8 @@ class OpenBatches : public Component, public FrameObserver {
                      bool is_committed = false);
   // Returns the replays to send ahead of `open`, and adds them to its bytes.
   std::vector<SharedBatch> charge_predecessors(OpenBatch& open);
+  // True if `batch` follows a position that has not executed here, and that this origin has not sent.
+  bool lacks_predecessor(const SignedBatch& batch) const;
   // For an unsent batch whose transfers are all in the log. `results` is from Ledger::find_originals.
   void adopt_originals(const SharedOpenBatch& open, std::vector<TransferResult> results);
   // Counts bytes that the leader has received and not appended toward the member's allowance.
@@ -149,6 +152,8 @@ class OpenBatches : public Component, public FrameObserver {
   size_t reported_batch_count_ = 0;               // The first of those, whose `pending` answers are sent.
   std::unordered_map<std::string, MemberUsage> usages_;  // The empty name has the batches from peers.
   OpenBytes totals_;
+  // The stream ID and the sequence of each batch in totals_.sent_bytes that has a position.
+  std::multiset<std::pair<uint64_t, uint64_t>> sent_positions_;
   uint64_t committed_bytes_ = 0;  // That this origin has sent.
   uint64_t ledger_bytes_ = 0;
   size_t indebted_member_count_ = 0;

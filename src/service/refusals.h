@@ -9,6 +9,13 @@ namespace lemark {
 
 inline SubmitUpdate create_refusal(Error error) { return {.error = std::move(error), .is_final = true}; }
 
+inline SubmitUpdate create_out_of_order_refusal(size_t transfer_count) {
+  SubmitUpdate refusal{.is_final = true};
+  for (uint32_t offset = 0; offset < transfer_count; ++offset)
+    refusal.skipped_transfers.push_back({offset, SkipReason::out_of_order});
+  return refusal;
+}
+
 inline Error create_full_disk_error() {
   return {ErrorCode::unavailable, "writes are refused because the replicas' disks are nearly full"};
 }

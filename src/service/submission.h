@@ -38,6 +38,9 @@ struct Submission {
   std::vector<ReferenceCheck> reference_checks;  // Empty, or one per transfer.
   uint8_t stream_number = 0;                     // A member's batches with the same number stay in order.
   std::shared_ptr<AdmissionController::Ticket> ticket;  // May be null.
+  // The origin answers out_of_order itself if it has no predecessor to send. This is premature if another
+  // origin has the predecessor, so it is set only after a refusal on the same client stream.
+  bool checks_predecessor = false;
 };
 
 }  // namespace lemark

@@ -23,6 +23,23 @@ class PositionedSender {
     return record;
   }
 
+  // Like submit_transfer on a client stream that has had a refusal.
+  std::shared_ptr<const SubmitRecord> submit_after_refusal(ReplicaId origin, const std::string& reference,
+                                                           const StreamPosition& position) {
+    const TestTransfer transfer{.reference = reference, .created_at = created_at_, .amount_minor = 1};
+    const auto record = std::make_shared<SubmitRecord>();
+    const Submission submission{
+        .batch = make_stream_batch("bank01", {transfer}, position),
+        .callback = [record](SubmitUpdate update) { record->final_update = std::move(update); },
+        .may_forward = true,
+        .omits_pending = true,
+        .checks_predecessor = true};
+    script_.get_cluster().get_checker().record_condition(submission.batch);
+    script_.get_cluster().get_host(origin).post_call(
+        [submission](Replica& replica) { replica.submit_batch(submission); });
+    return record;
+  }
+
   EntryId wait_for_entry(const std::shared_ptr<const SubmitRecord>& record) {
     script_.wait_until([&] { return record->final_update.has_value(); });
     LEMARK_REQUIRE(record->has_receipts());
@@ -92,6 +109,31 @@ LEMARK_SCENARIO(replay_lets_no_debit_pass_a_withheld_funding, 2) {
   const auto debit = sender.submit_transfer(1, "debit", {2, 3, true});
   script.wait_until([&] { return debit->final_update.has_value(); });
   LEMARK_REQUIRE(debit->final_update->skipped_transfers.at(0).reason == SkipReason::out_of_order);
+}
+
+// The origin is the leader for one of the seeds.
+LEMARK_SCENARIO(origin_does_not_order_successors_of_a_refused_batch, 3) {
+  PositionedSender sender(script);
+  const auto origin = static_cast<ReplicaId>(script.get_options().seed % 3);
+  sender.wait_for_entry(sender.submit_after_refusal(origin, "paid", {1, 1}));
+  for (const uint64_t sequence : {3, 4}) {
+    const auto record = sender.submit_after_refusal(origin, std::to_string(sequence), {1, sequence, true});
+    script.wait_until([&] { return record->final_update.has_value(); });
+    LEMARK_REQUIRE(record->final_update->skipped_transfers.at(0).reason == SkipReason::out_of_order);
+  }
+  LEMARK_REQUIRE(script.get_counter("batch_sent_in_vain") == 0);
+
+  // The predecessors are an executed batch, a batch in flight, a replay, and a replay's successor.
+  script.drop_messages<BatchGroup>(all_replicas);
+  const std::array records{sender.submit_after_refusal(origin, "2", {1, 2, true}),
+                           sender.submit_after_refusal(origin, "3", {1, 3, true}),
+                           sender.submit_after_refusal(origin, "paid", {1, 4, true}),
+                           sender.submit_after_refusal(origin, "5", {1, 5, true}),
+                           sender.submit_after_refusal(origin, "6", {1, 6, true})};
+  script.run_for(10ms);
+  script.clear_message_rules();
+  for (const auto& record : records) sender.wait_for_entry(record);
+  LEMARK_REQUIRE(script.get_counter("batch_refused_out_of_order") == 2);
 }
 
 }  // namespace lemark::simulation
