@@ -54,7 +54,9 @@ def create_parser() -> argparse.ArgumentParser:
                help="a line of TOML for the replicas of one build")
     add_option("--etcd", metavar="PROGRAM", help="also run this etcd in T1 to T3")
     add_option("--tools", type=parse_path, default=BIN_DIRECTORY.absolute(), metavar="DIRECTORY",
-               help="has the load generators for all systems (default: this build)")
+               help="has etcd-load and libslow_sync.so (default: this build)")
+    add_option("--profile", action="store_true",
+               help="write a perf report of each host's fifth to eighth second of load to --output")
     add_option("--members", type=int, default=40, help="members in all (default: 40)")
     add_option("--generators", type=int, default=4, help="load processes per member host (default: 4)")
     add_option("--echo-duration", type=float, default=5, help="seconds of echo after each run (default: 5)")

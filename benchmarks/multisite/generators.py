@@ -42,8 +42,8 @@ class Generators:
         self._run = run
         self._processes = {}
         layout = run.layout
-        command = [run.options.tools / "lemark", "bench", "--directory", run.directory, "--json",
-                   "--move-real-funds", "--ledger-wide", "--coordinated",
+        command = [run.get_program("lemark"), "bench", "--directory", run.directory, "--json",
+                   "--move-real-funds", "--ledger-wide", "--coordinated", "--uuid-references",
                    *(f"--{key}={value}" for key, value in options.items())]
         monitor_options = ["--validator", layout.coordinator.format_address(Port.VALIDATOR),
                            "--metrics", *(host.format_address(Port.METRICS) for host in layout.replica_hosts)]

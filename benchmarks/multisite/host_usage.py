@@ -1,14 +1,20 @@
-"""The cores that a host uses, and the bytes that it sends to each other host."""
+"""The cores that a host and its threads use, and the bytes that it sends to each other host."""
 
 import os
 import re
 import subprocess
 import time
 from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 from harness.common import Report
+from harness.usage import read_thread_seconds
 from multisite.run import Run
+
+PROFILE_START_SECONDS = 5
+PROFILE_SECONDS = 3
+MIN_REPORTED_CORES = 0.02
 
 
 def read_cpu_seconds() -> dict[str, float]:
@@ -16,6 +22,37 @@ def read_cpu_seconds() -> dict[str, float]:
     user, nice, system, _, _, irq, soft_irq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
     ticks = {"busy": user + nice + system + irq + soft_irq, "stolen": steal}
     return {name: count / os.sysconf("SC_CLK_TCK") for name, count in ticks.items()}
+
+
+def read_all_thread_seconds() -> dict[tuple[str, str], float]:
+    """Maps the (ID, name) of each thread of this host to its CPU time."""
+    seconds: dict[tuple[str, str], float] = {}
+    for directory in Path("/proc").glob("[0-9]*"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            seconds |= read_thread_seconds(int(directory.name))
+    return seconds
+
+
+def measure_thread_cores(initial_seconds: dict[tuple[str, str], float], elapsed_seconds: float) -> Report:
+    """Maps each thread name to [the cores of all its threads, those of the busiest one]."""
+    loads = defaultdict(list)
+    for thread, seconds in read_all_thread_seconds().items():
+        loads[thread[1]].append((seconds - initial_seconds.get(thread, 0)) / elapsed_seconds)
+    return {name: [round(sum(cores), 2), round(max(cores), 2)] for name, cores in sorted(loads.items())
+            if sum(cores) >= MIN_REPORTED_CORES}
+
+
+def record_profile(run: Run) -> None:
+    run.sleep_until(PROFILE_START_SECONDS)
+    subprocess.run(["perf", "record", "--quiet", "--all-cpus", "--freq=999", "--output=perf.data",
+                    "sleep", str(PROFILE_SECONDS)], cwd=run.directory, check=True)
+
+
+def write_profile_report(run: Run) -> None:
+    with run.get_log_path(f"{run.host.name}-profile").open("w") as file:
+        subprocess.run(["perf", "report", "--stdio", "--quiet", "--show-nr-samples", "--sort=comm,dso,symbol",
+                        "--field-separator=\t", "--input=perf.data"],
+                       cwd=run.directory, stdout=file, check=True)
 
 
 def read_free_memory_gb() -> float:
@@ -35,12 +72,16 @@ def measure_host_usage(run: Run) -> Report:
     initial_bytes = read_sent_bytes(run.host.address)
     run.sleep_until(0)
     initial_cpu_seconds = read_cpu_seconds()
+    initial_thread_seconds = read_all_thread_seconds()
+    if run.options.profile:
+        record_profile(run)
     seconds = run.point.case.fault_start or run.point.case.duration
     run.sleep_until(max(seconds - 1, seconds / 2))
     elapsed_seconds = time.monotonic() - run.start_time
     cores = {f"{name}_cores": round((total - initial_cpu_seconds[name]) / elapsed_seconds, 1)
              for name, total in read_cpu_seconds().items()}
+    thread_cores = measure_thread_cores(initial_thread_seconds, elapsed_seconds)
     rates: dict[str, float] = defaultdict(float)
     for connection, count in read_sent_bytes(run.host.address).items():
         rates[connection[1]] += max(count - initial_bytes.get(connection, 0), 0) / elapsed_seconds
-    return {**cores, "byte_rates": rates}
+    return {**cores, "thread_cores": thread_cores, "byte_rates": rates}

@@ -13,7 +13,7 @@ from harness.common import Report
 from multisite.echo import measure_echo
 from multisite.etcd_run import merge_etcd_results, run_etcd
 from multisite.exchange import Exchange, RunAborted, serve_exchange
-from multisite.host_usage import read_free_memory_gb
+from multisite.host_usage import read_free_memory_gb, write_profile_report
 from multisite.layout import Host, Layout
 from multisite.lemark_run import LOAD_BARRIERS, run_lemark
 from multisite.reports import merge_lemark_results
@@ -45,6 +45,8 @@ def measure_point(run: Run, is_resumed: bool) -> Report:
         result = run_etcd(run) if is_etcd else run_lemark(run, is_resumed)
         # Deleting the run's data would stall the hosts during the echo.
         result["echo"] = asyncio.run(measure_echo(run, result.get("byte_rates", {})))
+        if run.options.profile:
+            write_profile_report(run)
         free_memory_gb = read_free_memory_gb()
     if not run.options.one_host:
         released_gb = max(read_free_memory_gb() - free_memory_gb, 0)
@@ -53,7 +55,7 @@ def measure_point(run: Run, is_resumed: bool) -> Report:
         return {}
     report = merge_etcd_results(results) if is_etcd else merge_lemark_results(run.point.case, results)
     paths = {f"{name}>{peer}": path for name, part in results.items() for peer, path in part["echo"].items()}
-    for key in ("busy_cores", "stolen_cores"):
+    for key in ("busy_cores", "stolen_cores", "thread_cores"):
         report[key] = {name: part[key] for name, part in results.items() if key in part}
     return report | {"echo_p99_ms": max(path["p99_ms"] for path in paths.values()), "echo": paths,
                      "max_stolen_cores": max(report["stolen_cores"].values())}
