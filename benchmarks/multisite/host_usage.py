@@ -4,12 +4,13 @@ import os
 import re
 import subprocess
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import suppress
 from pathlib import Path
 
 from harness.common import Report
 from harness.usage import read_thread_seconds
+from multisite.layout import Port
 from multisite.run import Run
 
 PROFILE_START_SECONDS = 5
@@ -59,17 +60,18 @@ def read_free_memory_gb() -> float:
     return os.sysconf("SC_AVPHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 1e9
 
 
-def read_sent_bytes(address: str) -> dict[tuple[str, str, str], int]:
-    """Maps the local port, peer address and peer port of each connection of `address` to its byte count."""
+def read_socket_counts(address: str) -> Counter[tuple[str, str, str, str]]:
+    """Maps the local port, peer address, peer port and counter name of each connection to a count."""
     output = subprocess.check_output(["ss", "--tcp", "--info", "--numeric", "--oneline"], text=True)
     output = re.sub(r"\[::ffff:([\d.]+)\]", r"\1", output)
-    rows = re.findall(rf" {re.escape(address)}:(\d+) +([\d.]+):(\d+)\b.* bytes_acked:(\d+)", output)
-    return {(port, peer, peer_port): int(count) for port, peer, peer_port, count in rows}
+    rows = re.findall(rf" {re.escape(address)}:(\d+) +([\d.]+):(\d+)\b(.*)", output)
+    return Counter({(port, peer, peer_port, name): int(count) for port, peer, peer_port, details in rows
+                    for name, count in re.findall(r" (bytes_acked|segs_out|data_segs_out):(\d+)", details)})
 
 
 def measure_host_usage(run: Run) -> Report:
     """Measures the load's time before the fault, since a connection that closes takes its count with it."""
-    initial_bytes = read_sent_bytes(run.host.address)
+    initial_counts = read_socket_counts(run.host.address)
     run.sleep_until(0)
     initial_cpu_seconds = read_cpu_seconds()
     initial_thread_seconds = read_all_thread_seconds()
@@ -81,7 +83,13 @@ def measure_host_usage(run: Run) -> Report:
     cores = {f"{name}_cores": round((total - initial_cpu_seconds[name]) / elapsed_seconds, 1)
              for name, total in read_cpu_seconds().items()}
     thread_cores = measure_thread_cores(initial_thread_seconds, elapsed_seconds)
-    rates: dict[str, float] = defaultdict(float)
-    for connection, count in read_sent_bytes(run.host.address).items():
-        rates[connection[1]] += max(count - initial_bytes.get(connection, 0), 0) / elapsed_seconds
-    return {**cores, "thread_cores": thread_cores, "byte_rates": rates}
+    byte_rates: dict[str, float] = defaultdict(float)
+    packet_rates: Counter[str] = Counter()
+    counts = read_socket_counts(run.host.address) - initial_counts
+    for (port, peer, peer_port, name), count in counts.items():
+        if name == "bytes_acked":
+            byte_rates[peer] += count / elapsed_seconds
+            continue
+        service = next((known.name for known in Port if str(known.value) in (port, peer_port)), "other")
+        packet_rates[f"{service.lower()}_{name}"] += round(count / elapsed_seconds)
+    return {**cores, "thread_cores": thread_cores, "byte_rates": byte_rates, "packet_rates": packet_rates}
