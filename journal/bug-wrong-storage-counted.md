@@ -37,4 +37,4 @@ No rule can refuse one and accept the other. Nothing is lost at that point, sinc
 
 **Tests.** `VolumeArchiveTest.VolumeThatIsMountedBetweenTwoChecksIsNeitherWrittenNorReadBack`, `test_recent_copy_of_an_archive_counts_only_after_its_adoption`, `test_copy_of_a_bucket_needs_adoption`,
 `test_bucket_with_unrelated_objects_needs_adoption` and `test_bucket_whose_objects_expire_is_no_copy`. `test_clone_of_an_archive.py`, `test_mistyped_empty_bucket.py`, `test_bucket_in_which_only_large_objects_expire_is_no_copy`
-and `ArchiveChangeTest.CloneThatLacksTheLastEvictedSegmentIsNotCounted` show the later fixes. `tests/known_issues/test_bucket_replica.py` shows what remains.
+and `ArchiveChangeTest.CloneThatLacksTheLastEvictedSegmentIsNotCounted` show the later fixes. What remains is [a limit](storage-identity.md#complete-clones).

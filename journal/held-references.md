@@ -52,6 +52,25 @@ A member's own program, or release 1.0.0, sends a pacs.008 as a plain payload. 1
 
 It costs a permanent key and two index keys per plain payment. Three replicas on a loaded host took 28.4 to 28.8 s of CPU for 200,000 of them before, and 27.8 to 30.6 s after, in three alternating runs.
 
+### Spellings that the scan cannot read
+
+The scan took the first `MsgId` as its bytes spelled it. UTF-16, an entity, CDATA, an attribute or an earlier comment gave another key or none, and the resend paid. So did one with another creditor, which the fingerprint covered.
+
+**Invariant.** The scan returns the parser's key or *unknown*, and the fingerprint covers only what every key of the match covers: the debtor, the amount and the currency.
+
+| Option | Result |
+|---|---|
+| Run libxml2 in execution | Its version and the host's encodings would decide consensus |
+| Decode each spelling in the scan | A second XML parser, which still needs an answer for the encodings that it lacks |
+| After an unknown key, every payment of the member needs a search | One `&amp;` would cost that bank a round trip per message for good |
+| **Only those with the same debtor and amount need one** | Chosen. An unsearched identity costs one more SHA-256 block and filter probe, off the replica thread, and one lookup on it. A transfer without a payload costs nothing. This was not timed |
+
+The key is exact if the name `MsgId` occurs just twice, around printable ASCII without `&`, in an encoding that keeps ASCII. XML cannot escape a name, and the parser refuses a DOCTYPE, so no other element can be the real one.
+`PlainPaymentTest` compares the scan with the parser on 20,000 generated spellings.
+
+A payment message that the parser refuses was no candidate at all. It now matches whatever finds it, so with an unknown key each later payment of that amount needs a confirmation. Nothing shows that such a payment is new.
+The execution model does not check these searches, as it did not check the message keys of plain payments.
+
 ## What was wrong at first
 
 `test_resend_rules_of_release.py` now also sends chains with expired messages to both releases, and compares the number of payments. It and the scenarios found:

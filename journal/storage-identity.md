@@ -51,3 +51,19 @@ with two empty buckets would never archive. So an empty location must show other
 every new location must show claims from a majority, which one host's typo or local disk cannot. A majority that shares a typo for an existing, writable bucket cannot be told from a correct setup.
 
 Waiting for claims first used the archiver's backoff of up to 8 s. In the full-disk scenario, the first replica to claim then stayed full while the others took writes, and stopped. It now polls.
+
+## Complete clones
+
+A replicated bucket, a cloned ZFS pool or a FUSE mount can take over the original's URL, server name or device ID. No rule can refuse it:
+
+- **History A.** One storage system serves the location throughout.
+- **History B.** Each write is also applied to a clone, with its metadata. Between two requests, a proxy or the kernel's mount switches to the clone. The connection and the mount stay.
+
+By induction over the requests, the clone has in B the state that the original has in A, so every response, attribute and delay can be equal. That covers a fresh marker, a version ID, a challenge and any stored secret:
+what was written before the switch is replicated, and what is written after it reaches the clone. A replica therefore does the same in both. In A it must evict, or its disk fills. So it evicts in B.
+
+That eviction is correct: each clone has the whole history, and the segment is stored twice. The loss needs a further event, the destruction of the storage that serves as each archive, which in A loses the same segments.
+The default fails safe where the histories first differ. The marker is replaced before each eviction, so an original that returns lacks it. It counts as an outage, gets no write, and permits no eviction until an operator adopts it
+(`test_original_bucket_is_refused_after_an_eviction_to_its_replica`).
+
+The expected failure `test_bucket_replica.py` replaced the mock's objects by an equal dictionary, and required that eviction stop. Only a replica that never evicts could pass it, so that test replaces it.

@@ -23,8 +23,8 @@ std::vector<EntryPayment> list_entry_payments(const FrameContent& frame,
       // `import-payments` covers the earlier frames.
       if (const auto message_key =
               frame.version >= format_version_4 ? scan_plain_payment(*item) : std::nullopt) {
-        const Fingerprint fingerprint = compute_plain_fingerprint(
-            fields.debtor_account, fields.creditor_account, fields.amount_minor, fields.currency);
+        const Fingerprint fingerprint =
+            compute_plain_fingerprint(fields.debtor_account, fields.amount_minor, fields.currency);
         payments.push_back({member, index, {.message_key = *message_key, .fingerprints = {fingerprint}}});
       }
       if (!is_marker(fields.operation, fields.reference)) continue;

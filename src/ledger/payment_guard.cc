@@ -62,6 +62,7 @@ bool PaymentGuard::is_search_required(const TransferKeys& keys, const TransferCo
   // The first test spares a new payment the cache miss of reading `condition`.
   if (!keys.has_searched_id || !condition.searched_id) {
     return keys.is_flagged || collides_with_flag_key(keys) || is_reference_held(keys) ||
+           (keys.unknown_message_flag_key && has_key(KeySet::flags, *keys.unknown_message_flag_key)) ||
            (keys.message_key && is_message_key_reused(*keys.message_key, keys.message_digest, index));
   }
   const EntryId searched_id = *condition.searched_id;
@@ -104,6 +105,8 @@ void PaymentGuard::record_entry(const TransferKeys& keys, const BatchItem& item,
                                 bool is_duplicate) {
   if (keys.has_identity()) record_identity(keys, index, is_duplicate);
   if (keys.message_key) tables_.store_key(KeySet::names, *keys.message_key, index);
+  if (keys.unknown_message_flag_key && !keys.has_identity())
+    tables_.store_key(KeySet::flags, *keys.unknown_message_flag_key, index);
   if (keys.is_marker && !is_duplicate) record_marker(keys, item, index);
   if (keys.is_hold) record_hold(item, index);
   if (keys.completes_import)

@@ -1,48 +1,99 @@
 #include "ledger/plain_payment.h"
 
+#include <absl/strings/ascii.h>
 #include <xxhash.h>
 
 namespace lemark {
 namespace {
 
+using namespace std::string_view_literals;
+
 constexpr std::string_view xml_white_space = " \t\r\n";
+// White space, and the bytes of the byte order marks of UTF-8, UTF-16 and UTF-32.
+constexpr std::string_view xml_leading_bytes = " \t\r\n\xEF\xBB\xBF\xFE\xFF\0"sv;
+// "<?xm" in EBCDIC, as appendix F of XML 1.0 lists it.
+constexpr std::string_view ebcdic_declaration_start = "\x4C\x6F\xA7\x94";
 
 uint64_t hash_text(std::string_view text, uint64_t seed) {
   return XXH3_64bits_withSeed(text.data(), text.size(), seed);
 }
 
-// Returns the text after the first start tag that ends with `tag_end`, with any namespace prefix.
-std::optional<std::string_view> find_element_content(std::string_view text, std::string_view tag_end) {
-  for (size_t offset = text.find(tag_end, 1); offset != text.npos; offset = text.find(tag_end, offset + 1)) {
-    if (text[offset - 1] == '<' || text[offset - 1] == ':') return text.substr(offset + tag_end.size());
+// Returns the offset after the next `name` that can begin the local name of a start tag or an end tag.
+size_t find_tag_name_end(std::string_view text, std::string_view name, size_t offset = 1) {
+  for (offset = text.find(name, offset); offset != text.npos; offset = text.find(name, offset + 1)) {
+    if ("<:/"sv.find(text[offset - 1]) != text.npos) return offset + name.size();
   }
-  return std::nullopt;
+  return text.npos;
+}
+
+// True if each ASCII character of the documents in `text`, which has no zero byte, is spelled as its byte.
+bool has_ascii_compatible_encoding(std::string_view text) {
+  if (text.find(ebcdic_declaration_start) != text.npos) return false;
+  for (size_t offset = text.find("?xml"); offset != text.npos; offset = text.find("?xml")) {
+    text.remove_prefix(offset + 1);
+    const std::string_view declaration = text.substr(0, text.find('?'));
+    const size_t quote_offset = declaration.find_first_of("\"'", declaration.find("encoding"));
+    if (quote_offset == text.npos) continue;
+    std::string name(declaration.substr(quote_offset + 1));
+    absl::AsciiStrToLower(&name);
+    constexpr std::string_view prefixes[] = {"utf-8", "utf-16", "us-ascii", "iso-8859-", "windows-125"};
+    if (std::ranges::none_of(prefixes, [&](std::string_view prefix) { return name.starts_with(prefix); }))
+      return false;
+  }
+  return true;
+}
+
+// XML cannot escape a name. So if `text` has the name MsgId just twice, no other element can have a MsgId.
+ShortDigest scan_message_key(std::string_view debtor_account, std::string_view text) {
+  constexpr std::string_view name = "MsgId";
+  const size_t start_tag_offset = find_tag_name_end(text, name);
+  if (start_tag_offset == text.npos) return 0;
+  const size_t end_tag_offset = find_tag_name_end(text, name, start_tag_offset);
+  if (end_tag_offset == text.npos || find_tag_name_end(text, name, end_tag_offset) != text.npos ||
+      text[start_tag_offset] != '>')
+    return unknown_message_key;
+  const std::string_view content = text.substr(start_tag_offset + 1);
+  std::string_view message_id = content.substr(0, content.find('<'));
+  if (!content.substr(message_id.size()).starts_with("</")) return unknown_message_key;
+  message_id = message_id.substr(0, message_id.find_last_not_of(xml_white_space) + 1);
+  if (message_id.empty()) return 0;
+  message_id.remove_prefix(message_id.find_first_not_of(xml_white_space));
+  const auto is_literal = [](char byte) { return byte >= ' ' && byte <= '~' && byte != '&'; };
+  if (!std::ranges::all_of(message_id, is_literal)) return unknown_message_key;
+  // It equals TransactionKeys::message_key.
+  return hash_text(message_id, hash_text(debtor_account, 0));
 }
 
 }  // namespace
 
-Fingerprint compute_plain_fingerprint(std::string_view debtor_account, std::string_view creditor_account,
-                                      uint64_t amount_minor, std::string_view currency) {
-  uint64_t value = amount_minor;
-  for (const std::string_view text : {debtor_account, creditor_account, currency})
-    value = hash_text(text, value);
-  return {FingerprintKind::values, value | 1};
+Fingerprint compute_plain_fingerprint(std::string_view debtor_account, uint64_t amount_minor,
+                                      std::string_view currency) {
+  return {FingerprintKind::values, hash_text(currency, hash_text(debtor_account, amount_minor)) | 1};
+}
+
+PermanentKey compute_unknown_message_flag_key(const TransferFields& fields) {
+  return compute_flag_key(
+      fields.member, compute_plain_fingerprint(fields.debtor_account, fields.amount_minor, fields.currency));
+}
+
+std::optional<ShortDigest> scan_plain_payload(std::string_view debtor_account, std::string_view payload) {
+  if (payload.starts_with(ebcdic_declaration_start)) return unknown_message_key;
+  const size_t start_offset = payload.find_first_not_of(xml_leading_bytes);
+  if (start_offset == payload.npos || payload[start_offset] != '<') return std::nullopt;
+  const bool has_wide_characters = payload.find('\0') != payload.npos;
+  std::string narrow_text;
+  if (has_wide_characters) {
+    std::ranges::remove_copy(payload, std::back_inserter(narrow_text), '\0');
+    payload = narrow_text;
+  }
+  if (!has_ascii_compatible_encoding(payload)) return unknown_message_key;
+  if (find_tag_name_end(payload, "CdtTrfTxInf") == payload.npos) return std::nullopt;
+  return has_wide_characters ? unknown_message_key : scan_message_key(debtor_account, payload);
 }
 
 std::optional<ShortDigest> scan_plain_payment(const BatchItem& item) {
   if (item.condition.identity || item.fields.operation != Operation::transfer) return std::nullopt;
-  const std::string_view text = to_string_view(item.payload);
-  // The last three bytes are those of a byte order mark.
-  const size_t start = text.find_first_not_of(" \t\r\n\xEF\xBB\xBF");
-  if (start == text.npos || text[start] != '<' || !find_element_content(text, "CdtTrfTxInf"))
-    return std::nullopt;
-  std::string_view message_id = find_element_content(text, "MsgId>").value_or("");
-  message_id = message_id.substr(0, message_id.find('<'));
-  message_id = message_id.substr(0, message_id.find_last_not_of(xml_white_space) + 1);
-  if (message_id.empty()) return 0;
-  message_id.remove_prefix(message_id.find_first_not_of(xml_white_space));
-  // It equals TransactionKeys::message_key.
-  return hash_text(message_id, hash_text(item.fields.debtor_account, 0));
+  return scan_plain_payload(item.fields.debtor_account, to_string_view(item.payload));
 }
 
 }  // namespace lemark

@@ -68,6 +68,10 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
       if (identity) set_identity_keys(item, *identity, keys);
       const ShortDigest message_key = identity ? identity->message_key : scan_plain_payment(item).value_or(0);
       if (message_key == 0) continue;
+      const bool is_message_unknown = !identity && message_key == unknown_message_key;
+      if (is_message_unknown || (identity && !keys.has_searched_id))
+        keys.unknown_message_flag_key = compute_unknown_message_flag_key(item.fields);
+      if (is_message_unknown) continue;
       if (message_key != last_message.first)
         last_message = {message_key, compute_permanent_message_key(batch->member, message_key)};
       keys.message_key = last_message.second;
@@ -82,6 +86,8 @@ void append_required_keys(const TransferKeys& keys, KeyLists& lists) {
   if (keys.message_key && keys.has_identity()) lists.names.push_back(*keys.message_key);
   if (keys.is_flagged || keys.has_searched_id) return;
   lists.flags.push_back(keys.get_hold_key());
+  if (keys.unknown_message_flag_key && keys.has_identity())
+    lists.flags.push_back(*keys.unknown_message_flag_key);
   for (const PermanentKey& flag_key : keys.get_flag_keys())
     visit_colliding_keys(flag_key, [&](const PermanentKey& key) { lists.flags.push_back(key); });
 }

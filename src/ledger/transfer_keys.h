@@ -12,6 +12,8 @@ struct TransferKeys {
   PermanentKey member_key;  // In KeySet::names once the member has ended its markers.
 
   std::optional<PermanentKey> message_key;  // Of an identity, or of a plain payment.
+  // A plain payment with unknown_message_key stores it, and an identity without a search looks it up.
+  std::optional<PermanentKey> unknown_message_flag_key;
 
   // These are set with has_identity.
   ShortDigest message_digest = 0;

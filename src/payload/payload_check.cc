@@ -21,7 +21,14 @@ constexpr std::string_view debtor_agents[] = {
 constexpr std::string_view creditor_agents[] = {"InstdAgt",   "IntrmyAgt1", "IntrmyAgt2",
                                                 "IntrmyAgt3", "CdtrAgt",    "Cdtr"};
 
-// It reads bytes, so that a malformed message counts too. An entity could hide the message's name.
+// It turns the ASCII characters of UTF-16 into bytes.
+std::string remove_zero_bytes(ByteView payload) {
+  std::string text(to_string_view(payload));
+  std::erase(text, '\0');
+  return text;
+}
+
+// An entity could hide the message's name.
 bool may_be_payment_message(std::string_view text) {
   for (const std::string_view name : {"FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf"}) {
     for (size_t offset = text.find(name, 1); offset != text.npos; offset = text.find(name, offset + 1)) {
@@ -73,11 +80,11 @@ void compare_amount(const Configuration& configuration, const Transfer& transfer
 }
 
 // Returns the member with that name or BIC, or else with the primary office of that branch.
-const MemberRecord* find_named_member(const Configuration& configuration, const std::string& identifier) {
+const MemberRecord* find_named_member(std::span<const MemberRecord> members, const std::string& identifier) {
   if (identifier.empty()) return nullptr;
   const std::string institution = identifier.substr(0, institution_code_size);
   for (const std::string& key : {identifier, institution, institution + "XXX"}) {
-    for (const MemberRecord& member : configuration.members) {
+    for (const MemberRecord& member : members) {
       if (absl::EqualsIgnoreCase(member.name, identifier) || absl::EqualsIgnoreCase(member.bic, key))
         return &member;
     }
@@ -86,7 +93,7 @@ const MemberRecord* find_named_member(const Configuration& configuration, const 
 }
 
 // An identifier of no member contradicts nothing, since a member can act for any other bank.
-void compare_agent(const Configuration& configuration, std::string_view account,
+void compare_agent(std::span<const MemberRecord> members, std::string_view account,
                    std::span<const std::string_view> agent_names, xmlNode* transaction) {
   for (const std::string_view name : agent_names) {
     xmlNode* agent = find_only_element(transaction, name);
@@ -94,7 +101,7 @@ void compare_agent(const Configuration& configuration, std::string_view account,
     if (agent == nullptr) continue;
     for (const std::string_view identifier_name : {"BICFI", "BIC", "MmbId"}) {
       xmlNode* identifier = find_only_element(find_only_element(agent, "FinInstnId"), identifier_name, true);
-      const MemberRecord* member = find_named_member(configuration, take_text(xmlNodeGetContent(identifier)));
+      const MemberRecord* member = find_named_member(members, take_text(xmlNodeGetContent(identifier)));
       if (member == nullptr || member->name == get_account_owner(account)) continue;
       throw_error(ErrorCode::invalid_argument, "{} is {}, but the transfer has {}", name, member->name,
                   quote_text(account));
@@ -103,7 +110,8 @@ void compare_agent(const Configuration& configuration, std::string_view account,
   }
 }
 
-void compare_message(const Configuration& configuration, const Transfer& transfer) {
+void compare_message(const Configuration& configuration, std::span<const MemberRecord> members,
+                     const Transfer& transfer) {
   static std::once_flag is_initialized;
   std::call_once(is_initialized, xmlInitParser);
   const std::string_view text = to_string_view(transfer.payload);
@@ -118,43 +126,57 @@ void compare_message(const Configuration& configuration, const Transfer& transfe
     throw_error(ErrorCode::invalid_argument, "it is not one well-formed XML document");
   xmlNode* transaction = find_only_element(xmlDocGetRootElement(document.get()), "CdtTrfTxInf", true);
   compare_amount(configuration, transfer, transaction);
-  compare_agent(configuration, transfer.debtor_account, debtor_agents, transaction);
-  compare_agent(configuration, transfer.creditor_account, creditor_agents, transaction);
+  compare_agent(members, transfer.debtor_account, debtor_agents, transaction);
+  compare_agent(members, transfer.creditor_account, creditor_agents, transaction);
+}
+
+PayloadCheck compare_payload(const Configuration& configuration, std::span<const MemberRecord> members,
+                             const Transfer& transfer) {
+  const std::string text = remove_zero_bytes(transfer.payload);
+  if (!may_be_payment_message(text)) return {};
+  const std::string reason =
+      absl::StrContains(text, "<!DOCTYPE")
+          ? "it has a DOCTYPE"
+          : describe_failure([&] { compare_message(configuration, members, transfer); });
+  return {true, reason.empty() ? "" : "the payment message contradicts its transfer: " + reason};
 }
 
 }  // namespace
 
 std::string_view PayloadCheck::get_verdict() const {
   if (!is_payment_message) return "unchecked";
-  return mismatch.empty() ? "match" : "mismatch";
+  if (!mismatch.empty()) return "mismatch";
+  return has_compared_agents ? "match" : "incomplete";
 }
 
 void PayloadCheck::require_no_mismatch() const {
   if (!mismatch.empty()) throw_error(ErrorCode::invalid_argument, "{}", mismatch);
 }
 
+bool is_payment_message(ByteView payload) { return may_be_payment_message(remove_zero_bytes(payload)); }
+
 PayloadCheck check_payload(const Configuration& configuration, const Transfer& transfer) {
-  std::string text(to_string_view(transfer.payload));
-  std::erase(text, '\0');  // ASCII characters in UTF-16.
-  if (!may_be_payment_message(text)) return {};
-  const std::string reason = absl::StrContains(text, "<!DOCTYPE")
-                                 ? "it has a DOCTYPE"
-                                 : describe_failure([&] { compare_message(configuration, transfer); });
-  return {true, reason.empty() ? "" : "the payment message contradicts its transfer: " + reason};
+  return compare_payload(configuration, configuration.members, transfer);
 }
 
 PayloadCheck check_payload(const ConfigurationHistory& history, const Configuration& certifying_configuration,
                            const Leaf& leaf, ByteView payload) {
-  return check_payload(
-      EntryConfigurations(history).find_configuration(leaf.id.index, certifying_configuration),
-      std::get<TransferBody>(leaf.body).fields, payload);
+  return check_payload(EntryConfigurations(history), certifying_configuration, leaf.id.index,
+                       std::get<TransferBody>(leaf.body).fields, payload);
 }
 
-PayloadCheck check_payload(const Configuration& configuration, const TransferFields& fields,
-                           ByteView payload) {
-  return check_payload(configuration,
-                       Transfer{fields.operation, fields.reference, fields.created_at, fields.debtor_account,
-                                fields.creditor_account, fields.amount_minor, fields.currency, payload});
+PayloadCheck check_payload(const EntryConfigurations& configurations,
+                           const Configuration& certifying_configuration, LogIndex index,
+                           const TransferFields& fields, ByteView payload) {
+  const Transfer transfer{
+      fields.operation,        fields.reference,    fields.created_at, fields.debtor_account,
+      fields.creditor_account, fields.amount_minor, fields.currency,   payload};
+  if (const Configuration* configuration = configurations.find_configuration(index, certifying_configuration))
+    return check_payload(*configuration, transfer);
+  // A currency never changes, but the BICs of another configuration can name other members.
+  PayloadCheck check = compare_payload(certifying_configuration, /*members=*/{}, transfer);
+  check.has_compared_agents = false;
+  return check;
 }
 
 }  // namespace lemark

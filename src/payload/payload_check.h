@@ -12,12 +12,16 @@ namespace lemark {
 struct PayloadCheck {
   bool is_payment_message = false;  // Any other payload is not compared.
   std::string mismatch;             // The contradiction with both values, or empty.
+  bool has_compared_agents = true;  // False if the history lacks the BICs of the transfer's configuration.
 
-  // "match", "mismatch" or "unchecked".
+  // "match", "mismatch", "incomplete" or "unchecked".
   std::string_view get_verdict() const;
   // Throws Error(invalid_argument) for a mismatch.
   void require_no_mismatch() const;
 };
+
+// It reads bytes, so that a malformed message counts too.
+bool is_payment_message(ByteView payload);
 
 // For a transfer that is not sent yet, with the latest `configuration`.
 PayloadCheck check_payload(const Configuration& configuration, const Transfer& transfer);
@@ -25,8 +29,9 @@ PayloadCheck check_payload(const Configuration& configuration, const Transfer& t
 // of `certifying_configuration`.
 PayloadCheck check_payload(const ConfigurationHistory& history, const Configuration& certifying_configuration,
                            const Leaf& leaf, ByteView payload);
-// The same for many transfers, with the result of EntryConfigurations as `configuration`.
-PayloadCheck check_payload(const Configuration& configuration, const TransferFields& fields,
-                           ByteView payload);
+// The same for one of many transfers, which has `fields` and the entry `index`.
+PayloadCheck check_payload(const EntryConfigurations& configurations,
+                           const Configuration& certifying_configuration, LogIndex index,
+                           const TransferFields& fields, ByteView payload);
 
 }  // namespace lemark

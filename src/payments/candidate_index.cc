@@ -178,8 +178,10 @@ void CandidateIndex::load_entries(std::set<LogIndex> indexes) {
           max_candidate_count);
     }
     reader_.read_entries(unread_indexes, [&](const PaymentEntry& entry) {
+      const std::optional<RecordedPayment>& payment =
+          entry.payment ? entry.payment : entry.unreadable_payment;
       add_original(payments_[entry.receipt.get_index()] =
-                       entry.payment ? std::vector{*entry.payment} : entry.marker_records);
+                       payment ? std::vector{*payment} : entry.marker_records);
     });
     indexes = std::move(original_indexes);
   }

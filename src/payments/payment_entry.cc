@@ -4,6 +4,7 @@
 
 #include "api/reference.h"
 #include "ledger/payment_hold.h"
+#include "payload/payload_check.h"
 #include "payments/blocking_calls.h"
 
 namespace lemark {
@@ -20,6 +21,15 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
   }
   std::optional<PaymentTransaction> transaction = parse_payment_transaction(transfer);
   const bool is_hold = !parse_held_reference(body.fields.reference).empty();
+  if (!transaction && !alias && body.result.outcome != Outcome::duplicate &&
+      is_payment_message(transfer.payload)) {
+    const std::string reference = normalize_reference(body.fields.reference);
+    unreadable_payment = RecordedPayment{.transaction = {.reference = reference},
+                                         .ledger_reference = reference,
+                                         .id = receipt.get_leaf().id,
+                                         .is_rejected = body.result.outcome != Outcome::settled,
+                                         .is_unreadable = true};
+  }
   // The refusal of a held reference names no original, and says nothing about the payment.
   if (!transaction || (!is_hold && body.result.outcome == Outcome::duplicate && body.result.detail == 0))
     return;

@@ -13,10 +13,11 @@ struct PaymentEntry {
   explicit PaymentEntry(const SignedTransfer& transfer);
 
   Receipt receipt;
-  // At most one of these three is set.
+  // At most one of these four is set.
   std::optional<RecordedPayment> payment;
   std::optional<AliasEntry> alias;
   std::vector<RecordedPayment> marker_records;
+  std::optional<RecordedPayment> unreadable_payment;
 };
 
 // Returns the index of the entry that `receipt` is a duplicate of, or 0.

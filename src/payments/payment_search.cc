@@ -24,9 +24,11 @@ std::vector<PaymentProbe> list_all_probes(const TransferRequest& transfer,
   std::vector<PaymentProbe> probes = list_payment_probes(attempt);
   const auto message_key = static_cast<ShortDigest>(attempt.is_flagged ? 0 : attempt.keys.message_key);
   if (!attempt.is_flagged && message_key == 0) return probes;
-  const Fingerprint fingerprint = compute_plain_fingerprint(
-      transfer.debtor_account, transfer.creditor_account, transfer.amount_minor, transfer.currency);
+  const Fingerprint fingerprint =
+      compute_plain_fingerprint(transfer.debtor_account, transfer.amount_minor, transfer.currency);
   probes.push_back({.fingerprint = fingerprint, .message_key = message_key, .is_plain = true});
+  if (message_key != 0)
+    probes.push_back({.fingerprint = fingerprint, .message_key = unknown_message_key, .is_plain = true});
   return probes;
 }
 

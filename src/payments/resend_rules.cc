@@ -178,7 +178,8 @@ PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates) {
     if (candidate.is_unpaid_hold() || is_own_marker_record(candidate) ||
         std::ranges::count(own_marker_indexes, candidate.original_index) > 0)
       return false;
-    return candidate.transaction.reference == transaction.reference || may_repeat(candidate);
+    return candidate.is_unreadable || candidate.transaction.reference == transaction.reference ||
+           may_repeat(candidate);
   };
   std::tuple<bool, bool, bool, LogIndex> best_rank;
   for (const RecordedPayment* candidate : candidates) {

@@ -22,6 +22,8 @@ struct RecordedPayment {
   bool is_hold = false;
   bool is_rejected = false;
   bool is_identified = false;  // It has signed an identity that is not ambiguous, and is no hold.
+  // A payment message that the tools cannot parse. It has no keys, so it matches whatever finds it.
+  bool is_unreadable = false;
 
   // The hold of an attempt that had no original. It stops nothing by itself.
   bool is_unpaid_hold() const { return is_hold && original_index == 0; }

@@ -23,14 +23,14 @@ EntryConfigurations::EntryConfigurations(const ConfigurationHistory& history) {
     starts_.emplace_back(find_start_index(history, configuration->number), configuration);
 }
 
-const Configuration& EntryConfigurations::find_configuration(LogIndex index,
-                                                             const Configuration& fallback) const {
+const Configuration* EntryConfigurations::find_configuration(
+    LogIndex index, const Configuration& certifying_configuration) const {
   size_t offset = starts_.size() - 1;
   while (offset > 0 && starts_[offset].first >= index) --offset;
   const Configuration& configuration = *starts_[offset].second;
   const bool has_gap =
       offset + 1 < starts_.size() && starts_[offset + 1].second->number != configuration.number + 1;
-  return has_gap ? fallback : configuration;
+  return has_gap && configuration.number < certifying_configuration.number ? nullptr : &configuration;
 }
 
 }  // namespace lemark

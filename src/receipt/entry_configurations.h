@@ -11,8 +11,10 @@ class EntryConfigurations {
   // `history` must outlive this object.
   explicit EntryConfigurations(const ConfigurationHistory& history);
 
-  // Returns `fallback` if the history, as that of a proof file, omits a configuration that can be the one.
-  const Configuration& find_configuration(LogIndex index, const Configuration& fallback) const;
+  // Returns nullptr if the history, as that of a proof file, omits a configuration that can be the one.
+  // `certifying_configuration` has certified the entry, so no later one can be.
+  const Configuration* find_configuration(LogIndex index,
+                                          const Configuration& certifying_configuration) const;
 
  private:
   // In order of their numbers, each with the index of the entry after which it applies.

@@ -40,12 +40,11 @@ std::string format_evidence(const ConfigurationHistory& history, std::string_vie
     text += formatter.format_lines(history, configuration->number);
   // The payload is compared under the entry's configuration. The next one shows when that has ended.
   const Configuration& certifying = history.get_certifying_configuration(receipt.certificate.checkpoint);
-  const Configuration& executing =
+  const Configuration* executing =
       EntryConfigurations(history).find_configuration(parse_leaf(receipt.leaf).id.index, certifying);
-  if (!std::ranges::equal(executing.members, certifying.members, {}, &MemberRecord::bic,
-                          &MemberRecord::bic)) {
-    text += formatter.format_lines(history, executing.number);
-    text += formatter.format_lines(history, executing.number + 1);
+  if (executing != nullptr && executing->number < number) {
+    text += formatter.format_lines(history, executing->number);
+    text += formatter.format_lines(history, executing->number + 1);
   }
   if (link) {
     const Checkpoint linked = verify_signed_note(history, to_string_view(link->signed_note)).checkpoint;

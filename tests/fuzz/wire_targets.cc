@@ -3,6 +3,7 @@
 #include "fuzz/fuzz_target.h"
 #include "history/manifest.h"
 #include "ledger/frame_check.h"
+#include "ledger/plain_payment.h"
 #include "receipt/receipt.h"
 #include "wire/compact_frame.h"
 
@@ -104,6 +105,14 @@ void parse_and_execute_batch(const SharedBytes& input) {
   verify_batch_signature(get_samples().genesis.origin, *batches[0]);
 }
 
+std::vector<Bytes> create_plain_payment_seeds() {
+  return {to_bytes(to_byte_view("<?xml encoding='UTF-8'?><p:MsgId> M </p:MsgId><CdtTrfTxInf/>"))};
+}
+
+void scan_payload(const SharedBytes& input) {
+  scan_plain_payload("bank01", to_string_view(input.get_view()));
+}
+
 std::vector<Bytes> create_receipt_seeds() {
   std::vector<Bytes> seeds{to_bytes(to_byte_view(get_samples().history_text))};
   for (const std::string& receipt : get_samples().receipts) seeds.push_back(to_bytes(to_byte_view(receipt)));
@@ -127,6 +136,7 @@ std::vector<FuzzTarget> list_wire_targets() {
   return {{"message", create_message_seeds, parse_message},
           {"frame", create_frame_seeds, parse_and_execute_frame},
           {"batch", create_batch_seeds, parse_and_execute_batch},
+          {"plain_payment", create_plain_payment_seeds, scan_payload},
           {"receipt", create_receipt_seeds, parse_receipt}};
 }
 

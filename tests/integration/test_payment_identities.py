@@ -85,6 +85,52 @@ def test_payment_of_a_program_stops_its_resends_without_an_import(
     assert list_codes(sender.send_text(format_message(message_id, resends, header))) == ["AM05", "ACSC"]
 
 
+PAYLOAD_ENCODERS = {
+    "utf-16": lambda text: text.encode("utf-16"),
+    "utf-16-be": lambda text: ('<?xml version="1.0" encoding="UTF-16"?>' + text).encode("utf-16-be"),
+    "ebcdic": lambda text: ('<?xml version="1.0" encoding="IBM037"?>' + text).encode("cp037"),
+    "entity": lambda text: text.replace("<MsgId>M", "<MsgId>&#77;").encode(),
+    "cdata": lambda text: text.replace("<MsgId>M", "<MsgId><![CDATA[M]]>").encode(),
+    "comment": lambda text: ("<!-- <MsgId>X</MsgId> -->" + text).encode(),
+}
+
+
+def send_plain_payment(sender, message_id, amount, encode_payload=str.encode):
+    uetr = generate_uetr()
+    text = format_message(message_id, [sender.format_transaction(uetr, "T", amount=amount)])
+    transfer = Transfer(uetr, "bank01", "bank02", 100 * amount, "EUR", payload=encode_payload(text))
+    assert sender.cluster.connect_client("bank01").submit_transfer(transfer).receipt.is_settled
+
+
+def test_payment_of_a_program_stops_its_resend_in_any_spelling(sender):
+    for amount, (name, encode_payload) in enumerate(PAYLOAD_ENCODERS.items(), 1):
+        send_plain_payment(sender, f"M{amount}", amount, encode_payload)
+        resend, other = (sender.format_transaction(generate_uetr(), letter, amount=amount) for letter in "TU")
+        text = format_message(f"M{amount}", [resend]) + format_message(f"N{amount}", [other])
+        assert list_codes(sender.send_text(text)) == ["AM05", "ACSC"], name
+
+
+@pytest.mark.parametrize("message_id, header", [("M", ""), ("N", POSSIBLE_DUPLICATE)])
+def test_payment_of_a_program_stops_its_resend_to_another_creditor(sender, message_id, header):
+    send_plain_payment(sender, "M", 1)
+    resend = sender.format_transaction(generate_uetr(), "T", creditor_member="bank03")
+    assert list_codes(sender.send_text(format_message(message_id, [resend], header))) == ["AM05"]
+    assert sender.get_paid_minor("bank03") == 0
+
+
+def test_unreadable_payment_of_a_program_stops_its_amount_until_a_confirmation(sender):
+    def declare_entity(text):
+        return ('<!DOCTYPE Document [<!ENTITY m "M">]>' + text.replace(">M<", ">&m;<")).encode()
+
+    send_plain_payment(sender, "M", 1, declare_entity)
+    uetr = generate_uetr()
+    resend = format_message("M", [sender.format_transaction(uetr, "T")])
+    other = format_message("N", [sender.format_transaction(generate_uetr(), "T", amount=2)])
+    for _ in range(2):
+        assert list_codes(sender.send_text(resend + other))[0] == "AM05" and sender.get_paid_minor() == 300
+    assert list_codes(sender.send_text(resend, confirmed_references=[uetr])) == ["ACSC"]
+
+
 def test_resend_of_a_payment_from_an_earlier_term_is_recorded(sender, cluster):
     uetr = generate_uetr()
     sender.send_text(format_message("M", [sender.format_transaction(uetr)]))

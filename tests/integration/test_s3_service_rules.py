@@ -180,6 +180,23 @@ def test_copy_of_a_bucket_needs_adoption(s3_mock, start_cluster, monkeypatch):
     wait_until_evicted(cluster)
 
 
+def test_original_bucket_is_refused_after_an_eviction_to_its_replica(s3_mock, start_cluster, monkeypatch):
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=SMALL_HISTORY)
+    submit_history(cluster.connect_client("bank01"), "original", batch_count=7)
+    wait_until_evicted(cluster)
+    cluster.stop_all()
+    original_objects = dict(s3_mock.objects)
+    cluster.start_all()
+    submit_history(cluster.connect_client("bank01"), "replica", batch_count=4)
+    wait_until_evicted(cluster)
+    cluster.stop_all()
+    s3_mock.objects = dict(original_objects)
+    cluster.start_all()
+    submit_history(cluster.connect_client("bank01"), "failback", batch_count=4)
+    wait_until(lambda: "adopt-archive" in cluster.read_log("r0"), "r0 refuses the original")
+    assert s3_mock.objects == original_objects
+
+
 def test_empty_listing_pages_and_request_timeouts_are_no_failure(s3_mock, start_cluster, monkeypatch):
     s3_mock.has_empty_first_page, s3_mock.throttling_response = True, (400, "RequestTimeout")
     cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=SMALL_HISTORY)

@@ -1,5 +1,7 @@
 """Every interface that hands over or verifies a payment message reports one that contradicts its transfer."""
 
+import shutil
+
 import pytest
 
 import lemark
@@ -142,6 +144,30 @@ def test_gateway_sends_no_mismatch(shared_cluster, payments, tmp_path):
         assert status == 400 and "0.01 EUR" in answer["error"]["message"]
 
 
+def check_evidence_without_the_entry_configuration(cluster, browser, complete_path):
+    """Release 1.2.0 exported only the certificate's configuration, in which the BIC names another member."""
+    header, certifying_line, *lines = complete_path.read_text().splitlines(keepends=True)
+    path = complete_path.with_name("omitted")
+    path.write_text("".join([header, certifying_line, *lines[-2:]]))
+    # The commands would load the history file beside the cluster's own genesis file.
+    genesis_path = shutil.copy(cluster.genesis_path, path.with_name("copy.toml"))
+    for evidence_path, history_path, expected in (
+        (path, None, "incomplete"),
+        (path, cluster.directory / "history.txt", "match"),
+        (complete_path, None, "match"),
+    ):
+        arguments = ["evidence", "verify", evidence_path, "--genesis", genesis_path]
+        arguments += ["--history", history_path] if history_path else []
+        assert run_lemark_json(*arguments)["payload_check"] == expected
+        is_incomplete = expected == "incomplete"
+        assert ("NOT COMPARED" in run_lemark(*arguments).stdout) == is_incomplete
+        verifier = lemark.Verifier.load_files(genesis_path, history_path)
+        assert lemark.verify_evidence(verifier, evidence_path.read_text()).is_payload_match != is_incomplete
+        assert get_browser_verdicts(browser, [(genesis_path, history_path, evidence_path)]) == ["settled"]
+        text = browser.execute_script('return document.getElementById("result").textContent')
+        assert ("Not compared" in text) == is_incomplete
+
+
 @pytest.mark.parametrize("change_count", [0, 3], ids=["links", "shortcuts"])
 def test_verdicts_use_the_bics_at_the_time_of_the_transfer(cluster, browser, tmp_path, change_count):
     sender, uetr, client = MessageSender(cluster, tmp_path), generate_uetr(), cluster.connect_client("bank01")
@@ -170,6 +196,8 @@ def test_verdicts_use_the_bics_at_the_time_of_the_transfer(cluster, browser, tmp
         get_browser_verdicts(browser, [(cluster.genesis_path, path) for path in paths]),
     ):
         assert list(verdicts) == ["settled", "invalid"]
+    if change_count > 0:
+        check_evidence_without_the_entry_configuration(cluster, browser, paths[0])
     gateway = Gateway(cluster, "bank01", tmp_path / "token")
     routes = [f"/v1/transactions/{receipt.leaf.transaction_id}/payload" for receipt in receipts]
     assert [gateway.send_request("GET", route)[0] for route in routes] == [200, 409]

@@ -21,6 +21,7 @@ class Evidence:
     payload: bytes
     linked_checkpoint: Checkpoint | None  # Consistent with that of the receipt.
     unknown_recoveries: tuple[int, ...] = ()  # The configuration numbers of those that only the file proves.
+    is_payload_match: bool = False  # The result of check_payload, which `allow_mismatch` skips.
 
 
 def _read_proof(reader: ByteReader) -> tuple[bytes, ...]:
@@ -68,6 +69,5 @@ def verify_evidence(
     linked = None if encoded_link is None else _verify_checkpoint_link(verifier, receipt, encoded_link)
     if checkpoint_text is not None and linked != verifier.verify_checkpoint(checkpoint_text):
         raise VerificationError("the evidence has no consistency proof to the given checkpoint")
-    if not allow_mismatch:
-        check_payload(verifier, receipt, payload)
-    return Evidence(receipt, payload, linked, lines.report_added_recoveries())
+    is_payload_match = not allow_mismatch and check_payload(verifier, receipt, payload)
+    return Evidence(receipt, payload, linked, lines.report_added_recoveries(), is_payload_match)

@@ -1,15 +1,18 @@
 """Compares an ISO 20022 payload with its transfer, as docs/formats.md defines. Replicas parse no XML."""
 
 import re
+from collections.abc import Sequence
 from string import whitespace
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
-from .configuration import Configuration
+from .configuration import Configuration, Member
 from .errors import PayloadMismatchError
 from .leaf import ExecutedTransfer
 from .receipt import Receipt
 from .verifier import Verifier
+
+_Members = Sequence[Member]
 
 # An entity could hide the message's name.
 _MESSAGE_PATTERN = re.compile(rb"[<:](FIToFICstmrCdtTrf|FICdtTrf|FinInstnCdtTrf)|<!ENTITY")
@@ -44,19 +47,19 @@ def _compare_amount(configuration: Configuration, transfer: ExecutedTransfer, ro
         raise ValueError(f"IntrBkSttlmAmt is {stated!r}, but the transfer has {expected} {transfer.currency}")
 
 
-def _compare_identifier(configuration: Configuration, owner: str, agent_name: str, identifier: str) -> None:
+def _compare_identifier(members: _Members, owner: str, agent_name: str, identifier: str) -> None:
     """An identifier of no member contradicts nothing, since a member can act for any other bank."""
     names = (
         member.name
         for key in (identifier, identifier[:8], identifier[:8] + "XXX")
-        for member in configuration.members
+        for member in members
         if identifier and (member.name.upper() == identifier or member.bic.upper() == key)
     )
     if (name := next(names, owner)) != owner:
         raise ValueError(f"{agent_name} is {name}, but the transfer has {owner!r}")
 
 
-def _compare_agent(configuration: Configuration, account: str, agent_names: list[str], root: Element) -> None:
+def _compare_agent(members: _Members, account: str, agent_names: list[str], root: Element) -> None:
     for name in agent_names:
         for path in (f".//CdtTrfTxInf/{name}", f".//CdtTrfTxInf/../GrpHdr/{name}"):
             if (agent := _find_only_element(root, path)) is None:
@@ -64,7 +67,7 @@ def _compare_agent(configuration: Configuration, account: str, agent_names: list
             for identifier_name in ("BICFI", "BIC", "MmbId"):
                 if (element := _find_only_element(agent, f"FinInstnId//{identifier_name}")) is not None:
                     owner = account.partition("/")[0]
-                    _compare_identifier(configuration, owner, name, _normalize_text(element.text))
+                    _compare_identifier(members, owner, name, _normalize_text(element.text))
             return
 
 
@@ -72,21 +75,24 @@ def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
     """Returns True for a pacs.008 or pacs.009 that agrees with the transfer, and False for any other content.
 
     Raises PayloadMismatchError for a payment message that differs, is malformed or has several transactions.
+    Also returns False if all but the agents agree, and `verifier` lacks the BICs of the entry's time.
     The caller has verified `payload` against the receipt's payload digest.
     """
     ascii_text = payload.replace(b"\0", b"")  # ASCII characters in UTF-16.
     if not _MESSAGE_PATTERN.search(ascii_text):
         return False
     configuration, transfer = verifier.find_entry_configuration(receipt), receipt.transfer
+    # A currency never changes, but the BICs of another configuration can name other members.
+    members = configuration.members if configuration else ()
     try:
         if b"<!DOCTYPE" in ascii_text:
             raise ValueError("it has a DOCTYPE")
         root = ElementTree.fromstring(payload)
         _find_only_element(root, ".//CdtTrfTxInf")
-        _compare_amount(configuration, transfer, root)
-        _compare_agent(configuration, transfer.debtor_account, _DEBTOR_AGENTS, root)
-        _compare_agent(configuration, transfer.creditor_account, _CREDITOR_AGENTS, root)
-        return True
+        _compare_amount(configuration or receipt.certificate.configuration, transfer, root)
+        _compare_agent(members, transfer.debtor_account, _DEBTOR_AGENTS, root)
+        _compare_agent(members, transfer.creditor_account, _CREDITOR_AGENTS, root)
+        return configuration is not None
     except (ElementTree.ParseError, LookupError):
         reason = "it is not one well-formed XML document"
     except ValueError as error:

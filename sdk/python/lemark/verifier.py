@@ -77,14 +77,14 @@ class Verifier:
         configuration = self._proposals[self._count_through(number) - 1].configuration
         return configuration if configuration.number == number else None
 
-    def find_entry_configuration(self, receipt: Receipt) -> Configuration:
-        """Returns the one under which the entry executed, or its certificate's if the history omits it."""
+    def find_entry_configuration(self, receipt: Receipt) -> Configuration | None:
+        """Returns the one under which the entry executed, or None if the history may omit it."""
         offset = max(
             offset for offset, proposal in enumerate(self._proposals) if proposal.start_index < receipt.index
         )
         configuration = self._proposals[offset].configuration
-        is_exact = configuration is self.configuration or self.find_configuration(configuration.number + 1)
-        return configuration if is_exact else receipt.certificate.configuration
+        is_certifying = configuration.number >= receipt.certificate.configuration.number
+        return configuration if is_certifying or self.find_configuration(configuration.number + 1) else None
 
     def is_created_by_recovery(self, number: int) -> bool:
         proposal = self._proposals[self._count_through(number) - 1]

@@ -75,6 +75,10 @@ void print_evidence_report(const EvidenceOptions& options, const Json& report) {
              report["member"].get<std::string>(), report["payload_bytes"].get<size_t>());
   if (report.contains("payload_mismatch"))
     fmt::print("  {:<16}{}\n", "MISMATCH", report["payload_mismatch"].get<std::string>());
+  if (report["payload_check"] == "incomplete") {
+    fmt::print("  {:<16}the payload's agents, since the file omits the BICs of that time; pass --history\n",
+               "NOT COMPARED");
+  }
   if (report.contains("consistent_tree_size")) {
     fmt::print("  {:<16}with {} checkpoint of {} entries\n", "consistent",
                options.checkpoint_path.empty() ? "the file's own" : "your",

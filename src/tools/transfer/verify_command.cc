@@ -27,6 +27,8 @@ PayloadCheck verify_payload_file(const ConfigurationHistory& history, const Conf
   }
   PayloadCheck check = check_payload(history, configuration, leaf, to_byte_view(payload));
   check.require_no_mismatch();
+  if (!check.has_compared_agents)
+    fmt::print(stderr, "warning: the payload's agents were not compared; pass the complete --history\n");
   return check;
 }
 

@@ -121,6 +121,21 @@ TEST_P(ExecutionRulesTest, HeldReferencePaysOnlyAfterALaterSearch) {
   EXPECT_EQ(get_credit(), credit + 1);
 }
 
+TEST_P(ExecutionRulesTest, PlainPaymentWithAnUnknownMessageKeyRequiresASearchForItsAmountOnly) {
+  const auto send_plain_payment = [&](uint64_t amount_minor) {
+    return commit_batch(make_test_batch("bank01", {{.reference = fmt::format("plain-{}", amount_minor),
+                                                    .amount_minor = amount_minor,
+                                                    .payload = "<MsgId>&#77;</MsgId><CdtTrfTxInf>"}}))
+        .disposition;
+  };
+  EXPECT_EQ(send_plain_payment(2), appended);
+  EXPECT_EQ(send_payment({"a"}), appended);
+  EXPECT_EQ(send_plain_payment(1), appended);
+  pass_horizon();
+  EXPECT_EQ(send_payment({.reference = "b", .message_key = 2}), search_required);
+  EXPECT_EQ(send_payment({.reference = "b", .message_key = 2, .searched_id = get_last_id()}), appended);
+}
+
 TEST_P(ExecutionRulesTest, OnlyTheFirstMessageOfAKeyNeedsNoSearchAndOnlyWithinTheHorizon) {
   EXPECT_EQ(send_payment({"a"}), appended);
   EXPECT_EQ(send_payment({"b"}), appended);

@@ -82,7 +82,7 @@ async function verifyCheckpointLink(verifier, receiptCheckpoint, link) {
   return checkpoint;
 }
 
-// Returns the fields of Verifier.verifyReceipt, the payload, and the linked checkpoint or null.
+// Returns the fields of Verifier.verifyReceipt, the payload and its verdict, and the linked checkpoint or null.
 export async function verifyEvidence(verifier, text) {
   // Every link is read before anything is verified, since a later one may revoke a certificate.
   const reader = new ProofFileReader(verifier, text);
@@ -103,6 +103,6 @@ export async function verifyEvidence(verifier, text) {
         decodeValue(checkpointLinkCodec, values.consistency),
       )
     : null;
-  checkPayload(verifier.findEntryConfiguration(receipt), receipt.leaf.body.fields, authorization.payload);
-  return { ...receipt, payload: authorization.payload, linkedCheckpoint };
+  const payloadVerdict = checkPayload(verifier, receipt, authorization.payload);
+  return { ...receipt, payload: authorization.payload, payloadVerdict, linkedCheckpoint };
 }

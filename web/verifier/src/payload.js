@@ -40,18 +40,16 @@ function compareAmount(configuration, fields, transaction) {
 }
 
 // An identifier of no member contradicts nothing, since a member can act for any other bank.
-function compareIdentifier(configuration, owner, agentName, identifier) {
+function compareIdentifier(members, owner, agentName, identifier) {
   const [member] = [identifier, identifier.slice(0, 8), `${identifier.slice(0, 8)}XXX`].flatMap((key) =>
-    configuration.members.filter(
-      ({ name, bic }) => name.toUpperCase() === identifier || bic.toUpperCase() === key,
-    ),
+    members.filter(({ name, bic }) => name.toUpperCase() === identifier || bic.toUpperCase() === key),
   );
   if (identifier && member && member.name !== owner) {
     throw new Error(`${agentName} is ${member.name}, but the transfer has "${owner}"`);
   }
 }
 
-function compareAgent(configuration, account, agentNames, transaction) {
+function compareAgent(members, account, agentNames, transaction) {
   for (const name of agentNames) {
     const agent =
       findOnlyElement(transaction, `> ${name}`) ??
@@ -59,26 +57,31 @@ function compareAgent(configuration, account, agentNames, transaction) {
     if (!agent) continue;
     for (const identifierName of ["BICFI", "BIC", "MmbId"]) {
       const identifier = normalizeText(findOnlyElement(agent, `> FinInstnId ${identifierName}`)?.textContent);
-      compareIdentifier(configuration, account.split("/")[0], name, identifier);
+      compareIdentifier(members, account.split("/")[0], name, identifier);
     }
     return;
   }
 }
 
-// Throws if `payload` is a payment message that contradicts the transfer with `fields`.
-export function checkPayload(configuration, fields, payload) {
+// Throws if `payload` is a payment message that contradicts the transfer of `receipt`.
+// Returns "match", "unchecked", or "incomplete" if `verifier` lacks the configuration that has the agents' BICs.
+export function checkPayload(verifier, receipt, payload) {
+  const [configuration, fields] = [verifier.findEntryConfiguration(receipt), receipt.leaf.body.fields];
+  // A currency never changes, but the BICs of another configuration can name other members.
+  const members = configuration?.members ?? [];
   const text = new TextDecoder().decode(payload);
   const asciiText = text.replaceAll("\0", ""); // ASCII characters in UTF-16.
-  if (!messagePattern.test(asciiText)) return;
+  if (!messagePattern.test(asciiText)) return "unchecked";
   try {
     if (asciiText.includes("<!DOCTYPE")) throw new Error("it has a DOCTYPE");
     const document = new DOMParser().parseFromString(text, "application/xml");
     if (document.querySelector("parsererror"))
       throw new Error("it is not one well-formed XML document in UTF-8");
     const transaction = findOnlyElement(document.documentElement, "CdtTrfTxInf");
-    compareAmount(configuration, fields, transaction);
-    compareAgent(configuration, fields.debtorAccount, debtorAgents, transaction);
-    compareAgent(configuration, fields.creditorAccount, creditorAgents, transaction);
+    compareAmount(configuration ?? receipt.configuration, fields, transaction);
+    compareAgent(members, fields.debtorAccount, debtorAgents, transaction);
+    compareAgent(members, fields.creditorAccount, creditorAgents, transaction);
+    return configuration ? "match" : "incomplete";
   } catch (error) {
     throw new Error(
       `the signatures are authentic, but the payment message contradicts its transfer: ${error.message}`,

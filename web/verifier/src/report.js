@@ -102,7 +102,7 @@ function createSignerList({ configuration, signers }) {
   return createElement("ul", "signers", ...items);
 }
 
-function createEvidenceSection({ leaf, payload, linkedCheckpoint }, isCheckpointMatched) {
+function createEvidenceSection({ leaf, payload, payloadVerdict, linkedCheckpoint }, isCheckpointMatched) {
   const source = isCheckpointMatched ? "your checkpoint" : "a checkpoint that the evidence itself supplies";
   const payloadElement = createElement("pre");
   appendVisibleBytes(payloadElement, payload);
@@ -111,6 +111,14 @@ function createEvidenceSection({ leaf, payload, linkedCheckpoint }, isCheckpoint
     createDetailList([
       ["Consistent with", linkedCheckpoint && `${source}, of ${linkedCheckpoint.index + 1n} entries`],
       ["Payload", payload.length > 0 ? payloadElement : "empty"],
+      ...(payloadVerdict === "incomplete"
+        ? [
+            [
+              "Not compared",
+              "The payload's agents, since the file omits the BICs of that time. Add the history file.",
+            ],
+          ]
+        : []),
     ]),
   ];
 }

@@ -108,15 +108,16 @@ export class Verifier {
     return configuration.number === number ? configuration : null;
   }
 
-  // Returns the one under which the entry of `receipt` has executed, or its certificate's if the history omits it.
+  // Returns the one under which the entry of `receipt` has executed, or null if the history may omit it.
   findEntryConfiguration(receipt) {
     const { configuration } = this.#proposals.findLast(
       ({ resumeCheckpoint, entryIndex }) =>
         (resumeCheckpoint?.index ?? entryIndex ?? 0n) < receipt.leaf.index,
     );
     const isExact =
-      configuration === this.getLatestConfiguration() || this.findConfiguration(configuration.number + 1n);
-    return isExact ? configuration : receipt.configuration;
+      configuration.number >= receipt.configuration.number ||
+      this.findConfiguration(configuration.number + 1n);
+    return isExact ? configuration : null;
   }
 
   isCreatedByRecovery(number) {
