@@ -65,6 +65,9 @@ Nobody but their author has checked these.
 | The feed of a new member waits for idle archives | Two reads of the first index failed it once. A background job is the assumed cause |
 | A recovery without its first segment does not wait for healthy replicas | They are healthy only until they scrub it |
 
+A second model later reviewed those seven changes. It found five weaker: the disabled full-disk scenario, the resends' expected failure, the snapshot interval of 60, the gateway as witness, and the unchecked health.
+The first three have been restored. The other two changes are as strict.
+
 ## Restored
 
 | Row of "Weaker" | Now |
