@@ -86,6 +86,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [payment-file-reading](payment-file-reading.md) | Reading large payment files in bounded memory |
 | [leads-on-payments](leads-on-payments.md) | The outcome of each suspicion about payment files, resends and statements |
 | [held-references](held-references.md) | Unpaid and refused payments keep their references, and are not forgotten |
+| [order-independent-matching](order-independent-matching.md) | A flagged payment stops its original whenever that arrives, and `expired` is final |
 | [stateless-payment-tools](stateless-payment-tools.md) | Resends without markers or a database, and what that loses |
 | [payment-fields-and-resends](payment-fields-and-resends.md) | Which ISO 20022 fields are honoured, and what counts as a resend |
 | [member-feeds](member-feeds.md) | Feeds and statements |

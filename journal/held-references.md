@@ -118,6 +118,8 @@ The tester attacked these arguments, and two rows are known issues instead of li
 - The fifth is a trade-off. Refusing every later match would never pay twice. So would a record on the sender's host, with which 1.2.0 stopped a revoked original. The same holds if the flagged resend has changed an identifier.
   A confirmation of the first match would even tell the two histories apart, but the rule does not use it.
 
+[order-independent-matching.md](order-independent-matching.md) has since replaced the fifth row and the status of an expired resend, and re-examines the first.
+
 ## Tests that changed
 
 | Tests | Change and reason |

@@ -49,9 +49,7 @@ struct PaymentInstruction {
 
   bool is_iso20022() const { return !identifiers.message_name.empty(); }
   bool is_flagged() const { return identifiers.resend_flag != ResendFlag::none; }
-  PaymentTransaction get_transaction() const {
-    return {transfer.reference, keys, is_flagged(), transfer.created_at};
-  }
+  PaymentTransaction get_transaction() const { return {transfer.reference, keys, is_flagged()}; }
   // Requires `keys`. Also sets the condition of `transfer`.
   void set_message(std::shared_ptr<const MessageSummary> summary) {
     transfer.condition.is_checked = true;

@@ -11,7 +11,6 @@ struct PaymentTransaction {
   std::string reference;  // Normalized.
   TransactionKeys keys;
   bool is_flagged = false;
-  Timestamp created_at = 0;
 };
 
 // Equal transactions of one message are separate payments, unless they also share a TxId or an InstrId. So

@@ -12,11 +12,10 @@ namespace lemark {
 PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
     : receipt(transfer.receipt), alias(parse_alias_entry(transfer)) {
   const TransferBody body = receipt.get_transfer();
-  const Timestamp ledger_time = receipt.get_leaf().ledger_time;
   if (is_marker(body.fields.operation, body.fields.reference)) {
     if (body.result.outcome == Outcome::duplicate) return;
     for (const MarkerRecord& record : decode_marker_records(transfer.payload))
-      marker_records.push_back(describe_marker_record(record, receipt.get_leaf().id, ledger_time));
+      marker_records.push_back(describe_marker_record(record, receipt.get_leaf().id));
     return;
   }
   std::optional<PaymentTransaction> transaction = parse_payment_transaction(transfer);
@@ -36,7 +35,6 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
   const std::optional<PaymentIdentity> identity =
       transfer.condition ? transfer.condition->identity : std::nullopt;
   transaction->is_flagged = identity && identity->is_flagged;
-  transaction->created_at = std::max(body.fields.created_at, ledger_time);
   payment = RecordedPayment{.transaction = std::move(*transaction),
                             .ledger_reference = normalize_reference(body.fields.reference),
                             .id = receipt.get_leaf().id,

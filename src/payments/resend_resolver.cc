@@ -73,7 +73,9 @@ std::optional<InstructionAnswer> find_held_answer(const TransactionProgress& pro
 }
 
 StepAction decide_unused_reference(const TransactionProgress& progress, const PaymentSearch::Match& match) {
-  const auto answer = match.is_replay ? std::nullopt : find_held_answer(progress, match);
+  // A status query can have answered `expired` before the ledger saw the transaction, and that is final.
+  const bool is_replay = match.is_replay && !progress.has_expired;
+  const auto answer = is_replay ? std::nullopt : find_held_answer(progress, match);
   if (answer && match.is_recorded) return *answer;
   if (progress.denial) return *progress.denial;
   TransactionSend send = create_searched_send(progress, match.searched_id, match.duplicate_of);

@@ -59,57 +59,23 @@ bool has_same_identifiers(const TransactionKeys& keys, const TransactionKeys& ot
          (keys.has_instruction_id || keys.value_key == other.value_key);
 }
 
-// A flagged payment says that an original exists. This recognises an unflagged attempt that may be it.
-class LateOriginalRule {
- public:
-  LateOriginalRule(const RecordedPayment& attempt, Candidates candidates)
-      : attempt_(attempt), keys_(attempt.transaction.keys) {
-    if (attempt.transaction.is_flagged) return;
-    std::ranges::copy_if(candidates, std::back_inserter(other_uses_), [&](const RecordedPayment* other) {
-      const TransactionKeys& keys = other->transaction.keys;
-      return keys.message_key != keys_.message_key && !other->transaction.is_flagged &&
-             !other->is_unpaid_hold() && has_same_identifiers(keys_, keys);
-    });
-  }
-
-  bool applies_to_payment(const RecordedPayment& payment) const {
-    const PaymentTransaction& flagged = payment.transaction;
-    // An import entry is a duplicate that has the identity of its original.
-    const bool is_import = !payment.is_hold && payment.ledger_reference.starts_with(marker_reference_prefix);
-    if (!flagged.is_flagged || (payment.original_index != 0 && !is_import) ||
-        (payment.is_marker_record && flagged.reference != payment.ledger_reference))
-      return false;
-    if (attempt_.id.index < payment.id.index || attempt_.transaction.created_at <= flagged.created_at)
-      return true;
-    if (payment.is_hold || !has_same_identifiers(keys_, flagged.keys) ||
-        keys_.creditor_key != flagged.keys.creditor_key)
-      return false;
-    // Once the payment has had its original, or the identifiers recur, a later message is a recurring
-    // payment.
-    return std::ranges::none_of(other_uses_, [&](const RecordedPayment* other) {
-      const TransactionKeys& keys = other->transaction.keys;
-      return keys.message_key != flagged.keys.message_key &&
-             (!is_certain_resend(keys_, flagged.keys) ||
-              (other->original_index != 0 && other->id.index > payment.id.index &&
-               is_certain_resend(keys, flagged.keys)));
-    });
-  }
-
- private:
-  const RecordedPayment& attempt_;
-  const TransactionKeys& keys_;
-  // Of the identifiers, in unflagged messages with other MsgIds.
-  std::vector<const RecordedPayment*> other_uses_;
-};
+// True if `payment` is flagged and the ledger had no original of it. That original can arrive at any time and
+// with any dates, and no later message can be shown to be it, so the result never changes.
+bool has_unseen_original(const RecordedPayment& payment) {
+  // An import entry is a duplicate that has the identity of its original.
+  const bool is_import = !payment.is_hold && payment.ledger_reference.starts_with(marker_reference_prefix);
+  return payment.transaction.is_flagged && (payment.original_index == 0 || is_import) &&
+         (!payment.is_marker_record || payment.transaction.reference == payment.ledger_reference);
+}
 
 }  // namespace
 
-RecordedPayment describe_marker_record(const MarkerRecord& record, EntryId id, Timestamp ledger_time) {
-  return {.transaction = {normalize_reference(record.reference), record.keys,
-                          record.get_identity().is_flagged, std::max(record.created_at, ledger_time)},
-          .ledger_reference = normalize_reference(record.ledger_reference),
-          .id = id,
-          .is_marker_record = true};
+RecordedPayment describe_marker_record(const MarkerRecord& record, EntryId id) {
+  return {
+      .transaction = {normalize_reference(record.reference), record.keys, record.get_identity().is_flagged},
+      .ledger_reference = normalize_reference(record.ledger_reference),
+      .id = id,
+      .is_marker_record = true};
 }
 
 bool PaymentProbe::finds_identity(const PaymentIdentity& identity) const {
@@ -148,12 +114,12 @@ std::vector<PaymentProbe> list_payment_probes(const PaymentTransaction& transact
 
 PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates) {
   const PaymentTransaction& transaction = attempt.transaction;
-  const LateOriginalRule late_original_rule(attempt, candidates);
   const auto may_repeat = [&](const RecordedPayment& candidate) {
     const TransactionKeys& keys = candidate.transaction.keys;
-    // The match is not symmetric, and an entry that follows a hold can be its resend.
+    // With a flag on either side, the match is symmetric, so the order of arrival does not matter. Without
+    // one it is not, and an entry that follows a hold can be its resend.
     return may_repeat_payment(transaction.keys, keys,
-                              transaction.is_flagged || late_original_rule.applies_to_payment(candidate)) ||
+                              transaction.is_flagged || has_unseen_original(candidate)) ||
            (attempt.id.index < candidate.id.index &&
             may_repeat_payment(keys, transaction.keys, /*is_flagged=*/false));
   };

@@ -11,7 +11,6 @@ namespace lemark {
 
 // One attempt to pay a transaction: an entry, the record of a marker, or the one that is being sent.
 struct RecordedPayment {
-  // Its created_at is the later of the transaction's own and the ledger time of `id`.
   PaymentTransaction transaction;
   std::string ledger_reference;     // Normalized. Of the entry, or of the record's payment.
   EntryId id{.index = UINT64_MAX};  // Of the entry or the marker.
@@ -29,7 +28,7 @@ struct RecordedPayment {
   bool is_unpaid_hold() const { return is_hold && original_index == 0; }
 };
 
-RecordedPayment describe_marker_record(const MarkerRecord& record, EntryId id, Timestamp ledger_time);
+RecordedPayment describe_marker_record(const MarkerRecord& record, EntryId id);
 
 // One lookup in the index of fingerprints.
 struct PaymentProbe {

@@ -26,20 +26,17 @@ bool selects_message_time(const ReferenceKey& key, const SignedTransfer& entry) 
   return false;
 }
 
-// The entry of an old or postdated resend has another created_at than its message. True if `key`, which has
-// found no entry and the status `status`, names that resend.
-bool names_redated_resend(PaymentEntryReader& reader, const ReferenceKey& key, TransferStatus status,
+// The entry of a postdated resend, or an alias entry, has another created_at than its message. True if `key`,
+// which has found no entry and the status `status`, names that resend.
+bool names_redated_resend(Client& client, const ReferenceKey& key, TransferStatus status,
                           const PaymentEntry& resend, const Receipt& payment) {
   if (is_uuid(normalize_reference(key.reference)) &&
       (status != TransferStatus::expired || (resend.alias && !resend.alias->is_expired)))
     return true;
   if (resend.alias) return selects_time(key, payment.get_transfer().fields.created_at);
-  const auto has_time = [&](const PaymentEntry& entry) {
-    return selects_message_time(key, reader.get_client().get_signed_transfer(entry.receipt.get_index()));
-  };
-  // A hold shows that the message had expired before it became a replay, and that status is final.
-  return has_time(resend) &&
-         std::ranges::none_of(reader.read_holds({normalize_reference(key.reference)}).front(), has_time);
+  // The entry has executed, so only a time before its created_at can have been answered `expired` until then.
+  if (key.created_at && *key.created_at < resend.receipt.get_transfer().fields.created_at) return false;
+  return selects_message_time(key, client.get_signed_transfer(resend.receipt.get_index()));
 }
 
 // True if `duplicate`, which follows the first use of its reference, only records another identity of it.
@@ -72,7 +69,7 @@ TransferAnswer resolve_resend_status(Client& client, const StatusQuery& query, c
   const Receipt& result = payment ? *payment : *first_use;
   const bool is_named = answer.receipt ? answer.receipt->get_index() == first_use->get_index() ||
                                              names_first_use(client, key, *answer.receipt, use)
-                                       : use.is_resend() && names_redated_resend(reader, key, answer.status,
+                                       : use.is_resend() && names_redated_resend(client, key, answer.status,
                                                                                  use.first_entry, result);
   if (!is_named) return answer;
   // The outcome of an alias entry is not that of its resend.

@@ -3,6 +3,8 @@
 from datetime import timedelta
 from urllib.parse import quote
 
+import pytest
+
 from support.gateway import Gateway
 from support.governance import apply_change, run_transfer
 from support.messages import MessageSender, create_other_host, format_message, generate_uetr, list_codes
@@ -58,27 +60,34 @@ def test_expired_resend_without_uetr_stays_expired(cluster, tmp_path):
         assert gateway.send_request("GET", f"/v1/transfers/RENT{query}")[1]["status"] == expected_status
 
 
-def test_late_resend_without_uetr_is_committed_on_every_host(cluster, tmp_path):
+@pytest.mark.parametrize("has_uetr", [True, False], ids=["changed_uetr", "lost_uetr"])
+def test_status_that_precedes_an_expired_resend_stays_expired(start_cluster, tmp_path, has_uetr):
+    cluster = start_cluster(replicas=1)
+    sender, uetr = MessageSender(cluster, tmp_path), generate_uetr() * has_uetr
+    reference, expired_time = uetr or "RENT", get_current_time() - timedelta(days=30)
+    original = send_payment(sender, generate_uetr(), get_current_time())
+    assert read_status(cluster, reference, expired_time) == "expired"
+    text = format_message("M", [sender.format_transaction(uetr, "RENT")], created_at=expired_time)
+    for _ in range(2):
+        result, statuses = sender.submit_path(sender.write_file(text))
+        assert list_codes(statuses) == ["AM05"] and original.transaction_id in result.stdout
+    assert read_status(cluster, reference, expired_time) == "expired"
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("offset_seconds", [0, 3], ids=["current", "postdated"])
+def test_replay_without_uetr_stays_committed_after_the_window(start_cluster, tmp_path, offset_seconds):
+    cluster = start_cluster(replicas=1)
     sender, hosts = MessageSender(cluster, tmp_path), (cluster, create_other_host(cluster))
-    time = get_current_time() - timedelta(hours=1)
-    replay = send_payment(sender, generate_uetr(), time)._replace(is_replay=True)
-    apply_change(cluster, "--duplicate-window", 1800)
-    run_transfer(cluster, "bank03", "bank04", check=True)
+    replay = send_payment(sender, generate_uetr(), get_current_time())._replace(is_replay=True)
+    time = get_current_time() + timedelta(seconds=offset_seconds)
     assert replay.code == "ACSC" and send_payment(sender, "", time) == replay
+    apply_change(cluster, "--duplicate-window", 10)
+    wait_for_window_to_pass(cluster)
+    assert send_payment(sender, "", time) == replay
     assert [read_status(host, "RENT", time) for host in hosts] == ["committed"] * 2
     # This can be last month's transfer with that reference.
     assert read_status(hosts[1], "RENT", time - timedelta(days=30)) == "expired"
-
-
-def test_paid_resend_without_uetr_is_committed_on_every_host(start_cluster, tmp_path):
-    cluster = start_cluster(replicas=1)
-    sender, hosts = MessageSender(cluster, tmp_path), (cluster, create_other_host(cluster))
-    old_time = get_current_time() - timedelta(days=30)
-    original, resend = ([sender.format_transaction(value, "T")] for value in (generate_uetr(), ""))
-    sender.send_text(format_message("M", original))
-    assert list_codes(sender.send_text(format_message("M", resend, created_at=old_time))) == ["ACSC replay"]
-    statuses = [read_status(host, "T", old_time) for host in hosts]
-    assert statuses == ["committed"] * 2
 
 
 def test_expired_transfer_whose_reference_is_the_transaction_id_of_a_resend(start_cluster, tmp_path):
@@ -92,23 +101,13 @@ def test_expired_transfer_whose_reference_is_the_transaction_id_of_a_resend(star
     assert statuses == ["expired"] * 2
 
 
-def test_paid_resend_is_committed_on_its_host_after_an_expired_attempt(start_cluster, tmp_path):
-    cluster = start_cluster(replicas=1)
-    sender, time = MessageSender(cluster, tmp_path), get_current_time()
-    original, resend = ([sender.format_transaction(value, "T")] for value in (generate_uetr(), ""))
-    for transactions, age_days in ((original, 30), (resend, 30), (original, 0), (resend, 20)):
-        created_at = time - timedelta(days=age_days)
-        codes = list_codes(sender.send_text(format_message("M", transactions, created_at=created_at)))
-    assert (codes, read_status(cluster, "T", created_at)) == (["ACSC replay"], "committed")
-
-
-def test_resend_with_an_old_time_stays_a_replay_after_its_transaction_id_is_reused(cluster, tmp_path):
+def test_resend_with_an_old_time_stays_refused_after_its_transaction_id_is_reused(cluster, tmp_path):
     sender, old_time = MessageSender(cluster, tmp_path), get_current_time() - timedelta(days=30)
     sender.send_text(format_message("M", [sender.format_transaction("", "RENT")]))
     resend = format_message("M", [sender.format_transaction(generate_uetr(), "RENT")], created_at=old_time)
-    sender.send_text(resend)
+    assert list_codes(sender.send_text(resend)) == ["AM05"]
     apply_change(cluster, "--duplicate-window", 10)
     wait_for_window_to_pass(cluster)
     options = ("--reference", "RENT", "--created-at", get_current_time().isoformat())
     run_transfer(cluster, "bank01", "bank02", *options, check=True)
-    assert list_codes(sender.send_text(resend)) == ["ACSC replay"]
+    assert list_codes(sender.send_text(resend)) == ["AM05"]

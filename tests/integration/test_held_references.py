@@ -37,7 +37,8 @@ def read_status(sender, reference, *options):
 
 
 @pytest.mark.parametrize("keeps_uetr", [True, False])
-@pytest.mark.parametrize("has_hold, resend_instruction_id", [(True, ""), (True, "J"), (False, "")])
+@pytest.mark.parametrize("has_hold", [True, False])
+@pytest.mark.parametrize("resend_instruction_id", ["", "J"])
 def test_redated_original_does_not_pay_after_its_flagged_resend(
     sender, has_hold, resend_instruction_id, keeps_uetr
 ):
@@ -83,6 +84,12 @@ def test_uetr_of_an_expired_resend_and_its_original_pay_once(sender, interface, 
     assert run_lemark_json("audit", *options)["valid"]
 
 
+def test_original_does_not_pay_after_the_rerun_of_its_expired_flagged_resend(sender):
+    resend, rerun, original = ([sender.format_transaction(generate_uetr(), "T")] for _ in range(3))
+    send_expired_message(sender, "N", resend, POSSIBLE_DUPLICATE)
+    assert send_message(sender, "N", rerun) + send_message(sender, "M", original) == ["ACSC", "ACSC replay"]
+
+
 def test_repeated_attempt_has_one_hold(sender):
     uetr, created_at = generate_uetr(), get_current_time() - timedelta(days=30)
     expired = format_message("M", [sender.format_transaction(uetr)], created_at=created_at)
@@ -100,10 +107,10 @@ def test_repeated_original_stays_expired_after_its_resend_settles(sender, has_ue
     uetr, created_at = generate_uetr() if has_uetr else "", get_current_time() - timedelta(days=30)
     original = format_message("M", [sender.format_transaction(uetr, "T")], created_at=created_at)
     resend = format_message("M", [sender.format_transaction(generate_uetr(), "T")])
-    for text, expected_code in ((original, "DT01"), (resend, "ACSC"), (original, "ACSC replay")):
+    for text, expected_code in ((original, "DT01"), (resend, "ACSC"), (original, "AM05")):
         assert list_codes(sender.send_text(text)) == [expected_code]
         assert read_status(sender, uetr or "T", "--created-at", created_at.isoformat()) == "expired"
-    assert read_status(sender, uetr or "T") == "committed"
+    assert read_status(sender, uetr or "T") == "unknown"
 
 
 @pytest.mark.parametrize("interface", ["submit", "gateway"])
@@ -166,14 +173,14 @@ def test_copy_without_a_uetr_in_the_same_message_does_not_pay(sender):
     assert send_message(sender, "M", [original, sender.format_transaction("", "T", "I")]) == ["ACSC", "AM05"]
 
 
-def test_imported_flagged_payment_refuses_its_recurring_payment_once(sender):
+def test_imported_flagged_payment_refuses_each_payment_that_can_be_its_original(sender):
     text = format_message("M", [sender.format_transaction(generate_uetr())], POSSIBLE_DUPLICATE)
     path = sender.write_file(f"<Envelope>{text}</Envelope>")
     run_transfer(sender.cluster, "bank01", "bank02", "--payload-file", path, check=True)
     sender.cluster.run_command("import-payments", "--member", "bank01")
     transactions = [[sender.format_transaction(generate_uetr())] for _ in range(2)]
     codes = [send_message(sender, *item, age=timedelta(seconds=-2)) for item in zip("NO", transactions)]
-    assert codes == [["AM05"], ["ACSC"]]
+    assert codes == [["AM05"], ["AM05"]]
 
 
 def test_reissue_of_a_rejected_payment_that_its_flagged_resend_overtakes_pays_once_it_is_confirmed(sender):

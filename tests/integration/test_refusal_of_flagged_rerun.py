@@ -26,8 +26,12 @@ def test_flagged_rerun_of_a_payment_that_a_later_message_can_have_made_pays_only
     sender.send_text(format_message("N", [sender.format_transaction(generate_uetr(), *identifiers)]))
     assert list_codes(sender.send_text(format_message("M", [payment], POSSIBLE_DUPLICATE))) == ["AM05"]
     assert sender.get_paid_minor() == 100
-    new_payment = sender.format_transaction(generate_uetr(), *identifiers, text=text)
-    assert list_codes(sender.send_text(format_message("O", [new_payment]))) == ["ACSC"]
+    uetr = generate_uetr()
+    message = format_message("O", [sender.format_transaction(uetr, *identifiers, text=text)])
+    if header:
+        # It can be the original of the flagged attempt, which had none.
+        assert list_codes(sender.send_text(message)) == ["AM05"]
+    assert list_codes(sender.send_text(message, confirmed_references=[uetr] * bool(header))) == ["ACSC"]
     assert sender.get_paid_minor() == 200
 
 

@@ -119,17 +119,25 @@ def test_original_that_follows_its_flagged_resend_is_a_replay(sender, is_other_h
     assert sender.get_paid_minor() == 100
 
 
-@pytest.mark.parametrize(
-    "instruction_ids, second_code", [("IJK", "ACSC"), ("III", "AM05"), ([""] * 3, "AM05")]
-)
-def test_recurring_payment_after_a_flagged_one_is_refused_only_once_and_without_a_new_identifier(
-    sender, instruction_ids, second_code
-):
-    codes = []
-    for message_id, header, instruction_id in zip("NMO", (POSSIBLE_DUPLICATE, "", ""), instruction_ids):
-        transaction = sender.format_transaction(generate_uetr(), "", instruction_id)
-        codes += list_codes(sender.send_text(format_message(message_id, [transaction], header)))
-    assert codes == ["ACSC", second_code, "ACSC"]
+@pytest.mark.parametrize("identifier", ["transaction_id", "end_to_end_id"])
+def test_recurring_payment_with_a_distinct_identifier_settles_after_a_flagged_one(sender, identifier):
+    for message_id, header in zip("NMO", (POSSIBLE_DUPLICATE, "", "")):
+        transaction = sender.format_transaction(generate_uetr(), **{identifier: message_id})
+        assert list_codes(sender.send_text(format_message(message_id, [transaction], header))) == ["ACSC"]
+
+
+@pytest.mark.parametrize("instruction_ids", ["IJK", "III", [""] * 3])
+def test_confirmed_recurring_payment_does_not_let_the_original_of_a_flagged_one_pay(sender, instruction_ids):
+    uetrs = [generate_uetr() for _ in range(3)]
+    resend, recurring, original = (
+        [sender.format_transaction(uetr, "", item)] for uetr, item in zip(uetrs, instruction_ids)
+    )
+    statuses = sender.send_text(format_message("N", resend, POSSIBLE_DUPLICATE))
+    for _ in range(2):
+        statuses += sender.send_text(format_message("O", recurring), confirmed_references=uetrs[1:2])
+    statuses += sender.send_text(format_message("M", original))
+    assert list_codes(statuses) == ["ACSC", "AM05", "ACSC", "AM05"]
+    assert sender.get_paid_minor() == 200
 
 
 def test_no_interface_of_the_command_reuses_the_reference_of_a_marker(sender, cluster, tmp_path):
@@ -180,11 +188,13 @@ def test_flagged_message_is_new_beside_any_number_of_recorded_payments_with_othe
     assert send_payment(sender, "N", header=POSSIBLE_DUPLICATE).code == "ACSC"
 
 
-def test_original_that_follows_its_changed_resend_pays_only_as_a_new_payment(sender):
+def test_original_that_follows_its_changed_resend_pays_only_once_it_is_confirmed(sender):
     assert send_payment(sender, "N", header=POSSIBLE_DUPLICATE, text="Repaired invoice").code == "ACSC"
     uetr = generate_uetr()
     statuses = [send_payment(sender, "M", uetr), send_payment(sender, "O"), send_payment(sender, "M", uetr)]
-    assert list_codes(statuses) == ["AM05", "ACSC", "AM05"]
+    assert list_codes(statuses) == ["AM05"] * 3
+    text = format_message("M", [sender.format_transaction(uetr, "T")])
+    assert list_codes(sender.send_text(text, confirmed_references=[uetr])) == ["ACSC"]
     assert sender.get_paid_minor() == 200
 
 
@@ -195,15 +205,6 @@ def test_uetr_of_a_resend_of_a_rejected_payment_does_not_pay(sender, cluster):
     resend = send_payment(sender, "M", uetr)
     apply_change(cluster, "--debit-cap", "bank01:EUR=100000")
     assert resend.code == "AM04" and send_payment(create_other_sender(sender), "N", uetr) == resend
-
-
-def test_status_with_the_time_of_an_old_resend_is_that_of_its_original(sender, cluster):
-    original, uetr, time = send_payment(sender, "M"), generate_uetr(), get_current_time() - timedelta(days=30)
-    assert send_payment(sender, "M", uetr, created_at=time).is_replay
-    host = create_other_host(cluster)
-    for options in (("--created-at", time.isoformat()), ("--date", time.date().isoformat())):
-        report = host.run_json("status", "--member=bank01", "--reference", uetr, *options)
-        assert report.get("transaction_id") == original.transaction_id
 
 
 @pytest.mark.parametrize("original_text, expected_code", [("Invoice", "ACSC replay"), ("Invoce", "AM05")])
@@ -233,11 +234,11 @@ def test_file_on_two_hosts_pays_once_although_one_has_an_unused_resend(sender, c
     assert sender.get_paid_minor() == 100, statuses
 
 
-def test_flagged_payment_stops_every_earlier_message_but_only_one_later_one(sender):
+def test_flagged_payment_stops_every_earlier_and_later_message(sender):
     original = format_dated_payment(sender, "M")
     statuses = [send_payment(sender, "N", header=POSSIBLE_DUPLICATE), send_payment(sender, "O")]
     statuses += [*sender.send_text(original), send_payment(sender, "P")]
-    assert list_codes(statuses) == ["ACSC", "ACSC replay", "ACSC replay", "ACSC"]
+    assert list_codes(statuses) == ["ACSC", "ACSC replay", "ACSC replay", "ACSC replay"]
 
 
 def test_uetr_of_a_resend_with_an_early_expiry_does_not_pay(sender, cluster):

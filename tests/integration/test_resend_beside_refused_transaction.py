@@ -157,11 +157,14 @@ def test_expired_original_does_not_hide_its_settled_resend_under_its_message_id(
 
 
 def test_payment_with_another_transaction_id_settles_beside_a_redated_original(cluster, tmp_path):
+    """With the MsgId and the date of the flagged resend, it could be the original of that."""
     sender = MessageSender(cluster, tmp_path)
-    original, resend, other = format_dated_payments(sender, "transaction_id", (1, 2, 2))
+    original, resend, other = format_dated_payments(sender, "transaction_id", (1, 2, 1))
     assert send_message(sender, "M", [original], age_days=30) == ["DT01"]
     assert send_message(sender, "M", [resend], POSSIBLE_DUPLICATE) == ["ACSC"]
-    assert send_message(sender, "M", [original, other.replace(">A<", ">B<")]) == ["AM05", "ACSC"]
+    doubtful = format_dated_payments(sender, "transaction_id", (2,))[0].replace(">A<", ">C<")
+    codes = send_message(sender, "M", [original, other.replace(">A<", ">B<"), doubtful])
+    assert codes == ["AM05", "ACSC", "AM05"]
 
 
 @pytest.mark.parametrize("identifier", ["instruction_id", "transaction_id"])

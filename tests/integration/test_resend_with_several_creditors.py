@@ -1,6 +1,7 @@
 """Two transactions that differ only in InstdAgt are ambiguous, so neither gets the status of the other."""
 
 from datetime import timedelta
+from xml.etree import ElementTree
 
 import pytest
 
@@ -47,9 +48,11 @@ def test_flagged_resends_are_refused(cluster, tmp_path, step):
     assert list_codes(resends) == ["AM05"] * 2
 
 
-def test_earlier_resend_stops_only_the_original_with_its_creditor(cluster, tmp_path):
+def test_original_with_another_creditor_than_its_earlier_resend_pays_once_it_is_confirmed(cluster, tmp_path):
     sender = MessageSender(cluster, tmp_path)
     sender.send_text(format_message("N", format_payments(sender, "T")[1:], POSSIBLE_DUPLICATE))
-    codes = list_codes(sender.send_text(format_message("M", format_payments(sender, "T"))))
-    assert codes == ["ACSC", "AM05"]
+    originals = format_payments(sender, "T")
+    text, uetr = format_message("M", originals), ElementTree.fromstring(originals[0]).findtext("PmtId/UETR")
+    assert list_codes(sender.send_text(text)) == ["AM05", "AM05"]
+    assert list_codes(sender.send_text(text, confirmed_references=[uetr])) == ["ACSC", "AM05"]
     assert [sender.get_paid_minor(creditor) for creditor in CREDITORS] == [100, 100]

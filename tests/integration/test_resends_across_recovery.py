@@ -58,6 +58,17 @@ def test_flagged_resend_of_a_revoked_payment_stops_its_original(sender, other_se
     assert sender.get_paid_minor() == 100
 
 
+def test_redated_revoked_payment_does_not_pay_after_a_resend_with_another_instruction_id(sender, cluster):
+    backup = create_backup(sender)
+    original, resend = ([sender.format_transaction(generate_uetr(), "", name)] for name in "IJ")
+    sender.send_text(format_message("M", original))
+    recover_from_backup(cluster, backup)
+    statuses = sender.send_text(format_message("N", resend, POSSIBLE_DUPLICATE))
+    created_at = get_current_time() + timedelta(seconds=2)
+    statuses += sender.send_text(format_message("M", original, created_at=created_at))
+    assert (list_codes(statuses), sender.get_paid_minor()) == (["ACSC", "AM05"], 100)
+
+
 def test_revoked_payment_pays_once_beside_another_of_its_message(sender, other_sender, cluster):
     backup, uetr = create_backup(sender), generate_uetr()
     send_payment(sender, "M", uetr)

@@ -304,7 +304,7 @@ class FaultScenario(Scenario):
         recover_ledger(self.cluster, [backup_directory], ["r3", "r4", "r5"])
 
     def resend_after_recovery(self, message_id, payments):
-        resends = self.renew_uetrs(self.random.sample(payments, self.random.randint(1, len(payments))))
+        resends = self.renew_uetrs(self.generate_resends(payments))
         if self.random.random() < 0.7:
             self.create_send(self.generate_uetr()[:18], resends, POSSIBLE_DUPLICATE)()
         else:

@@ -100,7 +100,11 @@ def test_payments_with_and_without_markers_stop_their_resends(cluster, old_sende
         assert send_payment(new_sender, name, name) == "AM05", name
         assert send_payment(new_sender, "N", name, header=POSSIBLE_DUPLICATE) == "AM05", name
         assert send_payment(new_sender, name, name, uetr) == "ACSC replay", name
-        assert send_payment(new_sender, name, f"next {name}") == "ACSC", name
+        if name == "flagged":
+            # With its MsgId, values and dates, it can be the original of the flagged payment.
+            assert send_payment(new_sender, name, "doubtful") == "AM05"
+        message_id = "next" if name == "flagged" else name
+        assert send_payment(new_sender, message_id, f"next {name}") == "ACSC", name
     assert new_sender.get_paid_minor() == 200 * len(uetrs)
 
 

@@ -17,6 +17,7 @@ struct TruePayment {
   size_t group = 0;  // The payments of a group have equal values.
   size_t settled_count = 0;
   bool has_expired = false;
+  bool has_distinct_transaction_id = false;  // It is a recurring payment that no other resembles.
 };
 
 struct PaymentGroup {
@@ -24,8 +25,12 @@ struct PaymentGroup {
   bool has_doubtful_resend = false;  // It has a flag or a new UETR, so it can match an equal payment.
 };
 
+struct DatedTransaction : PaymentTransaction {
+  Timestamp created_at = 0;
+};
+
 struct GeneratedMessage {
-  std::vector<PaymentTransaction> transactions;
+  std::vector<DatedTransaction> transactions;
   std::vector<size_t> payment_indexes;  // No rule reads them.
   MessageSummary summary;
   bool is_resend = false;
@@ -37,7 +42,7 @@ struct PaymentRequest {
   size_t offset = 0;
   bool is_answered = false;
 
-  const PaymentTransaction& get_transaction() const { return message->transactions[offset]; }
+  const DatedTransaction& get_transaction() const { return message->transactions[offset]; }
 };
 
 struct SentBatch {
@@ -68,7 +73,8 @@ class GeneratedHistory {
     }
     for (const TruePayment& payment : payments_) {
       const PaymentGroup& group = groups_[payment.group];
-      const bool is_distinguishable = group.payment_count == 1 || !group.has_doubtful_resend;
+      const bool is_distinguishable =
+          group.payment_count == 1 || !group.has_doubtful_resend || payment.has_distinct_transaction_id;
       EXPECT_LE(payment.settled_count, 1) << "group " << payment.group << log_;
       EXPECT_GE(payment.settled_count, is_distinguishable && !payment.has_expired ? 1 : 0)
           << "group " << payment.group << log_;
@@ -85,19 +91,21 @@ class GeneratedHistory {
     const size_t choice = draw_below(100);
     if (choice < 12 || messages_.empty()) return send_new_payments();
     if (choice < 16) return send_recurring_payment();
-    if (choice < 36) return resend_message();
+    if (choice < 36) return resend_message(draw_message(), /*is_complete=*/false);
     if (choice < 40) {
       ledgers_.time += draw_below(60) * one_second;
     } else if (choice < 46) {
       ledgers_.roll_back_frames({list_batches(draw_batches(100)), list_batches(draw_batches(100))});
       ++ledgers_.term;
+    } else if (choice < 50 && !unseen_originals_.empty()) {
+      send_redated_original();
     } else {
       commit_frame(draw_batches(25), draw_percent(12));
     }
   }
 
   void add_payment(GeneratedMessage& message, const TransactionKeys& keys, size_t group) {
-    message.transactions.push_back({draw_uetr(), keys, false, ++ledgers_.time});
+    message.transactions.push_back({{draw_uetr(), keys, false}, ++ledgers_.time});
     message.payment_indexes.push_back(payments_.size());
     payments_.push_back({group});
     ++groups_[group].payment_count;
@@ -119,6 +127,16 @@ class GeneratedHistory {
       if (keys.has_instruction_id) keys.instruction_key = draw_key();
       add_payment(message, keys, groups_.size() - 1);
     }
+    if (draw_percent(60)) return send_message(std::move(message));
+    // The original does not reach the ledger, which also models one that a disaster recovery has revoked.
+    unseen_originals_.push_back(message);
+    resend_message(messages_.emplace_back(std::move(message)), /*is_complete=*/true);
+  }
+
+  void send_redated_original() {
+    GeneratedMessage message = std::move(unseen_originals_.front());
+    unseen_originals_.pop_front();
+    for (DatedTransaction& transaction : message.transactions) transaction.created_at = ++ledgers_.time;
     send_message(std::move(message));
   }
 
@@ -130,28 +148,31 @@ class GeneratedHistory {
     if (keys.transaction_id_key != 0) keys.transaction_id_key = draw_key();
     GeneratedMessage message;
     add_payment(message, keys, payments_[earlier.payment_indexes[0]].group);
+    payments_.back().has_distinct_transaction_id = keys.transaction_id_key != 0;
     send_message(std::move(message));
   }
 
   // Each resend keeps a link to its payment that does not depend on which of the two arrives first.
-  void resend_message() {
-    const GeneratedMessage& earlier = draw_message();
+  void resend_message(const GeneratedMessage& earlier, bool is_complete) {
     const bool is_recorded = earlier.recorded_count == earlier.transactions.size();
     const bool is_flagged = draw_percent(40) || (!is_recorded && earlier.is_resend);
     const bool has_new_uetrs = draw_percent(60);
     const bool has_new_message_id = draw_percent(50) && (is_flagged || (is_recorded && !has_new_uetrs));
-    const bool has_new_time = draw_percent(70) && (is_flagged || is_recorded);
+    const bool has_new_time = draw_percent(70);
+    const bool has_new_instruction_ids = has_new_uetrs && draw_percent(60);
     const int64_t message_key = draw_key();
     GeneratedMessage message{.is_resend = true};
     for (size_t offset = 0; offset < earlier.transactions.size(); ++offset) {
       PaymentGroup& group = groups_[payments_[earlier.payment_indexes[offset]].group];
-      if (offset > 0 && group.payment_count == 1 && draw_percent(30)) continue;
-      PaymentTransaction& transaction = message.transactions.emplace_back(earlier.transactions[offset]);
+      if (!is_complete && offset > 0 && group.payment_count == 1 && draw_percent(30)) continue;
+      DatedTransaction& transaction = message.transactions.emplace_back(earlier.transactions[offset]);
       message.payment_indexes.push_back(earlier.payment_indexes[offset]);
       transaction.is_flagged = is_flagged;
       if (has_new_uetrs) transaction.reference = draw_uetr();
       if (has_new_message_id) transaction.keys.message_key = message_key;
-      if (has_new_time) transaction.created_at = ledgers_.time;
+      if (has_new_time) transaction.created_at = ++ledgers_.time;
+      if (has_new_instruction_ids && transaction.keys.has_instruction_id)
+        transaction.keys.instruction_key = draw_key();
       group.has_doubtful_resend |= is_flagged || has_new_uetrs;
     }
     send_message(std::move(message));
@@ -174,7 +195,7 @@ class GeneratedHistory {
 
   void queue_transfer(PaymentRequest& request, std::optional<EntryId> searched_id = {},
                       std::optional<LogIndex> duplicate_of = {}) {
-    const PaymentTransaction& transaction = request.get_transaction();
+    const DatedTransaction& transaction = request.get_transaction();
     const PaymentIdentity identity = request.message->summary.create_identity(transaction);
     queued_requests_.push_back(&request);
     queued_transfers_.push_back({.reference = (draw_percent(10) ? " " : "") + transaction.reference,
@@ -253,7 +274,7 @@ class GeneratedHistory {
   }
 
   void record_entry(const PaymentRequest& request, LogIndex index, const ExecutionResult& result) {
-    PaymentTransaction transaction = request.get_transaction();
+    const DatedTransaction& transaction = request.get_transaction();
     log_ += fmt::format(
         "\n{}: payment {} of group {}, UETR {}, MsgId {}, TxId {}, flag {}, created_at {}, original {}",
         index, request.message->payment_indexes[request.offset], get_payment(request).group,
@@ -265,7 +286,6 @@ class GeneratedHistory {
     const LogIndex first_index = first_uses_.try_emplace(transaction.reference, index).first->second;
     EXPECT_EQ(ledgers_.get_ledger().find_reference("bank01", transaction.reference).value_or(first_index),
               first_index);
-    transaction.created_at = ledgers_.time;
     entries_[index] = {.transaction = transaction,
                        .ledger_reference = transaction.reference,
                        .id = {.index = index},
@@ -276,7 +296,7 @@ class GeneratedHistory {
 
   void handle_result(PaymentRequest& request, const TransferCondition& condition,
                      const TransferResult& result) {
-    const PaymentTransaction& transaction = request.get_transaction();
+    const DatedTransaction& transaction = request.get_transaction();
     const auto is_own_entry = [&](const RecordedPayment& entry) {
       return entry.ledger_reference == transaction.reference &&
              entry.transaction.keys.message_key == transaction.keys.message_key;
@@ -298,7 +318,7 @@ class GeneratedHistory {
   }
 
   std::optional<LogIndex> search_history(const PaymentRequest& request) const {
-    const PaymentTransaction& transaction = request.get_transaction();
+    const DatedTransaction& transaction = request.get_transaction();
     if (first_uses_.contains(transaction.reference)) return first_uses_.at(transaction.reference);
     const std::vector<PaymentProbe> probes = list_payment_probes(transaction);
     std::vector<const RecordedPayment*> candidates;
@@ -331,6 +351,7 @@ class GeneratedHistory {
   std::vector<TruePayment> payments_;
   std::vector<PaymentGroup> groups_;
   std::deque<GeneratedMessage> messages_;
+  std::deque<GeneratedMessage> unseen_originals_;
   std::deque<PaymentRequest> requests_;
   std::array<SenderStream, 6> streams_;
   std::vector<PaymentRequest*> queued_requests_;

@@ -18,7 +18,6 @@ struct TransactionFields {
   int64_t date = 0;
   int64_t creditor = 0;
   bool is_flagged = false;
-  Timestamp created_at = 100;
 };
 
 PaymentTransaction create_transaction(const TransactionFields& fields) {
@@ -33,8 +32,7 @@ PaymentTransaction create_transaction(const TransactionFields& fields) {
            .creditor_key = fields.creditor,
            .instructed_agent_key = fields.creditor,
            .has_placeholder_message_id = fields.message_id == 9},
-          fields.is_flagged,
-          fields.created_at};
+          fields.is_flagged};
 }
 
 RecordedPayment create_entry(const TransactionFields& fields, LogIndex index = 1,
@@ -147,19 +145,22 @@ TEST(ResendRules, PlaceholderMessageIdLinksOnlyEqualIdentifiers) {
   EXPECT_EQ(answer_resend(original, {.message_id = 9}), "AM05");
 }
 
-TEST(ResendRules, FlaggedPaymentStopsOneLateOriginal) {
+TEST(ResendRules, FlaggedPaymentStopsEveryLateOriginal) {
   const TransactionFields flagged{.end_to_end_id = 1, .is_flagged = true};
   EXPECT_EQ(answer_resend(flagged, {.message_id = 2, .end_to_end_id = 1}), "AM05");
-  EXPECT_EQ(answer_resend(flagged, {.message_id = 2, .end_to_end_id = 1, .created_at = 101}), "AM05");
-  EXPECT_EQ(
-      answer_resend(flagged, {.message_id = 2, .instruction_id = 1, .end_to_end_id = 1, .created_at = 101}),
-      "new");
+  EXPECT_EQ(answer_resend(flagged, {.message_id = 2, .instruction_id = 1, .end_to_end_id = 1}), "AM05");
+  EXPECT_EQ(answer_resend(flagged, {.message_id = 2, .end_to_end_id = 2}), "new");
 
   std::vector payments = {create_entry({.transaction_id = 1, .is_flagged = true})};
-  const TransactionFields third{.reference = "C", .message_id = 3, .transaction_id = 1, .created_at = 101};
-  EXPECT_EQ(find_original_index(third, payments), 1);
   payments.push_back(create_entry({.reference = "B", .message_id = 2, .transaction_id = 1}, 2, 1));
-  EXPECT_EQ(find_original_index(third, payments), 0);
+  EXPECT_EQ(find_original_index({.reference = "C", .message_id = 3, .transaction_id = 1}, payments), 1);
+  EXPECT_EQ(find_original_index({.reference = "C", .message_id = 3, .transaction_id = 2}, payments), 0);
+}
+
+TEST(ResendRules, FlaggedResendOfARecordedPaymentStopsNoRecurringPayment) {
+  const std::vector payments = {create_entry({}),
+                                create_entry({.reference = "B", .message_id = 2, .is_flagged = true}, 2, 1)};
+  EXPECT_EQ(find_original_index({.reference = "C", .message_id = 3}, payments), 0);
 }
 
 TEST(ResendRules, SettledAttemptPrecedesARejectedOneOfAnotherMessage) {
@@ -180,7 +181,7 @@ TEST(ResendRules, RecordOfAMarkerStopsResendsButNotItsOwnReference) {
                             .is_origin = true};
   const std::vector<MarkerRecord> records = decode_marker_records(encode_fields(uint8_t{1}, record, 'x'));
   ASSERT_EQ(records.size(), 1);
-  std::vector payments = {describe_marker_record(records[0], {1, 1}, 100)};
+  std::vector payments = {describe_marker_record(records[0], {1, 1})};
   const TransactionFields resend{.reference = "B", .transaction_id = 1};
   EXPECT_EQ(find_original_index(resend, payments), 1);
   payments.push_back(create_entry(resend, 2, 1));
@@ -190,18 +191,30 @@ TEST(ResendRules, RecordOfAMarkerStopsResendsButNotItsOwnReference) {
   EXPECT_FALSE(is_marker(Operation::open_account, "lemark-message/import"));
 }
 
+TransactionFields generate_fields(std::mt19937_64& random, std::string reference) {
+  const auto draw_number = [&](int64_t limit) { return static_cast<int64_t>(random() % limit); };
+  return {std::move(reference), 3 * draw_number(4), draw_number(3), draw_number(3),     draw_number(3),
+          draw_number(2),       draw_number(2),     draw_number(2), draw_number(2) == 0};
+}
+
+TEST(ResendRules, MatchWithAFlagIsIndependentOfTheOrderOfArrival) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (int iteration = 0; iteration < 200'000; ++iteration) {
+    const TransactionFields original = generate_fields(random, "A");
+    TransactionFields resend = generate_fields(random, "B");
+    resend.is_flagged = true;
+    ASSERT_EQ(find_original_index(resend, {create_entry(original)}),
+              find_original_index(original, {create_entry(resend)}))
+        << iteration;
+  }
+}
+
 TEST(ResendRules, ProbesFindEveryMatch) {
   std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  const auto draw_number = [&](int64_t limit) { return static_cast<int64_t>(random() % limit); };
-  const auto generate_fields = [&](std::string reference) {
-    return TransactionFields{std::move(reference), 3 * draw_number(4), draw_number(3), draw_number(3),
-                             draw_number(3),       draw_number(2),     draw_number(2), draw_number(2),
-                             draw_number(2) == 0,  random() % 2};
-  };
   size_t match_count = 0;
   for (int iteration = 0; iteration < 200'000; ++iteration) {
-    const RecordedPayment payment = create_entry(generate_fields("A"));
-    const TransactionFields resend = generate_fields("B");
+    const RecordedPayment payment = create_entry(generate_fields(random, "A"));
+    const TransactionFields resend = generate_fields(random, "B");
     if (find_original_index(resend, {payment}) == 0) continue;
     ++match_count;
     const auto finds_payment = [&](const PaymentProbe& probe) {
