@@ -114,6 +114,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [execution-speed](execution-speed.md) | The cost of executing a transfer |
 | [execution-thread](execution-thread.md) | Moving work off the replica thread |
 | [audit-speed](audit-speed.md) | The speed of auditing one directory |
+| [finality-across-recovery](finality-across-recovery.md) | Which final answers a disaster recovery can keep, and who confirms its time |
 | [recovery-epochs](recovery-epochs.md) | Ordering disaster recoveries, and selecting a branch and its keys |
 | [lost-ranges](lost-ranges.md) | Continuing without entries that a disaster has destroyed |
 | [recovery-drills](recovery-drills.md) | Drills, and recoveries that a verifier did not know |

@@ -27,8 +27,8 @@ the lowest term that is. No format changes. About one discarded recovery in 1,00
 
 **Tests** of both: tests/integration/test_discarded_ids.py.
 
-## Open: an ID that was answered `invalid` commits
+## A limit: an ID that was answered `invalid` commits
 
 That happens if the best source is a deposed leader's disk, and no fix is possible. Take two runs in which the leader is cut off just after it has sent a frame. In one, the frame arrives, and a majority
 receipts it. In the other it does not, and the next term replaces it. The leader's disk is the same in both, and if it is the only source, every rule loses a receipt in the first run or revives an ID in the second. Receipts win.
-The proposal names the range, and a snapshot or source of the later term prevents it. tests/known_issues/test_ids_across_recovery.py shows it.
+The proposal names the range, and a snapshot or source of the later term prevents it. [A later entry](finality-across-recovery.md#an-invalid-id-that-commits) shows that a retry pays once.

@@ -22,4 +22,4 @@ Also, new replicas with slow clocks need an ordinary resume time to continue pay
 ## Tests
 
 `test_replicas_that_recover_before_the_reset_time_refuse_a_future_transfer` in tests/integration/test_late_time_reset.py.
-`test_future_transfer_is_refused_after_a_recovery_with_a_future_ledger_time` in tests/known_issues/test_confirmed_clock_steps.py shows what remains.
+Governors have since [stopped signing](finality-across-recovery.md#the-time-of-a-recovery) a future resume time.

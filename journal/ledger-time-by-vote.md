@@ -32,7 +32,7 @@ In each pair, the replicas see the same, and the two runs need opposite answers.
 | A majority restarts with slow clocks, and a member is ahead of the last commit | A bad leader and a member move time forward | Waits for the time that the replicas did not measure |
 | Ledger time is ahead of right clocks, and the only member is as far ahead | The clocks have stepped back | Follows the member, by the existing lead at most |
 
-`tests/known_issues/test_confirmed_clock_steps.py` shows the last two. A review (by a model) noted that the last pair can be told apart after a recovery with a future `--ledger-time`, since it signs the time of `prepare`. That is not built.
+`tests/known_issues/test_confirmed_clock_steps.py` shows the third. A future `--ledger-time` caused the last, until governors [stopped signing one](finality-across-recovery.md#the-time-of-a-recovery).
 
 ## Two finds of an independent tester (a model)
 

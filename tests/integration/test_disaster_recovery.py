@@ -7,6 +7,7 @@ from datetime import datetime, timedelta, timezone
 import pytest
 
 from lemark import Status, Transfer
+from support.fake_clock import FakeClock
 from support.governance import (
     apply_change,
     generate_party_key,
@@ -227,8 +228,11 @@ def test_a_recovery_whose_resume_time_is_in_the_future_settles_transfers(cluster
     pay_once(cluster, "kept", tmp_path)
     wait_for_replication(cluster, "r0")
     cluster.stop_all()
-    resume_time = (datetime.now(timezone.utc) + timedelta(hours=1)).strftime("%Y-%m-%dT%H:%M:%SZ")
-    recover_ledger(cluster, [cluster.directory / "data/r0"], ["r3", "r4", "r5"], "--ledger-time", resume_time)
+    clock = FakeClock(tmp_path / "clock_offset", "+1h")
+    sources = [cluster.directory / "data/r0"]
+    result = recover_ledger(cluster, sources, ["r3", "r4", "r5"], env=clock.environment)
+    resume_time = datetime.fromisoformat(re.search(r"Ledger time resumes at (\S+)", result.stdout)[1])
+    assert resume_time > datetime.now(timezone.utc) + timedelta(minutes=50)
     pay_once(cluster, "new", tmp_path)
     assert get_balance(cluster) == 200
 

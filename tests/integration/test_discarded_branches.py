@@ -5,7 +5,7 @@ import os
 import re
 import shutil
 
-from lemark import Transfer, Verifier
+from lemark import Status, Transfer, Verifier
 from support.audit import (
     copy_directory,
     run_audit,
@@ -53,6 +53,25 @@ def test_an_uncommitted_tail_does_not_stand_in_for_committed_transfers(start_clu
     backup = copy_directory(disk, tmp_path / "backup")
     [problem] = run_audit(cluster, backup, disk.parent)["problems"]
     assert problem["message"].startswith(f"{backup} has lost the committed entries")
+
+
+def test_transfer_whose_invalid_id_commits_in_a_recovery_is_paid_once(start_cluster):
+    """The lost replicas have answered `invalid` and settled the retry. Only the deposed leader survives."""
+    cluster = start_cluster(settings=SLOW_ELECTIONS)
+    disk, transaction_id = depose_leader_with_tail(cluster, 1)
+    client = cluster.connect_client("bank01")
+    retry = Transfer("tail0", "bank01", "bank02", 1, "EUR")
+    assert not client.submit_transfer(retry).is_replay
+    assert client.get_transaction_status(transaction_id).status == Status.INVALID
+    balance_arguments = ("balance", "--account", "bank02", "--currency", "EUR")
+    expected_balance = cluster.run_json(*balance_arguments)["balance_minor"]
+    cluster.stop_all()
+
+    recover_ledger(cluster, [disk], NEW_NAMES)
+    client = cluster.connect_client("bank01")
+    result = client.submit_transfer(retry)
+    assert result.is_replay and result.receipt.index == int(transaction_id.split(".")[1])
+    assert cluster.run_json(*balance_arguments)["balance_minor"] == expected_balance
 
 
 def test_a_new_replica_starts_on_an_old_disk_with_a_discarded_snapshot(start_cluster, tmp_path):

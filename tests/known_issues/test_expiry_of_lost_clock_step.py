@@ -14,15 +14,16 @@ from support.recovery import back_up_replica, recover_ledger
 
 @pytest.mark.own_assertion
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="the lost entries held the final horizon")
-def test_transfer_that_expired_during_a_lost_clock_step_stays_unpaid(cluster, tmp_path):
+@pytest.mark.parametrize(("step_days", "age"), [(10, timedelta(minutes=1)), (2, timedelta(days=4))])
+def test_transfer_that_expired_during_a_lost_clock_step_stays_unpaid(cluster, tmp_path, step_days, age):
     client = cluster.connect_client("bank01")
     receipt = client.submit_transfer(Transfer("first", "bank01", "bank03", 1, "EUR")).receipt
     backup_directory = back_up_replica(cluster, "r0", tmp_path / "backup", receipt.index)
     clock = restart_with_fake_clock(cluster, cluster.get_replica_names())
-    transfer = Transfer("invoice", "bank01", "bank02", 100, "EUR", get_current_time() - timedelta(minutes=1))
-    clock.set_offset("+10d")
+    transfer = Transfer("invoice", "bank01", "bank02", 100, "EUR", get_current_time() - age)
+    clock.set_offset(f"+{step_days}d")
     time.sleep(1)
-    list(send_future_transfer(cluster, timedelta(days=10), member="bank01"))
+    list(send_future_transfer(cluster, timedelta(days=step_days), member="bank01"))
     require_setup(client.submit_transfer(transfer).status.name == "EXPIRED", "the transfer has not expired")
     clock.set_offset("+0")
     cluster.stop_all()

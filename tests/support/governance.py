@@ -21,9 +21,9 @@ def generate_replica_key(signer_directory, public_path, site, peer_address, clie
     )
 
 
-def sign_proposal(cluster, path, signers=("governor1", "governor2")):
+def sign_proposal(cluster, path, signers=("governor1", "governor2"), **options):
     for signer in signers:
-        cluster.run_command("governance", "sign", path, "--as", signer)
+        cluster.run_command("governance", "sign", path, "--as", signer, **options)
 
 
 def propose_change(cluster, *actions, **options):

@@ -23,7 +23,7 @@ def create_replica(cluster, name, site):
     return public_path
 
 
-def prepare_recovery(cluster, sources, names, *options):
+def prepare_recovery(cluster, sources, names, *options, env=None):
     """Only the first new replica gets the salvaged log."""
     public_paths = [create_replica(cluster, name, f"site{index}") for index, name in enumerate(names)]
     return run_lemark(
@@ -45,6 +45,7 @@ def prepare_recovery(cluster, sources, names, *options):
         ),
         *options,
         check=False,
+        env=env,
     )
 
 
@@ -62,25 +63,25 @@ def finish_recovery(cluster, first_name):
     )
 
 
-def sign_recovery(cluster, sources, names, *options):
-    """Returns the result of `recovery prepare`."""
+def sign_recovery(cluster, sources, names, *options, env=None):
+    """Returns the result of `recovery prepare`. `env` is the environment of it and of the governors."""
     report = cluster.validate_traces()
     assert report["valid"] and report["lost_event_count"] == 0, report
     (cluster.directory / "traces").rename(cluster.directory / f"traces-before-{names[0]}")
     (cluster.directory / "traces").mkdir()
-    result = prepare_recovery(cluster, sources, names, *options)
+    result = prepare_recovery(cluster, sources, names, *options, env=env)
     assert "DISASTER RECOVERY" in result.stdout, result.stderr
     proposal_path = cluster.directory / f"recovery-{names[0]}.toml"
-    sign_proposal(cluster, proposal_path, ["governor1"])
+    sign_proposal(cluster, proposal_path, ["governor1"], env=env)
     assert "1 of the 2 required" in finish_recovery(cluster, names[0]).stderr
-    sign_proposal(cluster, proposal_path, ["governor2"])
+    sign_proposal(cluster, proposal_path, ["governor2"], env=env)
     assert finish_recovery(cluster, names[0]).returncode == 0
     return result
 
 
-def recover_ledger(cluster, sources, names, *options):
+def recover_ledger(cluster, sources, names, *options, env=None):
     """Like sign_recovery, and starts the new replicas."""
-    result = sign_recovery(cluster, sources, names, *options)
+    result = sign_recovery(cluster, sources, names, *options, env=env)
     old_names = set(cluster.get_replica_names())
     cluster.start_all()
     cluster.stopped_names.update(old_names)

@@ -1,8 +1,11 @@
 #include "tools/governance/proposal_file.h"
 
+#include "common/clock.h"
 #include "common/codec.h"
 #include "common/file.h"
+#include "common/text.h"
 #include "common/toml_reader.h"
+#include "ledger/ledger_time.h"
 #include "receipt/frozen_keys.h"
 #include "receipt/weak_keys.h"
 #include "tools/governance/configuration_report.h"
@@ -12,6 +15,7 @@ namespace {
 
 constexpr uint64_t initial_file_version = 1;
 constexpr uint64_t losses_file_version = 2;
+constexpr uint64_t recovery_time_file_version = 3;
 constexpr size_t max_proposal_file_bytes = size_t{256} << 20;
 
 void validate_steps(const ProposalFile& file) {
@@ -26,11 +30,12 @@ void validate_steps(const ProposalFile& file) {
   }
 }
 
-// Covers every step and loss, and no signature.
+// Covers every step and loss and the recovery_time, and no signature.
 Digest compute_proposal_digest(const ProposalFile& file) {
   Bytes encoded;
   for (const SignedProposal& step : file.steps) ByteWriter(encoded).write_fields(step.proposal);
   for (const std::string& loss : file.losses) ByteWriter(encoded).write_fields(to_byte_view(loss));
+  if (file.recovery_time != 0) ByteWriter(encoded).write_fields(file.recovery_time);
   return compute_sha256({encoded});
 }
 
@@ -53,8 +58,10 @@ ProposalFile make_proposal_file(ConfigurationHistory history, const std::vector<
 ProposalFile load_proposal_file(const Configuration& genesis, const std::filesystem::path& path) {
   TomlReader document = TomlReader::parse_text(read_text_file(path, max_proposal_file_bytes), path.string());
   ProposalFile file;
-  if (document.get_integer("version", initial_file_version, losses_file_version) == losses_file_version)
-    file.losses = document.get_strings("losses");
+  const uint64_t version = document.get_integer("version", initial_file_version, recovery_time_file_version);
+  if (version >= losses_file_version) file.losses = document.get_strings("losses");
+  if (version >= recovery_time_file_version)
+    file.recovery_time = document.parse_string("recovery_time", parse_timestamp);
   file.history = document.parse_string(
       "history", [&](std::string_view text) { return parse_configuration_history(genesis, text); });
   const std::vector<std::string> encoded_steps = document.get_strings("steps");
@@ -87,9 +94,12 @@ ProposalFile load_signed_proposal_files(const Configuration& genesis,
 }
 
 std::string format_proposal_file(const ProposalFile& file) {
-  std::string text =
-      fmt::format("version = {}\n", file.losses.empty() ? initial_file_version : losses_file_version);
-  if (!file.losses.empty()) {
+  uint64_t version = file.losses.empty() ? initial_file_version : losses_file_version;
+  if (file.recovery_time != 0) version = recovery_time_file_version;
+  std::string text = fmt::format("version = {}\n", version);
+  if (version >= recovery_time_file_version)
+    text += fmt::format("recovery_time = \"{}\"\n", format_timestamp(file.recovery_time));
+  if (version >= losses_file_version) {
     text += "losses = [\n";
     for (const std::string& loss : file.losses) text += fmt::format("  {},\n", quote_toml_string(loss));
     text += "]\n";
@@ -106,6 +116,13 @@ void sign_proposal_file(ProposalFile& file, std::string_view name, const Signing
   if (std::ranges::count(base.governors, PartyRecord{std::string(name), key.get_public_key()}) == 0) {
     throw_error(ErrorCode::permission_denied, "{} with this key is not a governor of configuration {}", name,
                 base.number);
+  }
+  if (const Timestamp host_time = get_current_timestamp();
+      file.recovery_time > host_time + max_clock_skew.count()) {
+    throw_error(ErrorCode::invalid_argument,
+                "recovery_time {} is ahead of this host's clock {}, and no reset could undo it; correct this "
+                "clock, or repeat `lemark recovery prepare` with a correct clock and no future --ledger-time",
+                format_timestamp(file.recovery_time), format_timestamp(host_time));
   }
   for (SignedProposal& step : file.steps) add_signature(step, name, key);
 }
@@ -126,6 +143,10 @@ void print_proposal_file(const ProposalFile& file, bool use_json) {
         {{"configuration_number", proposal.configuration.number}, {"changes", changes}});
     text +=
         fmt::format("Configuration {}:\n  {}\n", proposal.configuration.number, fmt::join(changes, "\n  "));
+  }
+  if (file.recovery_time != 0) {
+    report["recovery_time"] = format_timestamp(file.recovery_time);
+    text += fmt::format("Recovery time: {}\n", format_timestamp(file.recovery_time));
   }
   if (!file.losses.empty()) report["losses"] = file.losses;
   for (const std::string& loss : file.losses) text += fmt::format("LOSS: {}\n", Json(loss).dump());

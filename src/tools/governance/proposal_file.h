@@ -13,6 +13,8 @@ struct ProposalFile {
   ConfigurationHistory history;
   std::vector<SignedProposal> steps;
   std::vector<std::string> losses;  // What a disaster recovery is known to lose.
+  // The latest time from which `recovery prepare` derived the resume checkpoint or the first term, or 0.
+  Timestamp recovery_time = 0;
 
   const Configuration& get_step_base(size_t step_index) const {
     return step_index == 0 ? history.get_latest() : steps[step_index - 1].proposal.configuration;
@@ -28,6 +30,8 @@ ProposalFile load_signed_proposal_files(const Configuration& genesis,
 
 std::string format_proposal_file(const ProposalFile& file);
 // Signs every step. Throws Error(permission_denied) unless `key` is that of the governor `name`.
+// No reset undoes the time of a recovery, so each governor's clock confirms it: throws
+// Error(invalid_argument) if file.recovery_time is ahead of this host's clock.
 void sign_proposal_file(ProposalFile& file, std::string_view name, const SigningKey& key);
 // Prints the changes of each step, and who has signed.
 void print_proposal_file(const ProposalFile& file, bool use_json);
