@@ -22,7 +22,7 @@ constexpr Timestamp max_wall_time = Timestamp{1} << 62;
 void Leadership::start_term(const ElectionCertificate& election, const Cause& cause) {
   spdlog::info("leading term {}", election.ballot.term);
   election_ = election;
-  inherited_ledger_time_ = ledger_.get_time();
+  uncommitted_time_ = ledger_.get_time();
   term_start_time_ = last_commit_time_ = runtime_.get_time();
   relay_plan_ =
       RelayPlan(runtime_.options.topology, runtime_.options.election_timeout * timeouts::min_relay_duration);
@@ -38,11 +38,10 @@ void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
   follower.wall_time_arrival = runtime_.environment.get_monotonic_time();
 }
 
-// A power loss can take a new ledger's only certificate. The entries that a leader inherits then limit a step
-// of the clocks.
+// Until a new ledger has committed a time, the one in the leader's log limits a step of the clocks.
 Timestamp Leadership::get_reference_time() const {
   const Timestamp committed_time = ledger_.get_committed_time();
-  return committed_time != 0 ? committed_time : inherited_ledger_time_;
+  return committed_time != 0 ? committed_time : uncommitted_time_;
 }
 
 bool Leadership::is_reset_pending() const {
@@ -51,6 +50,7 @@ bool Leadership::is_reset_pending() const {
 }
 
 void Leadership::update_ledger_clock(Duration monotonic_time) {
+  if (uncommitted_time_ == 0 && consensus_.is_leader()) uncommitted_time_ = ledger_.get_time();
   ledger_clock_.observe_times(get_reference_time(), runtime_.environment.get_wall_time(), monotonic_time);
 }
 
@@ -58,32 +58,31 @@ FrameTimes Leadership::select_frame_times(std::span<const MemberTime> member_tim
   const Duration now = runtime_.environment.get_monotonic_time();
   update_ledger_clock(now);
   const VoterTimes voters = get_voter_times();
-  const Timestamp time = ledger_clock_.select_frame_time(
-      voters, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
+  const uint64_t window_seconds = ledger_.get_configuration()->duplicate_window_seconds;
+  const Timestamp time = can_clocks_set_first_time(now)
+                             ? voters.majority_time
+                             : ledger_clock_.select_frame_time(voters, member_times, window_seconds, now);
   if (time + max_clock_skew.count() < voters.majority_time)
     runtime_.environment.increment_counter("clock_step_ignored");
   idle_checkpoint_time_ = runtime_.get_time() + idle_checkpoint_interval;
   // WindowHistory reads the result of a reset from the frame that follows it. Without tokens, the advance
   // grows until there are enough, or until it is a jump, which needs none.
-  const bool may_advance =
-      !is_reset_pending() && !is_first_time_doubtful(time, member_times) &&
-      pacer_.try_take_tokens(ledger_.get_time_state(), time, now, ConfirmationPacer::leader_reserve);
+  const bool may_advance = !is_reset_pending() && pacer_.try_take_tokens(ledger_.get_time_state(), time, now,
+                                                                         ConfirmationPacer::leader_reserve);
   const Timestamp ledger_time = may_advance ? time : 0;
   const Timestamp clock_time =
       std::max(time, voters.majority_time != 0 ? voters.majority_time : ledger_clock_.get_own_time(now));
   return {ledger_time, clock_time > std::max(ledger_time, ledger_.get_time()) ? clock_time : 0};
 }
 
-// confirmed_time starts at a ledger's first time, and needs as long to catch up as that was behind. In a bare
-// majority, one slow clock would decide it, so only a transfer that can execute then makes the leader use it.
-bool Leadership::is_first_time_doubtful(Timestamp time, std::span<const MemberTime> member_times) const {
-  if (ledger_.get_time() != 0) return false;
+// Only a ledger's first frame can take its time from the clocks alone. If they disagree then, a later
+// agreement may be a shared step, or the silence of the right clock, so LedgerClock waits for a member.
+bool Leadership::can_clocks_set_first_time(Duration now) const {
+  if (consensus_.get_last_id().index != 0) return false;
   const auto clocks = list_voter_clocks();
-  const auto can_execute = [&](const MemberTime& member) {
-    return member.time <= time + max_clock_skew.count();
-  };
-  return time <= clocks.back().first && time + max_confirmed_advance.count() < clocks.front().first &&
-         std::ranges::none_of(member_times, can_execute);
+  const auto [earliest_time, latest_time] =
+      std::minmax({clocks.front().first, clocks.back().first, ledger_clock_.get_own_time(now)});
+  return Duration(latest_time - earliest_time) <= max_confirmed_advance;
 }
 
 std::vector<std::pair<Timestamp, ReplicaId>> Leadership::list_voter_clocks() const {

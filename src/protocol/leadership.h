@@ -92,7 +92,7 @@ class Leadership : public Component {
   // Its own clock and those of the voters that are known, from the latest to the earliest.
   std::vector<std::pair<Timestamp, ReplicaId>> list_voter_clocks() const;
   VoterTimes get_voter_times() const;
-  bool is_first_time_doubtful(Timestamp time, std::span<const MemberTime> member_times) const;
+  bool can_clocks_set_first_time(Duration now) const;
   ReplicaId select_successor() const;
   void send_heartbeats();
   Timestamp get_reference_time() const;
@@ -117,7 +117,7 @@ class Leadership : public Component {
   std::array<Follower, max_replica_count> followers_{};
   RelayPlan relay_plan_;
   TopologySelector topology_selector_;
-  Timestamp inherited_ledger_time_ = 0;  // Of the log at the start of the latest term.
+  Timestamp uncommitted_time_ = 0;  // The first ledger time other than 0 of this replica's latest term.
   Duration idle_checkpoint_time_{};
   Duration term_start_time_{};
   Duration next_heartbeat_time_{};

@@ -86,11 +86,20 @@ void LedgerClock::record_member_times(std::span<const MemberTime> member_times) 
 Timestamp LedgerClock::select_frame_time(const VoterTimes& voters, std::span<const MemberTime> member_times,
                                          uint64_t duplicate_window_seconds, Duration now) {
   record_member_times(member_times);
-  if (committed_time_ == 0) return voters.majority_time;
   // A forward error of up to this size expires no new transfer.
   const Timestamp harmless_lead =
       std::min(duplicate_window_seconds, max_timestamp / microseconds_per_second) * microseconds_per_second /
       2;
+  if (committed_time_ == 0) {
+    // confirmed_time starts at the first time, so no reset can correct it. The minimum of max_age admits a
+    // transfer that has waited for a leader for longer than a short duplicate window.
+    const Timestamp max_age = std::max<Timestamp>(harmless_lead, max_confirmed_advance.count());
+    const auto confirms_clocks = [&](const MemberTime& member) {
+      return member.time <= voters.majority_time + max_clock_skew.count() &&
+             member.time + max_age >= voters.majority_time;
+    };
+    return std::ranges::any_of(member_times, confirms_clocks) ? voters.majority_time : 0;
+  }
   const Duration elapsed_time = get_elapsed_time(now);
   const Timestamp own_time = get_own_time(now);
   Timestamp expected_time = ledger_.extrapolate_to(elapsed_time);

@@ -26,6 +26,7 @@ struct VoterTimes {
 // There are three sources of time: the majority's clocks, the time that has elapsed since the last commit,
 // and the members' signed times. If the first two disagree, each recently active member votes for the nearer
 // one. A frame gets one of those two, so no member can choose a time, and none wins against another.
+// A ledger without a time has no elapsed time, so the other two sources must agree.
 //
 // Each `now` is a time of the monotonic clock.
 class LedgerClock {
@@ -42,7 +43,7 @@ class LedgerClock {
   Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(get_elapsed_time(now)); }
   // The latest time that a follower accepts in an uncertified frame.
   Timestamp get_max_frame_time(Timestamp wall_time, Duration now) const;
-  // Returns the time for a frame with `member_times`.
+  // Returns the time for a frame with `member_times`, or 0 if the frame must not advance ledger time.
   Timestamp select_frame_time(const VoterTimes& voters, std::span<const MemberTime> member_times,
                               uint64_t duplicate_window_seconds, Duration now);
 

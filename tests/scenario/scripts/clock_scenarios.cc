@@ -41,6 +41,16 @@ void require_settlement_at(Script& script, Duration clock_offset) {
   LEMARK_REQUIRE(leaf.ledger_time <= get_wall_time(script) + (clock_offset + max_clock_skew).count());
 }
 
+// r0 leads, r1 has a slow clock, and r2 is down.
+void start_ledger_without_time(Script& script) {
+  script.start_replicas(3);
+  script.crash_replicas(make_set({2}), CrashKind::kill);
+  set_clock_offsets(script, make_set({1}), -month);
+  script.elect_leader(0);
+  script.wait_until([&] { return script.get_status(0).commit_index > 0; });
+  LEMARK_REQUIRE(script.get_status(0).ledger_time == 0);
+}
+
 }  // namespace
 
 LEMARK_SCENARIO(clock_step_on_majority_expires_nothing, 3) {
@@ -77,6 +87,60 @@ LEMARK_SCENARIO(clock_step_before_the_first_commit_expires_nothing, 3) {
   script.start_processes(all_replicas);
   script.run_for(3s);
   LEMARK_REQUIRE(script.get_status(0).commit_index == 0 && script.get_status(0).last_index > 1);
+  set_clock_offsets(script, all_replicas, {});
+  script.clear_message_rules();
+  require_settlement_at(script, {});
+}
+
+// A slow clock in a bare majority leaves the first commit without a time. Then all clocks step, forward with
+// the odd seeds. From seed 3 on the replicas also restart, so that none has measured the step.
+LEMARK_SCENARIO(clock_step_does_not_set_first_ledger_time, 4) {
+  const uint64_t seed = script.get_options().seed;
+  start_ledger_without_time(script);
+  set_clock_offsets(script, all_replicas, seed % 2 == 1 ? year : -year);
+  if (seed >= 3) script.crash_replicas(all_replicas, CrashKind::kill);
+  script.start_processes(all_replicas);
+  if (seed >= 3) script.elect_leader(0);
+  script.run_for(1s);
+  LEMARK_REQUIRE(!try_settle_transfer(script, 0, "bank02", {}));
+  LEMARK_REQUIRE(script.get_status(0).ledger_time == 0);
+  set_clock_offsets(script, all_replicas, {});
+  require_settlement_at(script, {});
+}
+
+LEMARK_SCENARIO(clock_step_before_first_election_does_not_set_ledger_time, 2) {
+  script.start_replicas(3);
+  set_clock_offsets(script, all_replicas, script.get_options().seed == 1 ? year : -year);
+  script.elect_leader(0);
+  script.run_for(1s);
+  LEMARK_REQUIRE(script.get_status(0).commit_index > 0 && script.get_status(0).ledger_time == 0);
+  set_clock_offsets(script, all_replicas, {});
+  require_settlement_at(script, {});
+}
+
+// The transfer is older than the duplicate window with seed 2, and must get a final answer too.
+LEMARK_SCENARIO(delayed_transfer_sets_first_ledger_time, 2) {
+  const bool is_expired = script.get_options().seed == 2;
+  if (is_expired) script.get_options().replica.genesis.duplicate_window_seconds = 2;
+  start_ledger_without_time(script);
+  script.start_processes(all_replicas);
+  const SubmitUpdate update =
+      script.commit_batch(make_member_batch(script, "bank01", is_expired ? Duration(-20s) : Duration(-24h)));
+  LEMARK_REQUIRE(update.receipts.empty() == is_expired);
+  require_settlement_at(script, {});
+  set_clock_offsets(script, all_replicas, {});
+}
+
+// The leader has selected the first time itself, and the clocks step before that has committed.
+LEMARK_SCENARIO(uncommitted_first_ledger_time_limits_clock_step, 2) {
+  script.start_replicas(3);
+  script.drop_messages<CoSignature>(all_replicas);
+  script.elect_leader(0);
+  set_clock_offsets(script, all_replicas, year);
+  script.run_for(2 * script.get_options().replica.heartbeat_interval);
+  script.append_batch(0, make_member_batch(script, "bank01", {}));
+  LEMARK_REQUIRE(script.get_status(0).commit_index == 0);
+  LEMARK_REQUIRE(script.get_status(0).ledger_time <= get_wall_time(script));
   set_clock_offsets(script, all_replicas, {});
   script.clear_message_rules();
   require_settlement_at(script, {});
