@@ -15,7 +15,7 @@ the certified catalog, the reference tree, `FindPayments` and the key import. Go
 | What do governors sign? | The damage, widened to what the replicas can prove | The damaged frames alone. The frames between them and the next stored frontier cannot be verified, so replicas would skip entries that nobody had signed |
 | A reference table over the range | None is built. A search reads up to 15 more parts per level | One without those keys, which would hide them after a copy has returned |
 | The keys of a lost range at the import | The references of a surviving index and of [the duplicate window](#keys-from-the-duplicate-window) | None. [That was tried](key-import.md), and paid a UUID twice although its leaf was readable |
-| A search that hits a block whose frames are lost | It fails | Skipping it: the index shows that the payment probably is a resend |
+| A search that hits a block whose frames are lost | It fails, and that transaction gets AM05 | Skipping it: the index shows that the payment probably is a resend |
 
 ## One archive
 
@@ -41,18 +41,47 @@ The scan is not timed. It reads the whole window, on the history queue. No test 
   Its peers gave up a second earlier. The link now names the last entry that was really missing, and nobody abandons the entries after it while an archive has that one.
 - A first use that is a rejected duplicate seemed to prove an earlier use in the lost range, and was withheld. The entry of every resend is such a duplicate, so resends timed out.
 
+## Payments that a lost range may hold
+
+**No ledger can decide them alone.** Take two histories that differ only in the UUID of one entry, u or v, and destroy that entry's frame, index and window record. What survives differs only in hashes
+of salted leaves, whose salts were in the frame. A transfer with u and today's date is a resend in the first history, and new in the second. The same holds for a flagged ISO 20022 resend with a new UETR and `CreDtTm`.
+The only other witness is the member, so the ledger refuses both until that member has stated its references.
+
+| Option | Result |
+|---|---|
+| Refuse what is dated within or before the range | Kept as the rule after a reconciliation. Alone it is unsafe: `lemark transfer` dates a resend with the current time, as the failing test did |
+| Refuse all such payments for good | No UUID would ever pay again, nor would a member with a constant `MsgId` |
+| **Refuse until the member runs `reconcile`** | Chosen. Execution enforces it for lost keys, which only an import can cause. The search enforces it for ISO 20022, on any ledger |
+| A rejected entry instead of a skip | It would use up the references of new payments |
+
+A reconciliation is the member's statement. If it omits a reference, or the member later resends a lost payment under a new UETR and date, that pays: the argument above applies again.
+The search uses the signed ranges, not the abandoned ones, which differ between replicas. So it also refuses if an archive has the range after all.
+
+A lost hold used to fail the search of its whole round, after the timeout. The error is now final once two replicas give it, and the resolver bisects the round to find the transactions that need the entry.
+Their AM05 has no hold of its own, since a hold must name a readable original.
+
+## Intact entries
+
+An entry has a receipt only with the hashes of all subtrees before it, and a certificate after it. So the entries from a hole to the next stored frontier, and those from the last certificate to a hole, have none under any design:
+a forged frame there is consistent with everything else that survives. Three losses went beyond that:
+
+| Loss | Fix |
+|---|---|
+| One signed range spanned all holes of a log | `prepare` splits it wherever a manifest's frontier and a later certificate prove the frames between two holes |
+| The backfill runs backwards, so a hole in the archives hid the earlier segments of its signed range | Before it abandons entries, it takes the last archived manifest with a valid certificate as a further anchor |
+| Trimming deleted the unprovable frames | `prepare` copies them to the log's quarantine, on the first replica only |
+
 ## What remains
 
-- Without a manifest after the damage, the range extends to the snapshot, although the salvaged log has those frames. Only one replica has them, so the import has only the keys that the duplicate window has too.
-- The window has hashes of exact spellings, so it gives no key for a UUID in upper case, and no records of a marker.
-- A hole within a signed range hides the range's earlier entries from the backfill, unless a certified catalog has them.
 - History that is lost without a disaster cannot be signed. The replicas then wait, as before.
 - The audit from genesis stops at the range. `--from-snapshot` audits the rest.
+- The execution model does not check that an entry follows its member's reconciliation.
 
 ## Changed tests
 
 | Test | Change | Reason |
 |---|---|---|
-| `test_uuid_in_lost_history_never_pays_again` | Also requires health and version 4. A wait for a certified catalog was added, and removed after the review | It passed because the ledger stayed at version 3. A UUID that has also left the window and lost its index pays again: `test_uuid_in_lost_range.py` is an expected failure |
+| `test_uuid_in_lost_history_never_pays_again` | Also requires health and version 4. A wait for a certified catalog was added, and removed after the review | It passed because the ledger stayed at version 3. |
 | `Disaster::check_partial_history` | Requires health, and a receipt of every entry outside the signed ranges | It required only those after the last range |
 | `test_failing_local_disk_does_not_end_the_backfill`, `test_outage_of_the_only_archive_does_not_end_the_backfill` | No longer forbid an adoption | Both still require that every segment ends up on the local disk. Their faults were shortened, and last 35 s again since the review |
+| Four tests of `test_key_import.py` with a lost segment, and `assert_flagged_payment_pays_once` | First reconcile, with an empty list | New payments are refused until then, so the tests would fail, or pass without the imported keys |

@@ -1,5 +1,6 @@
 #include "client/reader.h"
 
+#include "api/lost_entries.h"
 #include "api/reference.h"
 #include "client/replica_tracker.h"
 #include "common/text.h"
@@ -341,7 +342,7 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, Attempt attemp
     }
   }
   const auto& error = std::get<Error>(result);
-  if (!is_retryable(error)) {
+  if (!is_retryable(error) || is_lost_entries_error(error)) {
     if (replica != no_replica) {
       tracker.record_success(replica);
       const ReplicaSet replicas = read->refusing_replicas[error.get_code()] |= to_replica_set(replica);

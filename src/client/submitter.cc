@@ -1,5 +1,6 @@
 #include "client/submitter.h"
 
+#include "api/lost_entries.h"
 #include "api/reference.h"
 #include "client/original_transfer.h"
 #include "rpc/compact_receipts.h"
@@ -337,7 +338,7 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, OriginSt
     pacer_.record_latency(latency);
     stream_.record_latency(latency);
     erase_batch(position);
-  } else if (update.error && !is_retryable(*update.error)) {
+  } else if (update.error && (!is_retryable(*update.error) || is_lost_entries_error(*update.error))) {
     fail_batch(position, *update.error);
   } else if (is_refusal) {
     handle_refusal(position, *update.error);

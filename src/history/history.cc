@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/lost_entries.h"
 #include "api/reference.h"
 #include "common/codec.h"
 #include "common/sort_unique.h"
@@ -46,11 +47,6 @@ bool is_checked_use(const History& history, LogIndex index) {
 
 Outcome get_receipt_outcome(const ReceiptRange& receipt) {
   return std::get<TransferBody>(parse_leaf(receipt.leaves.get_leaf(0)).body).result.outcome;
-}
-
-[[noreturn]] void throw_lost_entries_error(IndexRange range) {
-  throw_error(ErrorCode::unavailable, "entries {} to {} were lost in a disaster recovery", range.first_index,
-              range.last_index);
 }
 
 template <typename Element>
@@ -102,7 +98,7 @@ std::unique_ptr<SegmentReader> History::open_segment(LogIndex index) const {
   const auto record = store_.get_catalog().find_record_from(index);
   if (record && record->range.contains_index(index)) return store_.open_reader(*record);
   if (const auto range = get_lost_ranges().find_abandoned_range({index, index}))
-    throw_lost_entries_error(*range);
+    throw_lost_entries_error(range->first_index, range->last_index);
   throw_error(ErrorCode::unavailable, "entry {} is not in this replica's history yet", index);
 }
 
@@ -144,8 +140,12 @@ ReceiptRange History::read_receipts(LogIndex first_index, uint64_t max_count) co
   return segment->read_receipts(clip_range(*segment, first_index, max_count));
 }
 
-std::vector<SharedFrame> History::read_frames(LogIndex index) const {
+std::vector<SharedFrame> History::read_frames(LogIndex index) const try {
   return open_segment(index)->read_frames(index);
+} catch (const LostObjectError&) {
+  if (const auto range = get_lost_ranges().find_abandoned_range({index, index}))
+    throw_lost_entries_error(range->first_index, range->last_index);
+  throw;
 }
 
 StoredTransfer History::read_transfer(LogIndex index) const {
@@ -220,8 +220,9 @@ std::optional<ReceiptRange> History::find_spelling(const ReferenceSearch& search
     });
   }
   if (!missing_ranges.empty()) {
-    if (get_lost_ranges().is_abandoned(missing_ranges.back()))
-      throw_lost_entries_error(missing_ranges.back());
+    const IndexRange last_range = missing_ranges.back();
+    std::erase_if(missing_ranges, [this](IndexRange range) { return get_lost_ranges().is_abandoned(range); });
+    if (missing_ranges.empty()) throw_lost_entries_error(last_range.first_index, last_range.last_index);
     throw_error(ErrorCode::unavailable, "entries {} to {} are not in this replica's history yet",
                 missing_ranges.back().first_index, missing_ranges.back().last_index);
   }

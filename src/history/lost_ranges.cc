@@ -29,6 +29,14 @@ bool is_within_range(IndexRange range, const std::optional<IndexRange>& outer_ra
 
 }  // namespace
 
+SegmentAnchor extract_anchor(const SegmentManifest& manifest) {
+  SegmentAnchor anchor{manifest.certificate};
+  append_covering_nodes(make_manifest_node_reader(manifest), manifest.range.last_index + 1,
+                        manifest.certificate.checkpoint.get_tree_size(), anchor.nodes);
+  std::ranges::sort(anchor.nodes);
+  return anchor;
+}
+
 std::vector<IndexRange> subtract_ranges(const std::vector<IndexRange>& ranges,
                                         const std::vector<IndexRange>& excluded_ranges) {
   std::vector<IndexRange> parts;
@@ -65,6 +73,7 @@ bool LostRanges::is_signed(IndexRange range) const {
 }
 
 const SegmentAnchor* LostRanges::find_anchor(LogIndex last_index) const {
+  const std::lock_guard lock(mutex_);
   const auto anchor = anchors_.find(last_index);
   return anchor == anchors_.end() ? nullptr : &anchor->second;
 }
@@ -76,11 +85,13 @@ std::optional<LogIndex> LostRanges::find_missing_index(LogIndex index) const {
 }
 
 bool LostRanges::is_anchor_checkpoint(const Checkpoint& checkpoint) const {
+  const std::lock_guard lock(mutex_);
   return std::ranges::any_of(
       anchors_, [&](const auto& entry) { return entry.second.certificate.checkpoint == checkpoint; });
 }
 
 std::vector<IndexRange> LostRanges::split_ranges(const std::vector<IndexRange>& ranges) const {
+  const std::lock_guard lock(mutex_);
   std::set<LogIndex> last_indexes;
   for (const IndexRange range : signed_ranges_) last_indexes.insert(range.last_index);
   for (const auto& entry : anchors_) last_indexes.insert(entry.first);
@@ -93,6 +104,11 @@ std::vector<IndexRange> LostRanges::split_ranges(const std::vector<IndexRange>& 
     parts.push_back(range);
   }
   return parts;
+}
+
+void LostRanges::add_anchor(LogIndex last_index, SegmentAnchor anchor) {
+  const std::lock_guard lock(mutex_);
+  anchors_.try_emplace(last_index, std::move(anchor));
 }
 
 void LostRanges::abandon_range(IndexRange range) {

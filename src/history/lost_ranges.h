@@ -17,6 +17,8 @@ struct SegmentAnchor {
   static auto tie_fields(auto& self) { return std::tie(self.certificate, self.nodes); }
 };
 
+SegmentAnchor extract_anchor(const SegmentManifest& manifest);
+
 // Both lists are disjoint and in index order, and so is the result.
 std::vector<IndexRange> subtract_ranges(const std::vector<IndexRange>& ranges,
                                         const std::vector<IndexRange>& excluded_ranges);
@@ -37,7 +39,7 @@ class LostRanges {
   bool overlaps_signed_range(IndexRange range) const;
   // True if the entries of the non-empty `range` are all signed.
   bool is_signed(IndexRange range) const;
-  // Returns null unless a signed range follows `last_index`, and has an anchor.
+  // Returns null unless lost entries follow `last_index`, and have an anchor.
   const SegmentAnchor* find_anchor(LogIndex last_index) const;
   // If a recovery has copied entry `index` without a proof, returns the missing entry that precedes it. With
   // an archived copy of that one, the replica that has the salvaged log can prove both.
@@ -46,6 +48,8 @@ class LostRanges {
   // Divides `ranges` after each signed range, and at each anchor.
   std::vector<IndexRange> split_ranges(const std::vector<IndexRange>& ranges) const;
 
+  // For a segment within a signed range. The caller has verified anchor.certificate.
+  void add_anchor(LogIndex last_index, SegmentAnchor anchor);
   // Requires is_signed(range).
   void abandon_range(IndexRange range);
   // The sources may have changed.
@@ -58,10 +62,10 @@ class LostRanges {
 
  private:
   std::vector<IndexRange> signed_ranges_;
-  std::vector<IndexRange> copied_ranges_;      // The parts after each missing_index.
-  std::map<LogIndex, SegmentAnchor> anchors_;  // By the index before the range.
+  std::vector<IndexRange> copied_ranges_;  // The parts after each missing_index.
 
   mutable std::mutex mutex_;
+  std::map<LogIndex, SegmentAnchor> anchors_;  // By the index before the lost entries. None is ever removed.
   std::vector<IndexRange> abandoned_ranges_;
 };
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "history/archived_anchor.h"
+
 namespace lemark {
 namespace {
 
@@ -108,23 +110,40 @@ bool HistoryBackfill::abandon_lost_ranges(std::span<const std::pair<IndexRange, 
   if (!has_exhausted_sources() || catalog_adopter_.get_pending_index() > 0 ||
       archive_miss_count_ < 2 * range_count_ * runtime_.options.history.archives.size())
     return false;
-  LostRanges& lost_ranges = history_.get_lost_ranges();
   bool has_abandoned_range = false;
   for (const auto& [range, is_repair] : ranges) {
-    for (const IndexRange signed_range : lost_ranges.get_signed_ranges()) {
+    for (const IndexRange signed_range : history_.get_lost_ranges().get_signed_ranges()) {
       const IndexRange part = intersect_ranges(range, signed_range);
       // The backfill fails at the end of a range, and a repair needs the whole segment.
       if (!signed_range.contains_index(range.last_index) || (is_repair && part != range)) continue;
-      spdlog::warn(
-          "no source has entries {} to {}, whose loss governors have signed; continuing without them",
-          part.first_index, part.last_index);
-      runtime_.environment.increment_counter("lost_range_abandoned");
-      lost_ranges.abandon_range(part);
+      is_repair ? abandon_range(part) : abandon_unanchored_entries(part);
       has_abandoned_range = true;
     }
   }
   if (has_abandoned_range) failed_round_count_ = archive_miss_count_ = source_position_ = 0;
   return has_abandoned_range;
+}
+
+void HistoryBackfill::abandon_unanchored_entries(IndexRange range) {
+  using Anchor = std::optional<ArchivedAnchor>;
+  const auto find_anchor = [&history = history_, configurations = configurations_.get_configurations(),
+                            range] { return find_archived_anchor(history, *configurations, range); };
+  run_job<Anchor>(find_anchor, [this, range](Result<Anchor> result) mutable {
+    if (const auto* error = std::get_if<Error>(&result)) return record_archive_failure(*error);
+    if (Anchor& anchor = std::get<Anchor>(result)) {
+      range.first_index = anchor->last_index + 1;
+      history_.get_lost_ranges().add_anchor(anchor->last_index, std::move(anchor->anchor));
+    }
+    // A catalog can have been adopted meanwhile.
+    if (subtract_ranges({range}, history_.get_missing_ranges()).empty()) abandon_range(range);
+  });
+}
+
+void HistoryBackfill::abandon_range(IndexRange range) {
+  spdlog::warn("no source has entries {} to {}, whose loss governors have signed; continuing without them",
+               range.first_index, range.last_index);
+  runtime_.environment.increment_counter("lost_range_abandoned");
+  history_.get_lost_ranges().abandon_range(range);
 }
 
 void HistoryBackfill::start_attempt(IndexRange range, bool is_repair) {

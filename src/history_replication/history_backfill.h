@@ -67,8 +67,11 @@ class HistoryBackfill : public Component {
 
   // Without the entries that are about to be adopted.
   std::vector<IndexRange> list_missing_ranges() const;
-  // Returns false unless it has abandoned any of `ranges`, which have each had their turns.
+  // Returns false unless it starts to abandon any of `ranges`, which have each had their turns.
   bool abandon_lost_ranges(std::span<const std::pair<IndexRange, bool>> ranges);
+  // Keeps the entries of `range` through its last archived anchor, which then get their own turns.
+  void abandon_unanchored_entries(IndexRange range);
+  void abandon_range(IndexRange range);
   void start_attempt(IndexRange range, bool is_repair);
   void select_source(Attempt& attempt) const;
   std::vector<ReplicaId> list_peers() const;

@@ -40,7 +40,7 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
   end.time.advance_to(input.ledger_time, get_configuration().duplicate_window_seconds, input.version);
   for (const ControlEntry& entry : input.control_entries) inspect_control_entry(entry);
   imported_keys_ = end.key_import.apply_import(get_configuration(), input.version, input.control_entries,
-                                               !input.batches.empty());
+                                               !input.batches.empty(), input.ledger_time);
 
   prepare_batches();
 }
@@ -244,6 +244,9 @@ std::optional<Disposition> FrameExecutor::admit_transfer(const PreparedTransfer&
                                                          const TransferKeys& keys, bool is_duplicate) {
   PaymentGuard guard = get_guard();
   if (guard.is_marker_refused(keys)) return Disposition::marker_refused;
+  if (changes_.end.key_import.lacks_keys() && !is_duplicate &&
+      guard.lacks_reconciliation(keys, *transfer.item))
+    return Disposition::unreconciled;
   if (changes_.end.key_import.is_upgraded() && guard.lacks_import(keys, transfer.item->condition))
     return Disposition::search_required;
   // Before the order, so that the search need not wait for another attempt.

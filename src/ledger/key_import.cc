@@ -85,7 +85,8 @@ std::optional<KeyImport> parse_key_import(const ControlEntry& entry) {
 }
 
 KeyLists KeyImportProgress::apply_import(const Configuration& configuration, FormatVersion frame_version,
-                                         std::span<const ControlEntry> entries, bool has_batches) {
+                                         std::span<const ControlEntry> entries, bool has_batches,
+                                         Timestamp ledger_time) {
   if (std::ranges::count(entries, EntryKind::key_import, &ControlEntry::kind) == 0) return {};
   if (frame_version < format_version_4 || entries.size() > 1 || has_batches)
     throw_error(ErrorCode::invalid_argument, "a key import needs a frame of its own, of version 4 or later");
@@ -99,6 +100,7 @@ KeyLists KeyImportProgress::apply_import(const Configuration& configuration, For
   }
   verify_import_signatures(configuration, key_import);
   imported_index = content.last_index;
+  if (content.lacks_keys) lost_key_time = ledger_time;
   return std::move(content.keys);
 }
 

@@ -15,6 +15,7 @@ struct KeyImportContent {
   LogIndex last_index = first_index - 1;
   KeyLists keys;
   std::vector<EntryPayment> payments;  // The records of markers, for history's index.
+  bool lacks_keys = false;             // The frames are lost, so `keys` has only what has survived elsewhere.
 
   // `frame` follows last_index, and `batches` are its decompressed batches.
   void add_frame(const FrameContent& frame, std::span<const SharedBatch> batches);
@@ -22,7 +23,7 @@ struct KeyImportContent {
   void add_reference(const TransferFields& fields);
   Digest compute_digest() const;
   static auto tie_fields(auto& self) {
-    return std::tie(self.first_index, self.last_index, self.keys, self.payments);
+    return std::tie(self.first_index, self.last_index, self.keys, self.payments, self.lacks_keys);
   }
 };
 
@@ -42,14 +43,18 @@ std::optional<KeyImport> parse_key_import(const ControlEntry& entry);
 struct KeyImportProgress {
   LogIndex imported_index = 0;  // At most target_index.
   LogIndex target_index = 0;    // The last entry of a frame before version 4.
+  Timestamp lost_key_time = 0;  // The ledger time of the last import that lacks keys, or 0.
 
-  // Only then does the absence of a key prove that no entry has used it.
+  // Only then, and without lacks_keys, does the absence of a key prove that no entry has used it.
   bool is_complete() const { return imported_index == target_index; }
+  bool lacks_keys() const { return lost_key_time != 0; }
   bool is_upgraded() const { return target_index > 0; }
   // Applies the import of a frame, if it has one, and returns its keys. Throws Error(invalid_argument).
   KeyLists apply_import(const Configuration& configuration, FormatVersion frame_version,
-                        std::span<const ControlEntry> entries, bool has_batches);
-  static auto tie_fields(auto& self) { return std::tie(self.imported_index, self.target_index); }
+                        std::span<const ControlEntry> entries, bool has_batches, Timestamp ledger_time);
+  static auto tie_fields(auto& self) {
+    return std::tie(self.imported_index, self.target_index, self.lost_key_time);
+  }
 };
 
 }  // namespace lemark

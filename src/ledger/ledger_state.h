@@ -32,7 +32,7 @@ struct FrameBoundary {
   uint64_t sum_fields() const {
     uint64_t sum = sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon,
                              time.confirmed_time, account_count, has_version_4, marker_version,
-                             key_import.imported_index, key_import.target_index);
+                             key_import.imported_index, key_import.target_index, key_import.lost_key_time);
     for (const auto& [segment_count, record_count, replaced_count] : savepoints)
       sum += sum_words(segment_count, record_count, replaced_count);
     return sum;

@@ -12,8 +12,15 @@ struct ImportCompletion {
   uint64_t key = 0;  // Of the member.
 };
 
+// A member that has completed `reconcile`.
+struct Reconciliation {
+  static constexpr TableNumber table_number = 4;
+
+  uint64_t key = 0;  // Of the member.
+};
+
 // To add a table to the state, list its record type here.
-using ResidentTables = ResidentTableList<StreamSlot, ImportCompletion>;
+using ResidentTables = ResidentTableList<StreamSlot, ImportCompletion, Reconciliation>;
 
 // The keyed state of execution. `references` and `keys` have a segment for each interval between snapshot
 // points that the stored references lack.

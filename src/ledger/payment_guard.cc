@@ -52,6 +52,11 @@ bool PaymentGuard::lacks_import(const TransferKeys& keys, const TransferConditio
          !condition.duplicate_of;
 }
 
+bool PaymentGuard::lacks_reconciliation(const TransferKeys& keys, const BatchItem& item) const {
+  return keys.is_permanent && item.fields.operation == Operation::transfer &&
+         tables_.resident.get_table<Reconciliation>().find_record(keys.member_key.high) == nullptr;
+}
+
 bool PaymentGuard::is_marker_refused(const TransferKeys& keys) const {
   return keys.is_marker && has_key(KeySet::names, keys.member_key);
 }
@@ -109,6 +114,8 @@ void PaymentGuard::record_entry(const TransferKeys& keys, const BatchItem& item,
     tables_.store_key(KeySet::flags, *keys.unknown_message_flag_key, index);
   if (keys.is_marker && !is_duplicate) record_marker(keys, item, index);
   if (keys.is_hold) record_hold(item, index);
+  if (keys.completes_reconciliation)
+    tables_.resident.get_table<Reconciliation>().store_record({keys.member_key.high});
   if (keys.completes_import)
     tables_.resident.get_table<ImportCompletion>().store_record({keys.member_key.high});
   tables_.store_key(KeySet::names, to_permanent_key(keys.reference_key), index);

@@ -21,6 +21,9 @@ class PaymentGuard {
   // True for a new payment of a member that has not completed `import-payments`. On an upgraded ledger, no
   // search could find its original.
   bool lacks_import(const TransferKeys& keys, const TransferCondition& condition) const;
+  // True for a payment that only the absence of its key shows to be new, unless its member has supplied the
+  // references of the lost ranges.
+  bool lacks_reconciliation(const TransferKeys& keys, const BatchItem& item) const;
   // `index` is the one that the transfer's entry would have.
   bool is_search_required(const TransferKeys& keys, const TransferCondition& condition, LogIndex index) const;
 

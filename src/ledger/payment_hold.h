@@ -14,6 +14,8 @@ namespace lemark {
 constexpr std::string_view hold_reference_prefix = "lemark-message/held/";
 // An entry with this reference says that its member has completed `import-payments`.
 constexpr std::string_view import_completion_reference = "lemark-message/import";
+// The same for `reconcile`. The number of the recovery's configuration follows it.
+constexpr std::string_view reconciliation_reference_prefix = "lemark-message/reconciled/";
 
 // The holds of one `reference` are numbered from 0, without gaps.
 inline std::string format_hold_reference(std::string_view reference, size_t number) {

@@ -60,6 +60,7 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
       }
       keys.is_hold = !parse_held_reference(reference).empty();
       keys.completes_import = reference == import_completion_reference;
+      keys.completes_reconciliation = reference.starts_with(reconciliation_reference_prefix);
       keys.is_marker = is_marker(item.fields.operation, reference);
       // An imported payment stores its message key, which must not block the first marker of that message.
       keys.is_permanent =

@@ -26,6 +26,7 @@ struct TransferKeys {
   bool is_marker = false;
   bool is_hold = false;
   bool completes_import = false;
+  bool completes_reconciliation = false;
 
   bool has_identity() const { return fingerprint_count > 0; }
   PermanentKey get_hold_key() const { return to_hold_key(to_permanent_key(reference_key)); }

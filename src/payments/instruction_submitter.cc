@@ -5,6 +5,7 @@
 #include <deque>
 #include <mutex>
 
+#include "api/lost_entries.h"
 #include "api/reference.h"
 #include "client/errors.h"
 #include "client/original_transfer.h"
@@ -148,6 +149,8 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
         !hold && answer != nullptr && answer->skip_reason == SkipReason::search_required;
     if (answer == nullptr) {
       const auto& error = std::get<Error>(result);
+      // The error can be that of another transfer of the batch, so the next round decides.
+      if (is_lost_entries_error(error)) return set_state(*call, State::waiting);
       if (error.get_code() != ErrorCode::permission_denied) return finish_call(*call, error);
       progress.denial = error;
     } else if (hold && answer->receipt) {

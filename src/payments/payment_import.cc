@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "api/lost_entries.h"
 #include "api/reference.h"
 #include "ledger/payment_hold.h"
 #include "payments/blocking_calls.h"
@@ -117,12 +118,12 @@ std::vector<TransferRequest> create_uetr_reservations(Client& client,
 }
 
 // The account exists, or else the currency is ISO 4217's code for none, so the entry changes nothing.
-TransferRequest create_completion_record(const Client& client) {
+TransferRequest create_reference_record(const Client& client, std::string_view reference) {
   const auto configuration = client.get_context().get_configuration();
   const MemberRecord* member = configuration->find_member(client.get_name());
   return {
       .operation = Operation::open_account,
-      .reference = std::string(import_completion_reference),
+      .reference = std::string(reference),
       .debtor_account = client.get_name(),
       .currency = member == nullptr || member->debit_caps.empty() ? "XXX" : member->debit_caps[0].currency,
       .condition = {.is_checked = true}};
@@ -131,12 +132,22 @@ TransferRequest create_completion_record(const Client& client) {
 void submit_import_records(Client& client, std::vector<TransferRequest> records) {
   for (TransferRequest& record : records) record.created_at = get_current_timestamp();
   for (const Result<TransferAnswer>& result : client.submit_transfers(records)) {
-    if (const auto* error = std::get_if<Error>(&result)) throw *error;
+    if (const auto* error = std::get_if<Error>(&result)) {
+      if (is_lost_entries_error(*error)) continue;  // Only a used reference is looked up.
+      throw *error;
+    }
     const auto& answer = std::get<TransferAnswer>(result);
     if (answer.receipt || answer.skip_reason == SkipReason::reference_used) continue;
     throw_error(ErrorCode::unavailable, "the ledger did not accept a record of the import{}",
                 answer.status == TransferStatus::expired ? "; check the clock of this host" : "");
   }
+}
+
+bool has_completed_import(Client& client) try {
+  return find_first_uses(client, {std::string(import_completion_reference)}).front().has_value();
+} catch (const Error& error) {
+  if (!is_lost_entries_error(error)) throw;
+  return true;
 }
 
 }  // namespace
@@ -174,14 +185,32 @@ ImportProgress import_payments(Client& client, LogIndex first_index,
     is_at_end = page.is_at_end;
     report_progress(progress);
   }
-  submit_import_records(client, {create_completion_record(client)});
+  submit_import_records(client, {create_reference_record(client, import_completion_reference)});
   return progress;
 }
 
+void reconcile_lost_ranges(Client& client, std::span<const std::string> references) {
+  constexpr size_t max_record_count = 16'384;
+  client.refresh_configuration();
+  const uint64_t recovery_salt = get_recovery_salt(client);
+  const std::optional<HistoryLoss> loss = find_history_loss(client);
+  if (!loss) throw_error(ErrorCode::invalid_argument, "the ledger has no lost range to reconcile");
+  if (client.get_format_status().format_version < format_version_4)
+    throw_error(ErrorCode::unavailable, "a reconciliation needs format version 4, which is not active yet");
+  for (size_t offset = 0; offset < references.size(); offset += max_record_count) {
+    std::vector<TransferRequest> records;
+    for (const std::string& reference :
+         references.subspan(offset, std::min(max_record_count, references.size() - offset)))
+      records.push_back(create_reference_record(client, normalize_reference(reference)));
+    submit_import_records(client, std::move(records));
+  }
+  // A disaster recovery can have revoked the records so far.
+  if (get_recovery_salt(client) != recovery_salt) return reconcile_lost_ranges(client, references);
+  submit_import_records(client, {create_reference_record(client, loss->format_reconciliation_reference())});
+}
+
 void check_iso20022_support(Client& client) {
-  if (!check_identity_support(client) ||
-      find_first_uses(client, {std::string(import_completion_reference)}).front())
-    return;
+  if (!check_identity_support(client) || has_completed_import(client)) return;
   throw_error(
       ErrorCode::unavailable,
       "the ledger has been upgraded to format version 4, and a resend of an earlier payment of {} could "

@@ -2,7 +2,7 @@
 
 // A search finds a payment by its identity, or by its marker. Releases 1.0.0 and 1.1.0 wrote neither, nor do
 // users' own programs. The import gives each such payment a duplicate entry with an identity.
-// Both functions block, and throw the errors of the client.
+// The functions block, and throw the errors of the client.
 
 #include "client/client.h"
 
@@ -17,6 +17,10 @@ struct ImportProgress {
 // Calls `report_progress` after each page of the member's feed. A repeated run imports nothing twice.
 ImportProgress import_payments(Client& client, LogIndex first_index,
                                const std::function<void(const ImportProgress&)>& report_progress);
+
+// Uses each of `references` that no permanent key has, so that it never pays. Then records on the ledger that
+// the member has reconciled the lost ranges. Throws Error(invalid_argument) if no recovery has signed one.
+void reconcile_lost_ranges(Client& client, std::span<const std::string> references);
 
 // Throws Error(unavailable), with the next step of the upgrade, unless the ledger can recognise every resend
 // of the member's ISO 20022 payments. Execution enforces the same, but cannot name that step.

@@ -1,5 +1,6 @@
 #include "payments/resend_resolver.h"
 
+#include "api/lost_entries.h"
 #include "client/original_transfer.h"
 #include "ledger/payment_hold.h"
 #include "payments/blocking_calls.h"
@@ -96,7 +97,9 @@ ResendResolver::ResendResolver(Client& client, ConfirmedReferences confirmed_ref
     : client_(client),
       recovery_salt_(get_recovery_salt(client)),
       reader_(client),
-      search_(reader_, std::move(confirmed_references)) {}
+      confirmed_references_(confirmed_references),
+      search_(reader_, std::move(confirmed_references)),
+      lost_payments_(client) {}
 
 std::vector<std::optional<Receipt>> ResendResolver::look_up_references(
     const std::vector<const TransactionProgress*>& transactions) {
@@ -115,6 +118,18 @@ std::vector<std::optional<Receipt>> ResendResolver::look_up_references(
 }
 
 std::vector<TransactionStep> ResendResolver::decide_steps(
+    const std::vector<const TransactionProgress*>& transactions) try {
+  return decide_steps_together(transactions);
+} catch (const Error& error) {
+  if (!is_lost_entries_error(error)) throw;
+  if (transactions.size() == 1) return {TransactionStep{create_lost_entry_answer(error)}};
+  const auto middle = transactions.begin() + std::ssize(transactions) / 2;
+  std::vector<TransactionStep> steps = decide_steps({transactions.begin(), middle});
+  std::ranges::move(decide_steps({middle, transactions.end()}), std::back_inserter(steps));
+  return steps;
+}
+
+std::vector<TransactionStep> ResendResolver::decide_steps_together(
     const std::vector<const TransactionProgress*>& transactions) {
   const std::vector<std::optional<Receipt>> first_uses = look_up_references(transactions);
   std::set<LogIndex> compared_indexes;
@@ -158,7 +173,10 @@ std::vector<TransactionStep> ResendResolver::decide_steps(
     const size_t index = *searched_index++;
     const TransactionProgress& progress = *transactions[index];
     if (const std::optional<Receipt>& first_use = first_uses[index]; !first_use) {
-      steps[index] = {decide_unused_reference(progress, match),
+      const bool is_decided =
+          match.duplicate_of || confirmed_references_.contains(progress.instruction->transfer.reference);
+      const auto refusal = is_decided ? std::nullopt : lost_payments_.find_refusal(*progress.instruction);
+      steps[index] = {refusal ? *refusal : decide_unused_reference(progress, match),
                       !match.duplicate_of || match.is_late_original};
     } else {
       // The AM05 for other content has a receipt, so that transaction is sent even if an entry has its keys.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "payments/lost_payments.h"
 #include "payments/payment_search.h"
 
 namespace lemark {
@@ -48,13 +49,18 @@ class ResendResolver {
   std::vector<TransactionStep> decide_steps(const std::vector<const TransactionProgress*>& transactions);
 
  private:
+  // Like decide_steps, but a lost entry that any transaction needs fails them all.
+  std::vector<TransactionStep> decide_steps_together(
+      const std::vector<const TransactionProgress*>& transactions);
   std::vector<std::optional<Receipt>> look_up_references(
       const std::vector<const TransactionProgress*>& transactions);
 
   Client& client_;
   const uint64_t recovery_salt_;
   PaymentEntryReader reader_;
+  const ConfirmedReferences confirmed_references_;
   PaymentSearch search_;
+  LostPayments lost_payments_;
 };
 
 // Returns the get_last_recovery_salt of the client's history.

@@ -40,14 +40,6 @@ CertificatesByIndex list_last_certificates(const AuditContext& context,
 
 }  // namespace
 
-SegmentAnchor extract_anchor(const SegmentManifest& manifest) {
-  SegmentAnchor anchor{manifest.certificate};
-  append_covering_nodes(make_manifest_node_reader(manifest), manifest.range.last_index + 1,
-                        manifest.certificate.checkpoint.get_tree_size(), anchor.nodes);
-  std::ranges::sort(anchor.nodes);
-  return anchor;
-}
-
 std::optional<CommitCertificate> find_certificate_before_loss(const AuditContext& context,
                                                               const ConfigurationHistory& configurations,
                                                               const std::vector<FrameFragment>& fragments,
@@ -65,6 +57,7 @@ std::optional<CommitCertificate> find_certificate_before_loss(const AuditContext
     last_certificate = certificate;
   };
   const auto hash_frame = [&](const SharedFrame& frame) {
+    if (frame->header.first_index < start.tree_size) return;
     append_frame_to_tree(frame, tree);
     for (auto [entry, end] = certificates.equal_range(tree.get_size() - 1); entry != end; ++entry)
       describe_failure([&, &certificate = entry->second] { try_certificate(certificate); });

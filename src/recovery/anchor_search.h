@@ -5,8 +5,6 @@
 
 namespace lemark {
 
-SegmentAnchor extract_anchor(const SegmentManifest& manifest);
-
 // Returns the last certificate in `fragments` or in the manifests of context.archives that proves the
 // fragments' frames from `start` through its checkpoint, which is before `lost_index`. The fragments have all
 // those frames.

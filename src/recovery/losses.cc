@@ -35,9 +35,8 @@ void add_history_losses(const UnarchivedHistory& history, Losses& losses) {
   }
   for (const LostRange& range : history.unprovable_ranges) {
     losses.by_damage.push_back(fmt::format(
-        "without that copy, expect no receipt or feed of entries {} to {}, and that a resend of a payment "
-        "among "
-        "them is paid again; --from-genesis instead ends the ledger before the first missing entry",
+        "without that copy, expect no receipt or feed of entries {} to {}, and that each member must run "
+        "`lemark reconcile`; --from-genesis instead ends the ledger before the first missing entry",
         range.first_index, range.last_index));
   }
 }

@@ -14,6 +14,7 @@
 #include "receipt/shortcut.h"
 #include "recovery/certificate_check.h"
 #include "recovery/recovered_configuration.h"
+#include "storage/log_file.h"
 
 namespace lemark {
 namespace {
@@ -176,21 +177,47 @@ void derive_proposal(const AuditContext& context, const ReplayedSources& replaye
   salvaged.frozen_keys = collect_frozen_keys(salvaged.history, inputs);
 }
 
+// Appends frames to a new log, which can have gaps.
+class LogAppender {
+ public:
+  LogAppender(std::filesystem::path directory, const LogStoreOptions& options)
+      : directory_(std::move(directory)), options_(options) {}
+
+  void append_frame(const SharedFrame& frame) {
+    // LogStore::restart_at would drop uncertified frames.
+    if (!store_ || frame->header.first_index > next_index_) {
+      close_files();
+      store_ = std::make_unique<LogStore>(get_posix_file_system(), directory_, options_);
+      store_->replay_records(frame->header.first_index, [](const LogRecord& /*record*/) { return false; });
+    }
+    store_->append_record(frame);
+    next_index_ = frame->header.get_last_id().index + 1;
+  }
+
+  void close_files() {
+    if (store_) store_->sync_records();
+    store_.reset();
+  }
+
+ private:
+  const std::filesystem::path directory_;
+  const LogStoreOptions options_;
+  std::unique_ptr<LogStore> store_;
+  LogIndex next_index_ = 0;
+};
+
 // Appends frames to a new log, and tracks the root.
 class LogCopy {
  public:
   LogCopy(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
           const LogStoreOptions& log_options)
-      : directory_(data_directory / "log"),
-        log_options_(log_options),
+      : appender_(data_directory / "log", log_options),
         tree_(ledger.base ? ledger.base->snapshot->manifest.summary.frontier
                           : MerkleFrontier{1, {compute_genesis_leaf_hash(ledger.history.get_genesis())}}) {}
 
   void append_frame(const SharedFrame& frame) {
     if (frame->header.first_index == tree_.get_size()) hash_frame(*frame);
-    if (!last_frame_ || frame->header.first_index > last_frame_->header.get_last_id().index + 1)
-      open_store(frame->header.first_index);
-    store_->append_record(frame);
+    appender_.append_frame(frame);
     last_frame_ = frame;
   }
 
@@ -208,19 +235,12 @@ class LogCopy {
     content.proposal->checkpoint.root = compute_root(tree_.get_node_reader(), tree_.get_size());
     content.proposal->checkpoint.configuration_number = configuration_number;
     last_frame_ = encode_frame(content);
-    store_->append_record(last_frame_);
-    store_->sync_records();
+    appender_.append_frame(last_frame_);
+    appender_.close_files();
     return last_frame_->proposal->checkpoint;
   }
 
  private:
-  // Continues the log in a new file at `first_index`. LogStore::restart_at would drop uncertified frames.
-  void open_store(LogIndex first_index) {
-    if (store_) store_->sync_records();
-    store_ = std::make_unique<LogStore>(get_posix_file_system(), directory_, log_options_);
-    store_->replay_records(first_index, [](const LogRecord& /*record*/) { return false; });
-  }
-
   void hash_frame(const Frame& frame) {
     tree_.prune_below(tree_.get_size());
     const LeafList leaves = build_frame_leaves(frame);
@@ -228,9 +248,7 @@ class LogCopy {
       tree_.append_leaf_hash(hash_leaf(leaves.get_leaf(offset)));
   }
 
-  const std::filesystem::path directory_;
-  const LogStoreOptions log_options_;
-  std::unique_ptr<LogStore> store_;
+  LogAppender appender_;
   MerkleTree tree_;
   SharedFrame last_frame_;
 };
@@ -251,6 +269,33 @@ void copy_snapshot(const RecoveryBase& base, const std::filesystem::path& direct
   WorkerPool pool(std::thread::hardware_concurrency());
   copy_pieces(pool, *base.snapshot, directory / "pieces");
   SnapshotStore(get_posix_file_system(), directory).save_certified({base.snapshot, base.proof});
+}
+
+// No segment can hold these frames, and the log is trimmed past them. So they get a copy among its
+// quarantined files, which no replica deletes, and which a later recovery reads.
+void quarantine_unprovable_frames(const UnarchivedHistory& history,
+                                  const std::filesystem::path& data_directory,
+                                  const LogStoreOptions& log_options) {
+  if (history.unprovable_ranges.empty()) return;
+  FileSystem& file_system = get_posix_file_system();
+  const std::filesystem::path directory = data_directory / "unprovable";
+  LogAppender appender(directory, log_options);
+  const LogIndex last_index =
+      std::max(history.unprovable_ranges.back().last_index, history.source.start_id.index);
+  history.read_frames(last_index, [&](const SharedFrame& frame) {
+    if (std::ranges::any_of(history.unprovable_ranges, [&](const LostRange& range) {
+          return IndexRange{range.first_index, range.last_index}.contains_index(frame->header.first_index);
+        }))
+      appender.append_frame(frame);
+  });
+  appender.close_files();
+  if (!exists(directory)) return;
+  file_system.create_directories(data_directory / "log/damaged");
+  for (const LogIndex index : list_log_files(file_system, directory)) {
+    const std::string name = format_log_file_name(index);
+    publish_file(file_system, directory / name, data_directory / "log/damaged" / (name + ".from-0.1"));
+  }
+  std::filesystem::remove_all(directory);
 }
 
 void write_history_file(const std::filesystem::path& data_directory, std::string_view name,
@@ -383,9 +428,10 @@ void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data
     copy_snapshot(*ledger.base, data_directory / "snapshots");
     const UnarchivedHistory& history = ledger.base->unarchived_history;
     history.read_frames(ledger.source.start_id.index, append_frame);
-    if (const auto& manifest = history.frontier_manifest) {
-      write_history_file(data_directory, format_local_object_name(manifest->range, ObjectKind::manifest),
-                         encode_segment_manifest(*manifest));
+    quarantine_unprovable_frames(history, data_directory, log_options);
+    for (const SegmentManifest& manifest : history.frontier_manifests) {
+      write_history_file(data_directory, format_local_object_name(manifest.range, ObjectKind::manifest),
+                         encode_segment_manifest(manifest));
     }
   }
   read_ledger_frames(ledger.source, ledger.last_index, append_frame);

@@ -187,12 +187,43 @@ void select_frontier_manifest(const AuditContext& context, const StoredSnapshot&
     verify_frames(context.pool, history, build_frontier(make_manifest_node_reader(manifest), index),
                   snapshot.get_checkpoint());
     history.first_provable_index = index;
-    history.frontier_manifest = std::move(manifest);
+    history.frontier_manifests = {std::move(manifest)};
   };
   size_t attempt_count = 0;
   for (const auto& entry : list_frontier_manifests(context, snapshot.get_configurations(), range)) {
-    if (history.frontier_manifest || attempt_count++ == max_frontier_attempt_count) break;
+    if (!history.frontier_manifests.empty() || attempt_count++ == max_frontier_attempt_count) break;
     describe_failure([&] { try_manifest(entry.first, entry.second); });
+  }
+}
+
+// Removes from the last of history.unprovable_ranges the entries between two of its losses that a manifest's
+// frontier and a later certificate prove.
+void exclude_provable_fragments(const AuditContext& context, const ConfigurationHistory& configurations,
+                                UnarchivedHistory& history) {
+  std::vector<LostRange>& ranges = history.unprovable_ranges;
+  const std::vector<IndexRange> lost_ranges = history.list_lost_ranges();
+  for (size_t position = 1; position < lost_ranges.size(); ++position) {
+    const IndexRange intact{lost_ranges[position - 1].last_index + 1, lost_ranges[position].first_index - 1};
+    if (intact.first_index <= ranges.back().first_index) continue;
+    const auto try_manifest = [&](LogIndex index, const std::filesystem::path& path) {
+      SegmentManifest manifest = read_segment_manifest(path);
+      const auto certificate = find_certificate_before_loss(
+          context, configurations, history.fragments,
+          build_frontier(make_manifest_node_reader(manifest), index), intact.last_index + 1);
+      if (!certificate) return;
+      const LostRange later{certificate->checkpoint.get_tree_size(), ranges.back().last_index,
+                            ranges.back().missing_index, encode_fields(SegmentAnchor{*certificate})};
+      ranges.back().last_index = index - 1;
+      ranges.back().missing_index = intact.first_index - 1;
+      ranges.push_back(later);
+      history.frontier_manifests.push_back(std::move(manifest));
+    };
+    size_t attempt_count = 0;
+    for (const auto& entry : list_frontier_manifests(context, configurations, intact)) {
+      if (ranges.back().first_index > intact.first_index || attempt_count++ == max_frontier_attempt_count)
+        break;
+      describe_failure([&] { try_manifest(entry.first, entry.second); });
+    }
   }
 }
 
@@ -223,6 +254,7 @@ void select_unprovable_ranges(const AuditContext& context, const StoredSnapshot&
   if (ranges.empty()) return;
   ranges.back().last_index = history.first_provable_index - 1;
   ranges.back().missing_index = lost_ranges.back().last_index;
+  exclude_provable_fragments(context, snapshot.get_configurations(), history);
 }
 
 }  // namespace

@@ -14,8 +14,9 @@ struct UnarchivedHistory {
   std::vector<FrameFragment> fragments;
   // With missing ranges: the new replicas can rebuild their history from this index on without them.
   LogIndex first_provable_index = 1;
-  // Has the frontier at first_provable_index, if that is not in an intact archived segment or the snapshot.
-  std::optional<SegmentManifest> frontier_manifest;
+  // Have the frontier after each of unprovable_ranges, unless an intact archived segment or the snapshot
+  // does.
+  std::vector<SegmentManifest> frontier_manifests;
   // What governors sign: the lost ranges, extended to the nearest entries that the new replicas can prove.
   std::vector<LostRange> unprovable_ranges;
 

@@ -203,6 +203,14 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
                         "no more markers from it; upgrade this program, and send the message again",
                         fields.member));
         break;
+      case Disposition::unreconciled:
+        add_permanent_error(
+            tracked->final_update,
+            fmt::format(
+                "a disaster recovery has lost references of {}, so its payments cannot be shown to be "
+                "new; run `lemark reconcile` for that member, and send them again unchanged",
+                fields.member));
+        break;
       case Disposition::unauthorized:
         error =
             Error(ErrorCode::permission_denied, fmt::format("the key of {} is not active", fields.member));

@@ -28,7 +28,8 @@ KeyImportContent read_surviving_references(const ImportSources& sources, IndexRa
                                            LogIndex limit_index) {
   if (!sources.snapshot || sources.snapshot->id.last_id.index < range.first_index)
     throw_error(ErrorCode::not_found, "no certified snapshot covers the lost index {}", range.first_index);
-  KeyImportContent content{range.first_index, range.last_index};
+  KeyImportContent content{
+      .first_index = range.first_index, .last_index = range.last_index, .lacks_keys = true};
   sources.history.read_surviving_segments(range, [&](SegmentReader& segment) {
     const LeafList leaves = segment.read_leaves(intersect_ranges(range, segment.get_range()));
     for (size_t offset = 0; offset < leaves.size(); ++offset) {
@@ -223,7 +224,7 @@ void KeyImporter::make_progress() {
       ledger_.get_committed_key_import().is_complete())
     window_reader_ = {};
   if (!snapshotter_.can_append_entry() || !is_import_allowed()) return;
-  const auto [imported_index, target_index] = ledger_.get_key_import();
+  const auto [imported_index, target_index, lost_key_time] = ledger_.get_key_import();
   const uint64_t entry_count =
       std::clamp<uint64_t>(runtime_.options.snapshots.interval_entry_count, 1, max_import_entry_count);
   const LogIndex limit_index =

@@ -60,8 +60,9 @@ enum class Disposition : uint8_t {
   search_required = 7,  // The payment may repeat one that its sender has not compared it with.
   out_of_order = 8,     // The batch does not follow the last one of its stream.
   marker_refused = 9,   // A marker of release 1.2.0, after its member's first payment with an identity.
+  unreconciled = 10,    // Its reference may be among the lost keys, which its member has not replaced yet.
 };
-constexpr Disposition max_disposition = Disposition::marker_refused;
+constexpr Disposition max_disposition = Disposition::unreconciled;
 
 struct TransferResult {
   Disposition disposition = Disposition::appended;

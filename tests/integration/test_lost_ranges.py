@@ -2,17 +2,30 @@
 
 import re
 import shutil
+from datetime import timedelta
 from functools import partial
 
 import pytest
 
 from support.governance import run_transfer
 from support.history import get_history_metric, submit_history, wait_until_evicted
-from support.lost_segment import NAMES, list_old_frames, start_archived_ledger
+from support.lost_segment import (
+    NAMES,
+    list_old_frames,
+    reconcile_without_references,
+    recover_without_segment,
+    start_archived_ledger,
+)
 from support.messages import MessageSender, format_message, generate_uetr, list_codes
-from support.payments import wait_for_window_to_pass
+from support.payments import get_current_time, wait_for_window_to_pass
 from support.programs import wait_until
-from support.unarchived_gap import create_damaged_ledger, parse_signed_ranges, recover_without_health_check
+from support.stored_frames import corrupt_frame, list_frames
+from support.unarchived_gap import (
+    create_damaged_ledger,
+    list_segment_starts,
+    parse_signed_ranges,
+    recover_without_health_check,
+)
 
 POSSIBLE_DUPLICATE = "<AppHdr><PssblDplct>true</PssblDplct></AppHdr>"
 
@@ -32,6 +45,7 @@ def wait_for_lost_entries(cluster, entry_count, names=NAMES):
 
 
 def assert_flagged_payment_pays_once(cluster, directory):
+    reconcile_without_references(cluster)
     sender = MessageSender(cluster, directory)
     for expected_codes in (["ACSC"], ["ACSC replay"]):
         transaction = sender.format_transaction(generate_uetr(), "flagged")
@@ -127,3 +141,86 @@ def test_signed_range_that_an_archive_has_is_not_abandoned(start_cluster, archiv
     for name in NAMES:
         assert "continuing without them" not in cluster.read_log(name)
     get_receipt(cluster, "r4", "--reference", "old1-0-0").check_returncode()
+
+
+@pytest.mark.parametrize("keeps_catalog", [True, False])
+def test_payments_that_a_lost_range_may_hold_are_refused(start_cluster, archives, tmp_path, keeps_catalog):
+    transactions = {}
+    start_time = get_current_time()
+
+    def start_with_payments(*options, **keys):
+        cluster = start_cluster(*options, **keys)
+        submit_history(cluster.connect_client("bank01"), "first", batch_count=2)
+        sender = MessageSender(cluster, tmp_path)
+        for name, age, code in (("held", timedelta(days=30), "DT01"), ("paid", timedelta(), "ACSC")):
+            transactions[name] = sender.format_transaction(generate_uetr(), name, text=name)
+            message = format_message(name, [transactions[name]], created_at=start_time - age)
+            assert list_codes(sender.send_text(message)) == [code]
+        return cluster
+
+    cluster = recover_without_segment(start_with_payments, archives, keeps_catalog)
+    cluster.wait_until_healthy(*NAMES)
+    sender = MessageSender(cluster, tmp_path)
+    initial_minor = sender.get_paid_minor()
+
+    def send_codes(message_id, texts, header="", created_at=None, **options):
+        message = format_message(message_id, texts, header, created_at=created_at)
+        return list_codes(sender.send_text(message, **options))
+
+    def format_resend():
+        return sender.format_transaction(generate_uetr(), "paid", text="paid")
+
+    assert send_codes("paid", [format_resend()]) == ["AM05"]
+    assert send_codes("rerun", [format_resend()], POSSIBLE_DUPLICATE) == ["AM05"]
+    uetr = generate_uetr()
+    separate = sender.format_transaction(uetr, "separate", text="separate")
+    assert send_codes("separate", [separate], POSSIBLE_DUPLICATE) == ["AM05"]
+    assert send_codes("separate", [separate], POSSIBLE_DUPLICATE, confirmed_references=[uetr]) == ["ACSC"]
+
+    reconcile_without_references(cluster)
+    assert send_codes("paid", [format_resend()], created_at=start_time) == ["AM05"]
+    mixed = [sender.format_transaction(generate_uetr(), "new", text="new"), *transactions.values()]
+    assert send_codes("mixed", mixed, POSSIBLE_DUPLICATE) == ["ACSC", "AM05", "AM05"]
+    assert sender.get_paid_minor() == initial_minor + 200
+
+
+def test_entries_between_two_lost_frames_keep_their_receipts_or_their_frames(start_cluster):
+    cluster, history, frames, first_frame = create_damaged_ledger(start_cluster)
+    disk = cluster.directory / "data/r0"
+    second_frame = next(frame for frame in frames if 900 in frame.indexes)
+    paths = sorted(disk.glob("log/*.log"))
+    corrupt_frame([path for path in paths if int(path.stem) <= 900][-1], second_frame)
+    # These two have the frontier after the first damaged frame.
+    starts = list_segment_starts(disk)
+    position = next(position for position, index in enumerate(starts) if index >= first_frame.indexes.stop)
+    for index in (starts[position - 1], starts[position]):
+        (disk / f"history/{index:020}.manifest").unlink()
+    first_range, second_range = parse_signed_ranges(recover_without_health_check(cluster, disk, NAMES))
+    wait_for_lost_entries(cluster, len(first_range) + len(second_range))
+    receipts = [receipt for _, receipt in history if first_range.stop <= receipt.index < second_range.start]
+    for name, receipt in zip(NAMES, (receipts[0], receipts[-1], receipts[0])):
+        get_receipt(cluster, name, "--transaction-id", receipt.leaf.transaction_id).check_returncode()
+
+    kept_frames = []
+    for path in sorted(cluster.directory.glob("data/r3/log/damaged/*")):
+        kept_frames += list_frames(shutil.copy(path, cluster.directory / "kept.log"))
+    assert [frame.content for frame in kept_frames] == [
+        frame.content
+        for frame in frames
+        if frame not in (first_frame, second_frame)
+        and (frame.indexes.start in first_range or frame.indexes.start in second_range)
+    ]
+    assert kept_frames
+
+
+def test_hole_in_a_signed_range_hides_no_earlier_segment(start_cluster, archives, tmp_path):
+    cluster = start_archived_ledger(start_cluster, archives)
+    disk = cluster.directory / "data/r0"
+    (disk / "history/certified-catalog").unlink()
+    name = list_old_frames(archives[0])[0].name
+    remove_old_segment(archives, tmp_path / "copy")
+    (signed_range,) = parse_signed_ranges(recover_without_health_check(cluster, disk, NAMES))
+    assert signed_range.start == 1 < int(name[:20])
+    wait_for_lost_entries(cluster, int(name[21:41]) + 1 - int(name[:20]))
+    for name in NAMES:
+        get_receipt(cluster, name, "--reference", "old1-0-0").check_returncode()

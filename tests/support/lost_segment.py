@@ -1,6 +1,7 @@
 """A disaster recovery with one archive, which lacks the frames of an old segment."""
 
 import shutil
+import time
 
 from support.governance import sign_proposal
 from support.history import (
@@ -14,6 +15,20 @@ from support.programs import wait_until
 from support.recovery import finish_recovery, prepare_recovery
 
 NAMES = ["r3", "r4", "r5"]
+MAX_CLOCK_SKEW_SECONDS = 5
+
+
+def reconcile_member(cluster, member, references=()):
+    path = cluster.directory / "references.txt"
+    path.write_text("".join(f"{reference}\r\n" for reference in references))
+    cluster.run_command("reconcile", "--member", member, "--references", path)
+
+
+def reconcile_without_references(cluster):
+    """Returns once a payment with the current time is dated after every lost one."""
+    for member in ("bank01", "bank02"):
+        reconcile_member(cluster, member)
+    time.sleep(MAX_CLOCK_SKEW_SECONDS + 0.1)
 
 
 def start_archived_ledger(start_cluster, archives):

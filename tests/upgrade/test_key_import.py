@@ -4,6 +4,7 @@ import re
 import shutil
 import time
 import uuid
+from datetime import timedelta
 
 import pytest
 from client_load import BenchLoad
@@ -24,6 +25,7 @@ from support.key_import import (
     start_archived_release_cluster,
     wait_for_version_4,
 )
+from support.lost_segment import reconcile_member, reconcile_without_references
 from support.payments import get_current_time, wait_for_window_to_pass
 from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster
 from support.programs import wait_until
@@ -157,18 +159,21 @@ def test_ledger_without_a_segment_imports_all_other_keys(cluster, archives):
     submit_history(cluster.connect_client("bank01"), "lost", batch_count=3)
     load = pay_until_evicted(cluster)
     recover_without_first_segment(cluster, archives, "*")
+    reconcile_without_references(cluster)
     assert_no_second_payment(cluster, load)
 
 
 def test_uuid_in_lost_history_never_pays_again(cluster, archives):
     payment = pay_with_uuid(cluster)
     recover_without_first_segment(cluster, archives, "*.frames")
+    reconcile_without_references(cluster)
     assert resend_after_window(cluster, payment) == (False, 0)
 
 
 def test_uuid_that_only_an_index_has_never_pays_again(cluster, archives):
     payment = pay_with_expired_record(cluster)
     recover_without_first_segment(cluster, archives, "*.frames")
+    reconcile_without_references(cluster)
     assert resend_after_window(cluster, payment) == (False, 0)
 
 
@@ -189,5 +194,22 @@ def test_uuid_that_only_the_duplicate_window_has_never_pays_again(tmp_path, arch
 
         cluster.start_replica("r5")
         wait_for_version_4(cluster, NEW_REPLICA_NAMES)
+        reconcile_member(cluster, "bank01")
         assert resend_payment(cluster, payment) == (False, 0)
         run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), check=True)
+
+
+def test_uuid_whose_key_is_lost_pays_only_if_the_reconciliation_omits_it(cluster, archives):
+    start_time = get_current_time()
+    payment = pay_with_expired_record(cluster)
+    recover_without_first_segment(cluster, archives, "*")
+    assert resend_payment(cluster, payment) == (False, 0)
+    new_payment = ("bank01", "bank02", "--reference", uuid.uuid4())
+    assert "lemark reconcile" in run_transfer(cluster, *new_payment).stderr
+    created_at = (start_time + timedelta(seconds=1)).isoformat()
+    assert "were lost in a disaster" in run_transfer(cluster, *payment, "--created-at", created_at).stderr
+
+    reconcile_member(cluster, "bank01", [str(payment[-1]).upper()])
+    assert resend_payment(cluster, payment) == (False, 0)
+    run_transfer(cluster, *new_payment, check=True)
+    assert "lemark reconcile" in run_transfer(cluster, "bank02", "bank01", "--reference", uuid.uuid4()).stderr

@@ -16,6 +16,7 @@
 #include "tools/submit/file_submission.h"
 #include "tools/submit/import_command.h"
 #include "tools/submit/receipt_journal.h"
+#include "tools/submit/reconcile_command.h"
 
 namespace lemark {
 namespace {
@@ -274,6 +275,7 @@ void register_extract_command(CLI::App& app) {
 void register_submit_commands(CLI::App& app) {
   register_submit_command(app);
   register_import_command(app);
+  register_reconcile_command(app);
   register_extract_command(app);
 }
 

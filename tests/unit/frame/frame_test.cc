@@ -51,7 +51,7 @@ TEST(FrameTest, ResultsRoundTripAtTheirLimits) {
       {max_disposition},
       {Disposition::unauthorized, {Outcome::settled, 127, 0, INT64_MAX}}};
   EXPECT_EQ(decode_results(encode_results(results)), results);
-  EXPECT_THROW(decode_results(Bytes{7 | 3 << 3, 0, 0}), Error);
+  EXPECT_THROW(decode_results(Bytes{7 | (static_cast<uint8_t>(max_disposition) - 6) << 3, 0, 0}), Error);
   EXPECT_THROW(decode_results(Bytes{0, 255, 255, 255, 255, 255, 255, 255, 255, 255, 2, 0}), Error);
 }
 

@@ -89,6 +89,23 @@ TEST_F(KeyImportTest, ImportedUuidNeverPaysAgain) {
             Disposition::reference_used);
 }
 
+TEST_F(KeyImportTest, PermanentReferenceWaitsForItsMemberToReplaceLostKeys) {
+  execute_old_frame({{.reference = imported_uuid}});
+  execute_import(sign_import({.first_index = 1, .last_index = content_.last_index, .lacks_keys = true}));
+  const TestTransfer resend{.reference = imported_uuid, .created_at = 2 * test_time};
+  const TestTransfer checked{
+      .reference = "new", .created_at = 2 * test_time, .condition = {.is_checked = true}};
+  EXPECT_EQ(execute_transfer(resend), Disposition::unreconciled);
+  EXPECT_EQ(execute_transfer(checked), Disposition::unreconciled);
+  EXPECT_EQ(execute_transfer({.reference = "reusable", .created_at = 2 * test_time}), Disposition::appended);
+
+  TestTransfer record =
+      make_account_operation(Operation::open_account, "lemark-message/reconciled/1", "bank01");
+  record.created_at = 2 * test_time;
+  EXPECT_EQ(execute_transfer(record), Disposition::appended);
+  EXPECT_EQ(execute_transfer(checked), Disposition::appended);
+}
+
 TEST_F(KeyImportTest, BatchOfVersion4WaitsForTheLastImport) {
   execute_old_frame({{.reference = "first"}});
   const KeyImportContent first = std::exchange(content_, {content_.last_index + 1});
