@@ -29,6 +29,9 @@ One exception remains: the ledger's first frame takes the clocks' time if all kn
 
 **Cost.** If the clocks disagreed at the first election, ledger time stays 0 until the first transfer, and one that is older than half the window gets `UNAVAILABLE` until a current one arrives.
 
+**Result.** The six seeds pass, as do 2,000 others, and 2,000 more in a temporary build in which about half of the faults were clock faults. The change alters the schedules of the six,
+so the stronger evidence is that three new scenarios fail without it.
+
 ## Instant payments during a forward step
 
 They still expire while the clocks of a majority are ahead. Two ways to tell that step from the end of a suspension were considered, and neither is safe:
