@@ -14,7 +14,7 @@ struct ImportCompletion {
 
 // A member that has completed `reconcile`.
 struct Reconciliation {
-  static constexpr TableNumber table_number = 4;
+  static constexpr TableNumber table_number = 7;
 
   uint64_t key = 0;  // Of the member.
 };
