@@ -1,7 +1,7 @@
 # Every preset compiles the targets, and the `fuzz` preset links them with libFuzzer.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(lemark_fuzz_targets OBJECT ${sources})
-target_link_libraries(lemark_fuzz_targets PUBLIC lemark_simulation)
+target_link_libraries(lemark_fuzz_targets PUBLIC lemark_simulation lemark_tls)
 
 if(LEMARK_SANITIZERS MATCHES "fuzzer")
   add_executable(lemark-fuzz)

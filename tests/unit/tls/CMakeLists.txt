@@ -1,0 +1,1 @@
+lemark_add_test(tls lemark_tls)
