@@ -1,8 +1,7 @@
 #pragma once
 
-// Arithmetic modulo p = 2^255 - 19. Signing passes secrets to every function except is_zero and
-// find_square_root, so no branch or address may depend on a value. The type of each value states a bound on
-// its limbs, and the static assertions check that no operation overflows.
+// Arithmetic modulo p = 2^255 - 19, in variable time and so only for public data. The type of each value
+// states a bound on its limbs, and the static assertions check that no operation overflows.
 
 #include <array>
 #include <bit>

@@ -87,6 +87,14 @@ PaddedScalar compute_challenge(const TableCheck& check) {
   return challenge;
 }
 
+auto get_sum_function([[maybe_unused]] Backend backend) {
+#ifdef __x86_64__
+  if (backend == Backend::ifma) return sum_terms_with_ifma;
+  if (backend == Backend::avx2) return sum_terms_with_avx2;
+#endif
+  return sum_terms;
+}
+
 // There are 1 to max_sum_count checks.
 void check_group(std::span<TableCheck> checks, Backend backend) {
   // Never freed, because other threads may verify while the process exits.
@@ -131,14 +139,6 @@ Backend detect_backend() {
   }
 #endif
   return Backend::scalar;
-}
-
-SumFunction get_sum_function([[maybe_unused]] Backend backend) {
-#ifdef __x86_64__
-  if (backend == Backend::ifma) return sum_terms_with_ifma;
-  if (backend == Backend::avx2) return sum_terms_with_avx2;
-#endif
-  return sum_terms;
 }
 
 void check_with_tables(std::span<TableCheck> checks, Backend backend) {

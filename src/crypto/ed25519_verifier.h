@@ -26,8 +26,6 @@ std::shared_ptr<const KeyTable> build_key_table(const PublicKey& public_key);
 enum class Backend { scalar, avx2, ifma };
 // The fastest that this CPU supports.
 Backend detect_backend();
-using SumFunction = decltype(&sum_terms);
-SumFunction get_sum_function(Backend backend);
 
 struct TableCheck {
   const KeyTable* table = nullptr;

@@ -3,7 +3,6 @@
 #include <sodium.h>
 
 #include "common/error.h"
-#include "crypto/ed25519_signer.h"
 
 namespace lemark {
 namespace {
@@ -29,7 +28,9 @@ SigningKey SigningKey::generate_key() {
 }
 
 Signature SigningKey::sign_message(ByteView message) const {
-  return ed25519::sign_with_table(std::span(secret_key_).first<sizeof(KeySeed)>(), public_key_, message);
+  Signature signature;
+  crypto_sign_detached(signature.data(), nullptr, message.data(), message.size(), secret_key_.data());
+  return signature;
 }
 
 KeySeed SigningKey::get_seed() const {
