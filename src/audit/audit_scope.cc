@@ -72,7 +72,7 @@ AuditScope load_audit_scope(WorkerPool& pool, const ScopeOptions& options,
                             const ConfigurationHistory& configurations) {
   AuditScope scope;
   LedgerRanges& ranges = scope.ranges;
-  if (!options.key_path.empty()) scope.key = load_signing_key(options.key_path);
+  if (!options.key_source.empty()) scope.key = load_signing_key(options.key_source, options.passphrase_path);
   if (!options.resume_directory.empty()) {
     load_option_value("--resume", options.resume_directory,
                       [&] { resume_result(pool, options, configurations, scope); });

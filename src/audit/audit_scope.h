@@ -10,7 +10,8 @@ namespace lemark {
 struct ScopeOptions {
   std::filesystem::path resume_directory;
   std::filesystem::path result_directory;
-  std::filesystem::path key_path;
+  std::filesystem::path key_source;
+  std::filesystem::path passphrase_path;
   std::string signer_name;
   std::filesystem::path start_directory;
   std::filesystem::path end_directory;

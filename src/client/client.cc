@@ -287,6 +287,8 @@ Bytes Client::call_method(ReplicaId replica, std::string_view method, std::strin
 
 const std::string& Client::get_name() const { return connections_->get_name(); }
 
+const SigningKey& Client::get_key() const { return connections_->get_key(); }
+
 Duration Client::get_timeout() const { return connections_->get_options().timeout; }
 
 }  // namespace lemark

@@ -27,7 +27,8 @@ class Submitter;
 // Error.
 class Client {
  public:
-  // `name` is the party that `key` belongs to. Connections open on first use.
+  // `name` is the party that `key` belongs to. Connections open on first use. An external key signs a
+  // TLS certificate here, so the constructor blocks, and throws if that fails.
   Client(std::shared_ptr<ClientContext> context, std::string name, const SigningKey& key,
          ClientOptions options = {});
   // Fails the unanswered requests with `unavailable`, and returns after their callbacks. Requests that those
@@ -103,6 +104,7 @@ class Client {
   Bytes call_method(ReplicaId replica, std::string_view method, std::string_view request, Duration timeout);
 
   const std::string& get_name() const;
+  const SigningKey& get_key() const;
   Duration get_timeout() const;
   ClientContext& get_context() const { return *context_; }
 

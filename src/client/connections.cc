@@ -52,7 +52,8 @@ Connections::Connections(ClientContext& context, std::string name, const Signing
       key_(key),
       options_(std::move(options)),
       executor_(context.assign_event_loop()),
-      spread_index_(context.get_tracker().take_spread_index()) {
+      spread_index_(context.get_tracker().take_spread_index()),
+      signing_thread_(key.is_external() ? std::make_unique<SigningThread>(key) : nullptr) {
   validate_party_name("name", name_);
 }
 
@@ -78,6 +79,7 @@ const std::shared_ptr<http2::ClientConnection>& Connections::get_connection(Repl
   if (record == nullptr || (connection && !connection->is_closed() && replica_key == record->public_key))
     return connection;
   if (connection) connection->close_connection("the replica has a new key");
+  if (signing_thread_) tls_context_ = signing_thread_->get_tls_context();
   if (!tls_context_) tls_context_ = get_tls_context(key_);
   replica_key = record->public_key;
   connection = http2::ClientConnection::open_connection(executor_.get_loop(),

@@ -5,6 +5,7 @@
 #include "client/context.h"
 #include "client/errors.h"
 #include "client/executor.h"
+#include "client/signing_thread.h"
 #include "client/types.h"
 #include "http2/client_connection.h"
 #include "rpc/conversions.h"
@@ -40,6 +41,8 @@ class Connections {
   ClientContext& get_context() const { return context_; }
   const std::string& get_name() const { return name_; }
   const SigningKey& get_key() const { return key_; }
+  // Null unless the key is external.
+  SigningThread* get_signing_thread() const { return signing_thread_.get(); }
   const ClientOptions& get_options() const { return options_; }
   Executor& get_executor() { return executor_; }
   // For how long responses of `byte_count` bytes may extend a timeout while they arrive. A third of the
@@ -118,6 +121,7 @@ class Connections {
   const ClientOptions options_;
   Executor executor_;
   const uint64_t spread_index_;
+  const std::unique_ptr<SigningThread> signing_thread_;
   http2::TlsContext tls_context_;
   std::map<ReplicaId, Endpoint> endpoints_;
   std::map<uint64_t, std::shared_ptr<http2::Stream>> borrowing_calls_;  // On other clients' connections.

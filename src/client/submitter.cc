@@ -196,7 +196,8 @@ TimePoint Submitter::get_next_partial_time() const {
 }
 
 bool Submitter::is_paused(TimePoint now) const {
-  return options_.uses_congestion_control && (now < window_.get_resume_time() || !resend_ids_.empty());
+  return is_signing_ ||
+         (options_.uses_congestion_control && (now < window_.get_resume_time() || !resend_ids_.empty()));
 }
 
 void Submitter::send_batches(TimePoint now) {
@@ -269,15 +270,55 @@ bool Submitter::try_start_attempt(BatchMap::iterator position, TimePoint now) {
   std::optional<StreamPosition> stream_position;
   if (order_.contains_batch(batch_id)) stream_position = order_.assign_position(batch_id);
   const auto configuration = connections_.get_context().get_configuration();
-  batch.signed_batch =
-      std::move(*batch.builder)
-          .sign_batch(configuration->origin, connections_.get_key(), *version, stream_position);
+  auto sign_attempt = [=, &key = connections_.get_key(), builder = std::move(*batch.builder)]() mutable {
+    return std::move(builder).sign_batch(configuration->origin, key, *version, stream_position);
+  };
   batch.builder.reset();
+  if (SigningThread* thread = connections_.get_signing_thread()) {
+    if (batch.send_time == TimePoint()) batch.failure_message = "the key has not returned a signature";
+    sign_on_thread(*thread, batch_id, std::move(sign_attempt));
+    return false;
+  }
+  set_attempt(batch, sign_attempt());
+  send_attempt(position);
+  return true;
+}
+
+void Submitter::sign_on_thread(SigningThread& thread, uint64_t batch_id,
+                               std::function<SharedBatch()> sign_attempt) {
+  is_signing_ = true;
+  Executor& executor = connections_.get_executor();
+  executor.add_work_count(1);
+  thread.post_task([this, &executor, batch_id, sign_attempt = std::move(sign_attempt)] {
+    executor.post_task(
+        [this, batch_id, result = capture_error(sign_attempt)] { handle_signature(batch_id, result); });
+    executor.add_work_count(-1);
+  });
+}
+
+void Submitter::handle_signature(uint64_t batch_id, const Result<SharedBatch>& result) {
+  is_signing_ = false;
+  const auto position = batches_.find(batch_id);  // It is missing after a timeout.
+  if (const auto* error = std::get_if<Error>(&result)) {
+    if (position != batches_.end()) fail_batch(position, *error);
+  } else if (position != batches_.end()) {
+    set_attempt(position->second, std::get<SharedBatch>(result));
+    if (stream_.accepts_batches() && resend_ids_.empty() && !is_paused(Clock::now()) &&
+        !order_.follows_failed_attempt(batch_id)) {
+      send_attempt(position);
+    } else {
+      resend_ids_.insert(batch_id);
+    }
+  }
+  next_check_time_ = {};
+  advance_state();
+}
+
+void Submitter::set_attempt(Batch& batch, SharedBatch signed_batch) {
+  batch.signed_batch = std::move(signed_batch);
   batch.attempts->add_attempt(batch.signed_batch->signature_commitment);
   if (batch.send_time == TimePoint()) batch.failure_message.clear();
   set_postdated(batch, false);
-  send_attempt(position);
-  return true;
 }
 
 void Submitter::send_attempt(BatchMap::iterator position) {

@@ -17,7 +17,8 @@ namespace lemark {
 // Methods run on the executor's thread, unless they are marked as thread-safe.
 //
 // A transfer leaves at once if no batch is in flight or its batch is large. Otherwise batches are paced, and
-// each takes whatever is waiting: batches grow with the load.
+// each takes whatever is waiting: batches grow with the load. An external key signs one batch at a time, so
+// they also grow with its latency.
 //
 // A refusal for overload pauses the whole stream. The refused attempts are then sent again, unchanged and in
 // order, before any other.
@@ -37,7 +38,8 @@ class Submitter {
 
  private:
   struct Batch {
-    // Exactly one of these two is set: the next attempt, or the one that is in flight or to be resent.
+    // The next attempt, or the one that is in flight or to be resent. Exactly one of the two is set, except
+    // while the signing thread has the attempt.
     std::optional<BatchBuilder> builder;
     SharedBatch signed_batch;
     bool has_checked_transfer = false;
@@ -72,10 +74,14 @@ class Submitter {
   void send_waiting_transfers(TimePoint now);
   TimePoint get_next_partial_time() const;
   void send_ordered_batches(TimePoint now);
-  // Signs and sends `builder`. Returns false if it must wait for its retry_time, or for a format version.
+  // Signs and sends `builder`. Returns false if it must wait for its retry_time, or for a format version,
+  // or if no other attempt can start before the signing thread has returned this one.
   bool try_start_attempt(BatchMap::iterator position, TimePoint now);
+  void sign_on_thread(SigningThread& thread, uint64_t batch_id, std::function<SharedBatch()> sign_attempt);
+  void handle_signature(uint64_t batch_id, const Result<SharedBatch>& result);
+  void set_attempt(Batch& batch, SharedBatch signed_batch);
   void send_attempt(BatchMap::iterator position);
-  // Whether an attempt must wait for the end of a refusal, or for the resends before it.
+  // Whether an attempt must wait for the end of a refusal, or for the resends or the signature before it.
   bool is_paused(TimePoint now) const;
 
   void handle_stream_start();
@@ -109,6 +115,7 @@ class Submitter {
   SendWindow window_{options_.uses_congestion_control};
   BatchMap batches_;               // By request ID.
   std::set<uint64_t> resend_ids_;  // Their signed attempts are not in flight on the current stream.
+  bool is_signing_ = false;
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;
   size_t postdated_batch_count_ = 0;

@@ -29,9 +29,20 @@ void GatewayMonitor::probe_until_stopped(const std::stop_token& stop_token, Clie
   std::condition_variable_any stop_condition;
   while (!stop_token.stop_requested()) {
     if (!is_probing_.exchange(true)) start_probe(client);
+    if (client.get_key().is_external()) probe_key(client.get_key());
     std::unique_lock lock(mutex_);
     stop_condition.wait_for(lock, stop_token, probe_interval, [] { return false; });
   }
+}
+
+void GatewayMonitor::probe_key(const SigningKey& key) {
+  std::unique_lock lock(mutex_);
+  is_probing_key_ = true;
+  lock.unlock();
+  std::string failure = describe_failure([&] { key.sign_message(to_byte_view("lemark/health-probe/v1")); });
+  lock.lock();
+  is_probing_key_ = false;
+  key_failure_ = std::move(failure);
 }
 
 // One replica can answer the first read. The second needs two, as balances and UUID payments do.
@@ -68,9 +79,10 @@ void GatewayMonitor::count_response(HttpStatus status) {
 
 std::string GatewayMonitor::describe_health_failure() const {
   const std::lock_guard lock(mutex_);
-  return std::chrono::steady_clock::now() < result_expiry_time_
-             ? probe_failure_
-             : "no majority of the replicas, or no second replica, has answered recently";
+  if (!key_failure_.empty()) return key_failure_;
+  if (std::chrono::steady_clock::now() < result_expiry_time_) return probe_failure_;
+  return is_probing_key_ ? "the key has not returned a signature"
+                         : "no majority of the replicas, or no second replica, has answered recently";
 }
 
 HttpResponse GatewayMonitor::format_health() const {

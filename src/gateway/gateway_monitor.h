@@ -18,7 +18,7 @@ class GatewayMonitor {
   GatewayMonitor();
 
   // Once a second, refreshes the client's configuration, and makes a read that a second replica confirms.
-  // The monitor must outlive `client`.
+  // An external key also signs a probe. The monitor must outlive `client`.
   void probe_until_stopped(const std::stop_token& stop_token, Client& client);
   void count_response(HttpStatus status);
 
@@ -28,6 +28,7 @@ class GatewayMonitor {
   HttpResponse format_metrics() const;
 
  private:
+  void probe_key(const SigningKey& key);
   void start_probe(Client& client);
   void record_probe(const std::string& member, const Result<std::shared_ptr<const Configuration>>& result);
 
@@ -39,6 +40,8 @@ class GatewayMonitor {
   mutable std::mutex mutex_;  // Guards the rest.
   std::chrono::steady_clock::time_point result_expiry_time_;
   std::string probe_failure_;
+  std::string key_failure_;
+  bool is_probing_key_ = false;
 };
 
 }  // namespace lemark

@@ -46,7 +46,7 @@ class Server::ServerConnection final : public Connection {
 
  private:
   void handle_handshake() override {
-    client_key_ = tls_.get_peer_key();
+    client_key_ = tls_.get_party_key();
     assign_quota();
     loop_index_ = server_.established_count_++ % server_.loops_.size();
     move_to_loop(server_.loops_[loop_index_]);

@@ -41,6 +41,14 @@ int verify_server_certificate(X509_STORE_CTX* store, void* /*argument*/) {
   return 0;
 }
 
+// A failed handshake makes a client retry, whereas an unknown key would fail its calls for good.
+int verify_client_certificate(X509_STORE_CTX* store, void* /*argument*/) {
+  X509& certificate = *X509_STORE_CTX_get0_cert(store);
+  if (is_session_current(certificate) || !find_session_issuer(certificate)) return 1;
+  X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_HAS_EXPIRED);
+  return 0;
+}
+
 int select_protocol(SSL* /*ssl*/, const uint8_t** selected, uint8_t* selected_size, const uint8_t* offered,
                     unsigned offered_size, void* /*argument*/) {
   const int result =
@@ -62,8 +70,7 @@ TlsContext create_server_context(const TlsIdentity& identity) {
   TlsContext context = create_context(identity);
   request_party_certificate(*context);
   SSL_CTX_set_alpn_select_cb(context.get(), select_protocol, nullptr);
-  SSL_CTX_set_cert_verify_callback(
-      context.get(), [](X509_STORE_CTX* /*store*/, void* /*argument*/) { return 1; }, nullptr);
+  SSL_CTX_set_cert_verify_callback(context.get(), verify_client_certificate, nullptr);
   return context;
 }
 

@@ -304,8 +304,10 @@ SharedBatch sign_batch(std::string_view origin, std::string_view member, const S
   }
   // The proof of a single transfer has no hashes that a salt could protect.
   const bool has_salt = format_version >= salted_format_version && transfers.size() > 1;
+  BatchTrailer trailer{has_salt ? salted_format_version : initial_format_version};
+  if (key.is_external()) trailer.salt_seed = generate_salt_seed();
   return sign_encoded_batch(std::move(encoded), key_offset, static_cast<uint32_t>(transfers.size()), origin,
-                            key, {has_salt ? salted_format_version : initial_format_version});
+                            key, trailer);
 }
 
 SharedBatch parse_batch(SharedBytes encoded) {

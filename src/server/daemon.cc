@@ -200,7 +200,7 @@ SigningKey load_replica_key(const ServerConfig& config) {
                 "signer_directory: {} does not exist; `lemark keygen replica` creates it",
                 config.get_key_path().string());
   }
-  SigningKey key = load_signing_key(config.get_key_path());
+  SigningKey key = load_unencrypted_key(config.get_key_path());
   const ReplicaRecord* record =
       config.replica.configuration_history->get_latest().find_replica(config.replica.id);
   if (record != nullptr && record->public_key != key.get_public_key()) {

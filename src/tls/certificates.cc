@@ -71,9 +71,36 @@ std::string format_private_key(const KeyPointer& key) {
   });
 }
 
+// X509_sign needs the private key in memory, so this sets the same fields around SigningKey::sign_message.
+void set_signature(X509& certificate, const SigningKey& key) {
+  const ASN1_BIT_STRING* signature_field = nullptr;
+  const X509_ALGOR* outer_algorithm = nullptr;
+  X509_get0_signature(&signature_field, &outer_algorithm, &certificate);
+  for (const X509_ALGOR* algorithm : {outer_algorithm, X509_get0_tbs_sigalg(&certificate)})
+    X509_ALGOR_set0(const_cast<X509_ALGOR*>(algorithm), OBJ_nid2obj(NID_ED25519), V_ASN1_UNDEF, nullptr);
+  const int size = i2d_re_X509_tbs(&certificate, nullptr);
+  check_openssl(size > 0, "i2d_re_X509_tbs");
+  Bytes message(size);
+  uint8_t* output = message.data();
+  i2d_re_X509_tbs(&certificate, &output);
+  Signature signature = key.sign_message(message);
+  auto* bits = const_cast<ASN1_BIT_STRING*>(signature_field);
+  check_openssl(ASN1_BIT_STRING_set(bits, signature.data(), sizeof signature) == 1, "ASN1_BIT_STRING_set");
+  bits->flags = ASN1_STRING_FLAG_BITS_LEFT;  // Without it, the encoder removes trailing zero bits.
+}
+
+std::string get_common_name(X509_NAME* name) {
+  std::array<char, 128> text{};
+  return X509_NAME_get_text_by_NID(name, NID_commonName, text.data(), text.size()) > 0 ? text.data() : "";
+}
+
+time_t compute_expiry_time(std::chrono::seconds lifetime) {
+  return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + lifetime);
+}
+
 // Validity starts at the Unix epoch, so that a verifier's slow clock rejects nothing.
 std::string sign_certificate(const CertificateFields& fields, const KeyPointer& subject_key,
-                             const KeyPointer& signing_key) {
+                             const SigningKey& signing_key) {
   const CertificatePointer certificate(X509_new());
   uint64_t serial_number = 0;
   fill_random_bytes({reinterpret_cast<uint8_t*>(&serial_number), sizeof serial_number});
@@ -88,7 +115,7 @@ std::string sign_certificate(const CertificateFields& fields, const KeyPointer& 
     const ExtensionPointer extension(X509V3_EXT_conf_nid(nullptr, nullptr, extension_id, value.c_str()));
     check_openssl(extension && X509_add_ext(certificate.get(), extension.get(), -1) == 1, "X509_add_ext");
   }
-  check_openssl(X509_sign(certificate.get(), signing_key.get(), nullptr) > 0, "X509_sign");
+  set_signature(*certificate, signing_key);
   return write_pem([&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
 }
 
@@ -113,9 +140,17 @@ KeyPointer parse_private_key(std::string_view pem) {
 
 }  // namespace
 
-TlsIdentity create_party_identity(const SigningKey& key) {
+TlsIdentity create_party_identity(const SigningKey& key, std::chrono::seconds session_lifetime) {
+  if (key.is_external()) {
+    const KeyPointer session_key(EVP_EC_gen("P-256"));
+    const CertificateFields fields{.subject = to_hex(key.get_public_key()),
+                                   .issuer = party_name,
+                                   .expiry_time = compute_expiry_time(session_lifetime),
+                                   .extensions = {{NID_ext_key_usage, "clientAuth"}}};
+    return {sign_certificate(fields, session_key, key), format_private_key(session_key)};
+  }
   const KeyPointer private_key = import_private_key(key);
-  return {sign_certificate({.subject = party_name, .issuer = party_name}, private_key, private_key),
+  return {sign_certificate({.subject = party_name, .issuer = party_name}, private_key, key),
           format_private_key(private_key)};
 }
 
@@ -124,11 +159,10 @@ TlsIdentity issue_server_identity(const SigningKey& issuer_key, std::chrono::sec
   const CertificateFields fields{
       .subject = std::string(tls_server_name),
       .issuer = to_hex(issuer_key.get_public_key()),
-      .expiry_time = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + lifetime),
+      .expiry_time = compute_expiry_time(lifetime),
       .extensions = {{NID_subject_alt_name, fmt::format("DNS:{}", tls_server_name)},
                      {NID_ext_key_usage, "serverAuth"}}};
-  return {sign_certificate(fields, server_key, import_private_key(issuer_key)),
-          format_private_key(server_key)};
+  return {sign_certificate(fields, server_key, issuer_key), format_private_key(server_key)};
 }
 
 std::string create_trust_anchor(const PublicKey& issuer_key) {
@@ -140,7 +174,7 @@ std::string create_trust_anchor(const PublicKey& issuer_key) {
   const SigningKey random_key = SigningKey::generate_key();
   // Anyone can sign under a weak key, so its anchor must match no certificate.
   const PublicKey& anchor_key = is_key_weak(issuer_key) ? random_key.get_public_key() : issuer_key;
-  return sign_certificate(fields, import_public_key(anchor_key), import_private_key(random_key));
+  return sign_certificate(fields, import_public_key(anchor_key), random_key);
 }
 
 std::chrono::sys_seconds verify_server_identity(const TlsIdentity& identity, const PublicKey& issuer_key) {
@@ -183,6 +217,30 @@ void request_party_certificate(SSL_CTX& context) {
   STACK_OF(X509_NAME)* names = sk_X509_NAME_new_null();
   sk_X509_NAME_push(names, name);
   SSL_CTX_set_client_CA_list(&context, names);
+}
+
+// The names distinguish it from a server certificate, which the same kind of key issues.
+std::optional<PublicKey> find_session_issuer(X509& certificate) {
+  const EVP_PKEY* session_key = X509_get0_pubkey(&certificate);
+  if (session_key == nullptr || EVP_PKEY_get_id(session_key) != EVP_PKEY_EC ||
+      get_common_name(X509_get_issuer_name(&certificate)) != party_name)
+    return std::nullopt;
+  const auto subject =
+      capture_error([&] { return parse_hex(get_common_name(X509_get_subject_name(&certificate))); });
+  const auto* key_bytes = std::get_if<Bytes>(&subject);
+  PublicKey issuer_key{};
+  if (key_bytes == nullptr || key_bytes->size() != issuer_key.size()) return std::nullopt;
+  std::ranges::copy(*key_bytes, issuer_key.begin());
+  const bool is_valid =
+      !is_key_weak(issuer_key) && X509_verify(&certificate, import_public_key(issuer_key).get()) == 1;
+  ERR_clear_error();
+  return is_valid ? std::optional(issuer_key) : std::nullopt;
+}
+
+bool is_session_current(const X509& certificate) {
+  time_t max_expiry_time = compute_expiry_time(max_session_lifetime);
+  return X509_cmp_current_time(X509_get0_notAfter(&certificate)) > 0 &&
+         X509_cmp_time(X509_get0_notAfter(&certificate), &max_expiry_time) < 0;
 }
 
 std::optional<PublicKey> get_certificate_key(const X509& certificate) {

@@ -3,6 +3,8 @@
 // X.509 certificates derived from the Ed25519 keys of a configuration. There is no shared CA:
 //   - A client or a peer presents a self-signed certificate that holds its Ed25519 key. The handshake
 //     proves possession of the key, and the other side looks the key up in the configuration.
+//   - A client with an external key presents a session certificate instead: a short-lived one that its
+//     Ed25519 key issued for a P-256 key in memory. Peers accept none.
 //   - A gRPC server presents a P-256 certificate that its Ed25519 key issued. The client trusts one
 //     anchor, which it builds from that public key.
 // Functions throw Error(invalid_argument) on malformed PEM input.
@@ -21,6 +23,9 @@ namespace lemark {
 // The DNS name in every server certificate. The issuer's key, not this name, identifies the server.
 constexpr std::string_view tls_server_name = "server.lemark.invalid";
 constexpr std::chrono::days default_server_certificate_lifetime{90};
+constexpr std::chrono::hours default_session_lifetime{1};
+// A server refuses a session certificate that stays valid for longer.
+constexpr std::chrono::hours max_session_lifetime{24};
 
 struct TlsIdentity {
   std::string certificate_pem;
@@ -29,8 +34,10 @@ struct TlsIdentity {
   bool operator==(const TlsIdentity&) const = default;
 };
 
-// A self-signed certificate for `key` that never expires.
-TlsIdentity create_party_identity(const SigningKey& key);
+// A self-signed certificate for `key` that never expires or, for an external key, a new key with a session
+// certificate that expires after `session_lifetime`.
+TlsIdentity create_party_identity(const SigningKey& key,
+                                  std::chrono::seconds session_lifetime = default_session_lifetime);
 // A new P-256 key with a certificate from `issuer_key` that expires after `lifetime`.
 TlsIdentity issue_server_identity(const SigningKey& issuer_key,
                                   std::chrono::seconds lifetime = default_server_certificate_lifetime);
@@ -48,6 +55,11 @@ bool is_server_certificate_valid(X509& certificate, const PublicKey& issuer_key)
 void install_identity(SSL_CTX& context, const TlsIdentity& identity);
 // Makes a server's `context` list the issuer name of the parties' certificates.
 void request_party_certificate(SSL_CTX& context);
+
+// The key that issued `certificate`, if that is a session certificate with a valid signature.
+std::optional<PublicKey> find_session_issuer(X509& certificate);
+// Whether `certificate` expires after now, and within max_session_lifetime.
+bool is_session_current(const X509& certificate);
 
 // Both are empty if the certificate's key is not an Ed25519 key.
 std::optional<PublicKey> get_certificate_key(const X509& certificate);

@@ -107,6 +107,11 @@ std::optional<PublicKey> TlsSession::get_peer_key() const {
   return get_certificate_key(*SSL_get0_peer_certificate(ssl_.get()));
 }
 
+std::optional<PublicKey> TlsSession::get_party_key() const {
+  if (const auto key = get_peer_key()) return key;
+  return find_session_issuer(*SSL_get0_peer_certificate(ssl_.get()));
+}
+
 size_t TlsSession::decrypt_bytes(std::span<uint8_t> plaintext) {
   if (record_layer_) return record_layer_->decrypt_bytes(input_, plaintext);
   if (input_.empty() && SSL_has_pending(ssl_.get()) == 0) return 0;

@@ -31,6 +31,8 @@ class TlsSession {
   bool continue_handshake();
   // Requires a complete handshake.
   std::optional<PublicKey> get_peer_key() const;
+  // The same, or the key that issued the peer's session certificate. The handshake checks its expiry.
+  std::optional<PublicKey> get_party_key() const;
 
   // `ciphertext` must stay valid until it is consumed.
   void set_input(ByteView ciphertext) { input_ = ciphertext; }

@@ -19,7 +19,7 @@ from .errors import (
 from .evidence import Evidence, verify_evidence
 from .feed import TransferPage
 from .identity import Fingerprint, FingerprintKind, PaymentIdentity, TransferCondition
-from .keys import load_signing_key
+from .keys import Signer, load_signing_key
 from .leaf import EntryKind, ExecutedTransfer, Leaf, Outcome, TransactionId
 from .payload import check_payload
 from .payment_search import PaymentCandidate, PaymentSearch
@@ -53,6 +53,7 @@ __all__ = [
     "Receipt",
     "ReusedReferenceError",
     "RevokedCursorError",
+    "Signer",
     "SkipReason",
     "Statement",
     "Status",

@@ -20,9 +20,10 @@ from .configuration import Configuration
 from .connections import Connections
 from .encoding import parse_decimal
 from .errors import InvalidArgumentError
+from .external_signer import CheckedSigner
 from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
 from .identity import CHECKED_CONDITION, UNCHECKED_CONDITION, PaymentIdentity, encode_condition
-from .keys import load_signing_key
+from .keys import Signer, is_pkcs11_uri, load_signing_key
 from .leaf import TransactionId
 from .payload import check_payload
 from .payment_search import PaymentSearch, find_payments
@@ -60,12 +61,14 @@ class Client:
         self,
         verifier: Verifier,
         name: str,
-        key: Ed25519PrivateKey,
+        key: Signer,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         history_path: str | Path | None = None,
     ) -> None:
         self.name = name
         self._timeout = timeout
+        if not isinstance(key, Ed25519PrivateKey):
+            key = CheckedSigner(key, timeout)
         self._connections = Connections(verifier, key, Path(history_path) if history_path else None)
         self._balance_reader = BalanceReader(self._connections)
         self._process_id = os.getpid()
@@ -88,7 +91,7 @@ class Client:
 
     @classmethod
     def from_config(cls, path: str | Path, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> "Client":
-        """Reads a TOML file with `name`, and the relative paths `genesis`, `key` and optionally `history`."""
+        """Reads a TOML file with `name`, `genesis`, `key`, and optionally `history` and `passphrase_file`."""
         try:
             fields = tomllib.loads(Path(path).read_text("utf-8-sig"))
         except ValueError as error:
@@ -102,7 +105,10 @@ class Client:
         )
         # A client needs no history file, since it fetches missing links from the replicas.
         verifier = Verifier.load_files(genesis_path, history_path if history_path.exists() else None)
-        key = load_signing_key(directory / fields["key"])
+        key = load_signing_key(
+            fields["key"] if is_pkcs11_uri(fields["key"]) else directory / fields["key"],
+            directory / fields["passphrase_file"] if "passphrase_file" in fields else None,
+        )
         return cls(verifier, fields["name"], key, timeout, history_path)
 
     def __enter__(self) -> "Client":

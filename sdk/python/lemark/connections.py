@@ -25,8 +25,9 @@ from .errors import (
     UnavailableError,
     VerificationError,
 )
+from .external_signer import renew_session_certificates
 from .fork_detector import ForkDetector, verify_certificate_message
-from .keys import create_party_certificate, create_trust_anchor, format_signing_key
+from .keys import Signer, TlsIdentity, create_tls_identity, create_trust_anchor
 from .merkle import RangeTree, hash_leaves
 from .receipt import Receipt
 from .replica_tracker import PollResult, ReplicaTracker
@@ -116,7 +117,7 @@ class RetrySchedule:
 class Connections:
     """Thread-safe."""
 
-    def __init__(self, verifier: Verifier, key: Ed25519PrivateKey, history_path: Path | None = None) -> None:
+    def __init__(self, verifier: Verifier, key: Signer, history_path: Path | None = None) -> None:
         self.verifier = verifier
         self.format_versions: dict[Replica, int] = {}  # As each last reported it. 0 after a failed poll.
         self.is_closed = threading.Event()
@@ -124,12 +125,13 @@ class Connections:
         self.commit_index = 0
         self.fork_detector = ForkDetector()
         self.tracker = ReplicaTracker(self._poll_statuses)
-        self._identity = (format_signing_key(key), create_party_certificate(key))
+        self._identity = create_tls_identity(key)
         self._lock = threading.Lock()
         self._history_lock = threading.Lock()
         self._channels: dict[Replica, grpc.Channel] = {}
         # Only for status polls, while an upload occupies the replica's first channel.
         self._secondary_channels: dict[Replica, grpc.Channel] = {}
+        self._retired_channels: list[grpc.Channel] = []  # They have the previous session certificate.
         self._secondary_responders: set[Replica] = set()
         self._queued_polls: dict[Replica, tuple[Any, float]] = {}  # With their start times.
         self._certificates: dict[Checkpoint, Certificate] = {}
@@ -137,12 +139,27 @@ class Connections:
         self._history_path = history_path
         self._history_file_version = (0, 0)
         self._status_timeout = _MIN_STATUS_TIMEOUT_SECONDS
+        if not isinstance(key, Ed25519PrivateKey):
+            arguments = (key, self.is_closed, self._replace_identity)
+            threading.Thread(target=renew_session_certificates, args=arguments, daemon=True).start()
 
     def close_channels(self) -> None:
         self.is_closed.set()
         with self._lock:
             for channel in (*self._channels.values(), *self._secondary_channels.values()):
                 channel.close()
+            self._close_retired_channels()
+
+    def _close_retired_channels(self) -> None:
+        while self._retired_channels:
+            self._retired_channels.pop().close()
+
+    def _replace_identity(self, identity: TlsIdentity) -> None:
+        """A channel reconnects with its first certificate, so later calls get new channels."""
+        with self._lock:
+            self._close_retired_channels()
+            self._retired_channels = [*self._channels.values(), *self._secondary_channels.values()]
+            self._identity, self._channels, self._secondary_channels = identity, {}, {}
 
     def raise_commit_index(self, index: int) -> None:
         with self._lock:

@@ -13,7 +13,6 @@ from copy import deepcopy
 from dataclasses import dataclass, field, replace
 
 import grpc
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .answers import Answer, SkipReason, Status
 from .batch_attempts import BatchAttempts
@@ -27,7 +26,9 @@ from .errors import (
     UnavailableError,
     VerificationError,
 )
+from .external_signer import SigningError
 from .identity import UNCHECKED_CONDITION
+from .keys import Signer
 from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind
 from .originals import OriginalResolver, create_other_content_error, has_same_content
 from .reader import has_one_voter, read_reference, read_with_retries
@@ -110,7 +111,7 @@ def _matches_in_any_spelling(submission: Submission, receipt: Receipt) -> bool:
 class Submitter:
     """Each worker thread takes whatever is waiting, and sends it as one batch."""
 
-    def __init__(self, connections: Connections, member: str, key: Ed25519PrivateKey, timeout: float) -> None:
+    def __init__(self, connections: Connections, member: str, key: Signer, timeout: float) -> None:
         self._connections = connections
         self._member = member
         self._key = key
@@ -225,6 +226,8 @@ class Submitter:
             configuration_number = self._connections.verifier.configuration.number
             try:
                 refusal = self._run_attempt(target, batch, timeout)
+            except SigningError:
+                raise
             except (grpc.RpcError, LemarkError) as error:
                 self._record_failure(target)
                 failure = self._connections.review_error(error, configuration_number)

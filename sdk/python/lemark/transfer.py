@@ -10,12 +10,10 @@ from enum import IntEnum
 from functools import lru_cache
 from hashlib import sha256
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
 from .encoding import ByteReader, encode_integer, encode_string, to_microseconds, validate_time
 from .errors import InvalidArgumentError
 from .identity import StreamPosition, TransferCondition, encode_condition, encode_position
-from .keys import get_public_key
+from .keys import Signer, get_public_key
 from .merkle import compute_root, hash_leaf
 
 MAX_BATCH_TRANSFER_COUNT = 1024
@@ -221,7 +219,7 @@ def _derive_salts(
 def sign_batch(
     origin: str,
     member: str,
-    key: Ed25519PrivateKey,
+    key: Signer,
     transfers: Sequence[EncodedTransfer],
     format_version: int = SALTED_FORMAT_VERSION,
     commitments: list[bytes] | None = None,

@@ -6,6 +6,7 @@
 #include "audit/lost_transfers.h"
 #include "audit/record_source.h"
 #include "audit/source_directories.h"
+#include "crypto/pkcs11_uri.h"
 #include "presentation/formats.h"
 #include "receipt/revoked_governors.h"
 #include "tools/common/offline_options.h"
@@ -253,8 +254,12 @@ void run_audit_command(const AuditOptions& options) {
 }
 
 void add_scope_options(CLI::App& command, ScopeOptions& options) {
-  command.add_option("--key", options.key_path, "The key that signs --save-result, and has signed --resume")
-      ->check(CLI::ExistingFile);
+  command
+      .add_option("--key", options.key_source,
+                  "The key file or PKCS#11 URI that signs --save-result, and has signed --resume")
+      ->check(
+          [](const std::string& source) { return is_pkcs11_uri(source) ? "" : CLI::ExistingFile(source); });
+  add_passphrase_option(command, options.passphrase_path)->needs("--key");
   command
       .add_option("--save-result", options.result_directory,
                   "Save a signed result here if the audit is valid")

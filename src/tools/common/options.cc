@@ -1,27 +1,33 @@
 #include "tools/common/options.h"
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <mutex>
 
 #include "common/toml_reader.h"
 #include "crypto/key_file.h"
+#include "crypto/pkcs11_uri.h"
 
 namespace lemark {
 namespace {
 
 struct ClientConfig {
   std::filesystem::path genesis_path;
-  std::filesystem::path key_path;
+  std::filesystem::path key_source;  // A file or a PKCS#11 URI.
   std::string name;
   std::filesystem::path history_path;
   std::filesystem::path state_directory;
+  std::filesystem::path passphrase_path;
 };
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
   TomlReader table = TomlReader::load_file(path);
   ClientConfig config{path.parent_path() / table.get_string("genesis"),
-                      path.parent_path() / table.get_string("key"),
+                      table.get_string("key"),
                       table.get_string("name"),
                       {}};
+  if (!is_pkcs11_uri(config.key_source.native())) config.key_source = path.parent_path() / config.key_source;
+  if (table.has_key("passphrase_file"))
+    config.passphrase_path = path.parent_path() / table.get_string("passphrase_file");
   config.history_path = table.has_key("history") ? path.parent_path() / table.get_string("history")
                                                  : get_default_history_path(config.genesis_path);
   if (table.has_key("state_directory"))
@@ -32,6 +38,16 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
 
 std::filesystem::path get_key_path(const ConnectionOptions& options, std::string_view party) {
   return options.directory / "keys" / fmt::format("{}.pem", party);
+}
+
+// Some commands need their identity several times, and must prompt only once.
+SigningKey load_key_once(const std::filesystem::path& source, const std::filesystem::path& passphrase_path) {
+  static std::mutex mutex;
+  // It is never destroyed, since a PKCS#11 module may have run its own exit handlers by then.
+  static auto& keys = *new std::map<std::filesystem::path, SigningKey>;
+  const std::lock_guard lock(mutex);
+  if (const auto position = keys.find(source); position != keys.end()) return position->second;
+  return keys.emplace(source, load_signing_key(source, passphrase_path)).first->second;
 }
 
 }  // namespace
@@ -52,6 +68,14 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
       ->excludes(config);
   add_bounded_option(command, "--timeout", options.timeout_seconds, 0.001, 86400.0,
                      "Seconds for which a request is retried");
+  add_passphrase_option(command, options.passphrase_path);
+}
+
+CLI::Option* add_passphrase_option(CLI::App& command, std::filesystem::path& passphrase_path) {
+  return command
+      .add_option("--passphrase-file", passphrase_path,
+                  "Holds the key's passphrase or PIN, instead of a prompt")
+      ->type_name("FILE");
 }
 
 void add_json_option(CLI::App& command, bool& use_json) {
@@ -102,7 +126,9 @@ bool has_identity(const ConnectionOptions& options, std::string_view party) {
 Identity load_identity(const ConnectionOptions& options, std::string_view default_party) {
   if (!options.config_path.empty()) {
     const ClientConfig config = load_client_config(options.config_path);
-    return {config.name, load_signing_key(config.key_path)};
+    return {config.name,
+            load_key_once(config.key_source, options.passphrase_path.empty() ? config.passphrase_path
+                                                                             : options.passphrase_path)};
   }
   const std::string party(options.party.empty() ? default_party : options.party);
   validate_party_name("party", party);
@@ -110,7 +136,7 @@ Identity load_identity(const ConnectionOptions& options, std::string_view defaul
   if (!has_identity(options, party)) {
     throw_error(ErrorCode::not_found, "no key for '{}': {} does not exist", party, key_path.string());
   }
-  return {party, load_signing_key(key_path)};
+  return {party, load_key_once(key_path, options.passphrase_path)};
 }
 
 }  // namespace lemark

@@ -21,6 +21,7 @@ struct ConnectionOptions {
   std::filesystem::path config_path;  // TOML with `genesis`, `key` and `name`; paths are relative to it.
   std::string party;                  // Overrides the party that the command would act as.
   double timeout_seconds = 30;
+  std::filesystem::path passphrase_path;  // Overrides the config file's passphrase_file.
 
   Duration get_timeout() const { return to_duration(timeout_seconds); }
 };
@@ -45,8 +46,9 @@ CLI::Option* add_bounded_option(CLI::App& command, const std::string& name, Valu
       ->capture_default_str();
 }
 
-// Adds --directory and --config, of which exactly one is required, --as and --timeout.
+// Adds --directory and --config, of which exactly one is required, --as, --timeout and --passphrase-file.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
+CLI::Option* add_passphrase_option(CLI::App& command, std::filesystem::path& passphrase_path);
 void add_json_option(CLI::App& command, bool& use_json);
 // Adds the required --currency, which accepts any letter case.
 CLI::Option* add_currency_option(CLI::App& command, std::string& currency);

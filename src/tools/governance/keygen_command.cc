@@ -2,10 +2,13 @@
 
 #include "common/file.h"
 #include "crypto/key_file.h"
+#include "crypto/passphrase.h"
+#include "crypto/pkcs11_key.h"
 #include "presentation/formats.h"
 #include "receipt/record_toml.h"
 #include "signer/signer.h"
 #include "signer/volatile_record.h"
+#include "tools/common/options.h"
 #include "tools/governance/commands.h"
 
 namespace lemark {
@@ -13,24 +16,35 @@ namespace {
 
 struct KeygenOptions {
   std::string name;
-  std::filesystem::path private_path;  // A key file, or a replica's signer directory.
+  std::filesystem::path private_path;  // A key file, a PKCS#11 URI, or a replica's signer directory.
+  std::filesystem::path passphrase_path;
+  bool encrypts_key = false;
+  bool uses_existing_key = false;
   std::filesystem::path output_path;
   std::string bic;
   ReplicaRecord replica;
 };
 
+void write_public_file(const KeygenOptions& options, const Configuration& records) {
+  create_new_file(options.output_path, "version = 1\n" + format_record_tables(records), public_file_mode);
+}
+
+void print_next_step(const KeygenOptions& options) {
+  fmt::print("Send {} to whoever assembles genesis or proposes the change.\n", options.output_path.string());
+}
+
 // The public file comes first, so that a path that cannot be written leaves no key behind.
 void write_key_pair(const KeygenOptions& options, const Configuration& records,
                     const std::function<void()>& save_private_key) {
-  create_new_file(options.output_path, "version = 1\n" + format_record_tables(records), public_file_mode);
+  write_public_file(options, records);
   try {
     save_private_key();
   } catch (const Error&) {
     std::filesystem::remove(options.output_path);
     throw;
   }
-  fmt::print("Keep {} private. Send {} to whoever assembles genesis or proposes the change.\n",
-             options.private_path.string(), options.output_path.string());
+  fmt::print("Keep {} private. ", options.private_path.string());
+  print_next_step(options);
 }
 
 void generate_replica_key(const KeygenOptions& options) {
@@ -47,17 +61,48 @@ void generate_replica_key(const KeygenOptions& options) {
 }
 
 // `parties` is null for a member.
-void generate_party_key(const KeygenOptions& options, std::vector<PartyRecord> Configuration::*parties) {
-  validate_party_name("name", options.name);
-  if (!options.bic.empty()) validate_bic(options.name, options.bic);
-  const SigningKey key = SigningKey::generate_key();
+Configuration create_party_records(const KeygenOptions& options,
+                                   std::vector<PartyRecord> Configuration::*parties, const SigningKey& key) {
   Configuration records;
   if (parties == nullptr) {
     records.members.push_back({options.name, absl::AsciiStrToUpper(options.bic), key.get_public_key()});
   } else {
     (records.*parties).push_back({options.name, key.get_public_key()});
   }
-  write_key_pair(options, records, [&] { save_signing_key(options.private_path, key); });
+  return records;
+}
+
+SigningKey generate_key_on_token(const KeygenOptions& options) {
+  const Pkcs11Uri uri(options.private_path);
+  if (options.encrypts_key)
+    throw_error(ErrorCode::invalid_argument, "--encrypt requires a key file, not a URI");
+  // The public file can only follow the key, so a path that cannot be written must fail now.
+  write_public_file(options, {});
+  std::filesystem::remove(options.output_path);
+  return generate_token_key(uri, options.passphrase_path);
+}
+
+void generate_party_key(const KeygenOptions& options, std::vector<PartyRecord> Configuration::*parties) {
+  validate_party_name("name", options.name);
+  if (!options.bic.empty()) validate_bic(options.name, options.bic);
+  const bool is_on_token = is_pkcs11_uri(options.private_path.native());
+  if (is_on_token && parties == &Configuration::validators)
+    throw_error(ErrorCode::invalid_argument, "the key of a validator must be a file, not a URI");
+  if (options.uses_existing_key || is_on_token) {
+    const SigningKey key = options.uses_existing_key
+                               ? load_signing_key(options.private_path, options.passphrase_path)
+                               : generate_key_on_token(options);
+    write_public_file(options, create_party_records(options, parties, key));
+    return print_next_step(options);
+  }
+  std::string passphrase;
+  if (options.encrypts_key || !options.passphrase_path.empty()) {
+    passphrase = read_passphrase(options.passphrase_path, "passphrase of " + options.private_path.string(),
+                                 PassphraseUse::new_key);
+  }
+  const SigningKey key = SigningKey::generate_key();
+  write_key_pair(options, create_party_records(options, parties, key),
+                 [&] { save_signing_key(options.private_path, key, passphrase); });
 }
 
 CLI::App& add_role_command(CLI::App& keygen, const std::string& role, KeygenOptions& options) {
@@ -74,7 +119,18 @@ CLI::App& add_party_command(CLI::App& keygen, const std::string& role,
                             std::vector<PartyRecord> Configuration::*parties,
                             const std::shared_ptr<KeygenOptions>& options) {
   CLI::App& command = add_role_command(keygen, role, *options);
-  command.add_option("--key", options->private_path, "The private key file to create")->required();
+  CLI::Option* key = command.add_option("--key", options->private_path, "The private key file to create");
+  key->required();
+  if (parties != &Configuration::validators) {
+    key->description("The private key file to create, or the PKCS#11 URI of a key to create on a token");
+    CLI::Option* encrypt = command.add_flag("--encrypt", options->encrypts_key,
+                                            "Encrypt the key file, as --passphrase-file also does");
+    add_passphrase_option(command, options->passphrase_path);
+    command
+        .add_flag("--existing", options->uses_existing_key,
+                  "Only write the public file of the existing --key")
+        ->excludes(encrypt);
+  }
   return *command.callback([options, parties] { generate_party_key(*options, parties); });
 }
 

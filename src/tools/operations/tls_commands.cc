@@ -9,6 +9,8 @@ namespace {
 
 // Java requires one. As for tls-key.pem, only the file's mode protects the key.
 constexpr const char* key_store_password = "lemark";
+// It leaves room for a replica whose clock is behind.
+constexpr std::chrono::hours exported_session_lifetime = max_session_lifetime / 2;
 
 struct TlsOptions {
   ConnectionOptions connection;
@@ -29,18 +31,21 @@ void run_export(const TlsOptions& options) {
   }
   const ConfigurationHistory history = load_configurations(options.connection);
   const std::vector<ReplicaRecord>& replicas = history.get_latest().replicas;
-  const TlsIdentity identity = create_party_identity(load_identity(options.connection, "").key);
+  const SigningKey key = load_identity(options.connection, "").key;
+  const TlsIdentity identity = create_party_identity(key, exported_session_lifetime);
   write_identity(options.output_directory, identity);
   replace_file(options.output_directory / "identity.p12", format_pkcs12(identity, key_store_password));
   std::string anchors;
   for (const ReplicaRecord& replica : replicas) anchors += create_trust_anchor(replica.public_key);
   replace_file(options.output_directory / "ca.pem", anchors, public_file_mode);
   fmt::print(
-      "Wrote ca.pem, certificate.pem and tls-key.pem, which is the party's private key.\n"
+      "Wrote ca.pem, certificate.pem and tls-key.pem, which is {4}.\n"
       "For Java, identity.p12 holds the last two, with the password {3}. For example:\n"
       "grpcurl -cacert {0}/ca.pem -cert {0}/certificate.pem -key {0}/tls-key.pem -authority {1} {2} list\n",
-      options.output_directory.string(), tls_server_name, replicas.front().client_address,
-      key_store_password);
+      options.output_directory.string(), tls_server_name, replicas.front().client_address, key_store_password,
+      key.is_external()
+          ? fmt::format("a session key that expires in {} hours", exported_session_lifetime.count())
+          : "the party's private key");
 }
 
 void run_issue(const TlsOptions& options) {

@@ -40,7 +40,7 @@ void run_validator(RunOptions options) {
   }
   get_posix_file_system().create_directories(validation.state_directory);
   lock_directory(validation.state_directory);
-  ValidatorServer server(options.server, load_signing_key(options.key_path));
+  ValidatorServer server(options.server, load_unencrypted_key(options.key_path));
   spdlog::info("the validator listens on {}", options.server.listen_address);
   while (!wait_for_stop_signal(validation.poll_interval)) {
     server.update_membership();
