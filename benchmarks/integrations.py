@@ -35,6 +35,8 @@ def read_balance(cluster: Cluster) -> Report:
         "balance",
         "--directory",
         cluster.directory,
+        "--as",
+        "auditor",
         "--account",
         "bank01",
         "--currency",
@@ -148,13 +150,39 @@ def measure_submit(
     }
 
 
+def move_key_to_slow_token(cluster: Cluster, delay_ms: int) -> Path:
+    """Rotates bank01's key to one on a SoftHSM token. Returns the member's config file."""
+    directory = cluster.directory
+    (directory / "tokens").mkdir()
+    (directory / "softhsm2.conf").write_text(f"directories.tokendir = {directory / 'tokens'}\n")
+    (directory / "pin").write_text("benchmark")
+    os.environ.update(SOFTHSM2_CONF=str(directory / "softhsm2.conf"), SLOW_TOKEN_DELAY_MS=str(delay_ms))
+    token_options = ["--free", "--label", "bank01", "--so-pin", "benchmark", "--pin", "benchmark"]
+    subprocess.check_output(["softhsm2-util", "--init-token", *token_options])
+    module_path = LEMARK.with_name("libslow_token.so")
+    uri = f"pkcs11:token=bank01;object=key?module-path={module_path}&pin-source={directory / 'pin'}"
+    public_path, proposal_path = directory / "public.toml", directory / "proposal.toml"
+    subprocess.check_output(
+        [str(LEMARK), "keygen", "member", "--name", "bank01", "--key", uri, "--output", str(public_path)]
+    )
+    cluster.run_command("governance", "propose", "--rotate-key", public_path, "--output", proposal_path)
+    for governor in ("governor1", "governor2"):
+        cluster.run_command("governance", "sign", proposal_path, "--as", governor)
+    cluster.run_command("governance", "submit", proposal_path)
+    config_text = f'genesis = "genesis.toml"\nname = "bank01"\nkey = "{uri}"\nstate_directory = "state"\n'
+    (directory / "bank01.toml").write_text(config_text)
+    return directory / "bank01.toml"
+
+
 def measure_gateway(cluster: Cluster, options: argparse.Namespace) -> Report:
     token_path = cluster.directory / "token"
+    ledger_option = ["--directory", cluster.directory]
+    if options.token_delay_ms is not None:
+        ledger_option = ["--config", move_key_to_slow_token(cluster, options.token_delay_ms)]
     command = [
         LEMARK,
         "gateway",
-        "--directory",
-        cluster.directory,
+        *ledger_option,
         "--member",
         "bank01",
         "--token-file",
@@ -287,6 +315,7 @@ def main() -> None:
     parser.add_argument("--connections", type=int, default=1024, help="gateway: HTTP connections of wrk")
     parser.add_argument("--request-size", type=int, default=1, help="gateway: transfers per request")
     parser.add_argument("--omit-time", action="store_true", help="gateway: send no created_at")
+    parser.add_argument("--token-delay-ms", type=int, help="gateway: sign on SoftHSM, with this added delay")
     options = parser.parse_args()
     runs = []
     for _ in range(options.runs):

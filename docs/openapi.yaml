@@ -214,7 +214,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The content of the gateway's token file}
+    token: {type: http, scheme: bearer, description: 'A token of the token file, with the scope submit for POST, or read for GET'}
   parameters:
     reference: {name: reference, in: path, required: true, schema: {type: string, maxLength: 64}}
     referenceQuery:
@@ -242,7 +242,7 @@ components:
   responses:
     Error:
       description: >-
-        400 malformed, 401 wrong token, 403 another member's data, 404 not found, 405 wrong method, 409 a cursor that
+        400 malformed, 401 wrong token, 403 another member's data or a missing scope, 404 not found, 405 wrong method, 409 a cursor that
         a disaster recovery revoked, 413 body over 16 MiB,
         415 wrong Content-Type, 429 overloaded, 503 no answer within the timeout. Repeat the request
         unchanged after 429 or 503.

@@ -235,6 +235,14 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
     return respond_with_error(respond, HttpStatus::method_not_allowed,
                               fmt::format("this route requires {}", route->method));
   }
+  const auto scope = static_cast<size_t>(route->method != "GET"              ? TokenScope::submit
+                                         : route->components.front() == "v1" ? TokenScope::read
+                                                                             : TokenScope::metrics);
+  if (!request.scopes[scope]) {
+    return respond_with_error(
+        respond, HttpStatus::forbidden,
+        fmt::format("this route requires a token with the scope {}", token_scope_names.at(scope)));
+  }
   for (const auto& [name, value] : target.parameters) {
     if (std::ranges::count(route->parameter_names, name) == 0) {
       throw_error(ErrorCode::invalid_argument, "query parameter {} is not one of {}", quote_text(name),

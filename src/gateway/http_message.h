@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <bitset>
 #include <functional>
 #include <map>
 #include <string>
@@ -24,11 +26,16 @@ enum class HttpStatus : uint16_t {
   unavailable = 503,
 };
 
+enum class TokenScope : uint8_t { read, submit, metrics };
+constexpr std::array<std::string_view, 3> token_scope_names = {"read", "submit", "metrics"};
+using TokenScopes = std::bitset<token_scope_names.size()>;  // Indexed by TokenScope.
+
 struct HttpRequest {
   std::string method;
   std::string target;
   std::string media_type;  // In lower case, without parameters.
   std::string body;
+  TokenScopes scopes;
 };
 
 // These need no token, which would let a monitoring system spend money. Metrics need it unless the peer is

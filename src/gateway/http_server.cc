@@ -4,6 +4,7 @@
 
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <condition_variable>
 #include <csignal>
 #include <deque>
 #include <thread>
@@ -19,6 +20,7 @@ using asio::ip::tcp;
 
 constexpr std::chrono::milliseconds accept_retry_delay{10};
 constexpr std::chrono::seconds tls_reload_interval{1};
+constexpr std::chrono::milliseconds token_reload_interval{250};
 constexpr size_t max_tls_file_bytes = size_t{1} << 20;
 
 // The certificate and key of new connections. Tools such as certbot renew both files while the server runs.
@@ -99,9 +101,9 @@ tcp::endpoint parse_endpoint(const HttpServerOptions& options) {
 
 class HttpServer::Implementation {
  public:
-  explicit Implementation(const HttpServerOptions& options) : io_contexts_(options.thread_count) {
+  explicit Implementation(const HttpServerOptions& options)
+      : session_context_{.tokens = TokenFile(options.token_path)}, io_contexts_(options.thread_count) {
     if (!options.certificate_path.empty()) tls_files_.emplace(options);
-    session_context_.token_digest = compute_sha256({to_byte_view(options.bearer_token)});
     session_context_.count_response = options.count_response;
     // An io_context opens its descriptors with its first timer or socket, and throws if none is free.
     for (asio::io_context& io_context : io_contexts_) const asio::steady_timer timer(io_context);
@@ -126,6 +128,7 @@ class HttpServer::Implementation {
     });
     accept_connection();
     if (tls_files_) schedule_tls_reload();
+    const std::jthread token_thread([this](const std::stop_token& stop_token) { reload_tokens(stop_token); });
     std::vector<std::jthread> threads;
     threads.reserve(io_contexts_.size());
     for (asio::io_context& io_context : io_contexts_) {
@@ -137,6 +140,15 @@ class HttpServer::Implementation {
   }
 
  private:
+  void reload_tokens(const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stop_condition;
+    while (!stop_condition.wait_for(lock, stop_token, token_reload_interval,
+                                    [&] { return stop_token.stop_requested(); }))
+      session_context_.tokens.reload_tokens();
+  }
+
   void schedule_tls_reload() {
     reload_timer_.expires_after(tls_reload_interval);
     reload_timer_.async_wait([this](beast::error_code /*error*/) {

@@ -10,7 +10,7 @@ namespace lemark {
 struct HttpServerOptions {
   std::string address = "127.0.0.1";
   uint16_t port = 8480;  // 0 selects a free port.
-  std::string bearer_token;
+  std::filesystem::path token_path;
   // PEM files. They are required unless `address` is a loopback address.
   std::filesystem::path certificate_path;
   std::filesystem::path private_key_path;

@@ -11,9 +11,9 @@
 #include <optional>
 
 #include "common/error.h"
-#include "crypto/hash.h"
 #include "gateway/connection_table.h"
 #include "gateway/http_message.h"
+#include "gateway/token_file.h"
 #include "http/request_buffer.h"
 
 namespace lemark {
@@ -28,7 +28,7 @@ constexpr std::chrono::seconds drain_timeout{2};
 // What the sessions of one server share.
 struct HttpSessionContext {
   HttpHandler handler;
-  Digest token_digest{};
+  TokenFile tokens;
   std::function<void(HttpStatus)> count_response;
   ConnectionTable connections;
   std::atomic<size_t> total_body_bytes = 0;
@@ -86,8 +86,12 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
 
   void check_header(beast::error_code error) {
     if (error) return refuse_unreadable_request(error);
-    if (is_public_request()) return handle_request({});
-    if (!is_authenticated()) {
+    if (is_public_request()) {
+      scopes_ = TokenScopes().set(static_cast<size_t>(TokenScope::metrics));
+      return handle_request({});
+    }
+    scopes_ = find_token_scopes();
+    if (scopes_.none()) {
       return refuse_request(HttpStatus::unauthorized,
                             "the header \"Authorization: Bearer TOKEN\" is missing or wrong");
     }
@@ -111,12 +115,11 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
            (target == health_target || (target == metrics_target && id_.first.is_loopback()));
   }
 
-  bool is_authenticated() const {
+  TokenScopes find_token_scopes() const {
     constexpr beast::string_view scheme = "Bearer ";
     const beast::string_view value = parser_->get()[beast::http::field::authorization];
-    if (!beast::iequals(value.substr(0, scheme.size()), scheme)) return false;
-    const Digest digest = compute_sha256({to_byte_view({value.data(), value.size()}).subspan(scheme.size())});
-    return CRYPTO_memcmp(digest.data(), context_.token_digest.data(), digest.size()) == 0;
+    if (!beast::iequals(value.substr(0, scheme.size()), scheme)) return {};
+    return context_.tokens.find_scopes(std::string_view(value.data(), value.size()).substr(scheme.size()));
   }
 
   void read_body(beast::error_code error) {
@@ -141,7 +144,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     };
     run_or_report_error([&] {
       context_.handler({get_routed_method(), std::string(message.target()), std::move(media_type),
-                        std::move(message.body())},
+                        std::move(message.body()), scopes_},
                        respond);
     });
   }
@@ -225,6 +228,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
   HttpSessionContext& context_;
   ConnectionTable::ConnectionId id_;
   bool has_presented_token_ = false;
+  TokenScopes scopes_;  // Of the current request.
   size_t reserved_bytes_ = 0;
   RequestBuffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;

@@ -29,5 +29,6 @@ struct FuzzTarget {
 
 std::vector<FuzzTarget> list_wire_targets();
 std::vector<FuzzTarget> list_storage_targets();
+std::vector<FuzzTarget> list_credential_targets();
 
 }  // namespace lemark::fuzz

@@ -13,7 +13,7 @@ from support.cluster import Cluster
 from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, find_free_ports
 
 EXPECTED_OUTPUT = {
-    "bank": [
+    "guide-bank": [
         "Total: 1330.50 EUR",
         "SETTLED: 1250.00 EUR from bank01 to bank02",
         '"balance":"-1343.00"',
@@ -22,8 +22,8 @@ EXPECTED_OUTPUT = {
         "COMPLETE: 4 settled transfers of bank01",
         "250.00,EUR,-1093.00",
     ],
-    "auditor": ["SETTLED: 980.00 EUR", "by the key of bank01", "with your checkpoint", "ABSENT"],
-    "operator": [
+    "guide-auditor": ["SETTLED: 980.00 EUR", "by the key of bank01", "with your checkpoint", "ABSENT"],
+    "guide-operator": [
         "SETTLED: 5.00 EUR",
         "SETTLED: 6.00 EUR",
         "SETTLED: 7.00 EUR",
@@ -31,11 +31,12 @@ EXPECTED_OUTPUT = {
         "DRILL: SETTLED: 8.00 EUR",
         "Production refuses it",
     ],
+    "keys": ["The key file is refused", '"is_replay":true', "SETTLED: 5.00 EUR", "balance: -2600"],
 }
 
 
 def extract_script(guide_name):
-    text = (SOURCE_DIRECTORY / f"docs/guide-{guide_name}.md").read_text()
+    text = (SOURCE_DIRECTORY / f"docs/{guide_name}.md").read_text()
     blocks = re.findall(r"^```(sh|python)\n(.*?)^```$", text, re.DOTALL | re.MULTILINE)
     script = "".join(
         code if language == "sh" else f"{sys.executable} <<'END'\n{code}END\n" for language, code in blocks

@@ -60,11 +60,10 @@ class Cluster:
     def run_json(self, *arguments, **options):
         return run_lemark_json(*arguments, "--directory", self.directory, **options)
 
-    def start_command(self, *arguments):
+    def start_command(self, *arguments, config_path=None):
         """Starts `lemark ARGUMENTS --directory D` with piped output. Teardown kills it if it still runs."""
-        command = [
-            str(part) for part in (BIN_DIRECTORY / "lemark", *arguments, "--directory", self.directory)
-        ]
+        ledger_option = ("--config", config_path) if config_path else ("--directory", self.directory)
+        command = [str(part) for part in (BIN_DIRECTORY / "lemark", *arguments, *ledger_option)]
         self._commands.append(
             subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         )

@@ -217,9 +217,11 @@ class Connections:
         """Calls a result of get_method, whose channel another thread may have closed since."""
         try:
             return method(*arguments, **options)
-        except ValueError:
+        except ValueError as error:
             if self.is_closed.is_set():
                 raise UnavailableError("the client is closed") from None
+            if self._retired_channels:
+                raise UnavailableError(f"the session certificate has changed: {error}") from None
             raise
 
     def call_replica(

@@ -1,7 +1,6 @@
 #include "tools/gateway/commands.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -12,8 +11,6 @@
 #include <thread>
 
 #include "common/file.h"
-#include "common/text.h"
-#include "crypto/random_text.h"
 #include "gateway/gateway_api.h"
 #include "gateway/http_server.h"
 #include "server/log_sink.h"
@@ -23,41 +20,18 @@
 namespace lemark {
 namespace {
 
-constexpr size_t min_token_bytes = 16;
-constexpr size_t max_token_bytes = 1024;
 constexpr size_t file_thread_count = 16;
 
 struct GatewayOptions {
   ConnectionOptions connection;
   PaymentFileOptions file;
   HttpServerOptions server;
-  std::filesystem::path token_path;
 };
-
-std::string load_or_create_token(const std::filesystem::path& path) {
-  if (!std::filesystem::exists(path)) {
-    create_new_file(path, generate_random_hex(32) + "\n", 0600);
-  }
-  using std::filesystem::perms;
-  if ((std::filesystem::status(path).permissions() & perms::others_read) != perms::none) {
-    throw_error(ErrorCode::invalid_argument, "every user can read the token in {}; run chmod o-r on it",
-                path.string());
-  }
-  std::string token = read_text_file(path, max_token_bytes);
-  absl::StripAsciiWhitespace(&token);
-  if (token.size() < min_token_bytes || !is_printable_ascii(token)) {
-    throw_error(ErrorCode::invalid_argument,
-                "the token in {} must be one line of at least {} ASCII characters", path.string(),
-                min_token_bytes);
-  }
-  return token;
-}
 
 void run_gateway(GatewayOptions& options) {
   raise_file_limit();
   // Operators send SIGHUP to reload certificates, which the server does without it.
   std::signal(SIGHUP, SIG_IGN);
-  options.server.bearer_token = load_or_create_token(options.token_path);
   GatewayMonitor monitor;
   options.server.count_response = std::bind_front(&GatewayMonitor::count_response, &monitor);
   // The server outlives the client, whose destructor answers the requests in progress.
@@ -75,7 +49,7 @@ void run_gateway(GatewayOptions& options) {
   const std::jthread prober(
       [&](const std::stop_token& stop_token) { monitor.probe_until_stopped(stop_token, *client); });
   fmt::print("Gateway of {} listens on {}, with the token in {}\n", client->get_name(), server.get_url(),
-             options.token_path.string());
+             options.server.token_path.string());
   std::fflush(stdout);
   spdlog::default_logger()->sinks() = {create_non_blocking_sink(STDERR_FILENO)};
   spdlog::set_pattern("%l: %v");
@@ -92,8 +66,7 @@ void register_gateway_commands(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("gateway", "Serve one member's transfers and reads over HTTP");
   add_connection_options(command, options->connection);
   command.add_option("--member", options->file.member, "Member whose key signs; required with --directory");
-  command
-      .add_option("--token-file", options->token_path, "Bearer token of every request; created if missing")
+  command.add_option("--token-file", server.token_path, "Bearer tokens and their scopes; created if missing")
       ->required();
   command.add_option("--address", server.address, "IP address to listen on")->capture_default_str();
   command.add_option("--port", server.port, "TCP port, or 0 for a free one")->capture_default_str();

@@ -211,8 +211,9 @@ MockCluster::MockCluster(size_t replica_count, FormatVersion format_version)
 
 MockCluster::~MockCluster() = default;
 
-std::unique_ptr<Client> MockCluster::create_client(ClientOptions options, const std::string& member) {
-  return std::make_unique<Client>(context_, member, make_test_key(member), std::move(options));
+std::unique_ptr<Client> MockCluster::create_client(ClientOptions options, const std::string& member,
+                                                   const std::optional<SigningKey>& key) {
+  return std::make_unique<Client>(context_, member, key.value_or(make_test_key(member)), std::move(options));
 }
 
 // The tracker keeps the least round trip of each replica, which no real poll undercuts.

@@ -39,7 +39,8 @@ class MockCluster {
   explicit MockCluster(size_t replica_count = 3, FormatVersion format_version = format_version_4);
   ~MockCluster();
 
-  std::unique_ptr<Client> create_client(ClientOptions options = {}, const std::string& member = "bank01");
+  std::unique_ptr<Client> create_client(ClientOptions options = {}, const std::string& member = "bank01",
+                                        const std::optional<SigningKey>& key = {});
   const Configuration& get_genesis() const { return genesis_; }
   ClientContext& get_context() { return *context_; }
   // Makes `replica` the origin of every client, for as long as it is healthy.

@@ -24,14 +24,27 @@ class CallerReporter : public http2::Stream {
   PublicKey key_;
 };
 
+class WrappingSigner : public ExternalSigner {
+ public:
+  explicit WrappingSigner(const SigningKey& key) : key_(key) {}
+  PublicKey get_public_key() override { return key_.get_public_key(); }
+  Signature sign_message(ByteView message) override { return key_.sign_message(message); }
+
+ private:
+  SigningKey key_;
+};
+
 class CredentialsTest : public testing::Test {
  protected:
   // Returns the caller's key as the server saw it, or nothing if the call fails.
-  std::optional<std::string> call_server(const PublicKey& expected_server_key) {
+  std::optional<std::string> call_server(const PublicKey& expected_server_key,
+                                         const std::optional<TlsIdentity>& identity = {}) {
+    const http2::TlsContext context = http2::create_client_context(client_key_);
+    if (identity) install_identity(*context, *identity);
     try {
-      return to_hex(http2::call_method({fmt::format("127.0.0.1:{}", server_.get_port()), expected_server_key,
-                                        http2::create_client_context(client_key_)},
-                                       {"/test/GetCaller"}, ""));
+      return to_hex(
+          http2::call_method({fmt::format("127.0.0.1:{}", server_.get_port()), expected_server_key, context},
+                             {"/test/GetCaller"}, ""));
     } catch (const Error&) {
       return std::nullopt;
     }
@@ -43,7 +56,7 @@ class CredentialsTest : public testing::Test {
                          .find_quota = [](const PublicKey&) { return nullptr; },
                          .accept_call =
                              [](const http2::IncomingCall& call) {
-                               return std::make_shared<CallerReporter>(call.client_key.value());
+                               return std::make_shared<CallerReporter>(call.client_key.value_or(PublicKey{}));
                              }},
                         issue_server_identity(server_key_)};
 };
@@ -61,6 +74,32 @@ TEST_F(CredentialsTest, NewConnectionsUseReplacedIdentity) {
   server_.replace_identity(issue_server_identity(next_key));
   EXPECT_NE(call_server(next_key.get_public_key()), std::nullopt);
   EXPECT_EQ(call_server(server_key_.get_public_key()), std::nullopt);
+}
+
+TEST_F(CredentialsTest, SessionCertificateStandsForItsIssuerWhileItIsCurrent) {
+  const SigningKey key(std::make_shared<WrappingSigner>(SigningKey::generate_key()));
+  client_key_ = key;
+  const PublicKey& server_key = server_key_.get_public_key();
+  EXPECT_EQ(call_server(server_key), to_hex(key.get_public_key()));
+  EXPECT_EQ(call_server(server_key, create_party_identity(key, std::chrono::seconds(-1))), std::nullopt);
+  EXPECT_EQ(call_server(server_key, create_party_identity(key, max_session_lifetime + std::chrono::hours(1))),
+            std::nullopt);
+  // Peers identify each other with this function.
+  EXPECT_EQ(parse_certificate_key(create_party_identity(key).certificate_pem), std::nullopt);
+}
+
+TEST_F(CredentialsTest, OtherCertificatesOfAKeyAreNoSessionCertificates) {
+  client_key_ = SigningKey(std::make_shared<WrappingSigner>(client_key_));
+  const std::string no_key = to_hex(PublicKey{});
+  EXPECT_EQ(
+      call_server(server_key_.get_public_key(), issue_server_identity(client_key_, std::chrono::hours(1))),
+      no_key);
+
+  TlsIdentity identity = create_party_identity(client_key_);
+  std::string& pem = identity.certificate_pem;
+  char& signature_digit = pem.at(pem.find_last_not_of('\n', pem.find("-----END") - 20));
+  signature_digit = signature_digit == 'A' ? 'B' : 'A';
+  EXPECT_EQ(call_server(server_key_.get_public_key(), identity), no_key);
 }
 
 TEST(CertificatesTest, VerifyServerIdentityNamesTheDefect) {

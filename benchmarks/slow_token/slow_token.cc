@@ -1,0 +1,40 @@
+// A PKCS#11 module for integrations.py: SoftHSM, with SLOW_TOKEN_DELAY_MS added to each signature.
+
+#include <dlfcn.h>
+#include <p11-kit/pkcs11.h>
+
+#include <chrono>
+#include <cstdlib>
+#include <mutex>
+#include <thread>
+
+namespace {
+
+CK_C_Sign softhsm_sign = nullptr;
+
+// Like a token with one processor, it makes one signature at a time.
+CK_RV sign_slowly(CK_SESSION_HANDLE session, CK_BYTE_PTR message, CK_ULONG message_size,
+                  CK_BYTE_PTR signature, CK_ULONG_PTR signature_size) {
+  static const char* const delay = std::getenv("SLOW_TOKEN_DELAY_MS");
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  if (delay != nullptr)
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::strtol(delay, nullptr, 10)));
+  return softhsm_sign(session, message, message_size, signature, signature_size);
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-identifier-naming): PKCS#11 prescribes the name.
+extern "C" [[gnu::visibility("default")]] CK_RV C_GetFunctionList(CK_FUNCTION_LIST_PTR_PTR function_list) {
+  static CK_FUNCTION_LIST functions;
+  void* library = dlopen("/usr/lib/softhsm/libsofthsm2.so", RTLD_NOW);
+  if (library == nullptr) return CKR_GENERAL_ERROR;
+  const auto get_function_list = reinterpret_cast<CK_C_GetFunctionList>(dlsym(library, "C_GetFunctionList"));
+  if (const CK_RV status = get_function_list(function_list); status != CKR_OK) return status;
+  functions = **function_list;
+  softhsm_sign = functions.C_Sign;
+  functions.C_Sign = sign_slowly;
+  *function_list = &functions;
+  return CKR_OK;
+}

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <vector>
+
+#include "crypto/hash.h"
+#include "gateway/http_message.h"
+
+namespace lemark {
+
+struct TokenList {
+  std::vector<std::pair<Digest, TokenScopes>> tokens;  // With the SHA-256 of each token.
+  std::string failure;                                 // Of the first invalid line, which grants nothing.
+};
+
+// Each line is a token and its scopes, or a comment. A file's only token needs no scopes, and then has all.
+TokenList parse_token_list(std::string_view text);
+
+// The gateway's bearer tokens, which follow their file. A token that the file no longer grants stops working
+// even if the file is invalid or missing, so that no typing error can undo a revocation.
+class TokenFile {
+ public:
+  // Creates the file with one token if it is missing. Throws if it is invalid or has no token.
+  explicit TokenFile(std::filesystem::path path);
+
+  // Thread-safe. Returns no scope for an unknown token.
+  TokenScopes find_scopes(std::string_view token) const;
+  // Adopts content that the previous call has also read, and thus never that of an unfinished write.
+  void reload_tokens();
+
+ private:
+  struct Content {
+    std::string text;
+    std::string read_failure;
+
+    bool operator==(const Content&) const = default;
+  };
+
+  Content read_content() const;
+  // Returns a description of the content's defect, or "".
+  std::string adopt_content(const Content& content);
+
+  const std::filesystem::path path_;
+  Content last_read_content_;
+  Content adopted_content_;
+  mutable std::mutex mutex_;
+  TokenList list_;
+};
+
+}  // namespace lemark
