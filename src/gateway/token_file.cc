@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "common/error.h"
 #include "common/file.h"
@@ -85,15 +86,23 @@ TokenScopes TokenFile::find_scopes(std::string_view token) const {
 void TokenFile::reload_tokens() {
   // A pipe can be read only once.
   if (std::error_code error; is_fifo(path_, error)) return;
+  // An unchanged file is not opened, so a lack of file descriptors revokes no token.
+  if (adopted_content_.read_failure.empty() && adopted_content_.version == read_version()) return;
   const Content content = read_content();
   if (std::exchange(last_read_content_, content) != content || content == adopted_content_) return;
   if (const std::string failure = adopt_content(content); !failure.empty()) spdlog::warn("{}", failure);
   spdlog::info("loaded {} tokens from {}", list_.tokens.size(), path_.string());
 }
 
+TokenFile::FileVersion TokenFile::read_version() const {
+  struct stat status {};
+  if (stat(path_.c_str(), &status) != 0) return {};
+  return {static_cast<int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
 TokenFile::Content TokenFile::read_content() const {
   using std::filesystem::perms;
-  Content content;
+  Content content{read_version()};
   content.read_failure = describe_failure([&] {
     std::error_code error;
     if ((status(path_, error).permissions() & perms::others_read) != perms::none && !error) {

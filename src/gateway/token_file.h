@@ -30,13 +30,16 @@ class TokenFile {
   void reload_tokens();
 
  private:
+  using FileVersion = std::array<int64_t, 4>;
   struct Content {
+    FileVersion version{};
     std::string text;
     std::string read_failure;
 
     bool operator==(const Content&) const = default;
   };
 
+  FileVersion read_version() const;
   Content read_content() const;
   // Returns a description of the content's defect, or "".
   std::string adopt_content(const Content& content);

@@ -15,6 +15,7 @@ import pytest
 import lemark
 from lemark import external_signer, keys
 from lemark.v1 import ledger_pb2
+from support.fake_clock import FakeClock
 from support.gateway import Gateway
 from support.governance import apply_change
 from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_lemark, wait_until
@@ -249,6 +250,22 @@ def test_exported_session_certificate_reads_until_the_key_is_rotated(cluster, to
         spare_path.write_text(spare_path.read_text().replace("spare", "bank01"))
         apply_change(cluster, "--rotate-key", spare_path)
         wait_until(lambda: read_balance("bank01") == grpc.StatusCode.PERMISSION_DENIED, "it is refused")
+
+
+def test_gateway_renews_a_certificate_that_has_expired(cluster, token, tmp_path, monkeypatch):
+    (config_path,) = move_keys_to_token(cluster, token, bank01="member")
+    clock = FakeClock(tmp_path / "offset", "-2h")
+    with monkeypatch.context() as patch:
+        for name, value in clock.environment.items():
+            patch.setenv(name, value)
+        gateway = Gateway(cluster, "bank01", tmp_path / "token", "--timeout", 1, config_path=config_path)
+
+    def read_balance():
+        return gateway.send_request("GET", "/v1/balances/EUR")
+
+    wait_until(lambda: "certificate expired" in str(read_balance()), "replicas refuse the certificate")
+    clock.set_offset("+0")
+    wait_until(lambda: read_balance()[0] == 200, "the gateway has a new certificate")
 
 
 def test_python_signer_that_hangs_or_errs_fails_only_its_calls(cluster):

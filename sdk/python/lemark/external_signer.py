@@ -9,7 +9,14 @@ from contextlib import suppress
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from .errors import UnavailableError
-from .keys import SESSION_LIFETIME, Signer, TlsIdentity, create_tls_identity, get_public_key, is_signature_valid
+from .keys import (
+    SESSION_LIFETIME,
+    Signer,
+    TlsIdentity,
+    create_tls_identity,
+    get_public_key,
+    is_signature_valid,
+)
 
 _RENEWAL_CHECK_SECONDS = 1.0
 _RENEWAL_AGE_SECONDS = SESSION_LIFETIME.total_seconds() / 4

@@ -2,7 +2,7 @@
 
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, cast
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
@@ -126,7 +126,7 @@ def create_tls_identity(key: Signer) -> TlsIdentity:
     """gRPC needs its key in PEM, so an external key issues a session certificate for a new one."""
     if isinstance(key, Ed25519PrivateKey):
         return TlsIdentity(format_signing_key(key), create_party_certificate(key))
-    session_key = ec.generate_private_key(ec.SECP256R1())
+    session_key = cast(ec.EllipticCurvePrivateKeyWithSerialization, ec.generate_private_key(ec.SECP256R1()))
     builder = x509.CertificateBuilder(
         issuer_name=_create_name(_PARTY_NAME),
         subject_name=_create_name(get_public_key(key).hex()),

@@ -85,7 +85,8 @@ class _Session:
     def log_in(self, pin: bytes | None) -> None:
         status = call_module(self._module, "C_Login", self._handle, _CKU_USER, pin, len(pin or b""))
         if status in _PIN_REFUSALS:
-            raise PermissionDeniedError(f"the token '{self.label}' refused the PIN: {describe_status(status)}")
+            cause = describe_status(status)
+            raise PermissionDeniedError(f"the token '{self.label}' refused the PIN: {cause}")
         if status != _CKR_USER_ALREADY_LOGGED_IN:
             self._check_status(status, "C_Login")
 
