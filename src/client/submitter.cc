@@ -97,7 +97,7 @@ Submitter::Submitter(Connections& connections, Reader& reader)
     : connections_(connections),
       options_(connections.get_options()),
       reader_(reader),
-      queue_(connections.get_name(), options_),
+      queue_(connections.get_name(), options_, connections.get_key().is_external()),
       order_(generate_stream_id()),
       stream_(connections, {.on_ready = [this] { handle_stream_start(); },
                             .on_update = std::bind_front(&Submitter::handle_update, this),

@@ -7,6 +7,9 @@ namespace {
 constexpr size_t transfer_overhead_bytes = 128;
 // At this size a signature is a small part of the cost, and a larger batch would take longer at each stage.
 constexpr size_t full_batch_bytes = size_t{256} << 10;
+// An external key makes few signatures a second, so the size of a batch limits the throughput.
+constexpr size_t external_full_batch_bytes = max_batch_bytes * 3 / 4;
+static_assert(external_full_batch_bytes + 2 * max_payload_bytes <= max_batch_bytes);
 // A batch times out with its last transfer, so its first one times out up to this much later than it should.
 constexpr Duration max_deadline_extension = std::chrono::milliseconds(250);
 
@@ -16,6 +19,11 @@ size_t estimate_transfer_bytes(const Transfer& transfer) {
   return transfer_overhead_bytes + transfer.reference.size() + transfer.debtor_account.size() +
          transfer.creditor_account.size() + transfer.payload.size();
 }
+
+TransferQueue::TransferQueue(std::string member, const ClientOptions& options, bool has_external_key)
+    : member_(std::move(member)),
+      options_(options),
+      full_batch_bytes_(has_external_key ? external_full_batch_bytes : full_batch_bytes) {}
 
 Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const TransferCondition& condition,
                                           Callback<TransferAnswer>& callback, TimePoint deadline) {
@@ -30,7 +38,7 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const Transf
   const bool was_empty = batches_.empty();
   const bool was_ready = !was_empty && is_first_batch_ready();
   if (was_empty || batches_.back().callbacks.size() == options_.max_batch_size ||
-      batches_.back().byte_count >= full_batch_bytes ||
+      batches_.back().byte_count >= full_batch_bytes_ ||
       std::chrono::abs(deadline - batches_.back().first_deadline) > max_deadline_extension) {
     const size_t expected_bytes = was_empty ? last_batch_bytes_ * 3 / 2 : batches_.back().byte_count;
     batches_.push_back({.builder = {member_, expected_bytes}, .first_deadline = deadline});
@@ -50,7 +58,7 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const Transf
 bool TransferQueue::is_first_batch_ready() const {
   const TransferBatch& batch = batches_.front();
   return batches_.size() > 1 || batch.callbacks.size() == options_.max_batch_size ||
-         batch.byte_count >= full_batch_bytes;
+         batch.byte_count >= full_batch_bytes_;
 }
 
 std::optional<TransferBatch> TransferQueue::take_batch(bool accept_partial) {

@@ -29,8 +29,7 @@ struct TransferBatch {
 // thread, while it is still in that core's cache. Thread-safe.
 class TransferQueue {
  public:
-  TransferQueue(std::string member, const ClientOptions& options)
-      : member_(std::move(member)), options_(options) {}
+  TransferQueue(std::string member, const ClientOptions& options, bool has_external_key);
 
   // Moves from `callback`. Returns true if the consumer must be woken: the queue was empty, or its first
   // batch has become ready. At max_queue_bytes it changes nothing and returns Error(overloaded), which is
@@ -51,6 +50,7 @@ class TransferQueue {
 
   const std::string member_;
   const ClientOptions& options_;
+  const size_t full_batch_bytes_;
   mutable std::mutex mutex_;
   std::deque<TransferBatch> batches_;
   size_t last_batch_bytes_ = 0;

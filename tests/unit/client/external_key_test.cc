@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include <condition_variable>
-#include <set>
 #include <thread>
 
 #include "testing/test_genesis.h"
@@ -74,8 +73,11 @@ TEST_F(ExternalKeyTest, ReadsContinueAndTransfersAccumulateDuringASignature) {
   std::vector<std::future<Result<TransferAnswer>>> answers;
   answers.push_back(start_transfer(*client, make_transfer("first")));
   signer_->wait_for_call();
-  while (answers.size() < 200)
-    answers.push_back(start_transfer(*client, make_transfer(std::to_string(answers.size()))));
+  while (answers.size() < 200) {
+    TransferRequest transfer = make_transfer(std::to_string(answers.size()));
+    transfer.payload.assign(4096, 'x');
+    answers.push_back(start_transfer(*client, transfer));
+  }
   EXPECT_EQ(client->get_balance({"bank01", "EUR"}).balance_minor, 0);
   signer_->set_mode(working);
   LogIndex previous_index = 0;
@@ -83,9 +85,8 @@ TEST_F(ExternalKeyTest, ReadsContinueAndTransfersAccumulateDuringASignature) {
     const LogIndex index = std::get<TransferAnswer>(answer.get()).id.value().index;
     EXPECT_GT(index, std::exchange(previous_index, index));
   }
-  std::set<Signature> signatures;
-  for (const SharedBatch& batch : cluster_.list_batches()) signatures.insert(batch->signature);
-  EXPECT_EQ(signatures.size(), 2);
+  EXPECT_EQ(cluster_.list_batches().front()->items.size(), 1);
+  EXPECT_EQ(cluster_.list_batches().back()->items.size(), 199);
 }
 
 TEST_F(ExternalKeyTest, FailureOfTheSignerFailsTheCallAndSendsNothing) {
