@@ -41,10 +41,20 @@ An expired certificate fails the handshake. As an unknown key it would get `perm
 One thread per client signs one batch at a time, and no new batch is cut meanwhile, so the batch size follows the token's
 latency without a setting. A failed signature fails its batch at once: waiting for the timeout would hide the cause for 30 s.
 
-MEASUREMENTS
+`integrations.py gateway --token-delay-ms N`: 7 replicas, 1,024 connections, one payment of 1 KB per request, 6 s per run, alternating.
+Other work kept the host's 32 cores busy, so only figures of one row compare. No payment failed.
+
+| Payments/s | Load average | Key file | 5 ms per signature | 50 ms |
+|---|---|---|---|---|
+| Batches end at 256 KiB | 40 to 48 | 30,800, 30,233, 51,088 | 28,305, 34,026, 39,991 | 5,087 |
+| At 1.5 MiB for an external key | 136 to 148 | 16,432, 22,091, 17,140 | 19,067, 18,375, 16,053 | 7,307 |
+
+The wrong guess was that a batch holds up to 1,024 payments. The run at 50 ms showed 254 per signature, which is the queue's
+limit of 256 KiB. With payloads of 8 KB, that would have allowed 6,400 a second at 5 ms. Now the 1,024 connections limit that run.
 
 ## Removal
 
 After any error, the signer closes its session, finalises the module, and starts again from the slot list. Tests remove
-SoftHSM's token directory. No hardware token was tested. A refused PIN is never repeated: the gateway's health probe signs once a
+SoftHSM's token directory. No hardware token was tested. Under LeakSanitizer, each signature with SoftHSM 2.6.1 leaks one ASN.1 string of 37 bytes.
+A refused PIN is never repeated: the gateway's health probe signs once a
 second, and would lock a token with a new PIN within seconds.

@@ -85,8 +85,9 @@ TEST_F(ExternalKeyTest, ReadsContinueAndTransfersAccumulateDuringASignature) {
     const LogIndex index = std::get<TransferAnswer>(answer.get()).id.value().index;
     EXPECT_GT(index, std::exchange(previous_index, index));
   }
-  EXPECT_EQ(cluster_.list_batches().front()->items.size(), 1);
-  EXPECT_EQ(cluster_.list_batches().back()->items.size(), 199);
+  // With a key in memory, a batch ends at 62 of these transfers.
+  EXPECT_TRUE(std::ranges::any_of(cluster_.list_batches(),
+                                  [](const SharedBatch& batch) { return batch->items.size() > 64; }));
 }
 
 TEST_F(ExternalKeyTest, FailureOfTheSignerFailsTheCallAndSendsNothing) {
