@@ -28,6 +28,11 @@ struct WatchQuery {
   std::string caller_name;  // As in StatusQuery.
 };
 
+// Whether no commit after `commit_index` can change the page for `query`, which then needs no read barrier.
+inline bool is_page_final(const WatchQuery& query, LogIndex commit_index) {
+  return query.cursor && query.last_index && *query.last_index < commit_index;
+}
+
 // Holds every entry of the feed after the query's cursor and through next_cursor, in ledger order.
 struct WatchAnswer {
   std::vector<ReceiptRange> ranges;

@@ -1,6 +1,12 @@
 #include "client/balance_merger.h"
 
 namespace lemark {
+namespace {
+
+// With one, most reads of a busy account would first wait for an earlier read.
+constexpr size_t max_running_read_count = 4;
+
+}  // namespace
 
 void BalanceMerger::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {
   if (++call_count_ > max_read_count) {
@@ -12,19 +18,20 @@ void BalanceMerger::read_balance(BalanceQuery query, Callback<BalanceAnswer> cal
   Key key{std::move(query.account), std::move(query.currency), is_committed ? 0 : query.min_commit_index};
   Call call{std::move(callback), Clock::now() + connections_.get_options().timeout, query.min_commit_index};
   connections_.get_executor().post_task([this, key = std::move(key), call = std::move(call)] {
-    const auto [entry, is_new] = waiting_calls_.try_emplace(key);
-    entry->second.push_back(call);
-    if (is_new) start_read(key);
+    AccountReads& reads = reads_[key];
+    reads.waiting_calls.push_back(call);
+    if (reads.running_read_count < max_running_read_count) start_read(key);
   });
 }
 
 void BalanceMerger::start_read(const Key& key) {
-  const auto entry = waiting_calls_.find(key);
-  if (entry->second.empty()) {
-    waiting_calls_.erase(entry);
+  AccountReads& reads = reads_.at(key);
+  if (reads.waiting_calls.empty()) {
+    if (reads.running_read_count == 0) reads_.erase(key);
     return;
   }
-  const auto calls = std::make_shared<std::vector<Call>>(std::exchange(entry->second, {}));
+  ++reads.running_read_count;
+  const auto calls = std::make_shared<std::vector<Call>>(std::exchange(reads.waiting_calls, {}));
   const auto& [account, currency, min_commit_index] = key;
   // After an outage the oldest call is about to expire, and each read would have only its time left.
   const TimePoint deadline =
@@ -46,7 +53,8 @@ void BalanceMerger::finish_read(const Key& key, std::vector<Call> calls, TimePoi
     const TimePoint deadline = read_deadline + max_read_backoff;
     end = std::ranges::find_if(calls, [deadline](const Call& call) { return call.deadline > deadline; });
   }
-  std::vector<Call>& waiting_calls = waiting_calls_.at(key);
+  auto& [waiting_calls, running_read_count] = reads_.at(key);
+  --running_read_count;
   waiting_calls.insert(waiting_calls.begin(), std::move_iterator(end), std::move_iterator(calls.end()));
   calls.erase(end, calls.end());
   call_count_ -= calls.size();

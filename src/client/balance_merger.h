@@ -4,7 +4,7 @@
 
 namespace lemark {
 
-// Runs one confirmed read per account at a time. The reads that arrive meanwhile share the next one, which
+// Runs a few confirmed reads per account at a time. The reads that arrive meanwhile share the next one, which
 // starts after them and so is linearizable for each. Otherwise each would verify the receipts of a busy
 // account by itself, and delay the others until they need more receipts.
 class BalanceMerger {
@@ -20,6 +20,10 @@ class BalanceMerger {
     TimePoint deadline;
     LogIndex min_commit_index = 0;
   };
+  struct AccountReads {
+    std::vector<Call> waiting_calls;  // By deadline.
+    size_t running_read_count = 0;
+  };
   // The account, the currency, and a min_commit_index that the client has not seen committed, or 0.
   using Key = std::tuple<std::string, std::string, LogIndex>;
 
@@ -30,7 +34,7 @@ class BalanceMerger {
   Connections& connections_;
   Reader& reader_;
   std::atomic<size_t> call_count_ = 0;
-  std::map<Key, std::vector<Call>> waiting_calls_;  // Has the keys of the running reads.
+  std::map<Key, AccountReads> reads_;  // Has the keys of the running reads.
 };
 
 }  // namespace lemark

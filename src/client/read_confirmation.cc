@@ -18,16 +18,25 @@ bool omits_entry_of(const TransferPage& page, const TransferPage& other) {
                                 &Receipt::get_index, &Receipt::get_index);
 }
 
+bool names_one_use(const StatusQuery& query, const ReferenceKey& key) {
+  return !query.first_use &&
+         (key.created_at || (!key.created_day && is_uuid(normalize_reference(key.reference))));
+}
+
 }  // namespace
 
 bool is_status_proved(const StatusQuery& query, const TransferAnswer& answer) {
   const auto* key = std::get_if<ReferenceKey>(&query.key);
   if (!answer.receipt || key == nullptr) return answer.receipt.has_value();
   const TransferBody transfer = answer.receipt->get_transfer();
-  if (transfer.result.outcome == Outcome::duplicate || query.first_use) return false;
-  if (key->created_at) return transfer.fields.created_at == key->created_at;
-  return !key->created_day && transfer.result.outcome == Outcome::settled &&
-         is_uuid(normalize_reference(key->reference));
+  if (transfer.result.outcome == Outcome::duplicate || !names_one_use(query, *key)) return false;
+  return key->created_at ? transfer.fields.created_at == key->created_at
+                         : transfer.result.outcome == Outcome::settled;
+}
+
+bool can_prove_status(const StatusQuery& query) {
+  const auto* key = std::get_if<ReferenceKey>(&query.key);
+  return query.include_receipt && (key == nullptr || names_one_use(query, *key));
 }
 
 std::optional<TransferAnswer> StatusConfirmation::add_answer(ReplicaId replica, TransferAnswer answer) {
@@ -60,6 +69,9 @@ std::optional<WatchQuery> BalanceComparison::get_next_query() const {
     return std::nullopt;
   WatchQuery query = feed_query_;
   query.max_count = std::min<uint64_t>(newer_.sequence - older_.sequence, max_page_transfer_count);
+  // A page that ends below the replica's commit index needs no barrier. That index is a checkpoint's.
+  if (newer_.commit_index > 0 && newer_.commit_index - 1 > query.cursor)
+    query.last_index = newer_.commit_index - 1;
   return query;
 }
 

@@ -13,6 +13,9 @@ namespace lemark {
 // that of an earlier use of the reference, or of a rejected duplicate.
 bool is_status_proved(const StatusQuery& query, const TransferAnswer& answer);
 
+// False if is_status_proved holds for no answer to `query`.
+bool can_prove_status(const StatusQuery& query);
+
 class StatusConfirmation {
  public:
   // Returns the answer once two replicas have given it, with the lower of their commit indexes.

@@ -38,6 +38,7 @@ void ReadStream::send_attempts(std::vector<ReadAttempt> attempts, bool has_other
                                        std::min(attempt.deadline, now + timeout + download_allowance),
                                        has_other_replica ? std::optional(timeout) : std::nullopt,
                                        std::move(attempt.handle_answer)};
+    if (attempt.handle_send) attempt.handle_send(replica_);
   }
   send_proto(request);
 }

@@ -14,6 +14,8 @@ struct ReadAttempt {
   TimePoint deadline;  // Of the read, with all its attempts.
   // After the error of a timeout, it runs again if the replica still answers.
   std::function<void(ReplicaId replica, ReadAnswer answer)> handle_answer;
+  // Optional. Runs once a replica has been selected, and may add attempts of another route.
+  std::function<void(ReplicaId replica)> handle_send;
 };
 
 // One Read call to one replica. Every method runs on the executor's thread.

@@ -154,8 +154,8 @@ struct Reader::Read {
   ReplicaSet unconfirmed_replicas = 0;  // They are asked again only once the others have been.
   size_t confirmation_count = 0;
   uint64_t attempt_count = 0;
-  bool has_current_attempt = false;     // Its number is attempt_count.
-  uint64_t outdated_attempt_count = 0;  // These had another query.
+  std::vector<uint64_t> current_attempts;  // Their numbers.
+  uint64_t outdated_attempt_count = 0;     // These had another query.
   std::vector<OpenCall> calls;
   bool is_comparing_balances = false;  // `answers` must not change meanwhile.
   bool is_finished = false;
@@ -238,23 +238,47 @@ void Reader::admit_read(std::shared_ptr<ReadType> read) {
 template <typename ReadType>
 void Reader::start_attempt(std::shared_ptr<ReadType> read) {
   using Query = decltype(ReadType::query);
-  if (read->is_finished || std::exchange(read->has_current_attempt, true)) return;
+  if (read->is_finished || !read->current_attempts.empty()) return;
   read->configuration_number = connections_.get_context().get_configuration()->number;
-  const Attempt attempt{++read->attempt_count,
-                        std::min(read->deadline, Clock::now() + read->attempt_timeout)};
   if constexpr (std::is_convertible_v<Query, ReadQuery>) {
-    using Answer = std::conditional_t<std::is_same_v<Query, BalanceQuery>, BalanceAnswer, StatusAnswer>;
-    auto handle_answer = [this, read, attempt](ReplicaId replica, ReadAnswer answer) {
-      handle_result(read, attempt, replica, extract_answer<Answer>(replica, std::move(answer)));
-    };
-    batcher_.add_attempt(read->options.replica, read->get_excluded_replicas(),
-                         {read->query, read->attempt_timeout, read->deadline, std::move(handle_answer)});
+    queue_attempt(read, read->get_excluded_replicas(), should_pair_attempt(*read));
   } else if (should_await_calls(read->calls, Clock::now())) {
     // An earlier call stands in for this one.
-    schedule_call_timeout(read, {attempt.number, TimePoint::max()}, no_replica, Clock::now());
+    schedule_call_timeout(read, {create_attempt(*read).number, TimePoint::max()}, no_replica, Clock::now());
   } else {
-    start_call(read, attempt);
+    start_call(read, create_attempt(*read));
   }
+}
+
+template <typename ReadType>
+Reader::Attempt Reader::create_attempt(ReadType& read) {
+  read.current_attempts.push_back(++read.attempt_count);
+  return {read.attempt_count, std::min(read.deadline, Clock::now() + read.attempt_timeout)};
+}
+
+template <typename ReadType>
+bool Reader::should_pair_attempt(const ReadType& read) const {
+  if constexpr (std::is_same_v<ReadType, StatusRead>) {
+    if (can_prove_status(read.query) || read.options.wait_while_pending) return false;
+  }
+  return read.attempt_count == 0 && read.options.unconfirmed_replica == no_replica &&
+         needs_confirmation(read);
+}
+
+template <typename ReadType>
+void Reader::queue_attempt(const std::shared_ptr<ReadType>& read, ReplicaSet excluded_replicas,
+                           bool is_paired) {
+  using Answer = std::conditional_t<std::is_same_v<ReadType, BalanceRead>, BalanceAnswer, StatusAnswer>;
+  ReadAttempt queued{read->query, read->attempt_timeout, read->deadline};
+  queued.handle_answer = [this, read, attempt = create_attempt(*read)](ReplicaId replica, ReadAnswer answer) {
+    handle_result(read, attempt, replica, extract_answer<Answer>(replica, std::move(answer)));
+  };
+  if (is_paired) {
+    queued.handle_send = [this, read](ReplicaId replica) {
+      queue_attempt(read, to_replica_set(replica), /*is_paired=*/false);
+    };
+  }
+  batcher_.add_attempt(read->options.replica, excluded_replicas, std::move(queued));
 }
 
 template <typename ReadType>
@@ -305,7 +329,7 @@ template <typename ReadType>
 void Reader::schedule_call_timeout(const std::shared_ptr<ReadType>& read, Attempt attempt, ReplicaId replica,
                                    TimePoint time) {
   connections_.get_executor().schedule_task(time, [this, read, attempt, replica] {
-    if (read->is_finished || attempt.number != read->attempt_count || !read->has_current_attempt) return;
+    if (read->is_finished || std::ranges::count(read->current_attempts, attempt.number) == 0) return;
     const TimePoint now = Clock::now();
     if (!connections_.is_closed() && should_await_calls(read->calls, now))
       return schedule_call_timeout(read, attempt, replica, now + http2::upload_report_interval);
@@ -323,8 +347,7 @@ void Reader::schedule_call_timeout(const std::shared_ptr<ReadType>& read, Attemp
 template <typename ReadType, typename Answer>
 void Reader::handle_result(const std::shared_ptr<ReadType>& read, Attempt attempt, ReplicaId replica,
                            Result<Answer> result) {
-  const bool is_current =
-      attempt.number == read->attempt_count && std::exchange(read->has_current_attempt, false);
+  const bool is_current = std::erase(read->current_attempts, attempt.number) > 0;
   if (read->is_finished || read->is_comparing_balances || attempt.number <= read->outdated_attempt_count)
     return;
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
@@ -364,10 +387,11 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, Attempt attemp
       connections_.refresh_configurations(tracker.select_replica(to_replica_set(replica), now));
     }
   }
+  if (read->options.replica == no_replica) read->failed_replicas |= to_excluded_set(replica);
+  if (!read->current_attempts.empty()) return;
   if (Clock::now() >= attempt.deadline) {
     read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);
   }
-  if (read->options.replica == no_replica) read->failed_replicas |= to_excluded_set(replica);
   reset_exhausted_exclusions(*read);
   retry_read(read, error);
 }
@@ -537,7 +561,7 @@ void Reader::accept_answer(const std::shared_ptr<PaymentRead>& read, ReplicaId r
   }
   read->query.first_index = page->searched_id.index + 1;
   read->outdated_attempt_count = read->attempt_count;
-  read->has_current_attempt = false;
+  read->current_attempts.clear();
   confirmation = {};
   read->unconfirmed_replicas = 0;
   read->confirmation_count = 0;

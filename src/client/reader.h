@@ -14,11 +14,12 @@ struct FormatQuery {
 
 // Runs one client's reads, with retries on other replicas. Public methods are thread-safe.
 //
-// Whatever no receipt proves, a refusal too, must come from two replicas.
+// Whatever no receipt proves, a refusal too, must come from two replicas. A balance or status that is
+// known to need both starts with an attempt on each, so that their barriers overlap.
 //
-// A read has at most one current attempt, whose failure or timeout starts the next. An attempt that has timed
-// out stays open until the read ends, and its answer counts like any other. So a read finishes at the pace of
-// the fastest replicas, however slow those are.
+// The next attempt starts once each current one has an answer, a failure or a timeout. An attempt that has
+// timed out stays open until the read ends, and its answer counts like any other. So a read finishes at the
+// pace of the fastest replicas, however slow those are.
 class Reader {
  public:
   struct StatusOptions {
@@ -69,6 +70,13 @@ class Reader {
   void admit_read(std::shared_ptr<ReadType> read);
   template <typename ReadType>
   void start_attempt(std::shared_ptr<ReadType> read);
+  template <typename ReadType>
+  Attempt create_attempt(ReadType& read);
+  // For a ReadQuery. `is_paired` adds an attempt on a second replica.
+  template <typename ReadType>
+  void queue_attempt(const std::shared_ptr<ReadType>& read, ReplicaSet excluded_replicas, bool is_paired);
+  template <typename ReadType>
+  bool should_pair_attempt(const ReadType& read) const;
   template <typename ReadType>
   void start_call(const std::shared_ptr<ReadType>& read, Attempt attempt);
   // Calls handle_result with a timeout at `time`, or later while a response is worth waiting for.

@@ -171,6 +171,7 @@ void Certifier::cosign_checkpoints() {
       checkpoints.push_back(checkpoint);
     }
   }
+  if (!checkpoints.empty()) read_barrier_.prepare_cosignature(checkpoints.back().id.index);
   for (const Checkpoint& checkpoint : checkpoints) {
     last_cosignature_ = {checkpoint.id, signer_.sign_statement(consensus_.cosign_checkpoint(checkpoint))};
     send_cosignature(last_cosignature_);

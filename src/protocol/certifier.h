@@ -8,6 +8,7 @@
 #include "protocol/leadership.h"
 #include "protocol/messenger.h"
 #include "protocol/protocol_log.h"
+#include "protocol/read_barrier.h"
 #include "protocol/signature_checks.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
@@ -19,7 +20,8 @@ namespace lemark {
 class Certifier : public Component {
  public:
   Certifier(Runtime& runtime, Consensus& consensus, Messenger& messenger, const SignatureChecks& signatures,
-            DurableSigner& signer, ProtocolLog& log, const CheckpointSurvey& survey, Leadership& leadership)
+            DurableSigner& signer, ProtocolLog& log, const CheckpointSurvey& survey, Leadership& leadership,
+            ReadBarrier& read_barrier)
       : Component(runtime),
         consensus_(consensus),
         messenger_(messenger),
@@ -27,7 +29,8 @@ class Certifier : public Component {
         signer_(signer),
         log_(log),
         survey_(survey),
-        leadership_(leadership) {}
+        leadership_(leadership),
+        read_barrier_(read_barrier) {}
 
   void handle_message(const Cause& cause, const CoSignature& message) {
     receive_cosignature({cause, message});
@@ -106,6 +109,7 @@ class Certifier : public Component {
   ProtocolLog& log_;
   const CheckpointSurvey& survey_;
   Leadership& leadership_;
+  ReadBarrier& read_barrier_;
 
   std::map<EntryId, VerifiedCertificate> early_certificates_;  // For checkpoints not yet in the log.
   std::map<EntryId, SignatureSet> cosignatures_;

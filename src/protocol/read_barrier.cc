@@ -16,8 +16,6 @@ constexpr int max_start_burst_count = 8;
 // With this many uncommitted entries, the writes need the processors and the network.
 constexpr LogIndex busy_entry_count = 256;
 constexpr Duration busy_start_interval = std::chrono::milliseconds(3);
-// With this many, barrier messages wait for the next co-signature's packet (journal/packet-rate.md).
-constexpr LogIndex deferral_entry_count = 768;
 
 }  // namespace
 
@@ -76,8 +74,11 @@ uint64_t ReadBarrier::count_proposed_entries() const {
   return consensus_.get_last_checkpoint().id.index - consensus_.get_commit_id().index;
 }
 
-Duration ReadBarrier::get_max_send_delay() const {
-  return count_proposed_entries() >= deferral_entry_count ? busy_start_interval * 3 / 2 : Duration::zero();
+void ReadBarrier::prepare_cosignature(LogIndex index) {
+  cosignatures_.record_cosignature(runtime_.get_time(), index);
+  if (waiting_reads_.empty() || !consensus_.can_answer()) return;
+  restart_void_barriers();
+  start_barrier();
 }
 
 void ReadBarrier::handle_message(const Cause& cause, const BarrierRequest& message) {
@@ -133,7 +134,7 @@ void ReadBarrier::make_progress() {
     fail_reads(Duration::max(), format_replica_name(runtime_.get_self()) + " is recovering");
     return barriers_.clear();
   }
-  if (!barriers_.empty() && consensus_.is_barrier_void()) restart_barriers();
+  restart_void_barriers();
   while (!barriers_.empty() && barriers_.front().reads.empty()) take_oldest_barrier();
   if (!barriers_.empty() && !barriers_.back().is_suspended) confirm_replies(barriers_.back());
   const EntryId commit_id = consensus_.get_commit_id();
@@ -145,10 +146,12 @@ void ReadBarrier::make_progress() {
     }
   }
   release_deferred_reads();
-  if (!waiting_reads_.empty()) start_barrier();
+  // If the co-signature stays away, the next tick starts the barrier at the latest.
+  if (!waiting_reads_.empty() && get_max_send_delay() == Duration::zero()) start_barrier();
 }
 
-void ReadBarrier::restart_barriers() {
+void ReadBarrier::restart_void_barriers() {
+  if (barriers_.empty() || !consensus_.is_barrier_void()) return;
   runtime_.environment.increment_counter("barrier_repeated_for_new_quorum");
   for (Barrier& barrier : std::exchange(barriers_, {}))
     std::ranges::move(barrier.reads, std::back_inserter(waiting_reads_));
@@ -181,9 +184,10 @@ void ReadBarrier::start_barrier() {
 
 void ReadBarrier::send_requests(const Barrier& barrier) {
   next_request_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
+  const Duration max_delay = get_max_send_delay();
   for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
     if (barrier.replies.contains(replica.id)) continue;
-    messenger_.send_message(replica.id, BarrierRequest{barrier.nonce}, get_max_send_delay());
+    messenger_.send_message(replica.id, BarrierRequest{barrier.nonce}, max_delay);
     if (auto& start_time = silence_start_times_.at(replica.id); !start_time) start_time = runtime_.get_time();
   }
 }

@@ -6,6 +6,7 @@
 
 #include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
+#include "protocol/cosignature_schedule.h"
 #include "protocol/disaster_recovery.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
@@ -19,6 +20,9 @@ namespace lemark {
 //
 // That majority can share only one replica with a certificate's signers, and that one may lie. So the
 // barrier also waits for one more voter, unless no further voter responds in time.
+//
+// Under load, a barrier starts with a co-signature, and its requests and replies share the packets of
+// co-signatures.
 class ReadBarrier : public Component {
  public:
   // Gets no error if the committed state may be read now, synchronously.
@@ -37,6 +41,8 @@ class ReadBarrier : public Component {
   // syncs.
   // `min_timeout` requires that `min_commit_index` has committed.
   void wait_for_barrier(LogIndex min_commit_index, ReadAction action, Duration min_timeout = {});
+  // Call it just before sending co-signatures through the checkpoint at `index`. It answers no read.
+  void prepare_cosignature(LogIndex index);
   void handle_message(const Cause& cause, const BarrierRequest& message);
   void handle_message(const Cause& cause, const BarrierReply& message);
 
@@ -70,8 +76,8 @@ class ReadBarrier : public Component {
   void release_deferred_reads();
   void fail_reads(Duration deadline, const std::string& reason);
   uint64_t count_proposed_entries() const;
-  Duration get_max_send_delay() const;
-  void restart_barriers();
+  Duration get_max_send_delay() const { return cosignatures_.get_max_delay(runtime_.get_time()); }
+  void restart_void_barriers();
   void start_barrier();
   void send_requests(const Barrier& barrier);
   // Requires that `barrier` is the current one of Consensus.
@@ -108,6 +114,7 @@ class ReadBarrier : public Component {
   Duration start_repayment_time_{};  // Of the token bucket of barriers.
   Duration next_request_time_{};
   WakeupTimer start_timer_;
+  CosignatureSchedule cosignatures_;
   // The time of each peer's oldest request without a later reply, during a series of barriers.
   std::array<std::optional<Duration>, max_replica_count> silence_start_times_;
 };

@@ -112,7 +112,9 @@ struct ReplicaComponents final {
   Leadership leadership{runtime,        ledger,  consensus, configurations, ledger_clock, messenger,
                         leader_monitor, ranking, log,       pacer};
   LeaderPlacement placement{runtime, consensus, messenger, leader_monitor, link_monitor, ranking, leadership};
-  Certifier certifier{runtime, consensus, messenger, signatures, signer, log, survey, leadership};
+  ReadBarrier read_barrier{runtime, consensus, configurations, messenger, recovery};
+  Certifier certifier{runtime, consensus, messenger,  signatures,  signer,
+                      log,     survey,    leadership, read_barrier};
   Election election{runtime,  consensus,      configurations, messenger, signatures,
                     recovery, leader_monitor, ranking,        signer,    log,
                     survey,   vote_proofs,    leadership,     certifier, clock_readings};
@@ -120,7 +122,6 @@ struct ReplicaComponents final {
                                      leader_monitor, certifier, election,       clock_readings};
   BranchResolver branch_resolver{runtime, consensus, messenger, leader_monitor,
                                  signer,  log,       certifier, election};
-  ReadBarrier read_barrier{runtime, consensus, configurations, messenger, recovery};
 
   LogWriter log_writer{runtime, status.disk, consensus, log};
   History history{runtime.environment.get_file_system(),

@@ -189,7 +189,8 @@ bool AnswerInspector::omits_entry(const WatchQuery& query, const WatchAnswer& an
 QuerySummary AnswerInspector::summarize_answer(const WatchQuery& query, const WatchAnswer& answer) const {
   const LogIndex end_index =
       answer.ranges.empty() ? 0 : answer.ranges.back().first_index + answer.ranges.back().leaves.size();
-  QuerySummary summary{answer.commit_index, answer.next_cursor <= answer.commit_index};
+  QuerySummary summary{answer.commit_index, answer.next_cursor <= answer.commit_index,
+                       !is_page_final(query, answer.commit_index)};
   for (LogIndex offset = 0; offset < feed_sample_entry_count; ++offset) {
     for (const LogIndex index :
          {query.cursor.value_or(0) + 1 + offset, end_index + offset, answer.next_cursor - offset})

@@ -42,6 +42,9 @@ WatchAnswer read_feed_page(const History& history, const ConfigurationHistory& c
 void MemberReads::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
   const LogIndex min_commit_index = query.min_commit_index;
   const Duration deadline = runtime_.get_time() + query.wait;
+  if (consensus_.can_answer() && consensus_.get_commit_id().index >= min_commit_index &&
+      is_page_final(query, consensus_.get_commit_id().index))
+    return advance_watch({std::move(query), deadline, std::move(callback)});
   read_barrier_.wait_for_barrier(
       min_commit_index, [this, watch = Watch{std::move(query), deadline, std::move(callback)}](
                             const std::optional<Error>& error) mutable {

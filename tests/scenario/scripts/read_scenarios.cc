@@ -159,6 +159,37 @@ LEMARK_SCENARIO(concurrent_reads_take_one_round_trip, 6) {
   LEMARK_REQUIRE(script.get_step_count(5, Step::resume_barrier) > 0);
 }
 
+// Under load, co-signatures start the barriers. A read does not depend on them once the load has ended.
+LEMARK_SCENARIO(barriers_start_with_cosignatures_under_load, 2) {
+  start_three_sites(script, 0);
+  const auto send_read = [&](ReplicaId replica, const std::function<void()>& record_success) {
+    script.get_cluster().read_balance(replica, {"bank02", "EUR"},
+                                      [record_success](const Result<BalanceAnswer>& result) {
+                                        if (std::holds_alternative<BalanceAnswer>(result)) record_success();
+                                      });
+  };
+  const auto run_load = [&](Duration duration) {
+    for (Duration time{}; time < duration; time += 500us) {
+      script.submit_batch(0, script.make_batch(8));
+      send_read(5, [] {});
+      script.run_for(500us);
+    }
+  };
+  const auto count_steps = [&] {
+    return std::pair(script.get_step_count(5, Step::start_barrier),
+                     script.get_step_count(5, Step::cosign_checkpoint));
+  };
+  run_load(150ms);
+  const auto [initial_barrier_count, initial_cosignature_count] = count_steps();
+  run_load(150ms);
+  const auto [barrier_count, cosignature_count] = count_steps();
+  LEMARK_REQUIRE(barrier_count > initial_barrier_count);
+  // An overdue co-signature allows one more. Reads arrive six times as often.
+  LEMARK_REQUIRE(barrier_count - initial_barrier_count <=
+                 (cosignature_count - initial_cosignature_count) * 5 / 4);
+  require_latency_at_most(measure_max_latency(script, make_set({5}), 100ms, 1ms, send_read), 35ms);
+}
+
 // The replies to the first barrier predate the second transfer, and must not serve the second read.
 LEMARK_SCENARIO(replies_to_earlier_barrier_serve_no_later_read, 3) {
   script.start_cluster(3);
@@ -181,6 +212,23 @@ LEMARK_SCENARIO(replies_to_earlier_barrier_serve_no_later_read, 3) {
   script.heal_network();
   script.wait_until([&] { return balances->size() == 2; });
   LEMARK_REQUIRE(balances->back() == 2);
+}
+
+// A page that reaches the commit index could claim to be the end of the feed, so it needs a barrier.
+LEMARK_SCENARIO(isolated_replica_answers_only_final_pages, 1) {
+  script.start_cluster(3);
+  const LogIndex commit_index = script.get_status(2).commit_index;
+  script.get_network().isolate_group(make_set({2}));
+  script.commit_transfer(make_set({0, 1}));
+  for (const LogIndex last_index : {commit_index - 1, commit_index}) {
+    std::optional<Result<WatchAnswer>> result;
+    script.get_cluster().read_feed(2, {.member = "bank02", .last_index = last_index},
+                                   [&](Result<WatchAnswer> answer) { result = std::move(answer); });
+    script.wait_until([&] { return result.has_value(); });
+    const auto* answer = std::get_if<WatchAnswer>(&*result);
+    LEMARK_REQUIRE(last_index < commit_index ? answer != nullptr && answer->ranges.size() == 1
+                                             : answer == nullptr);
+  }
 }
 
 LEMARK_SCENARIO(status_of_recent_reference_needs_no_job, 2) {

@@ -110,6 +110,27 @@ TEST_F(ReadTest, OverdueAttemptsStayOpenAndConfirmEachOther) {
   EXPECT_EQ(client_->get_balance({"bank01", "EUR"}).balance_minor, -100);
 }
 
+TEST_F(ReadTest, SecondReplicaIsAskedBeforeTheFirstAnswers) {
+  constexpr Duration read_delay = std::chrono::milliseconds(50);
+  const auto query_interval = std::make_shared<std::atomic<Clock::duration>>();
+  const auto record_query = [query_interval, last_time = std::make_shared<TimePoint>()](auto& /*response*/) {
+    const TimePoint now = Clock::now();
+    *query_interval = now - std::exchange(*last_time, now);
+  };
+  for (ReplicaId replica = 0; replica < replica_count; ++replica)
+    cluster_.set_behavior(replica, {.read_delay = read_delay, .edit_read_response = record_query});
+  // A busy machine can separate the queries of some reads.
+  const auto has_concurrent_queries = [&](const auto& run_read) {
+    for (int count = 0; count < 100; ++count) {
+      run_read();
+      if (query_interval->load() < read_delay) return true;
+    }
+    return false;
+  };
+  EXPECT_TRUE(has_concurrent_queries([&] { client_->get_balance({"bank01", "EUR"}); }));
+  EXPECT_TRUE(has_concurrent_queries([&] { client_->get_status({.key = id_}); }));
+}
+
 TEST_F(ReadTest, StaleAnswerIsRejected) {
   cluster_.set_behavior(
       1, {.edit_balance_response = [](v1::GetBalanceResponse& response) { response.Clear(); }});
