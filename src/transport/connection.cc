@@ -1,5 +1,8 @@
 #include "transport/connection.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include "common/codec.h"
 
 namespace lemark {
@@ -219,10 +222,18 @@ bool Connection::try_send_message(ByteView prefix, ByteView tail, FormatVersion 
       ::send(socket_.native_handle(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   output.erase(output.begin(), output.begin() + std::max<ssize_t>(size, 0));
   if (!output.empty()) {
-    asio::post(tick_timer_.get_executor(),
+    asio::post(get_executor(),
                [flush = continue_with([this] { flush_queue(); })]() mutable { flush(SocketError()); });
   }
   return true;
+}
+
+bool Connection::has_unsent_bytes() {
+  const std::scoped_lock lock(mutex_);
+  if (is_closed_) return false;
+  int byte_count = 0;
+  return queued_bytes_ > 0 || !writing_bytes_.empty() || !tls_.get_output().empty() ||
+         (::ioctl(socket_.native_handle(), SIOCOUTQNSD, &byte_count) == 0 && byte_count > 0);
 }
 
 void Connection::flush_queue() {

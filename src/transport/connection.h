@@ -18,7 +18,8 @@ void append_message_prefix(Bytes& output, ByteView head, size_t tail_size);
 
 // One TLS connection that carries messages, each a little-endian u32 length and that many bytes. An
 // empty message is a keepalive. Each side's first message is its hello. Every method except
-// post_close and try_send_message runs on the thread of the connection's io_context.
+// post_close, try_send_message, has_unsent_bytes and get_executor runs on the thread of the connection's
+// io_context.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   struct Options {
@@ -51,11 +52,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Sends a small message on the calling thread, which saves waking the connection's thread. Returns false,
   // without effect, if the message is large or the connection is not established and idle.
   bool try_send_message(ByteView prefix, ByteView tail, FormatVersion version = 0);
+  // In its queue or in the kernel's.
+  bool has_unsent_bytes();
   // Call it from Handlers::accept_hello, with the latest version that the peer reads.
   void set_peer_version(FormatVersion version) { peer_version_ = version; }
   void close_connection(const std::string& reason);
   void post_close(std::string reason);
 
+  auto get_executor() { return tick_timer_.get_executor(); }
   bool is_established() const { return phase_ == Phase::established; }
   bool has_started_handshake() const { return phase_ != Phase::connecting; }
 

@@ -11,6 +11,10 @@ namespace lemark {
 // the previous one.
 constexpr uint16_t max_peer_protocol_version = max_format_version;
 
+// From this version on, a replica also reads messages on the control and frames connections that it has
+// opened to a higher ID.
+constexpr uint16_t duplex_peer_protocol_version = format_version_4;
+
 constexpr size_t channel_count = 3;
 
 // The first message of each side of a peer connection. Later versions may append fields.

@@ -16,14 +16,14 @@ constexpr size_t max_logged_reason_count = 16;
 
 PeerLink::PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
                    std::shared_ptr<const Configuration> configuration, Target target,
-                   TransportCounters& counters, HelloHandler handle_hello)
+                   TransportCounters& counters, Hooks hooks)
     : context_(context),
       tls_context_(tls_context),
       options_(std::move(options)),
       configuration_(std::move(configuration)),
       target_(std::move(target)),
       counters_(counters),
-      handle_hello_(std::move(handle_hello)),
+      hooks_(std::move(hooks)),
       endpoints_(parse_socket_address(target_.address)),
       retry_timer_(context) {}
 
@@ -42,24 +42,43 @@ void PeerLink::send_message(Bytes prefix, SharedBytes tail, FormatVersion versio
   const auto now = std::chrono::steady_clock::now();
   const bool is_in_burst =
       target_.channel == Channel::frames && now - last_send_time_.exchange(now) < min_direct_frame_interval;
+  const auto own = get_established_connection();
+  const auto reverse = own ? select_reverse_connection(*own) : nullptr;
+  is_reversed_ = reverse != nullptr;
   // A direct send must not overtake a posted message.
-  if (const auto connection = get_established_connection();
-      connection && !is_in_burst && posted_message_count_ == 0 &&
-      connection->try_send_message(prefix, tail.get_view(), version)) {
+  if (own && !is_in_burst && *posted_message_count_ == 0 &&
+      (reverse ? reverse : own)->try_send_message(prefix, tail.get_view(), version)) {
     counters_.sent_bytes += prefix.size() + tail.size();
     return;
   }
-  ++posted_message_count_;
-  asio::post(context_, [self = shared_from_this(), prefix = std::move(prefix), tail = std::move(tail),
-                        version]() mutable {
+  ++*posted_message_count_;
+  // It does not hold the link, which must not outlive its own io_context in the queue of another.
+  auto send_on = [&counters = counters_, posted_count = posted_message_count_, prefix = std::move(prefix),
+                  tail = std::move(tail), version](Connection* connection) mutable {
     const size_t size = prefix.size() + tail.size();
-    if (self->connection_ && self->connection_->send_message(prefix, std::move(tail), version)) {
-      self->counters_.sent_bytes += size;
+    if (connection != nullptr && connection->send_message(prefix, std::move(tail), version)) {
+      counters.sent_bytes += size;
     } else {
-      ++self->counters_.dropped_message_count;
+      ++counters.dropped_message_count;
     }
-    --self->posted_message_count_;
-  });
+    --*posted_count;
+  };
+  if (reverse) {
+    asio::post(reverse->get_executor(),
+               [reverse, send = std::move(send_on)]() mutable { send(reverse.get()); });
+  } else {
+    asio::post(context_, [self = shared_from_this(), send = std::move(send_on)]() mutable {
+      send(self->connection_.get());
+    });
+  }
+}
+
+std::shared_ptr<Connection> PeerLink::select_reverse_connection(Connection& connection) {
+  auto reverse = hooks_.find_reverse_connection ? hooks_.find_reverse_connection() : nullptr;
+  // A message on the other connection would overtake the backlog of this one.
+  if (reverse && !is_reversed_ && (*posted_message_count_ > 0 || connection.has_unsent_bytes()))
+    return nullptr;
+  return reverse;
 }
 
 std::shared_ptr<Connection> PeerLink::get_established_connection() const {
@@ -77,6 +96,14 @@ void PeerLink::schedule_connection(Duration delay) {
   Connection::Handlers handlers{
       .accept_hello = [this](Connection& /*connection*/, const PublicKey& peer_key,
                              ByteView hello) { return accept_hello(peer_key, hello); },
+      .handle_message =
+          [this](SharedBytes message, std::shared_ptr<void> credit) {
+            if (input_) input_->handle_message(std::move(message), std::move(credit));
+          },
+      .handle_partial_input =
+          [this](size_t byte_count, bool is_new_message) {
+            if (input_) input_->handle_partial_input(byte_count, is_new_message);
+          },
       .handle_close = [this](Connection& connection,
                              const std::string& reason) { handle_close(connection, reason); }};
   connection_ =
@@ -103,13 +130,17 @@ size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
   ++counters_.connection_generations.at(target_.peer);
   connection_->set_peer_version(hello.max_version);
   set_established_connection(connection_);
-  handle_hello_(hello, encoded);
-  // The accepting side sends only keepalives.
-  return 0;
+  if (hooks_.handle_hello) hooks_.handle_hello(hello, encoded);
+  if (hooks_.inbox == nullptr) return 0;
+  input_.emplace(*hooks_.inbox, target_.peer, target_.channel);
+  return get_max_message_bytes(target_.channel);
 }
 
 void PeerLink::handle_close(const Connection& connection, const std::string& reason) {
   set_established_connection(nullptr);
+  // The report of the peer's own connection may have preceded the last messages on this one.
+  if (input_) input_->handle_close(/*reports_disconnect=*/input_->has_received_message());
+  input_.reset();
   if (!connection_) return;
   if (const auto now = std::chrono::steady_clock::now();
       now - std::exchange(last_close_time_, now) > options_.timeout + log_reset_interval) {

@@ -3,12 +3,15 @@
 #include "transport/connection.h"
 #include "transport/hello.h"
 #include "transport/peer_endpoints.h"
-#include "transport/peer_transport.h"
+#include "transport/peer_inbox.h"
 
 namespace lemark {
 
 // The outgoing connection to one peer on one channel, which it reopens until stop_link. A message waits
 // for at most one connection attempt. Thread-safe.
+//
+// TCP acknowledges every second message of a one-way connection with a packet of its own. So while both
+// replicas have a connection to each other, both send on that of the lower ID (journal/packet-rate.md).
 class PeerLink : public std::enable_shared_from_this<PeerLink> {
  public:
   struct Target {
@@ -20,13 +23,20 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
     bool operator==(const Target&) const = default;
   };
 
-  // Runs when a connection has opened.
-  using HelloHandler = std::function<void(const Hello& hello, ByteView encoded)>;
+  // All are optional.
+  struct Hooks {
+    // Runs when a connection has opened.
+    std::function<void(const Hello& hello, ByteView encoded)> handle_hello;
+    // Gets the peer's messages. Without it, the peer may send only keepalives.
+    PeerInbox* inbox = nullptr;
+    // Returns the peer's connection to this replica, if messages should go there, or null.
+    std::function<std::shared_ptr<Connection>()> find_reverse_connection;
+  };
 
   // `configuration` holds the peer. `tls_context` and `counters` must outlive the io_context's handlers.
   PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
            std::shared_ptr<const Configuration> configuration, Target target, TransportCounters& counters,
-           HelloHandler handle_hello);
+           Hooks hooks);
 
   void start_link();
   void stop_link();
@@ -40,6 +50,8 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   static constexpr auto min_direct_frame_interval = std::chrono::microseconds(500);
 
   std::shared_ptr<Connection> get_established_connection() const;
+  // Returns null if the next message belongs on `connection`, the link's own.
+  std::shared_ptr<Connection> select_reverse_connection(Connection& connection);
   void set_established_connection(std::shared_ptr<Connection> connection);
   void schedule_connection(Duration delay);
   void start_connection();
@@ -52,8 +64,9 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   const std::shared_ptr<const Configuration> configuration_;
   const Target target_;
   TransportCounters& counters_;
-  const HelloHandler handle_hello_;
-  std::atomic<size_t> posted_message_count_ = 0;
+  const Hooks hooks_;
+  const std::shared_ptr<std::atomic<size_t>> posted_message_count_ = std::make_shared<std::atomic<size_t>>(0);
+  std::atomic<bool> is_reversed_ = false;  // Whether the last message took the peer's connection.
   std::atomic<std::chrono::steady_clock::time_point> last_send_time_{};
   mutable std::mutex mutex_;
   std::shared_ptr<Connection> established_connection_;
@@ -62,6 +75,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   PeerEndpoints endpoints_;
   asio::steady_timer retry_timer_;
   std::shared_ptr<Connection> connection_;
+  std::optional<PeerInbox::Input> input_;  // Of connection_, once it is established.
   std::set<std::string> logged_close_reasons_;
   std::chrono::steady_clock::time_point last_close_time_;
 };

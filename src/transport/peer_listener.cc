@@ -13,12 +13,13 @@ constexpr size_t max_unauthenticated_message_bytes = size_t{4} << 20;
 }  // namespace
 
 PeerListener::PeerListener(IoThreads& threads, asio::ssl::context& tls_context, const std::string& address,
-                           TransportHandlers handlers, TransportCounters& counters)
+                           PeerInbox& inbox, TransportCounters& counters)
     : threads_(threads),
       tls_context_(tls_context),
       acceptor_(create_acceptor(threads.get_context(0), address)),
       retry_timer_(acceptor_.get_executor()),
-      handlers_(std::move(handlers)),
+      inbox_(inbox),
+      handlers_(inbox.get_handlers()),
       counters_(counters) {}
 
 void PeerListener::apply_configuration(std::shared_ptr<const Configuration> configuration,
@@ -49,14 +50,17 @@ void PeerListener::accept_next() {
 }
 
 void PeerListener::start_connection(Tcp::socket socket) {
-  const auto key = std::make_shared<std::optional<ChannelKey>>();  // Set once the peer is authenticated.
+  // Set once the peer is authenticated.
+  const auto input = std::make_shared<std::optional<PeerInbox::Input>>();
   const ConnectionLimiter::Key handshake_key = handshakes_.create_key(socket);
   Connection::Handlers handlers;
-  handlers.accept_hello = [this, key, handshake_key](Connection& connection, const PublicKey& peer_key,
-                                                     ByteView hello) {
+  handlers.accept_hello = [this, input, handshake_key](Connection& connection, const PublicKey& peer_key,
+                                                       ByteView hello) {
     handshakes_.remove_connection(handshake_key);
     try {
-      return get_max_message_bytes(key->emplace(register_session(connection, peer_key, hello)).second);
+      const auto [peer, channel] = register_session(connection, peer_key, hello);
+      input->emplace(inbox_, peer, channel);
+      return get_max_message_bytes(channel);
     } catch (const Error&) {
       if (handlers_.handle_refused_key) handlers_.handle_refused_key(peer_key);
       if (!accepts_unknown_peer(hello)) throw;
@@ -66,22 +70,17 @@ void PeerListener::start_connection(Tcp::socket socket) {
     });
     return max_unauthenticated_message_bytes;
   };
-  handlers.handle_message = [this, key](SharedBytes message, std::shared_ptr<void> credit) {
+  handlers.handle_message = [this, input](SharedBytes message, std::shared_ptr<void> credit) {
+    if (*input) return (*input)->handle_message(std::move(message), std::move(credit));
     counters_.received_bytes += message.size();
-    if (*key)
-      return handlers_.handle_message((*key)->first, (*key)->second, std::move(message), std::move(credit));
     handlers_.handle_unauthenticated_message(std::move(message));
     throw_error(ErrorCode::permission_denied, "a peer with an unknown key has offered a later configuration");
   };
-  handlers.handle_partial_input = [this, key](size_t byte_count, bool is_new_message) {
-    if (!*key) return;
-    auto& message = partial_messages_.at((*key)->first).at(static_cast<size_t>((*key)->second));
-    message.store({.sequence = message.load().sequence + (is_new_message ? 1 : 0),
-                   .received_bytes = static_cast<uint32_t>(byte_count)},
-                  std::memory_order_relaxed);
+  handlers.handle_partial_input = [input](size_t byte_count, bool is_new_message) {
+    if (*input) (*input)->handle_partial_input(byte_count, is_new_message);
   };
-  handlers.handle_close = [this, key, handshake_key](Connection& connection, const std::string& reason) {
-    if (*key) return remove_session(**key, connection);
+  handlers.handle_close = [this, input, handshake_key](Connection& connection, const std::string& reason) {
+    if (*input) return (*input)->handle_close(remove_session((*input)->get_source(), connection));
     handshakes_.remove_connection(handshake_key);
     unknown_peers_.remove_connection(handshake_key);
     report_refusal(reason);
@@ -110,8 +109,18 @@ PeerListener::ChannelKey PeerListener::register_session(Connection& connection, 
   const ChannelKey key{hello.sender, hello.channel};
   Session& session = sessions_[key];
   if (session.connection) session.connection->post_close("the peer opened a newer connection");
-  session = {peer_key, connection.shared_from_this()};
+  connection.set_peer_version(hello.max_version);
+  session = {peer_key, connection.shared_from_this(), hello.max_version >= duplex_peer_protocol_version};
   return key;
+}
+
+std::shared_ptr<Connection> PeerListener::find_duplex_connection(ReplicaId peer, Channel channel,
+                                                                 const PublicKey& public_key) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = sessions_.find({peer, channel});
+  const bool is_usable =
+      found != sessions_.end() && found->second.is_duplex && found->second.public_key == public_key;
+  return is_usable ? found->second.connection : nullptr;
 }
 
 bool PeerListener::accepts_unknown_peer(ByteView encoded_hello) {
@@ -120,15 +129,13 @@ bool PeerListener::accepts_unknown_peer(ByteView encoded_hello) {
          offers_later_configuration(*configuration_, encoded_hello);
 }
 
-void PeerListener::remove_session(const ChannelKey& key, const Connection& connection) {
-  {
-    const std::scoped_lock lock(mutex_);
-    const auto found = sessions_.find(key);
-    if (found == sessions_.end() || found->second.connection.get() != &connection) return;
-    sessions_.erase(found);
-    ++counters_.connection_generations.at(key.first);
-  }
-  if (key.second == Channel::control) handlers_.handle_disconnect(key.first);
+bool PeerListener::remove_session(const ChannelKey& key, const Connection& connection) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = sessions_.find(key);
+  if (found == sessions_.end() || found->second.connection.get() != &connection) return false;
+  sessions_.erase(found);
+  ++counters_.connection_generations.at(key.first);
+  return true;
 }
 
 void PeerListener::report_refusal(const std::string& reason) {

@@ -26,10 +26,10 @@ class PeerTransport::State {
   State(TransportOptions options, ReplicaId id, const SigningKey& key, TransportHandlers handlers)
       : options_(std::move(options)),
         id_(id),
-        handle_peer_configuration_(handlers.handle_peer_configuration),
+        inbox_(std::move(handlers), counters_),
         tls_context_(create_tls_context(key)),
         threads_("transport", options_.thread_count),
-        listener_(threads_, tls_context_, options_.listen_address, std::move(handlers), counters_) {}
+        listener_(threads_, tls_context_, options_.listen_address, inbox_, counters_) {}
   ~State() { threads_.stop_threads(); }
 
   void apply_configuration(const std::shared_ptr<const Configuration>& configuration) {
@@ -93,7 +93,7 @@ class PeerTransport::State {
   }
 
   PartialMessage get_partial_message(ReplicaId peer, Channel channel) const {
-    return listener_.get_partial_message(peer, channel);
+    return inbox_.get_partial_message(peer, channel);
   }
 
   const TransportCounters& get_counters() const { return counters_; }
@@ -128,8 +128,9 @@ class PeerTransport::State {
     // A peer announces its version in both directions, so one of them may be broken or open later.
     listener_.record_announced_version(hello);
     const auto number = parse_hello_configuration_number(encoded);
-    if (channel == Channel::bulk && number && handle_peer_configuration_)
-      handle_peer_configuration_(hello.sender, *number);
+    const auto& handle_peer_configuration = inbox_.get_handlers().handle_peer_configuration;
+    if (channel == Channel::bulk && number && handle_peer_configuration)
+      handle_peer_configuration(hello.sender, *number);
   }
 
   // Returns nullptr if the address is not allowed.
@@ -144,7 +145,7 @@ class PeerTransport::State {
     auto link = std::make_shared<PeerLink>(
         threads_.get_context(replica.id), tls_context_, get_connection_options(*receivers, Channel::bulk),
         receivers, PeerLink::Target{replica.id, Channel::bulk, address, replica.public_key}, notice_counters_,
-        [](const Hello& /*hello*/, ByteView /*encoded*/) {});
+        PeerLink::Hooks{});
     link->start_link();
     return link;
   }
@@ -166,12 +167,20 @@ class PeerTransport::State {
     std::shared_ptr<PeerLink>& link = get_link(peer, channel);
     if (link && link->get_target() != target) std::exchange(link, nullptr)->stop_link();
     if (link || !target) return;
+    PeerLink::Hooks hooks{.handle_hello = [this, channel](const Hello& hello, ByteView encoded) {
+      handle_outgoing_hello(channel, hello, encoded);
+    }};
+    // The bulk channel carries few messages, and also serves replicas that the peer does not know.
+    if (channel != Channel::bulk && peer > id_) hooks.inbox = &inbox_;
+    if (channel != Channel::bulk && peer < id_) {
+      hooks.find_reverse_connection = [this, peer, channel, key = target->public_key] {
+        return listener_.find_duplex_connection(peer, channel, key);
+      };
+    }
     // Consecutive indexes spread the busy `frames` links over the threads.
     link = std::make_shared<PeerLink>(threads_.get_context(peer + static_cast<size_t>(channel)), tls_context_,
                                       get_connection_options(*configuration, channel), configuration, *target,
-                                      counters_, [this, channel](const Hello& hello, ByteView encoded) {
-                                        handle_outgoing_hello(channel, hello, encoded);
-                                      });
+                                      counters_, std::move(hooks));
     link->start_link();
   }
 
@@ -179,10 +188,10 @@ class PeerTransport::State {
   const decltype(Connection::Options::congestion_deadline) congestion_deadline_ =
       std::make_shared<std::atomic<std::chrono::steady_clock::time_point>>();
   const ReplicaId id_;
-  const decltype(TransportHandlers::handle_peer_configuration) handle_peer_configuration_;
   TransportCounters counters_;
   TransportCounters
       notice_counters_;  // So that a notice changes no connection generation of the ID's holder.
+  PeerInbox inbox_;
   asio::ssl::context tls_context_;
   IoThreads threads_;
   PeerListener listener_;

@@ -30,7 +30,7 @@ struct TransportHandlers {
   // Keep `credit` until the message is handled: a connection stops reading while too much is unhandled.
   std::function<void(ReplicaId sender, Channel channel, SharedBytes message, std::shared_ptr<void> credit)>
       handle_message;
-  // The peer's control connection to this replica closed.
+  // The peer's control connection to this replica closed, or another that has carried its control messages.
   std::function<void(ReplicaId peer)> handle_disconnect;
   // Optional. The holder of `public_key` has connected, and its hello was refused.
   std::function<void(const PublicKey& public_key)> handle_refused_key;
@@ -51,7 +51,8 @@ struct TransportCounters {
 };
 
 // Authenticated messages between replicas. Each replica opens one TLS connection per peer and channel,
-// and sends only on those. Messages are lost when a connection closes or its queue is full. Thread-safe.
+// and sends only while that is open (see PeerLink). Messages are lost when a connection closes or its queue
+// is full. Thread-safe.
 class PeerTransport {
  public:
   // Listens at once, and accepts peers from the first apply_configuration on.

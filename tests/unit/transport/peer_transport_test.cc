@@ -11,6 +11,8 @@
 #include "testing/test_genesis.h"
 #include "transport/connection.h"
 #include "transport/hello.h"
+#include "transport/io_threads.h"
+#include "transport/peer_endpoints.h"
 #include "unit/transport/mock_name_server.h"
 
 namespace lemark {
@@ -145,6 +147,65 @@ TEST_F(PeerTransportTest, KeepsOrderOfDirectAndQueuedMessages) {
   for (uint32_t number = 0; const auto& [sender_id, message] : receiver->get_messages()) {
     ASSERT_EQ(ByteReader(message).read_value<uint32_t>(), number++);
   }
+}
+
+TEST_F(PeerTransportTest, BothDirectionsOfASharedConnectionKeepTheirOrder) {
+  const std::array peers = {start_peer(0), start_peer(1)};
+  ASSERT_TRUE(wait_until([&] { return peers[0]->is_connected_to(1) && peers[1]->is_connected_to(0); }));
+  // r1 has accepted the connection once a message of r0 has arrived there.
+  peers[0]->transport.send_message(1, Channel::frames, encode_fields(uint32_t{0}), {});
+  ASSERT_TRUE(wait_until([&] { return peers[1]->get_messages().size() == 1; }));
+  peers[1]->transport.send_message(0, Channel::frames, encode_fields(uint32_t{0}), {});
+  constexpr uint32_t message_count = 1000;
+  for (uint32_t number = 1; number < message_count; ++number) {
+    const SharedBytes tail(Bytes(number % 100 == 99 ? 100'000 : 4000));
+    for (const ReplicaId id : {0, 1})
+      peers[id]->transport.send_message(1 - id, Channel::frames, encode_fields(number), tail);
+  }
+  for (const auto& peer : peers) {
+    ASSERT_TRUE(wait_until([&] { return peer->get_messages().size() == message_count; }));
+    for (uint32_t number = 0; const auto& [sender_id, message] : peer->get_messages())
+      ASSERT_EQ(ByteReader(message).read_value<uint32_t>(), number++);
+  }
+}
+
+// r0 accepts connections but opens none, and the test opens one with its key instead.
+TEST_F(PeerTransportTest, HigherIdSendsOnThePeersConnectionWhileThePeerReadsIt) {
+  const auto sender = start_peer(1);
+  const auto sender_endpoint =
+      *PeerEndpoints(parse_socket_address(configuration_.replicas[1].peer_address)).select_next_endpoint();
+  configuration_.replicas[1].peer_address = configuration_.replicas[2].peer_address;
+  const auto acceptor = start_peer(0);
+  ASSERT_TRUE(wait_until([&] { return sender->is_connected_to(0); }));
+  std::atomic<size_t> reverse_message_count = 0;
+  auto tls_context = create_tls_context(make_replica_key(0));
+  IoThreads threads("test", 1);
+  for (const uint16_t version : {uint16_t{min_peer_protocol_version}, duplex_peer_protocol_version}) {
+    const Hello hello{.max_version = version, .origin = configuration_.origin, .sender = 0};
+    const auto connection = std::make_shared<Connection>(
+        Tcp::socket(threads.get_context(0)), tls_context,
+        Connection::Options{encode_hello(hello, 0), std::chrono::seconds(30), 1 << 20},
+        Connection::Handlers{.accept_hello = [](auto&&...) { return size_t{1}; },
+                             .handle_message = [&](auto&&...) { ++reverse_message_count; },
+                             .handle_close = [](auto&&...) {}});
+    const size_t received_count = sender->get_messages().size();
+    asio::post(threads.get_context(0), [connection, sender_endpoint] {
+      connection->send_message(encode_fields(uint32_t{1}, uint8_t{0}), {});
+      connection->start_client(sender_endpoint);
+    });
+    ASSERT_TRUE(wait_until([&] { return sender->get_messages().size() > received_count; }));
+    const size_t accepted_count = acceptor->get_messages().size();
+    sender->transport.send_message(0, Channel::control, {1}, {});
+    ASSERT_TRUE(wait_until(
+        [&] { return reverse_message_count > 0 || acceptor->get_messages().size() > accepted_count; }));
+    EXPECT_EQ(reverse_message_count, version == duplex_peer_protocol_version ? 1 : 0);
+
+    sender->disconnected_peer = no_replica;
+    connection->post_close("the test has ended");
+    ASSERT_TRUE(wait_until([&] { return sender->disconnected_peer == 0; }));
+  }
+  sender->transport.send_message(0, Channel::control, {1}, {});
+  EXPECT_TRUE(wait_until([&] { return acceptor->get_messages().size() == 2; }));
 }
 
 TEST_F(PeerTransportTest, ReportsDisconnectAndReconnects) {
