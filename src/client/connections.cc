@@ -171,10 +171,12 @@ void Connections::poll_replicas() {
   ReplicaTracker& tracker = context_.get_tracker();
   const TimePoint now = Clock::now();
   // Another client's key may be valid.
-  if (std::exchange(was_poll_denied_, false) || is_closed_ || tracker.is_idle(now)) {
+  if (std::exchange(was_poll_denied_, false) || is_closed_) {
     is_polling_ = false;
     return tracker.release_polling();
   }
+  if (tracker.is_idle(now))
+    return tracker.suspend_polling([this] { executor_.post_task([this] { poll_replicas(); }); });
   for (const ReplicaId replica : tracker.start_polls(now)) {
     request_replica_status(replica, now + poll_timeout, [this, replica](const Result<ReplicaStatus>& result) {
       if (is_closed_) return context_.get_tracker().cancel_poll(replica);
@@ -256,6 +258,7 @@ void Connections::advance_refusal_check(ReplicaId replica, const Result<ReplicaS
 
 void Connections::close_connections() {
   is_closed_ = true;
+  if (is_polling_) context_.get_tracker().cancel_suspension();
   for (const auto& [replica, endpoint] : endpoints_)
     endpoint.connection->close_connection(create_closed_error().what());
   for (const auto& [call_id, stream] : borrowing_calls_)

@@ -99,7 +99,23 @@ std::optional<FormatVersion> ReplicaTracker::confirm_format_version(ReplicaId or
 
 bool ReplicaTracker::record_activity(TimePoint now) {
   activity_time_.store(now, std::memory_order_relaxed);
-  return !has_poller_ && !has_poller_.exchange(true);
+  if (has_active_poller_) return false;
+  const std::lock_guard lock(mutex_);
+  if (has_active_poller_.exchange(true)) return false;
+  if (!resume_polling_) return true;
+  std::exchange(resume_polling_, nullptr)();
+  return false;
+}
+
+void ReplicaTracker::suspend_polling(std::function<void()> resume_polling) {
+  const std::lock_guard lock(mutex_);
+  resume_polling_ = std::move(resume_polling);
+  has_active_poller_ = false;
+}
+
+void ReplicaTracker::cancel_suspension() {
+  const std::lock_guard lock(mutex_);
+  resume_polling_ = nullptr;
 }
 
 bool ReplicaTracker::is_idle(TimePoint now) const { return now - activity_time_.load() > idle_timeout; }

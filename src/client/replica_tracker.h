@@ -29,9 +29,15 @@ class ReplicaTracker {
   std::optional<FormatVersion> confirm_format_version(ReplicaId origin) const;
 
   // A request is waiting. Returns true if the caller has become the one client that polls for the context.
+  // It resumes a suspended poller instead, since a new one would need a handshake with every voter.
   bool record_activity(TimePoint now);
   bool is_idle(TimePoint now) const;
-  void release_polling() { has_poller_ = false; }
+  // The next record_activity calls `resume_polling`, on any thread. That must not call the tracker.
+  void suspend_polling(std::function<void()> resume_polling);
+  // Ends the caller's role of poller if it is suspended.
+  void cancel_suspension();
+  // Ends it if it is not.
+  void release_polling() { has_active_poller_ = false; }
   // Requests an early round of polls for a client that has waited for `wait_duration`. The rate falls as that
   // grows, so that waiting clients do not add to an overload.
   void request_polls(Clock::duration wait_duration);
@@ -101,9 +107,10 @@ class ReplicaTracker {
   ReplicaId select_next_replica(ReplicaSet excluded_replicas, TimePoint now);
 
   std::atomic<uint64_t> next_spread_index_;
-  std::atomic<bool> has_poller_ = false;
+  std::atomic<bool> has_active_poller_ = false;
   std::atomic<TimePoint> activity_time_;
-  mutable std::mutex mutex_;  // Guards the rest.
+  mutable std::mutex mutex_;              // Guards the rest.
+  std::function<void()> resume_polling_;  // Set while the poller is suspended.
   std::vector<ReplicaSet> sites_;
   ReplicaSet voters_ = 0;
   ReplicaSet near_voters_ = 0;
