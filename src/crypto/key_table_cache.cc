@@ -4,9 +4,10 @@
 
 namespace lemark {
 
-void KeyTableCache::register_key(const PublicKey& public_key) {
+void KeyTableCache::register_key(const PublicKey& public_key, KeyUsage usage) {
   const std::scoped_lock lock(mutex_);
-  entries_.try_emplace(std::bit_cast<ed25519::Words>(public_key));
+  entries_.try_emplace(std::bit_cast<ed25519::Words>(public_key),
+                       Entry{.use_count = usage == KeyUsage::long_term ? uses_per_admission - 1 : 0});
 }
 
 bool KeyTableCache::admit_entry(Entry& entry) {

@@ -27,7 +27,7 @@ class KeyTableCache {
       size_t max_table_count, std::function<void(const Task&)> run_task = [](const Task& task) { task(); })
       : max_table_count_(max_table_count), run_task_(std::move(run_task)) {}
 
-  void register_key(const PublicKey& public_key);
+  void register_key(const PublicKey& public_key, KeyUsage usage = KeyUsage::unknown);
   // Counts a use of each check's key, and returns its table or null. Builds the tables that became due,
   // without blocking other callers.
   std::vector<SharedTable> find_tables(std::span<const SignatureCheck> checks);

@@ -22,7 +22,9 @@ KeyTableCache& get_table_cache() {
 
 }  // namespace
 
-void register_known_key(const PublicKey& public_key) { get_table_cache().register_key(public_key); }
+void register_known_key(const PublicKey& public_key, KeyUsage usage) {
+  get_table_cache().register_key(public_key, usage);
+}
 
 void check_signatures(std::span<SignatureCheck> checks) {
   const std::vector<KeyTableCache::SharedTable> tables = get_table_cache().find_tables(checks);

@@ -159,7 +159,8 @@ void ReplicaHost::repeat_until_started(const std::shared_ptr<const Configuration
 
 void ReplicaHost::register_keys(const Configuration& configuration) {
   for (const ReplicaRecord& replica : configuration.replicas) register_known_key(replica.public_key);
-  for (const MemberRecord& member : configuration.members) register_known_key(member.public_key);
+  for (const MemberRecord& member : configuration.members)
+    register_known_key(member.public_key, KeyUsage::long_term);
 }
 
 void ReplicaHost::apply_configuration(std::shared_ptr<const Configuration> configuration) {
