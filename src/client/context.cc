@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration configuration_reload_interval = std::chrono::milliseconds(10);
 constexpr Duration history_retry_interval = std::chrono::seconds(1);
+constexpr Duration poll_interval_per_connection = std::chrono::microseconds(32);
 constexpr size_t max_cached_history_bytes = size_t{4} << 30;
 
 std::vector<ReplicaSet> group_voters_by_site(const Configuration& configuration) {
@@ -48,7 +49,8 @@ std::vector<ClientThread> start_client_threads(size_t thread_count) {
 }  // namespace
 
 ClientThread start_client_thread(Duration max_poll_interval) {
-  return std::make_shared<http2::EventLoop>("lemark-client", ThreadClass::relay, max_poll_interval);
+  return std::make_shared<http2::EventLoop>("lemark-client", ThreadClass::relay, max_poll_interval,
+                                            std::nullopt, poll_interval_per_connection);
 }
 
 ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count, SharedIndex commit_index)

@@ -23,7 +23,7 @@ class ReplicaTracker;
 // A thread that serves clients. Contexts that share one share no other state, and need fewer wakeups.
 using ClientThread = std::shared_ptr<http2::EventLoop>;
 
-// A thread with hundreds of connections serves them at intervals of up to `max_poll_interval`.
+// A thread with dozens of busy connections serves them at intervals of up to `max_poll_interval`.
 ClientThread start_client_thread(Duration max_poll_interval = std::chrono::microseconds(250));
 
 // What the clients of one ledger share within a process: threads, verified certificates, the newest

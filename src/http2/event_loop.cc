@@ -14,7 +14,6 @@ namespace lemark::http2 {
 namespace {
 
 constexpr int max_event_count = 256;
-constexpr auto poll_interval_per_socket = std::chrono::microseconds(8);
 // A sleep is itself a wakeup, so it saves one only if more than one event arrives meanwhile.
 constexpr double min_events_per_poll_interval = 1.25;
 constexpr std::chrono::duration<double> event_rate_smoothing_time{0.02};
@@ -53,9 +52,11 @@ struct EventLoop::Inbox {
 };
 
 EventLoop::EventLoop(std::string_view thread_name, ThreadClass thread_class,
-                     Clock::duration max_poll_interval, std::optional<Clock::duration> max_read_duration)
+                     Clock::duration max_poll_interval, std::optional<Clock::duration> max_read_duration,
+                     Clock::duration poll_interval_per_socket)
     : max_poll_interval_(max_poll_interval),
       max_read_duration_(max_read_duration),
+      poll_interval_per_socket_(poll_interval_per_socket),
       inbox_(std::make_shared<Inbox>()),
       epoll_descriptor_(require_descriptor(epoll_create1(EPOLL_CLOEXEC))) {
   // Edge-triggered, so that the counter needs no read.
@@ -146,7 +147,7 @@ void EventLoop::poll_sockets() {
   events_per_second_ = (events_per_second_ * event_rate_smoothing_time.count() + std::max(event_count, 1)) /
                        (event_rate_smoothing_time + elapsed_time).count();
   const Clock::duration interval =
-      std::min<Clock::duration>(max_poll_interval_, poll_interval_per_socket * std::ssize(handlers_));
+      std::min<Clock::duration>(max_poll_interval_, poll_interval_per_socket_ * std::ssize(handlers_));
   if (event_count < max_event_count &&
       events_per_second_ * std::chrono::duration<double>(interval).count() >= min_events_per_poll_interval) {
     next_poll_time_ = now + interval;

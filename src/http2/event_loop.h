@@ -33,14 +33,16 @@ class EventLoop {
  public:
   using TimerId = std::pair<TimePoint, uint64_t>;
 
-  // Under load, iterations start 8 us apart per socket, and at most `max_poll_interval` apart. One wakeup
-  // then serves many sockets, and a loop with few sockets or events adds no latency.
+  // Under load, iterations start `poll_interval_per_socket` apart for each socket, and at most
+  // `max_poll_interval` apart. One wakeup then serves many sockets, and a loop with few sockets or events
+  // adds no latency.
   //
   // With `max_read_duration`, output goes first: an iteration also runs the posted and deferred tasks before
   // the sockets, and leaves the sockets that it has not reached in that time to the next one. A handler can
   // then get a spurious event.
   EventLoop(std::string_view thread_name, ThreadClass thread_class, Clock::duration max_poll_interval = {},
-            std::optional<Clock::duration> max_read_duration = {});
+            std::optional<Clock::duration> max_read_duration = {},
+            Clock::duration poll_interval_per_socket = std::chrono::microseconds(8));
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
@@ -81,6 +83,7 @@ class EventLoop {
 
   const Clock::duration max_poll_interval_;
   const std::optional<Clock::duration> max_read_duration_;
+  const Clock::duration poll_interval_per_socket_;
   const std::shared_ptr<Inbox> inbox_;
   const int epoll_descriptor_;
   std::unordered_map<int, std::shared_ptr<SocketHandler>> handlers_;

@@ -23,14 +23,16 @@ double estimate_thread_count(const BenchOptions& options, double rate, size_t co
   const double read_rate = rate * options.read_fraction / (1 - options.read_fraction);
   const double batch_rate =
       std::max(rate / static_cast<double>(options.transfers_per_signature), std::min(rate, paced_rate));
-  return rate / max_connection_rate + read_rate / 8000 + batch_rate / 3500;
+  return rate / max_connection_rate + read_rate / 8000 + batch_rate / 6000;
 }
 
 std::vector<ClientThread> start_threads(const BenchOptions& options, double estimated_count) {
   const size_t max_count = std::max(1U, std::thread::hardware_concurrency() / 2);
-  std::vector<ClientThread> threads(options.thread_count != 0
-                                        ? options.thread_count
-                                        : std::min(2 + static_cast<size_t>(estimated_count), max_count));
+  // Each further thread adds its own wakeups, which single transfers cannot share.
+  const size_t min_count = options.transfers_per_signature == 1 ? 1 : 2;
+  std::vector<ClientThread> threads(
+      options.thread_count != 0 ? options.thread_count
+                                : std::min(min_count + static_cast<size_t>(estimated_count), max_count));
   for (ClientThread& thread : threads) thread = start_client_thread(thread_poll_interval);
   return threads;
 }
@@ -129,8 +131,15 @@ void MemberPool::create_contexts(const BenchOptions& options, const Configuratio
     return options.has_independent_members && member.record->name == options.surge_member;
   };
   double total_count = 0;
-  for (const Member& member : members_) total_count += has_own_threads(member) ? 0 : estimate_count(member);
-  const std::vector<ClientThread> threads = start_threads(options, total_count);
+  double max_burst_count = 0;
+  for (const Member& member : members_) {
+    if (has_own_threads(member)) continue;
+    total_count += estimate_count(member);
+    max_burst_count =
+        std::max(max_burst_count, estimate_count(member, options.burst_factor) - estimate_count(member));
+  }
+  // A burst may use the idle half of each thread.
+  const std::vector<ClientThread> threads = start_threads(options, total_count + max_burst_count / 2);
   if (!options.has_independent_members) {
     const auto context = std::make_shared<ClientContext>(history, threads);
     for (Member& member : members_) member.context = context;
