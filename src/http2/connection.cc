@@ -13,7 +13,6 @@ namespace {
 // A connection reads this much per iteration, so that it cannot delay the others for long.
 constexpr size_t read_bytes = size_t{64} << 10;
 constexpr size_t write_bytes = size_t{48} << 10;
-constexpr size_t retained_output_bytes = size_t{4} << 10;
 // No gRPC client causes this cost with one read.
 constexpr size_t max_read_cost_bytes = size_t{64} << 20;
 
@@ -307,7 +306,8 @@ bool Connection::write_socket() {
   const ssize_t size = send(descriptor_, output.data(), output.size(), MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN && errno != EINTR) close_connection(std::generic_category().message(errno));
   if (size > 0) output.erase(output.begin(), output.begin() + size);
-  if (output.empty() && output.capacity() > retained_output_bytes) output = Bytes();
+  // The allocator gives the next connection this buffer, while it is still in the CPU's cache.
+  if (output.empty()) output = Bytes();
   return output.empty();
 }
 

@@ -42,8 +42,9 @@ Field take_field(ByteView& message) {
 // Created before any thread starts, because ThreadSanitizer cannot see the library's own synchronization.
 [[maybe_unused]] const auto& empty_field_set = google::protobuf::UnknownFieldSet::default_instance();
 
-void merge_field(const Field& field, v1::SubmitRequest& request) {
-  google::protobuf::io::CodedInputStream input(field.encoded.data(), static_cast<int>(field.encoded.size()));
+void merge_fields(ByteView fields, v1::SubmitRequest& request) {
+  if (fields.empty()) return;
+  google::protobuf::io::CodedInputStream input(fields.data(), static_cast<int>(fields.size()));
   if (!request.MergeFromCodedStream(&input))
     throw_error(ErrorCode::invalid_argument, "the message is not a SubmitRequest");
   // The call visits every field by reflection.
@@ -54,7 +55,7 @@ void merge_field(const Field& field, v1::SubmitRequest& request) {
 // The list may be packed, in several parts, or have a field per element.
 void merge_reference_checks(const Field& field, v1::SubmitRequest& request) {
   const bool is_short = field.content.size() <= max_batch_transfer_count * max_varint_bytes;
-  if (is_short) merge_field(field, request);
+  if (is_short) merge_fields(field.encoded, request);
   if (!is_short || std::cmp_greater(request.reference_checks_size(), max_batch_transfer_count)) {
     throw_error(ErrorCode::invalid_argument, "reference_checks has more than {} elements",
                 max_batch_transfer_count);
@@ -66,25 +67,30 @@ void merge_reference_checks(const Field& field, v1::SubmitRequest& request) {
 ParsedSubmitRequest parse_submit_request(ByteView message, size_t max_further_count,
                                          std::vector<ByteView>& further_requests) {
   ParsedSubmitRequest parsed;
+  bool has_batch = false;
+  // Consecutive fields that need no check of their content are merged with one call.
+  const uint8_t* unmerged_start = message.data();
   for (size_t field_count = 0; !message.empty() && parsed.is_well_formed;) {
     const Field field = take_field(message);
-    const int check_count = parsed.request.reference_checks_size();
-    if (field.number == v1::SubmitRequest::kFurtherRequestsFieldNumber) {
+    const bool is_further_request = field.number == v1::SubmitRequest::kFurtherRequestsFieldNumber;
+    const bool is_reference_check = field.number == v1::SubmitRequest::kReferenceChecksFieldNumber;
+    if (is_further_request || is_reference_check)
+      merge_fields({std::exchange(unmerged_start, message.data()), field.encoded.data()}, parsed.request);
+    if (is_further_request) {
       parsed.is_well_formed = further_requests.size() < max_further_count;
       if (parsed.is_well_formed) further_requests.push_back(field.content);
       continue;
     }
-    if (field.number == v1::SubmitRequest::kReferenceChecksFieldNumber) {
-      merge_reference_checks(field, parsed.request);
-    } else {
-      // A shorter batch would keep the memory of the one that it replaces.
-      if (field.number == v1::SubmitRequest::kBatchFieldNumber && !parsed.request.batch().empty())
-        throw_error(ErrorCode::invalid_argument, "the SubmitRequest has several batches");
-      merge_field(field, parsed.request);
-    }
+    const int check_count = parsed.request.reference_checks_size();
+    if (is_reference_check) merge_reference_checks(field, parsed.request);
+    // A shorter batch would keep the memory of the one that it replaces.
+    if (field.number == v1::SubmitRequest::kBatchFieldNumber &&
+        std::exchange(has_batch, !field.content.empty()))
+      throw_error(ErrorCode::invalid_argument, "the SubmitRequest has several batches");
     if (parsed.request.reference_checks_size() == check_count && ++field_count > max_submit_field_count)
       throw_error(ErrorCode::invalid_argument, "the message is not a SubmitRequest");
   }
+  merge_fields({unmerged_start, message.data()}, parsed.request);
   return parsed;
 }
 
