@@ -9,6 +9,8 @@ constexpr Duration min_rate_sample_duration = std::chrono::milliseconds(50);
 // Above this rate of the ledger, the interval grows in proportion to it.
 constexpr double busy_entries_per_second = 50'000;
 constexpr double max_load_factor = 4;
+constexpr int writes_per_latency = 10;
+constexpr Duration max_write_interval = std::chrono::milliseconds(4);
 
 }  // namespace
 
@@ -33,6 +35,10 @@ Duration BatchPacer::get_interval(const ClientOptions& options) const {
       std::max<Duration>(options.min_batch_interval, smoothed_latency_ / options.pipeline_depth);
   return std::chrono::duration_cast<Duration>(
       interval * std::clamp(entries_per_second_ / busy_entries_per_second, 1.0, max_load_factor));
+}
+
+Duration BatchPacer::get_write_interval() const {
+  return std::min(smoothed_latency_ / writes_per_latency, max_write_interval);
 }
 
 }  // namespace lemark

@@ -14,6 +14,9 @@ class BatchPacer {
   // `index` is that of a transfer that has just committed.
   void record_commit_index(LogIndex index, TimePoint now);
   Duration get_interval(const ClientOptions& options) const;
+  // The time between writes of a few full but small batches, which then share a packet. A packet costs both
+  // ends more than a signature does.
+  Duration get_write_interval() const;
 
  private:
   Duration smoothed_latency_{};

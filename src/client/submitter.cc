@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 // A backlog is signed in parts of this many batches, so that the loop reads a refusal in between.
 constexpr int max_iteration_batch_count = 128;
+constexpr size_t min_unpaced_write_bytes = size_t{16} << 10;
 // Bounds the effect of one replica's retry_delay_ms.
 constexpr Duration max_retry_delay = 1s;
 // A replica executes a transfer that is up to 5 s ahead of ledger time. One that it has refused further ahead
@@ -219,6 +220,13 @@ void Submitter::resend_attempts(TimePoint now) {
 }
 
 void Submitter::send_waiting_transfers(TimePoint now) {
+  const TimePoint write_time =
+      std::min(last_batch_time_ + pacer_.get_write_interval(), get_next_partial_time());
+  if (now < write_time) {
+    const size_t queued_bytes = queue_.get_queued_bytes();
+    if (queued_bytes == 0) return;
+    if (queued_bytes < min_unpaced_write_bytes) return schedule_wakeup(write_time);
+  }
   for (int count = 0;
        order_.accepts_new_batch() && in_flight_bytes_ - postdated_bytes_ < options_.max_in_flight_bytes &&
        window_.has_capacity(batches_.size() - postdated_batch_count_, now);

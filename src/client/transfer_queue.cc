@@ -51,6 +51,7 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const Transf
   batch.min_created_at = std::min(batch.min_created_at, transfer.created_at);
   batch.max_created_at = std::max(batch.max_created_at, transfer.created_at);
   batch.deadline = std::max(batch.deadline, deadline);
+  queued_bytes_ += byte_count;
   unanswered_bytes_ += byte_count;
   return was_empty || (!was_ready && is_first_batch_ready());
 }
@@ -77,12 +78,18 @@ TransferBatch TransferQueue::pop_batch() {
   TransferBatch batch = std::move(batches_.front());
   batches_.pop_front();
   last_batch_bytes_ = batch.byte_count;
+  queued_bytes_ -= batch.byte_count;
   return batch;
 }
 
 void TransferQueue::release_bytes(size_t byte_count) {
   const std::lock_guard lock(mutex_);
   unanswered_bytes_ -= byte_count;
+}
+
+size_t TransferQueue::get_queued_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return queued_bytes_;
 }
 
 bool TransferQueue::is_empty() const {

@@ -43,6 +43,8 @@ class TransferQueue {
   // A transfer counts against max_queue_bytes from push_transfer until this call.
   void release_bytes(size_t byte_count);
   bool is_empty() const;
+  // Of the batches that have not been taken.
+  size_t get_queued_bytes() const;
 
  private:
   bool is_first_batch_ready() const;
@@ -54,6 +56,7 @@ class TransferQueue {
   mutable std::mutex mutex_;
   std::deque<TransferBatch> batches_;
   size_t last_batch_bytes_ = 0;
+  size_t queued_bytes_ = 0;
   size_t unanswered_bytes_ = 0;
 };
 
