@@ -38,5 +38,13 @@ TEST_F(BatchPacerTest, IntervalIsBoundedAfterAStall) {
   EXPECT_LE(get_interval_after(1s, 0), 25ms);
 }
 
+TEST_F(BatchPacerTest, WriteIntervalIsATenthOfTheLatencyUpToALimit) {
+  EXPECT_EQ(pacer_.get_write_interval(), 0ms);
+  for (int count = 0; count < 100; ++count) pacer_.record_latency(20ms);
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(pacer_.get_write_interval()), 2ms);
+  for (int count = 0; count < 100; ++count) pacer_.record_latency(10s);
+  EXPECT_EQ(pacer_.get_write_interval(), 4ms);
+}
+
 }  // namespace
 }  // namespace lemark

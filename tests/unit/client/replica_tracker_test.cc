@@ -92,6 +92,19 @@ TEST_F(ReplicaTrackerTest, ClientsShareOnePollPerReplica) {
   EXPECT_THAT(tracker_.start_polls(now_ + 1s), testing::ElementsAre(2));
 }
 
+TEST_F(ReplicaTrackerTest, SuspendedPollerKeepsItsRoleUntilItCloses) {
+  ASSERT_TRUE(tracker_.record_activity(now_));
+  int resumption_count = 0;
+  tracker_.suspend_polling([&] { ++resumption_count; });
+  EXPECT_FALSE(tracker_.record_activity(now_));
+  EXPECT_FALSE(tracker_.record_activity(now_));
+  EXPECT_EQ(resumption_count, 1);
+  tracker_.suspend_polling([&] { ++resumption_count; });
+  tracker_.cancel_suspension();
+  EXPECT_TRUE(tracker_.record_activity(now_));
+  EXPECT_EQ(resumption_count, 1);
+}
+
 TEST_F(ReplicaTrackerTest, ClientsLeaveASilentSiteAndReturnToIt) {
   run_polls(100ms);
   EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));

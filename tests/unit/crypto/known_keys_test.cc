@@ -31,6 +31,13 @@ TEST(KeyTableCacheTest, BuildsOnlyForRegisteredKeyInFrequentUse) {
   EXPECT_FALSE(use_key(cache, 2, 10 * admission_count));
 }
 
+TEST(KeyTableCacheTest, BuildsAtFirstUseOfLongTermKeyButEvictsNoOther) {
+  KeyTableCache cache(1);
+  for (const uint8_t seed : {1, 2}) cache.register_key(make_public_key(seed), KeyUsage::long_term);
+  EXPECT_TRUE(use_key(cache, 1, 2));
+  EXPECT_FALSE(use_key(cache, 2, 2));
+}
+
 TEST(KeyTableCacheTest, EvictsLeastUsedKeyForMuchMoreFrequentKey) {
   KeyTableCache cache(2);
   for (const uint8_t seed : {1, 2, 3}) cache.register_key(make_public_key(seed));
