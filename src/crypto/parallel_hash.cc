@@ -5,7 +5,7 @@
 #include "common/error.h"
 
 #ifdef __x86_64__
-#include "crypto/ipsec_manager.h"
+#include <intel-ipsec-mb.h>
 #endif
 
 namespace lemark {
@@ -18,6 +18,25 @@ constexpr size_t min_busy_lane_count = 10;
 
 bool has_parallel_size(ByteView message) { return message.size() >= 128 && message.size() <= 16'384; }
 
+// The library has no code for other CPUs, even for SHA-256.
+bool is_cpu_supported() {
+  return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
+         __builtin_cpu_supports("sse4.2");
+}
+
+using JobManager = std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)>;
+
+JobManager create_job_manager(bool uses_avx) {
+  JobManager manager(alloc_mb_mgr(0), free_mb_mgr);
+  LEMARK_CHECK(manager != nullptr, "alloc_mb_mgr failed");
+  if (uses_avx) {
+    init_mb_mgr_auto(manager.get(), nullptr);
+  } else {
+    init_mb_mgr_sse(manager.get());
+  }
+  return manager;
+}
+
 // Returns nullptr if hashing one message at a time is fastest.
 IMB_MGR* select_job_manager(std::span<const ByteView> messages) {
   size_t count = 0;
@@ -29,14 +48,15 @@ IMB_MGR* select_job_manager(std::span<const ByteView> messages) {
     total_bytes += message.size();
     max_bytes = std::max(max_bytes, message.size());
   }
-  if (count < 2 || !is_ipsec_library_supported()) return nullptr;
+  if (count < 2 || !is_cpu_supported()) return nullptr;
   // With the SHA extensions, the SSE code interleaves two messages. Only AVX-512 is faster than that.
   thread_local const JobManager narrow_manager = create_job_manager(false);
   const bool has_sha_extensions = (narrow_manager->features & IMB_FEATURE_SHANI) != 0;
   // The widest code wins only if the longest message leaves few of its lanes idle.
   if (total_bytes >= max_bytes * min_busy_lane_count &&
       (!has_sha_extensions || __builtin_cpu_supports("avx512bw"))) {
-    thread_local const JobManager wide_manager = create_job_manager();
+    // The library's own detection would use AVX although the kernel has disabled it.
+    thread_local const JobManager wide_manager = create_job_manager(__builtin_cpu_supports("avx"));
     return wide_manager.get();
   }
   return has_sha_extensions && 2 * total_bytes >= 3 * max_bytes ? narrow_manager.get() : nullptr;

@@ -13,6 +13,7 @@ namespace {
 // A connection reads this much per iteration, so that it cannot delay the others for long.
 constexpr size_t read_bytes = size_t{64} << 10;
 constexpr size_t write_bytes = size_t{48} << 10;
+constexpr size_t tls_record_bytes = size_t{16} << 10;
 // No gRPC client causes this cost with one read.
 constexpr size_t max_read_cost_bytes = size_t{64} << 20;
 
@@ -222,8 +223,8 @@ void Connection::process_input() {
   if (has_input) silent_interval_count_ = 0;
   bool has_incomplete_record = false;
   input_cost_bytes_ += tls_.get_input().size();
-  std::array<uint8_t, RecordLayer::max_plaintext_bytes> plaintext;  // NOLINT(*-member-init)
-  // `plaintext` takes a whole record, so the session holds none back once it has consumed the input.
+  std::array<uint8_t, tls_record_bytes> plaintext;  // NOLINT(*-member-init)
+  // `plaintext` takes a whole record, so OpenSSL holds none back once it has consumed the input.
   while (!is_closed() && !tls_.get_input().empty()) {
     const Result<size_t> size = capture_error([&] { return tls_.decrypt_bytes(plaintext); });
     if (const auto* error = std::get_if<Error>(&size)) return close_connection(error->what());

@@ -25,7 +25,7 @@ TlsContext create_context(const TlsIdentity& identity) {
                       SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
-  TlsSession::prepare_context(*context);
+  SSL_CTX_set_num_tickets(context.get(), 0);
   SSL_CTX_set_max_cert_list(context.get(), 16 << 10);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   return context;

@@ -2,7 +2,6 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
-#include <sodium.h>
 
 #include <cstring>
 
@@ -48,40 +47,6 @@ TlsSession::TlsSession(SSL_CTX& context) : ssl_(SSL_new(&context), SSL_free) {
   SSL_set_bio(ssl_.get(), bio, bio);
 }
 
-TlsSession::~TlsSession() { OPENSSL_cleanse(&secrets_, sizeof secrets_); }
-
-// A ticket would use the server's first sequence number.
-void TlsSession::prepare_context(SSL_CTX& context) {
-  SSL_CTX_set_num_tickets(&context, 0);
-  SSL_CTX_set_keylog_callback(&context, handle_secret);
-}
-
-void TlsSession::handle_secret(const SSL* ssl, const char* line) {
-  const std::string_view text = line;
-  const bool is_server_secret = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
-  if (!is_server_secret && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
-  const std::string_view digits = text.substr(text.rfind(' ') + 1);
-  if (digits.size() != 2 * sizeof(RecordLayer::TrafficSecret)) return;
-  auto& session = *static_cast<TlsSession*>(BIO_get_data(SSL_get_rbio(ssl)));
-  RecordLayer::TrafficSecret& secret = session.secrets_[is_server_secret ? 1 : 0].emplace();
-  LEMARK_CHECK(sodium_hex2bin(secret.data(), secret.size(), digits.data(), digits.size(), nullptr, nullptr,
-                              nullptr) == 0,
-               "OpenSSL reported a secret that is not hexadecimal");
-}
-
-void TlsSession::start_record_layer() {
-  const auto& [client_secret, server_secret] = secrets_;
-  if (client_secret && server_secret && AesGcmKey::is_cpu_supported() && SSL_has_pending(ssl_.get()) == 0 &&
-      SSL_CIPHER_get_id(SSL_get_current_cipher(ssl_.get())) == TLS1_3_CK_AES_128_GCM_SHA256) {
-    LEMARK_CHECK(SSL_get_num_tickets(ssl_.get()) == 0, "OpenSSL has sent a session ticket");
-    const bool is_client = SSL_is_server(ssl_.get()) == 0;
-    record_layer_ = std::make_unique<RecordLayer>(is_client ? *server_secret : *client_secret,
-                                                  is_client ? *client_secret : *server_secret, is_client);
-  }
-  OPENSSL_cleanse(&secrets_, sizeof secrets_);
-  secrets_ = {};
-}
-
 bool TlsSession::run_operation(const auto& operation) {
   // SSL_get_error would report an error that another user of OpenSSL left on this thread.
   if (ERR_peek_error() != 0) ERR_clear_error();
@@ -98,9 +63,7 @@ void TlsSession::start_handshake(TlsRole role) {
 }
 
 bool TlsSession::continue_handshake() {
-  const bool is_complete = run_operation([&] { return SSL_do_handshake(ssl_.get()); });
-  if (is_complete) start_record_layer();
-  return is_complete;
+  return run_operation([&] { return SSL_do_handshake(ssl_.get()); });
 }
 
 std::optional<PublicKey> TlsSession::get_peer_key() const {
@@ -113,7 +76,6 @@ std::optional<PublicKey> TlsSession::get_party_key() const {
 }
 
 size_t TlsSession::decrypt_bytes(std::span<uint8_t> plaintext) {
-  if (record_layer_) return record_layer_->decrypt_bytes(input_, plaintext);
   if (input_.empty() && SSL_has_pending(ssl_.get()) == 0) return 0;
   size_t size = 0;
   return run_operation([&] { return SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size); })
@@ -122,7 +84,6 @@ size_t TlsSession::decrypt_bytes(std::span<uint8_t> plaintext) {
 }
 
 void TlsSession::encrypt_bytes(ByteView plaintext) {
-  if (record_layer_) return record_layer_->encrypt_bytes(plaintext, output_);
   size_t size = 0;
   if (!run_operation([&] { return SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size); })) {
     throw_error(ErrorCode::io_failure, "TLS cannot send until the peer completes a message");

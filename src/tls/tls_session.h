@@ -4,7 +4,6 @@
 
 #include "common/bytes.h"
 #include "tls/certificates.h"
-#include "tls/record_layer.h"
 
 namespace lemark {
 
@@ -12,17 +11,11 @@ enum class TlsRole : uint8_t { client, server };
 
 // The TLS state of one connection, without I/O. Unlike asio::ssl::stream, it lets one system call move many
 // records. Methods throw Error(io_failure) when TLS fails or the peer closes it.
-//
-// OpenSSL runs the handshake. A RecordLayer then takes over, unless the cipher suite or the CPU rules it out.
 class TlsSession {
  public:
-  // Makes `context` report the secrets that a RecordLayer needs, and issue no session tickets.
-  static void prepare_context(SSL_CTX& context);
-
   explicit TlsSession(SSL_CTX& context);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
-  ~TlsSession();
 
   // For the callbacks of the context.
   void set_application_data(void* pointer);
@@ -38,29 +31,21 @@ class TlsSession {
   void set_input(ByteView ciphertext) { input_ = ciphertext; }
   // What is not yet consumed.
   ByteView get_input() const { return input_; }
-  // Returns the number of bytes stored in `plaintext`, or 0 once all input is consumed. It may overwrite the
-  // rest of `plaintext`.
+  // Returns the number of bytes stored in `plaintext`, or 0 once all input is consumed.
   size_t decrypt_bytes(std::span<uint8_t> plaintext);
   // Appends to the output. Requires a complete handshake.
   void encrypt_bytes(ByteView plaintext);
   // The ciphertext to send. The caller removes what it has sent.
   Bytes& get_output() { return output_; }
-  bool has_record_layer() const { return record_layer_ != nullptr; }
 
  private:
   static const BIO_METHOD* get_bio_method();
   // Runs an OpenSSL call on the session. Returns false if the call needs more input.
   bool run_operation(const auto& operation);
-  // `line` has the format of SSLKEYLOGFILE.
-  static void handle_secret(const SSL* ssl, const char* line);
-  void start_record_layer();
 
   const std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   ByteView input_;
   Bytes output_;
-  std::unique_ptr<RecordLayer> record_layer_;  // With it, ssl_ neither reads nor writes.
-  // The client's and the server's, until the handshake is complete.
-  std::array<std::optional<RecordLayer::TrafficSecret>, 2> secrets_;
 };
 
 }  // namespace lemark

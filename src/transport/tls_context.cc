@@ -1,7 +1,5 @@
 #include "transport/tls_context.h"
 
-#include "tls/tls_session.h"
-
 namespace lemark {
 
 asio::ssl::context create_tls_context(const SigningKey& key) {
@@ -11,7 +9,7 @@ asio::ssl::context create_tls_context(const SigningKey& key) {
   context.use_private_key(asio::buffer(identity.private_key_pem), asio::ssl::context::pem);
   SSL_CTX_set_verify(context.native_handle(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
                      [](int /*is_trusted*/, X509_STORE_CTX* /*chain*/) { return 1; });
-  TlsSession::prepare_context(*context.native_handle());
+  SSL_CTX_set_num_tickets(context.native_handle(), 0);
   SSL_CTX_set_ciphersuites(context.native_handle(), "TLS_AES_128_GCM_SHA256");
   return context;
 }

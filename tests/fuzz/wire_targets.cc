@@ -5,7 +5,6 @@
 #include "ledger/frame_check.h"
 #include "ledger/plain_payment.h"
 #include "receipt/receipt.h"
-#include "tls/record_layer.h"
 #include "wire/compact_frame.h"
 
 namespace lemark::fuzz {
@@ -131,33 +130,6 @@ void parse_receipt(const SharedBytes& input) {
   }
 }
 
-std::vector<Bytes> create_tls_record_seeds() {
-  // Application data, a session ticket in two records, and a key update.
-  return {{23, 2, 1, 2, 22, 3, 4, 0, 0, 22, 2, 1, 0, 22, 5, 24, 0, 0, 1, 1}};
-}
-
-// The input is a series of content types, sizes and contents, which a peer with the key encrypts. After the
-// type 255, the rest is ciphertext.
-void parse_tls_records(const SharedBytes& input) {
-  RecordLayer sender({1}, {2}, /*is_client=*/false);
-  RecordLayer receiver({2}, {1}, /*is_client=*/true);
-  Bytes ciphertext;
-  ByteView rest = input.get_view();
-  while (rest.size() >= 2 && rest[0] != 255 && rest[1] <= rest.size() - 2) {
-    sender.append_record(RecordLayer::ContentType{rest[0]}, rest.subspan(2, rest[1]), ciphertext);
-    rest = rest.subspan(2 + rest[1]);
-  }
-  if (!rest.empty()) ciphertext.insert(ciphertext.end(), rest.begin() + 1, rest.end());
-  Bytes plaintext(1 + input.size() % 64);
-  for (rest = ciphertext; !rest.empty();) {
-    ByteView part = rest.first(std::min(rest.size(), 1 + input.size() % 97));
-    rest = rest.subspan(part.size());
-    while (const size_t size = receiver.decrypt_bytes(part, plaintext))
-      LEMARK_CHECK(size <= plaintext.size(), "decrypt_bytes returned {}", size);
-    LEMARK_CHECK(part.empty(), "decrypt_bytes left {} bytes of input", part.size());
-  }
-}
-
 }  // namespace
 
 std::vector<FuzzTarget> list_wire_targets() {
@@ -165,8 +137,7 @@ std::vector<FuzzTarget> list_wire_targets() {
           {"frame", create_frame_seeds, parse_and_execute_frame},
           {"batch", create_batch_seeds, parse_and_execute_batch},
           {"plain_payment", create_plain_payment_seeds, scan_payload},
-          {"receipt", create_receipt_seeds, parse_receipt},
-          {"tls_record", create_tls_record_seeds, parse_tls_records}};
+          {"receipt", create_receipt_seeds, parse_receipt}};
 }
 
 }  // namespace lemark::fuzz

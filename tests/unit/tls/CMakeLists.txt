@@ -1,1 +1,0 @@
-lemark_add_test(tls lemark_tls)
