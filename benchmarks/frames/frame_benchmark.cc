@@ -19,7 +19,8 @@ namespace {
 
 constexpr size_t member_count = 40;
 constexpr size_t accounts_per_member = 25'000;
-constexpr size_t block_transfer_count = 128;
+constexpr size_t streams_per_member = 25;
+constexpr size_t block_transfer_count = 64;
 constexpr size_t frame_block_count = 4;
 
 double get_thread_nanoseconds() {
@@ -85,6 +86,11 @@ class FrameBenchmark {
     samples_by_stage_[stage].push_back(duration);
   }
 
+  // The replica thread moves between cores, and other threads use them between two frames.
+  void evict_private_caches() {
+    for (size_t offset = 0; offset < eviction_buffer_.size(); offset += 64) ++eviction_buffer_[offset];
+  }
+
   void execute_batches(std::span<const SharedBatch> batches) {
     BatchLookup lookup;
     FrameInput input{1,
@@ -102,8 +108,11 @@ class FrameBenchmark {
       lookup = look_up_batches(nullptr, batches);
     });
     FrameContent content;
+    evict_private_caches();
     measure_stage("execute", [&] {
       const FrameOutput output = ledger_.execute_frame(input);
+      LEMARK_CHECK(output.entry_count > input.batches.size(), "only {} transfers have executed",
+                   output.entry_count - 1);
       content = make_frame_content(input, output);
       content.results = SharedBytes(encode_results(output.results));
     });
@@ -142,10 +151,19 @@ class FrameBenchmark {
           .currency = "EUR"};
       request.payload = payloads_.generate_payload(request, std::to_string(request.amount_minor),
                                                    "BANKDEFFXXX", "BANKFRPPXXX", random_);
-      builder.add_transfer(request.get_view());
+      builder.add_transfer(request.get_view(), {.is_checked = true, .identity = draw_identity()});
     }
     return std::move(builder).sign_batch(test_origin, keys_[member_index], max_format_version,
-                                         StreamPosition{1, reference_count_});
+                                         StreamPosition{random_() % streams_per_member, reference_count_});
+  }
+
+  PaymentIdentity draw_identity() {
+    const auto draw_hash = [&] { return random_() >> 1 | 1; };
+    return {.message_key = draw_hash(),
+            .message_digest = draw_hash(),
+            .fingerprints = {{FingerprintKind::transaction_id, draw_hash()},
+                             {FingerprintKind::instruction, draw_hash(), /*is_weak=*/true},
+                             {FingerprintKind::values, draw_hash(), /*is_weak=*/true}}};
   }
 
   std::string make_reference() { return fmt::format("payment-{}", ++reference_count_); }
@@ -160,6 +178,7 @@ class FrameBenchmark {
   size_t batch_transfer_count_;
   std::vector<SigningKey> keys_;
   uint64_t reference_count_ = 0;
+  Bytes eviction_buffer_ = Bytes(size_t{16} << 20);
   Ledger ledger_{make_genesis(member_count, max_amount_minor, 3600), random_()};
   std::map<std::string, std::vector<double>> samples_by_stage_;
 };
@@ -169,9 +188,9 @@ void measure_stages(benchmark::State& state, PayloadKind payload_kind, size_t ba
   for ([[maybe_unused]] auto iteration : state) frames.measure_frame();
   frames.report_medians(state);
 }
-BENCHMARK_CAPTURE(measure_stages, batched, PayloadKind::xml, 32)->Iterations(300);
-BENCHMARK_CAPTURE(measure_stages, random, PayloadKind::random, 32)->Iterations(300);
-BENCHMARK_CAPTURE(measure_stages, bank, PayloadKind::mixed, 1)->Iterations(100);
+BENCHMARK_CAPTURE(measure_stages, batched, PayloadKind::xml, 32)->Iterations(1000);
+BENCHMARK_CAPTURE(measure_stages, random, PayloadKind::random, 32)->Iterations(1000);
+BENCHMARK_CAPTURE(measure_stages, bank, PayloadKind::mixed, 1)->Iterations(500);
 
 }  // namespace
 }  // namespace lemark
