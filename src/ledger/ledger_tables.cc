@@ -41,14 +41,13 @@ LedgerTables::LedgerTables(uint64_t hash_seed)
 // Each transfer calls the next three, so their hashes and probes are inlined.
 [[gnu::flatten]] const KeyRecord* LedgerTables::find_key(KeySet set, const PermanentKey& key,
                                                          LogIndex max_index) const {
+  if (keys[set].is_empty()) return nullptr;
   return keys[set].find_record(keys[set].hash_key(widen_key(key)), widen_key(key), max_index);
 }
 
 // Replicas remove the older segments at different times, so those must not affect the newest one.
 [[gnu::flatten]] void LedgerTables::store_key(KeySet set, const PermanentKey& key, LogIndex index) {
-  const KeyRecord record{widen_key(key), index};
-  const uint64_t hash = keys[set].hash_key(record.key);
-  if (keys[set].get_segment(0).find_record(hash, record.key) == nullptr) keys[set].store_record(hash, record);
+  keys[set].store_new_record({widen_key(key), index});
 }
 
 [[gnu::flatten]] void LedgerTables::prefetch_key(KeySet set, const PermanentKey& key) const {

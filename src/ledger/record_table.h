@@ -36,6 +36,15 @@ class RecordTable {
 
   uint64_t hash_key(const Key& key) const { return hash_record_key(key, hash_seed_); }
   void prefetch_slot(uint64_t hash) const { index_.prefetch_slot(hash); }
+  // The remaining cache misses of find_record, once those of prefetch_slot have ended.
+  void prefetch_record(uint64_t hash) const {
+    const uint32_t position = index_.find_position(hash, [](uint32_t) { return true; });
+    if (position >= records_.size()) return;
+    prefetch_address(&records_[position]);
+    prefetch_address(&checksums_[position]);
+  }
+  // It reads both sizes, so that one corrupt size cannot hide the records.
+  bool is_empty() const { return records_.size() == 0 && checksums_.size() == 0; }
   // `hash` is hash_key(key). The result is null if there is no record, and valid until the next change.
   const Record* find_record(uint64_t hash, const Key& key) const {
     const uint32_t position = find_position(hash, key);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 
@@ -36,6 +37,7 @@ class StateTable {
   void prefetch_slot(uint64_t hash) const {
     for (const auto& segment : segments_) segment->prefetch_slot(hash);
   }
+  bool is_empty() const { return std::ranges::all_of(segments_, &Segment::is_empty); }
   // Returns the newest record of `key`, or nullptr.
   const Record* find_record(uint64_t hash, const Key& key) const {
     return find_newest_match(hash, key, [](const Record&) { return true; });
@@ -60,6 +62,12 @@ class StateTable {
     }
   }
   void store_record(const Record& record) { store_record(hash_key(record.key), record); }
+  // Changes nothing if the newest segment has a record with its key.
+  void store_new_record(const Record& record) {
+    const uint64_t hash = hash_key(record.key);
+    Segment& segment = *segments_.back();
+    if (segment.find_record(hash, record.key) == nullptr) segment.insert_record(hash, record);
+  }
 
   size_t get_segment_count() const { return segments_.size(); }
   // The newest segment has `age` 0.

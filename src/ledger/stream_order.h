@@ -20,6 +20,11 @@ struct StreamSlot {
   }
 };
 
+// The key of the first slot of the stream's set, which most streams occupy.
+inline uint64_t get_first_slot_key(const ExecutionLimits& limits, uint64_t member_key, uint64_t stream_id) {
+  return member_key + stream_id % limits.stream_set_count * limits.streams_per_set;
+}
+
 // Returns the slot of the stream. For an unknown one, it has sequence 0, and the key and index of the slot to
 // replace.
 StreamSlot find_stream_slot(const ResidentTable<StreamSlot>& table, const ExecutionLimits& limits,
