@@ -5,52 +5,59 @@
 
 namespace lemark::ed25519 {
 
+// A limb must fit the 52 bits of a double's fraction, and the product of two must be below 2^103.
 template <>
 inline constexpr int max_factor_bound<FourLanes> = 1;
-static_assert((limb_unit - 1) >> 26 == 1 << 25);
+static_assert(Column{limb_unit} * limb_unit < (Column{1} << 102) + (Column{1} << 71));
 template <>
 inline constexpr int product_bound<FourLanes> = 251;
 
-// The instruction reads 32 bits of each factor, so each limb is split into an even half below 2^26 and an odd
-// half of at most 2^25. Even 19 times a half is below 2^31. Half i has the weight 2^ceil(25.5 i), so the
-// product of two odd halves counts twice. Column 0 is the largest: below 77 * 2^52 + 190 * 2^50 = 249 * 2^51.
-// A limb adds less than 2^51 from the next column, and less than 19 * 2^34 from the previous one.
-[[gnu::target("avx2")]] inline Field<FourLanes, product_bound<FourLanes>> operator*(
+// Two fused multiply-adds split the product x of two limbs exactly, in every rounding mode:
+//   - The doubles from 2^103 to 2^104 are the multiples of 2^51, so x + 2^103 rounds to 2^103 + 2^51 high.
+//   - low = x - 2^51 high is between -2^51 and 2^51. The doubles from 2^52 to 2^53 are the integers, so
+//     low + 1.5 * 2^52 is exact. So is the addend that gives it, which is a multiple of 2^51 below 2^103.
+// As integers, the bits of the two results are high and low plus those of the constants. Column k sums the
+// low parts for i + j = k and the high parts for i + j = k - 1, and each high part is at most 2^51 + 2^20.
+// Limb 0 has the most: 77 low parts and 95 high parts. With 78 p, it is between 0 and 251 * 2^51.
+[[gnu::target("avx2,fma")]] inline Field<FourLanes, product_bound<FourLanes>> operator*(
     const Field<FourLanes>& left, const Field<FourLanes>& right) {
-  constexpr int half_count = 2 * limb_count;
-  constexpr uint64_t even_mask = (1 << 26) - 1, odd_mask = (1 << 25) - 1;
-  __m256i halves[half_count], wrapped_halves[half_count];
-#pragma GCC unroll 10
-  for (int j = 0; j < half_count; ++j) {
-    halves[j] = __m256i(j % 2 == 0 ? right.limbs[j / 2] & even_mask : right.limbs[j / 2] >> 26);
-    wrapped_halves[j] = _mm256_mul_epu32(halves[j], _mm256_set1_epi64x(19));
+  constexpr double high_offset = 0x1p103, low_offset = 0x1.8p52, limb_offset = 0x1p52;
+  __m256d left_limbs[limb_count], right_limbs[limb_count];
+#pragma GCC unroll 5
+  for (int i = 0; i < limb_count; ++i) {
+    left_limbs[i] = __m256d(left.limbs[i] | std::bit_cast<uint64_t>(limb_offset)) - limb_offset;
+    right_limbs[i] = __m256d(right.limbs[i] | std::bit_cast<uint64_t>(limb_offset)) - limb_offset;
   }
-  FourLanes columns[half_count]{};
-#pragma GCC unroll 10
-  for (int i = 0; i < half_count; ++i) {
-    const FourLanes half = i % 2 == 0 ? left.limbs[i / 2] & even_mask : left.limbs[i / 2] >> 26;
-#pragma GCC unroll 10
-    for (int j = 0; j < half_count; ++j) {
-      FourLanes column = columns[(i + j) % half_count];
-      column += FourLanes(_mm256_mul_epu32(__m256i(i * j % 2 == 1 ? half + half : half),
-                                           i + j < half_count ? halves[j] : wrapped_halves[j]));
-      // Keeps GCC from computing all 100 products first and spilling them.
-      __asm__("" : "+x"(column));
-      columns[(i + j) % half_count] = column;
+  FourLanes columns[2 * limb_count]{};
+  uint64_t offsets[2 * limb_count]{};  // Modulo 2^64, like the columns.
+#pragma GCC unroll 5
+  for (int i = 0; i < limb_count; ++i) {
+#pragma GCC unroll 5
+    for (int j = 0; j < limb_count; ++j) {
+      const __m256d high = _mm256_fmadd_pd(left_limbs[i], right_limbs[j], _mm256_set1_pd(high_offset));
+      const __m256d low = _mm256_fmadd_pd(left_limbs[i], right_limbs[j], high_offset + low_offset - high);
+      FourLanes low_column = columns[i + j] + FourLanes(low), high_column = columns[i + j + 1] + FourLanes(high);
+      // Keeps GCC from computing all products first and spilling them.
+      __asm__("" : "+x"(low_column), "+x"(high_column));
+      columns[i + j] = low_column;
+      columns[i + j + 1] = high_column;
+      offsets[i + j] += std::bit_cast<uint64_t>(low_offset);
+      offsets[i + j + 1] += std::bit_cast<uint64_t>(high_offset);
     }
   }
   Field<FourLanes, product_bound<FourLanes>> product;
 #pragma GCC unroll 5
-  for (int k = 0; k < half_count; k += 2) {
-    const FourLanes carry = k == 0 ? (columns[half_count - 1] >> 25) * 19 : columns[k - 1] >> 25;
-    product.limbs[k / 2] = columns[k] + ((columns[k + 1] & odd_mask) << 26) + carry;
+  for (int k = 0; k < limb_count; ++k) {
+    const uint64_t modulus_limb = k == 0 ? limb_mask - 18 : limb_mask;
+    product.limbs[k] = columns[k] + columns[k + limb_count] * 19 +
+                       (78 * modulus_limb - offsets[k] - offsets[k + limb_count] * 19);
   }
   return product;
 }
 
 namespace {
 
-[[gnu::target("avx2"), gnu::flatten]] void sum_terms_in_lanes(std::span<const Term> terms,
+[[gnu::target("avx2,fma"), gnu::flatten]] void sum_terms_in_lanes(std::span<const Term> terms,
                                                               std::span<Point> sums) {
   LaneAdder<FourLanes>::sum_terms(terms, sums);
 }

@@ -133,7 +133,7 @@ std::shared_ptr<const KeyTable> build_key_table(const PublicKey& public_key) {
 
 Backend detect_backend() {
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("avx2")) {
+  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) {
     const bool has_ifma = __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512ifma");
     return has_ifma ? Backend::ifma : Backend::avx2;
   }
