@@ -36,7 +36,8 @@ inline constexpr int product_bound<FourLanes> = 251;
     for (int j = 0; j < limb_count; ++j) {
       const __m256d high = _mm256_fmadd_pd(left_limbs[i], right_limbs[j], _mm256_set1_pd(high_offset));
       const __m256d low = _mm256_fmadd_pd(left_limbs[i], right_limbs[j], high_offset + low_offset - high);
-      FourLanes low_column = columns[i + j] + FourLanes(low), high_column = columns[i + j + 1] + FourLanes(high);
+      FourLanes low_column = columns[i + j] + FourLanes(low),
+                high_column = columns[i + j + 1] + FourLanes(high);
       // Keeps GCC from computing all products first and spilling them.
       __asm__("" : "+x"(low_column), "+x"(high_column));
       columns[i + j] = low_column;
@@ -58,7 +59,7 @@ inline constexpr int product_bound<FourLanes> = 251;
 namespace {
 
 [[gnu::target("avx2,fma"), gnu::flatten]] void sum_terms_in_lanes(std::span<const Term> terms,
-                                                              std::span<Point> sums) {
+                                                                  std::span<Point> sums) {
   LaneAdder<FourLanes>::sum_terms(terms, sums);
 }
 

@@ -263,6 +263,12 @@ std::optional<std::vector<TransferResult>> Ledger::find_originals(const SignedBa
   return results;
 }
 
+void Ledger::prefetch_original(const BatchItem& item) const {
+  const StateTable<ReferenceRecord>& references = state_->tables.references;
+  references.prefetch_slot(
+      references.hash_key(compute_identity_key(item.fields.member, item.fields.reference)));
+}
+
 uint64_t Ledger::find_stream_sequence(std::string_view member, uint64_t stream_id) const {
   LedgerTables& tables = state_->tables;
   return find_stream_slot(tables.resident.get_table<StreamSlot>(), tables.limits,

@@ -127,6 +127,8 @@ class Ledger {
   // `lookup`, returns the results of executing it again.
   std::optional<std::vector<TransferResult>> find_originals(const SignedBatch& batch, LogIndex last_index,
                                                             const BatchLookup& lookup = {}) const;
+  // Starts the cache miss of find_originals for `item`.
+  void prefetch_original(const BatchItem& item) const;
   // The sequence of the last executed batch of a member's stream, or 0.
   uint64_t find_stream_sequence(std::string_view member, uint64_t stream_id) const;
   // True if an entry after `lookup_index` may have used a reference of `batch` with an earlier created_at.

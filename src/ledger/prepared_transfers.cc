@@ -52,6 +52,7 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
            item.condition.deadline.value_or(UINT64_MAX)});
     }
   }
+  prepared->summary = summarize_batches(batches);
   prepared->basis = std::move(basis);
   return prepared;
 }

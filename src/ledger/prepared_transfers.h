@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/batch_summary.h"
 #include "ledger/configuration_state.h"
 #include "operations/operation_table.h"
 
@@ -39,6 +40,7 @@ struct PreparedTransfers {
   std::vector<PreparedBatch> batches;
   std::vector<PreparedTransfer> transfers;
   std::vector<char> texts;  // The strings of `transfers` point into it.
+  FrameSummary summary;
 };
 using SharedPreparedTransfers = std::shared_ptr<const PreparedTransfers>;
 

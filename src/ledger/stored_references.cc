@@ -17,6 +17,9 @@ void add_stored_records(std::span<const RecordKey> keys, BatchLookup& lookup) {
 
 void add_stored_keys(BatchLookup& lookup) {
   KeyLists required_keys;
+  // Enough for a payment with three fingerprints.
+  required_keys.names.reserve(2 * lookup.transfer_keys.size());
+  required_keys.flags.reserve(8 * lookup.transfer_keys.size());
   for (const TransferKeys& keys : lookup.transfer_keys) append_required_keys(keys, required_keys);
   for (const KeySet set : all_key_sets) {
     if (!required_keys[set].empty())
@@ -70,6 +73,7 @@ BatchLookup look_up_reference(SharedStoredReferences source, std::string_view me
 BatchLookup look_up_batches(SharedStoredReferences source, std::span<const SharedBatch> batches) {
   BatchLookup lookup{std::move(source)};
   prefetch_batches(batches);
+  lookup.identity_keys.reserve(batches.size());
   for (const SharedBatch& batch : batches) {
     for (const BatchItem& item : batch->items)
       lookup.identity_keys.push_back(compute_identity_key(item.fields.member, item.fields.reference));

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <unordered_map>
 
 namespace lemark {
 
@@ -65,7 +66,7 @@ class FairQueue {
   }
 
   // Start-time fair queueing: a start tag is an offset in a virtual byte stream.
-  std::map<Key, KeyQueue> queues_;
+  std::unordered_map<Key, KeyQueue> queues_;
   QueueIndex queues_by_start_tag_;
   uint64_t virtual_time_ = 0;
   size_t byte_count_ = 0;

@@ -224,7 +224,10 @@ void FrameLog::recheck_signatures(LogIndex index, std::span<const SharedBatch> b
 
 void FrameLog::store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedElection election,
                            const FramePreparation& preparation) {
-  for (FrameObserver* observer : observers_) observer->handle_frame(*frame, preparation.batches);
+  const FrameSummary own_summary =
+      preparation.transfers ? FrameSummary() : summarize_batches(preparation.batches);
+  const FrameSummary& summary = preparation.transfers ? preparation.transfers->summary : own_summary;
+  for (FrameObserver* observer : observers_) observer->handle_frame(*frame, preparation.batches, summary);
   if (!is_replaying_) log_writer_.write_frame(frame);
   if (!is_replaying_) runtime_.count_appended_entries(frame->header.entry_count);
   status_.appended_bytes += frame->encoded.size();

@@ -43,7 +43,8 @@ class FrameObserver {
   virtual ~FrameObserver() = default;
 
   // The log has gained `frame`, in any role.
-  virtual void handle_frame(const Frame& /*frame*/, std::span<const SharedBatch> /*batches*/) {}
+  virtual void handle_frame(const Frame& /*frame*/, std::span<const SharedBatch> /*batches*/,
+                            const FrameSummary& /*summary*/) {}
   // The log has lost its frames after `last_index`.
   virtual void handle_rollback(LogIndex last_index) = 0;
 };

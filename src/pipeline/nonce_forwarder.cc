@@ -36,7 +36,8 @@ void NonceForwarder::handle_message(const Cause& cause, const ForwardedNonce& me
   if (consensus_.is_leader()) append_nonce(cause, message, next_copy_times_.at(cause.sender));
 }
 
-void NonceForwarder::handle_frame(const Frame& frame, std::span<const SharedBatch> /*batches*/) {
+void NonceForwarder::handle_frame(const Frame& frame, std::span<const SharedBatch> /*batches*/,
+                                  const FrameSummary& /*summary*/) {
   if (!timed_nonce_ || frame.control_entries.empty()) return;
   const Bytes body = encode_nonce_entry(timed_nonce_->message.requester, timed_nonce_->message.nonce);
   const auto is_timed = [&](const ControlEntry& entry) {

@@ -26,7 +26,8 @@ class NonceForwarder : public Component, public FrameObserver {
 
   void handle_message(const Cause& cause, const NonceRequest& message);
   void handle_message(const Cause& cause, const ForwardedNonce& message);
-  void handle_frame(const Frame& frame, std::span<const SharedBatch> batches) override;
+  void handle_frame(const Frame& frame, std::span<const SharedBatch> batches,
+                    const FrameSummary& summary) override;
   void handle_rollback(LogIndex /*last_index*/) override {}
   void handle_tick() override;
 

@@ -203,7 +203,6 @@ void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
         const SharedBytes blocks = compressed ? *compressed : join_groups(frame->groups, preparation);
         preparation.lookup = try_look_up_batches(stored, preparation.batches);
         preparation.transfers = prepare_transfers(basis, preparation.batches);
-        frame->member_times = list_member_times(preparation.batches);
         return [frame, blocks] { frame->compressed_batches = blocks; };
       });
 }
@@ -255,11 +254,12 @@ void Proposer::count_skipped_bytes(const PendingFrame& frame, std::span<const Tr
 
 void Proposer::append_pending_frame(PendingFrame& frame) {
   const bool is_last_ready = pending_frames_.empty() || !pending_frames_.front()->compressed_batches;
+  const SharedPreparedTransfers transfers = frame.preparation.transfers;
   const auto results = append_draft({.preparation = std::move(frame.preparation),
                                      .compressed_batches = std::move(*frame.compressed_batches),
                                      .ends_with_checkpoint = is_last_ready && is_checkpoint_due(),
                                      .submission_ids = list_submission_ids(frame.groups)},
-                                    frame.member_times);
+                                    transfers->summary.member_times);
   runtime_.record_stage("frame_preparation", frame.preparation_start_time);
   count_skipped_bytes(frame, *results);
 }

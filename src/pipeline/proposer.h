@@ -71,7 +71,6 @@ class Proposer : public Component {
     size_t byte_count = 0;
     std::optional<SharedBytes> compressed_batches;  // Set once prepared on the pool.
     Duration preparation_start_time{};
-    std::vector<MemberTime> member_times;
   };
 
   QueuedGroup pop_group();

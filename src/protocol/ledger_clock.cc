@@ -26,19 +26,6 @@ int cast_vote(Timestamp time, Timestamp earlier_time, Timestamp later_time) {
 
 }  // namespace
 
-std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches) {
-  std::vector<MemberTime> member_times;
-  std::unordered_map<std::string_view, size_t> offsets;
-  for (const SharedBatch& batch : batches) {
-    const auto [entry, is_new] = offsets.try_emplace(batch->member, member_times.size());
-    if (is_new) member_times.push_back({std::string(batch->member)});
-    Timestamp& time = member_times[entry->second].time;
-    for (const BatchItem& item : batch->items)
-      time = std::max(time, std::min(item.fields.created_at, max_timestamp));
-  }
-  return member_times;
-}
-
 Duration LedgerClock::get_elapsed_time(Duration now) const {
   const Duration gap = now - last_observation_time_;
   return gap <= max_regular_gap ? elapsed_time_ + gap : elapsed_time_;

@@ -4,15 +4,9 @@
 #include <span>
 #include <unordered_map>
 
-#include "receipt/batch.h"
+#include "ledger/batch_summary.h"
 
 namespace lemark {
-
-struct MemberTime {
-  std::string member;
-  Timestamp time = 0;  // The latest created_at of the member's transfers in one frame.
-};
-std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches);
 
 // What the voters' clocks show.
 struct VoterTimes {

@@ -73,6 +73,7 @@ bool Replica::accepts_batches(bool may_forward) const {
 }
 
 void Replica::submit_batches(std::span<Submission> submissions) {
+  components_->admission.prefetch_submissions(submissions);
   for (Submission& submission : submissions) {
     components_->admission.submit_batch(std::move(submission));
   }

@@ -1,15 +1,38 @@
 #include "service/admission.h"
 
+#include "ledger/prefetch.h"
 #include "runtime/timeouts.h"
 #include "service/refusals.h"
 
 namespace lemark {
+namespace {
+
+// Their cache lines fit the second-level cache.
+constexpr size_t max_prefetched_submission_count = 256;
+// Through the first reference of a typical batch.
+constexpr size_t batch_header_bytes = 192;
+
+}  // namespace
 
 bool Admission::accepts_submissions(bool may_forward) const {
   if (runtime_.status.fork.has_proof) return false;
   if (proposer_.accepts_batches()) return true;
   return may_forward && !consensus_.is_recovering() && !leader_stream_.is_lagging() &&
          !runtime_.status.log.is_outdated(consensus_.get_last_id()) && leader_stream_.expects_leader();
+}
+
+void Admission::prefetch_submissions(std::span<const Submission> submissions) const {
+  submissions = submissions.first(std::min(submissions.size(), max_prefetched_submission_count));
+  for (const Submission& submission : submissions) {
+    prefetch_bytes(get_object_bytes(std::span(submission.batch.get(), 1)));
+    prefetch_address(submission.ticket.get());
+  }
+  for (const Submission& submission : submissions) {
+    const SignedBatch& batch = *submission.batch;
+    prefetch_bytes(get_object_bytes(std::span(batch.items).first(1)));
+    prefetch_bytes(batch.encoded.get_view().first(std::min(batch.encoded.size(), batch_header_bytes)));
+  }
+  for (const Submission& submission : submissions) ledger_.prefetch_original(submission.batch->items.front());
 }
 
 void Admission::submit_batch(Submission submission) {

@@ -34,6 +34,8 @@ class Admission {
 
   // Whether a request with `may_forward` would be served now, and not redirected.
   bool accepts_submissions(bool may_forward) const;
+  // Overlaps the cache misses of submit_batch for `submissions`, which another core has written.
+  void prefetch_submissions(std::span<const Submission> submissions) const;
   void submit_batch(Submission submission);
   // For a verified batch that the peer `queued.sender` has passed on. It goes to no other replica than
   // `leader`.

@@ -32,12 +32,13 @@ LedgerTimeMonitor::LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, Led
   frame_log.add_frame_observer(*this);
 }
 
-void LedgerTimeMonitor::handle_frame(const Frame& frame, std::span<const SharedBatch> batches) {
+void LedgerTimeMonitor::handle_frame(const Frame& frame, std::span<const SharedBatch> batches,
+                                     const FrameSummary& summary) {
   const ReplicaId leader = leader_monitor_.get_leader();
   // Without a leader, the frame is from the stored log or a peer's, and shows no member's present time.
   if (leader == no_replica) return;
   if (leader == runtime_.get_self()) return period_.reset();
-  const std::vector<MemberTime> member_times = list_member_times(batches);
+  const std::span<const MemberTime> member_times = summary.member_times;
   ledger_clock_.record_member_times(member_times);
   const Timestamp wall_time = runtime_.environment.get_wall_time();
   const Duration monotonic_time = runtime_.environment.get_monotonic_time();

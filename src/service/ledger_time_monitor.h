@@ -16,7 +16,8 @@ class LedgerTimeMonitor : public Component, public FrameObserver {
   LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, LedgerClock& ledger_clock,
                     LeaderMonitor& leader_monitor, FrameLog& frame_log);
 
-  void handle_frame(const Frame& frame, std::span<const SharedBatch> batches) override;
+  void handle_frame(const Frame& frame, std::span<const SharedBatch> batches,
+                    const FrameSummary& summary) override;
   void handle_rollback(LogIndex /*last_index*/) override {}
   void handle_tick() override;
 

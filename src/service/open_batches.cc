@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/prefetch.h"
+
 namespace lemark {
 namespace {
 
@@ -34,12 +36,15 @@ OpenBatches::OpenBatches(Runtime& runtime, const Ledger& ledger, const Consensus
       frame_log_(frame_log),
       batch_answers_(batch_answers),
       batches_(0, BatchKeyHash{runtime_.environment.draw_random_number() | 1}),
-      last_submission_id_(derive_first_submission_id(batches_.hash_function().odd_multiplier)) {
+      last_submission_id_(derive_first_submission_id(batches_.hash_function().odd_multiplier)),
+      sent_positions_(0, PositionHash{batches_.hash_function().odd_multiplier}) {
+  // Most batches of a frame are not open, and an empty bucket shows that without another cache miss.
+  batches_.max_load_factor(0.25);
   frame_log_.add_frame_observer(*this);
 }
 
-OpenBatches::SharedOpenBatch OpenBatches::find_batch(const SignedBatch& batch) const {
-  const auto entry = batches_.find(compute_batch_key(batch));
+OpenBatches::SharedOpenBatch OpenBatches::find_batch(const Digest& key) const {
+  const auto entry = batches_.find(key);
   return entry == batches_.end() ? nullptr : entry->second;
 }
 
@@ -192,8 +197,10 @@ void OpenBatches::refuse_submissions(const std::function<bool(const Submission&)
   }
 }
 
-void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> batches) {
+void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> batches,
+                               const FrameSummary& summary) {
   if (batches_.empty()) return;
+  prefetch_bytes(get_object_bytes(summary.batches));
   const std::vector<TransferResult> frame_results = decode_results(frame.results.get_view());
   std::span<const TransferResult> remaining_results = frame_results;
   LogIndex next_index = frame.header.first_index + frame.control_entries.size();
@@ -201,10 +208,11 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
   const Duration activity_deadline = runtime_.get_time() + runtime_.options.election_timeout;
   for (size_t offset = 0; offset < batches.size(); ++offset) {
     const SharedBatch& batch = batches[offset];
-    const auto results = remaining_results.first(batch->items.size());
+    const auto& [key, transfer_count, byte_count] = summary.batches[offset];
+    const auto results = remaining_results.first(transfer_count);
     remaining_results = remaining_results.subspan(results.size());
-    ledger_bytes_ += batch->encoded.size();
-    const SharedOpenBatch open = find_batch(*batch);
+    ledger_bytes_ += byte_count;
+    const SharedOpenBatch open = find_batch(key);
     if (!open) other_origin_deadline_ = activity_deadline;
     if (other_member_deadline_ < activity_deadline && batch->member != last_member_) {
       last_member_ = batch->member;
@@ -230,7 +238,7 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
       const bool advances_stream =
           has_other_signature ? open->queued.batch->stream.has_value() : is_stream_advance(results.front());
       if (open->group_number && wasted_count > 0 && !advances_stream)
-        charge_wasted_bytes(*open, batch->encoded.size() * wasted_count / results.size());
+        charge_wasted_bytes(*open, byte_count * wasted_count / results.size());
     }
     next_index += appended_count;
   }

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <bit>
 #include <deque>
-#include <set>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "consensus/consensus.h"
 #include "liveness/link_monitor.h"
@@ -91,7 +92,7 @@ class OpenBatches : public Component, public FrameObserver {
               BatchAnswers& batch_answers);
 
   // Returns nullptr unless a batch with the same compute_batch_key is open.
-  SharedOpenBatch find_batch(const SignedBatch& batch) const;
+  SharedOpenBatch find_batch(const SignedBatch& batch) const { return find_batch(compute_batch_key(batch)); }
   SubmissionId create_submission_id();
   SharedOpenBatch add_batch(const QueuedBatch& queued);
   void refuse_batch(OpenBatch& open, const SubmitUpdate& refusal);
@@ -121,12 +122,23 @@ class OpenBatches : public Component, public FrameObserver {
   bool has_other_origins() const { return runtime_.get_time() < other_origin_deadline_; }
   size_t get_batch_count(ReplicaId sender) const { return batch_counts_.at(sender); }
 
-  void handle_frame(const Frame& frame, std::span<const SharedBatch> batches) override;
+  void handle_frame(const Frame& frame, std::span<const SharedBatch> batches,
+                    const FrameSummary& summary) override;
   void handle_rollback(LogIndex last_index) override;
   void handle_tick() override;
   void make_progress() override;
 
  private:
+  using Position = std::pair<uint64_t, uint64_t>;  // A stream ID and a sequence.
+  struct PositionHash {
+    uint64_t odd_multiplier = 1;  // As in BatchKeyHash.
+
+    size_t operator()(const Position& position) const {
+      return (std::rotl(position.first * odd_multiplier, 32) + position.second) * odd_multiplier;
+    }
+  };
+
+  SharedOpenBatch find_batch(const Digest& key) const;
   // Adds the batch to the byte counts if `sign` is 1, and removes it if `sign` is -1.
   void count_batch(const OpenBatch& open, int sign);
   // Whether a batch of the log with the key and signature of `open` stems from this origin's submission.
@@ -152,8 +164,8 @@ class OpenBatches : public Component, public FrameObserver {
   size_t reported_batch_count_ = 0;               // The first of those, whose `pending` answers are sent.
   std::unordered_map<std::string, MemberUsage> usages_;  // The empty name has the batches from peers.
   OpenBytes totals_;
-  // The stream ID and the sequence of each batch in totals_.sent_bytes that has a position.
-  std::multiset<std::pair<uint64_t, uint64_t>> sent_positions_;
+  // Of each batch in totals_.sent_bytes that has one.
+  std::unordered_multiset<Position, PositionHash> sent_positions_;
   uint64_t committed_bytes_ = 0;  // That this origin has sent.
   uint64_t ledger_bytes_ = 0;
   size_t indebted_member_count_ = 0;
