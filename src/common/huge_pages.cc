@@ -2,10 +2,12 @@
 
 #include <sys/mman.h>
 
+#include <array>
 #include <map>
 #include <mutex>
 #include <new>
 #include <span>
+#include <utility>
 
 namespace lemark {
 namespace {
@@ -13,7 +15,7 @@ namespace {
 constexpr size_t huge_page_bytes = size_t{2} << 20;
 // Large enough that its unaligned ends, which get ordinary pages, are a small part.
 constexpr size_t region_bytes = 32 * huge_page_bytes;
-// The shards of an index double at about the same time.
+// The growth of all tables between two calls of prefault_huge_pages, at about 400,000 payments a second.
 constexpr size_t prefaulted_bytes = 8 * huge_page_bytes;
 constexpr size_t block_alignment = 64;
 
@@ -26,7 +28,8 @@ class BlockPool {
       blocks.pop_back();
       return block;
     }
-    if (unused_bytes_.size() < byte_count) add_region();
+    if (unused_bytes_.size() < byte_count)
+      unused_bytes_ = next_region_.empty() ? map_region() : std::exchange(next_region_, {});
     void* block = unused_bytes_.data();
     unused_bytes_ = unused_bytes_.subspan(byte_count);
     return block;
@@ -37,23 +40,28 @@ class BlockPool {
     free_blocks_[byte_count].push_back(block);
   }
 
-  std::span<std::byte> get_unused_bytes() {
+  // The next `byte_count` bytes that take_block will use, at most.
+  std::array<std::span<std::byte>, 2> reserve_bytes(size_t byte_count) {
     const std::lock_guard lock(mutex_);
-    return unused_bytes_;
+    if (unused_bytes_.data() == nullptr) return {};
+    if (unused_bytes_.size() >= byte_count) return {unused_bytes_.first(byte_count)};
+    if (next_region_.empty()) next_region_ = map_region();
+    return {unused_bytes_, next_region_.first(byte_count - unused_bytes_.size())};
   }
 
  private:
   // The region becomes resident one huge page at a time, as its blocks are first used.
-  void add_region() {
+  static std::span<std::byte> map_region() {
     void* region = mmap(nullptr, region_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (region == MAP_FAILED) throw std::bad_alloc();
     madvise(region, region_bytes, MADV_HUGEPAGE);  // Only a hint.
-    unused_bytes_ = {static_cast<std::byte*>(region), region_bytes};
+    return {static_cast<std::byte*>(region), region_bytes};
   }
 
   std::mutex mutex_;
   std::map<size_t, std::vector<void*>> free_blocks_;  // By size.
   std::span<std::byte> unused_bytes_;
+  std::span<std::byte> next_region_;
 };
 
 // It is never destroyed, since a static object may free its blocks at exit.
@@ -74,12 +82,12 @@ void* allocate_huge_page_block(size_t byte_count) {
 }
 
 void prefault_huge_pages() {
-  const std::span<std::byte> bytes = get_block_pool().get_unused_bytes();
-  const size_t end = std::min(bytes.size(), prefaulted_bytes);
-  // One call per page, because each delays the other threads' mmap calls.
-  for (size_t offset = -reinterpret_cast<uintptr_t>(bytes.data()) % huge_page_bytes; offset < end;
-       offset += huge_page_bytes) {
-    madvise(&bytes[offset], 1, MADV_POPULATE_WRITE);  // Only a hint.
+  for (const std::span<std::byte> bytes : get_block_pool().reserve_bytes(prefaulted_bytes)) {
+    // One call per page, because each delays the other threads' mmap calls.
+    for (size_t offset = -reinterpret_cast<uintptr_t>(bytes.data()) % huge_page_bytes; offset < bytes.size();
+         offset += huge_page_bytes) {
+      madvise(&bytes[offset], 1, MADV_POPULATE_WRITE);  // Only a hint.
+    }
   }
 }
 

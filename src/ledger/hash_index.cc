@@ -31,8 +31,12 @@ void HashIndex::grow_shard(Shard& shard) {
 }
 
 void HashIndex::insert_position(uint64_t hash, uint32_t position) {
-  Shard& shard = shards_[get_shard_index(hash)];
-  if (2 * size_t{++shard.entry_count} > shard.slots.size()) grow_shard(shard);
+  const size_t shard_index = get_shard_index(hash);
+  Shard& shard = shards_[shard_index];
+  // The shards fill at the same rate. Load limits from 5/16 to 10/16 make them double at different times.
+  const size_t max_entry_count =
+      shard.slots.size() * (shards_.size() + shard_index) / shards_.size() * 5 / 16;
+  if (++shard.entry_count > max_entry_count) grow_shard(shard);
   const uint32_t tag = hash & tag_mask;
   store_slot(shard, {__builtin_parity(tag ^ position) == 0 ? tag : tag | ~tag_mask, position});
 }
