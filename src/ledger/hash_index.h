@@ -58,7 +58,7 @@ class HashIndex {
     uint32_t position = no_position;
   };
   struct Shard {
-    HugePageVector<Slot> slots;  // Empty, or a power of two in size and at most half full.
+    HugePageVector<Slot> slots;  // Empty, or a power of two in size and at most 5/8 full.
     uint32_t mask = 0;
     uint32_t entry_count = 0;
   };
