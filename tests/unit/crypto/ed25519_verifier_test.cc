@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <cfenv>
+
 #include "unit/crypto/signature_cases.h"
 
 namespace lemark::signature_cases {
@@ -42,6 +44,15 @@ TEST_P(Ed25519VerifierTest, AcceptsEveryMessageSize) {
   for (size_t size = 0; size < 600; ++size) add_valid_case(size % 16, Bytes(size, size));
   add_valid_case(0, Bytes(100'000));
   EXPECT_EQ(count_accepted_cases(), cases_.size());
+}
+
+// The AVX2 backend multiplies doubles.
+TEST_P(Ed25519VerifierTest, AcceptsInEveryRoundingMode) {
+  for (uint8_t seed = 0; seed < 64; ++seed) add_valid_case(seed % 2, {seed});
+  for (const int mode : {FE_UPWARD, FE_DOWNWARD, FE_TOWARDZERO, FE_TONEAREST}) {
+    ASSERT_EQ(std::fesetround(mode), 0);
+    EXPECT_EQ(count_accepted_cases(), cases_.size()) << "rounding mode " << mode;
+  }
 }
 
 TEST_P(Ed25519VerifierTest, RefusesEveryBitFlip) {
