@@ -18,6 +18,7 @@ struct Arguments {
   bool has_streams = false;
   bool has_conditions = false;
   bool has_outages = false;
+  bool has_queues = false;
   bool is_verbose = false;
   bool prints_coverage = false;
   bool requires_coverage = false;
@@ -43,6 +44,7 @@ Summary run_requested_seeds(const Arguments& arguments) {
   if (arguments.has_streams) run_function = run_stream_seed;
   if (arguments.has_conditions) run_function = run_condition_seed;
   if (arguments.has_outages) run_function = run_outage_seed;
+  if (arguments.has_queues) run_function = run_queue_seed;
   if (arguments.seed_count == 1) {
     add_result(run_function(arguments.first_seed, arguments.is_verbose));
   } else {
@@ -96,6 +98,8 @@ int main(int argc, char** argv) {
   app.add_flag("--outages", arguments.has_outages,
                "Check the time limit on abandoned batches in a long outage")
       ->excludes("--disasters", "--streams", "--conditions");
+  app.add_flag("--queues", arguments.has_queues, "Add clients that queue, cancel and amend payments")
+      ->excludes("--disasters", "--streams", "--conditions", "--outages");
   app.add_flag("--verbose", arguments.is_verbose, "Print every fault, message and step of one seed")
       ->excludes(count);
   app.add_flag("--coverage", arguments.prints_coverage, "Print how often each fault, step and rare path ran");

@@ -133,6 +133,8 @@ struct StatusAnswer {
   LogIndex commit_index = 0;
   // Of an uncommitted use of the same spelling, for a query by reference alone, or 0. It is not sent.
   LogIndex pending_reuse_index = 0;
+  // Only for an open payment. It is `pending` by reference, with the ID and receipt of its opening event.
+  std::optional<PaymentState> payment_state;
 };
 
 // Only the tree sizes of the checkpoints are sent. Without them, the query asks only for the certificate.
@@ -190,7 +192,8 @@ struct ReplicaStatus {
   bool is_healthy = false;
   std::string health_detail;  // Why the replica is not healthy.
   HistoryStatus history;
-  Duration queue_delay{};  // The recent mean wait of the batches that it is the origin of.
+  uint64_t open_payment_count = 0;  // Of all members, with the uncommitted ones. It is not sent.
+  Duration queue_delay{};           // The recent mean wait of the batches that it is the origin of.
 };
 
 }  // namespace lemark

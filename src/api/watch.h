@@ -25,7 +25,8 @@ struct WatchQuery {
   // How long the replica holds the query while it has no transfer, up to max_watch_wait.
   Duration wait{};
   LogIndex min_commit_index = 0;
-  std::string caller_name;  // As in StatusQuery.
+  std::string caller_name;       // As in StatusQuery.
+  bool includes_events = false;  // Adds the member's commands, and the opening events of its payments.
 };
 
 // Whether no commit after `commit_index` can change the page for `query`, which then needs no read barrier.
@@ -50,6 +51,7 @@ inline bool is_incoming_payment(std::string_view member, const Leaf& leaf) {
 inline bool is_in_feed(const WatchQuery& query, const Leaf& leaf) {
   const auto* transfer = std::get_if<TransferBody>(&leaf.body);
   if (transfer == nullptr || (query.is_settled_only && !is_settled_transfer(leaf))) return false;
+  if (leaf.kind == EntryKind::event && !query.includes_events) return false;
   if (transfer->fields.member != query.member && !is_incoming_payment(query.member, leaf)) return false;
   return query.account.empty() || names_account(transfer->fields, query.account, query.currency);
 }

@@ -24,7 +24,7 @@ void visit_transfers(const AuditedLedger& ledger, const std::vector<std::filesys
     const LeafList leaves = build_frame_leaves(*frame);
     for (size_t offset = 0; offset < leaves.size(); ++offset) {
       const Leaf leaf = parse_leaf(leaves.get_leaf(offset));
-      if (leaf.kind == EntryKind::transfer && leaf.id.index >= first_index) visit_leaf(leaf);
+      if (has_transfer_body(leaf.kind) && leaf.id.index >= first_index) visit_leaf(leaf);
     }
   });
 }

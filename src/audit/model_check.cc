@@ -28,6 +28,7 @@ std::vector<KeyedFrame> parse_frame_leaves(const std::vector<ModelFrame>& frames
     leaves.reserve(encoded.size());
     for (size_t offset = 0; offset < encoded.size(); ++offset)
       leaves.emplace_back(parse_leaf(encoded.get_leaf(offset)), frame.version, items[offset]);
+    leaves.back().is_resume_checkpoint = frame.is_resume_checkpoint;
   }
   return keyed_frames;
 }
@@ -70,6 +71,9 @@ ModelCheck::ModelCheck(WorkerPool& pool, const Configuration& genesis, const Sha
 }
 
 void ModelCheck::restore_accounts(const StoredSnapshot& snapshot) {
+  for (const TablePiece& piece : snapshot.manifest.table_pieces) {
+    if (piece.end_index == 0) model_.restore_table_piece(snapshot.read_piece(piece.id));
+  }
   for (const AccountGroupDescriptor& group : snapshot.manifest.account_groups) {
     const Bytes names = snapshot.read_piece(group.names);
     const Bytes balances = snapshot.read_piece(group.balances);
@@ -102,7 +106,8 @@ void ModelCheck::add_frame(const Frame& frame, std::span<const SharedBatch> batc
                      frame.version,
                      frame.control_entries.size(),
                      {batches.begin(), batches.end()},
-                     frame.results});
+                     frame.results,
+                     frame.has_resume_checkpoint()});
   if (leaf_count_ >= group_leaf_count) start_group();
   while (tasks_.size() > max_task_count) finish_oldest_task();
 }

@@ -17,6 +17,7 @@ struct ModelFrame {
   size_t control_entry_count = 0;
   std::vector<SharedBatch> batches;
   SharedBytes results;
+  bool is_resume_checkpoint = false;
 };
 
 // Runs the execution model behind a replay, on one thread for the accounts and one for the references.

@@ -8,8 +8,8 @@ namespace {
 // The executing thread takes all queued records at once, so at most twice as many are in memory.
 constexpr size_t max_queued_record_count = 96;
 
-// Execution reads no payload. Without them the text fields are adjacent, so the executing core streams them
-// instead of missing its cache once for each transfer.
+// Execution reads no payload, except that of a command. Without them the text fields are adjacent, so the
+// executing core streams them instead of missing its cache once for each transfer.
 SharedBatch remove_payloads(const SignedBatch& batch) {
   const auto list_texts = [](TransferFields& fields) {
     return std::array{&fields.debtor_account, &fields.creditor_account, &fields.currency, &fields.reference};
@@ -40,7 +40,9 @@ PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
     preparation.batches = verify_frame_batches(origin, **frame);
     preparation.lookup = look_up_batches(references, preparation.batches);
     preparation.stated_leaves = hash_stated_leaves(**frame, preparation.batches);
-    for (SharedBatch& batch : preparation.batches) batch = remove_payloads(*batch);
+    for (SharedBatch& batch : preparation.batches) {
+      if (batch->rules_version < queue_rules_version) batch = remove_payloads(*batch);
+    }
   }
   return prepared;
 }

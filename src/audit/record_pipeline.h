@@ -18,7 +18,7 @@ namespace lemark {
 struct PreparedRecord {
   LogRecord record;
   SharedStoredReferences references;
-  // Its batches are verified, and then stripped of their payloads and encodings.
+  // Its batches are verified, and then stripped of the payloads and encodings that execution does not read.
   FramePreparation preparation;
 };
 

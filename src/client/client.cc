@@ -215,6 +215,18 @@ PaymentAnswer Client::find_payments(PaymentQuery query) {
       [&](auto callback) { find_payments_async(std::move(query), std::move(callback)); });
 }
 
+void Client::list_open_payments_async(OpenPaymentsQuery query, Callback<OpenPaymentsAnswer> callback,
+                                      ReplicaId replica) {
+  if (!admit_request(callback)) return;
+  if (query.member.empty()) query.member = get_name();
+  reader_->read_open_payments(std::move(query), replica, std::move(callback));
+}
+
+OpenPaymentsAnswer Client::list_open_payments(OpenPaymentsQuery query, ReplicaId replica) {
+  return wait_for_result<OpenPaymentsAnswer>(
+      [&](auto callback) { list_open_payments_async(std::move(query), std::move(callback), replica); });
+}
+
 void Client::find_original_async(std::string reference, Callback<TransferAnswer> callback) {
   if (!admit_request(callback)) return;
   reader_->read_status({.key = ReferenceKey{get_name(), std::move(reference)}, .include_receipt = true},

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "api/open_payments.h"
 #include "api/payment_search.h"
 #include "client/context.h"
 #include "client/transfer_page.h"
@@ -79,12 +80,18 @@ class Client {
   void find_payments_async(PaymentQuery query, Callback<PaymentAnswer> callback);
   PaymentAnswer find_payments(PaymentQuery query);
 
+  // Reads one page of the open payments of query.member, or of this member if that is empty.
+  // client/payment_commands.h has the requests that change them.
+  void list_open_payments_async(OpenPaymentsQuery query, Callback<OpenPaymentsAnswer> callback,
+                                ReplicaId replica = no_replica);
+  OpenPaymentsAnswer list_open_payments(OpenPaymentsQuery query, ReplicaId replica = no_replica);
   // Returns the latest certificate and, if the query has checkpoints, the proof between them, both verified.
   ConsistencyAnswer get_consistency_proof(const ConsistencyQuery& query, ReplicaId replica = no_replica);
 
   // Reads this member's latest use of `reference` with its receipt, and waits while it is pending.
   void find_original_async(std::string reference, Callback<TransferAnswer> callback);
-  // The same for the first entry of a permanent reference.
+  // The same for the first entry of a permanent reference. That can be the opening event of a payment that
+  // has ended.
   void find_first_use_async(std::string reference, Callback<TransferAnswer> callback);
   // The created_at for a transfer whose caller has only a reference: that of this member's transfer
   // with the same reference (waiting while it is pending), or the current time if there is none.

@@ -29,7 +29,8 @@ bool is_status_proved(const StatusQuery& query, const TransferAnswer& answer) {
   const auto* key = std::get_if<ReferenceKey>(&query.key);
   if (!answer.receipt || key == nullptr) return answer.receipt.has_value();
   const TransferBody transfer = answer.receipt->get_transfer();
-  if (transfer.result.outcome == Outcome::duplicate || !names_one_use(query, *key)) return false;
+  if (transfer.result.outcome == Outcome::duplicate || answer.is_open() || !names_one_use(query, *key))
+    return false;
   return key->created_at ? transfer.fields.created_at == key->created_at
                          : transfer.result.outcome == Outcome::settled;
 }
@@ -41,7 +42,9 @@ bool can_prove_status(const StatusQuery& query) {
 
 std::optional<TransferAnswer> StatusConfirmation::add_answer(ReplicaId replica, TransferAnswer answer) {
   for (const auto& [other_replica, other] : answers_) {
-    if (other_replica == replica || other.status != answer.status || other.id != answer.id) continue;
+    if (other_replica == replica || other.status != answer.status || other.id != answer.id ||
+        other.payment_state != answer.payment_state)
+      continue;
     answer.commit_index = std::min(answer.commit_index, other.commit_index);
     return answer;
   }
@@ -143,6 +146,25 @@ std::optional<PaymentAnswer> SearchConfirmation::add_page(ReplicaId replica, Pay
         return shorter;
     }
   }
+  return std::nullopt;
+}
+
+std::optional<OpenPaymentsAnswer> ListConfirmation::add_page(ReplicaId replica, OpenPaymentsAnswer page) {
+  for (const auto& [other_replica, other] : pages_) {
+    const bool is_older = page.commit_index < other.commit_index;
+    const OpenPaymentsAnswer& older = is_older ? page : other;
+    const OpenPaymentsAnswer& newer = is_older ? other : page;
+    // The older page may be a bad replica's, whose commit_index must not hide the other's payments.
+    const bool is_prefix = std::ranges::mismatch(older.payments, newer.payments).in1 == older.payments.end();
+    const bool is_equal = older.payments.size() == newer.payments.size() && older.has_more == newer.has_more;
+    if (other_replica == replica || !is_prefix || older.pause_id != newer.pause_id) continue;
+    if (is_equal) return older;
+    if (older.payments.empty()) continue;
+    OpenPaymentsAnswer confirmed = older;
+    confirmed.has_more = true;
+    return confirmed;
+  }
+  pages_[replica] = std::move(page);
   return std::nullopt;
 }
 

@@ -3,6 +3,7 @@
 // Decides when the answers of several replicas to one read establish what no receipt proves. At most one
 // replica is bad, so one of any two is correct.
 
+#include "api/open_payments.h"
 #include "api/payment_search.h"
 #include "client/transfer_page.h"
 #include "client/types.h"
@@ -70,6 +71,16 @@ class SearchConfirmation {
 
  private:
   std::vector<std::pair<ReplicaId, PaymentAnswer>> pages_;  // One per replica, by descending searched index.
+};
+
+// A page of open payments is confirmed by a newer one that starts with the same payments. It is the last page
+// only if both say so.
+class ListConfirmation {
+ public:
+  std::optional<OpenPaymentsAnswer> add_page(ReplicaId replica, OpenPaymentsAnswer page);
+
+ private:
+  std::map<ReplicaId, OpenPaymentsAnswer> pages_;
 };
 
 }  // namespace lemark

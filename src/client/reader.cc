@@ -46,6 +46,12 @@ struct ReadCall<PaymentQuery> {
   static constexpr std::string_view method = "Ledger/FindPayments";
 };
 template <>
+struct ReadCall<OpenPaymentsQuery> {
+  using Answer = OpenPaymentsAnswer;
+  using Response = v1::ListOpenPaymentsResponse;
+  static constexpr std::string_view method = "Ledger/ListOpenPayments";
+};
+template <>
 struct ReadCall<ConsistencyQuery> {
   using Answer = ConsistencyAnswer;
   using Response = v1::GetConsistencyProofResponse;
@@ -69,6 +75,8 @@ template <>
 struct UnconfirmedAnswers<StatusQuery> : StatusConfirmation {};
 template <>
 struct UnconfirmedAnswers<WatchQuery> : PageConfirmation {};
+template <>
+struct UnconfirmedAnswers<OpenPaymentsQuery> : ListConfirmation {};
 template <>
 struct UnconfirmedAnswers<FormatQuery> {
   FormatStatus status;
@@ -125,13 +133,24 @@ TransferAnswer verify_status_answer(ClientContext& context, const StatusQuery& q
       std::ranges::count(list_recoveries(*context.get_configurations()), *id, &Recovery::resume_id) > 0) {
     return {TransferStatus::invalid, *id};
   }
-  if (answer.status != TransferStatus::committed || !query.include_receipt)
-    return {.status = answer.status, .id = answer.id, .commit_index = answer.commit_index};
+  const bool follows_payments = is_by_reference && !query.first_use;
+  if (answer.payment_state && (!follows_payments || answer.status != TransferStatus::pending))
+    throw_error(ErrorCode::invalid_argument, "payment_state does not apply to the status or the query");
+  TransferAnswer verified{.status = answer.status,
+                          .id = answer.id,
+                          .commit_index = answer.commit_index,
+                          .payment_state = answer.payment_state};
+  if ((answer.status != TransferStatus::committed && !answer.payment_state) || !query.include_receipt)
+    return verified;
   if (!answer.receipt) throw_error(ErrorCode::invalid_argument, "status is committed, without a receipt");
   const Receipt receipt(context.verify_receipts(std::move(*answer.receipt)), 0);
   const Leaf leaf = receipt.get_leaf();
   check_leaf_matches_key(leaf, query);
-  return {.status = answer.status, .id = leaf.id, .receipt = receipt, .commit_index = answer.commit_index};
+  if (follows_payments && is_opening_event(leaf) != verified.is_open())
+    throw_error(ErrorCode::bad_signature, "exactly an open payment has the receipt of an opening event");
+  verified.id = leaf.id;
+  verified.receipt = receipt;
+  return verified;
 }
 
 }  // namespace
@@ -208,6 +227,12 @@ void Reader::read_payments(PaymentQuery query, Callback<PaymentAnswer> callback)
   read->attempt_timeout =
       initial_search_timeout + search_timeout_per_payment * std::ssize(read->query.payments);
   admit_read(std::move(read));
+}
+
+void Reader::read_open_payments(OpenPaymentsQuery query, ReplicaId replica,
+                                Callback<OpenPaymentsAnswer> callback) {
+  admit_read(
+      std::make_shared<OpenPaymentsRead>(OpenPaymentsRead{std::move(query), {replica}, std::move(callback)}));
 }
 
 void Reader::read_format_status(Callback<FormatStatus> callback) {
@@ -510,7 +535,7 @@ void Reader::accept_answer(const std::shared_ptr<ConsistencyRead>& read, Replica
 
 void Reader::accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId replica, StatusAnswer answer) {
   TransferAnswer verified = verify_status_answer(connections_.get_context(), read->query, std::move(answer));
-  if (verified.status == TransferStatus::pending && read->options.wait_while_pending) {
+  if (verified.status == TransferStatus::pending && !verified.is_open() && read->options.wait_while_pending) {
     return request_confirmation(
         read, replica, attribute_error(replica, Error(ErrorCode::unavailable, "the transfer is pending")));
   }
@@ -567,6 +592,14 @@ void Reader::accept_answer(const std::shared_ptr<PaymentRead>& read, ReplicaId r
   read->confirmation_count = 0;
   read->backoff.reset_delay();
   retry_read(read, Error(ErrorCode::unavailable, "the search has further pages"));
+}
+
+void Reader::accept_answer(const std::shared_ptr<OpenPaymentsRead>& read, ReplicaId replica,
+                           OpenPaymentsAnswer answer) {
+  if (!needs_confirmation(*read)) return finish_read(*read, std::move(answer));
+  if (auto confirmed = read->answers.add_page(replica, std::move(answer)))
+    return finish_read(*read, std::move(*confirmed));
+  request_confirmation(read, replica, create_unconfirmed_error(replica, "list of open payments"));
 }
 
 void Reader::accept_answer(const std::shared_ptr<FormatRead>& read, ReplicaId replica,

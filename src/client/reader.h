@@ -27,7 +27,7 @@ class Reader {
     ReplicaId replica = no_replica;
     // A replica that has already answered `expired`.
     ReplicaId unconfirmed_replica = no_replica;
-    bool wait_while_pending = false;
+    bool wait_while_pending = false;        // It does not wait for an open payment.
     TimePoint deadline = TimePoint::max();  // Of the call that the read is a stage of.
   };
 
@@ -40,6 +40,7 @@ class Reader {
   void read_transfers(WatchQuery query, Callback<TransferPage> callback);
   void read_signed_transfer(LogIndex index, bool confirms_condition, Callback<SignedTransfer> callback);
   void read_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
+  void read_open_payments(OpenPaymentsQuery query, ReplicaId replica, Callback<OpenPaymentsAnswer> callback);
   void read_consistency(ConsistencyQuery query, ReplicaId replica, Callback<ConsistencyAnswer> callback);
   void read_format_status(Callback<FormatStatus> callback);
   // Only on the executor's thread, after the connections are closed.
@@ -63,6 +64,7 @@ class Reader {
   using StatusRead = Read<StatusQuery, TransferAnswer>;
   using FeedRead = Read<WatchQuery, TransferPage>;
   using FormatRead = Read<FormatQuery, FormatStatus>;
+  using OpenPaymentsRead = Read<OpenPaymentsQuery, OpenPaymentsAnswer>;
   using PaymentRead = Read<PaymentQuery, PaymentAnswer>;
   using SignedTransferRead = Read<SignedTransferQuery, SignedTransfer>;
 
@@ -116,6 +118,8 @@ class Reader {
   void accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId replica,
                      SignedTransferAnswer answer);
   void accept_answer(const std::shared_ptr<PaymentRead>& read, ReplicaId replica, PaymentAnswer answer);
+  void accept_answer(const std::shared_ptr<OpenPaymentsRead>& read, ReplicaId replica,
+                     OpenPaymentsAnswer answer);
   void accept_answer(const std::shared_ptr<FormatRead>& read, ReplicaId replica, const ReplicaStatus& answer);
 
   Connections& connections_;

@@ -24,7 +24,7 @@ class Receipt {
   // The views in the results of these three are valid while any copy of the receipt exists.
   ByteView get_leaf_bytes() const { return range_->receipts.leaves.get_leaf(offset_); }
   Leaf get_leaf() const { return parse_leaf(get_leaf_bytes()); }
-  // Requires a leaf of kind `transfer`.
+  // Requires a leaf of kind `transfer` or `event`.
   TransferBody get_transfer() const { return std::get<TransferBody>(get_leaf().body); }
   const VerifiedRange& get_range() const { return *range_; }
 

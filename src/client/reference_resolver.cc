@@ -16,13 +16,16 @@ Error create_reused_reference_error(const Leaf& leaf, bool is_permanent) {
           "transfer moved no money. To get that transfer's receipt, repeat the request with created_at {}. "
           "To make a new payment, use a new reference{}",
           quote_text(original.fields.reference),
-          original.result.outcome == Outcome::settled ? "settled" : "rejected",
+          is_opening_event(leaf)                        ? "open"
+          : original.result.outcome == Outcome::settled ? "settled"
+                                                        : "rejected",
           format_transaction_id(leaf.id), format_timestamp(original.fields.created_at),
           is_permanent ? "" : ", or set created_at to the current time")};
 }
 
-TransferAnswer create_replay_answer(const Receipt& original) {
-  return {TransferStatus::committed, original.get_leaf().id, original, /*is_replay=*/true};
+TransferAnswer create_replay_answer(TransferAnswer original) {
+  original.is_replay = true;
+  return original;
 }
 
 // Returns the callback for the rest of a call whose attempts so far have ended with `skipped`.
@@ -80,7 +83,8 @@ void ReferenceResolver::send_with_current_time(TransferRequest transfer, Callbac
 void ReferenceResolver::send_transfer(const TransferRequest& transfer, Call call) {
   TransferCondition condition = transfer.condition;
   const bool is_resolved_by_caller = condition.is_checked || condition.identity;
-  condition.is_checked = is_resolved_by_caller || !call.has_created_at || is_uuid(transfer.reference);
+  condition.is_checked =
+      is_resolved_by_caller || !call.has_created_at || condition.options || is_uuid(transfer.reference);
   const TimePoint deadline = call.deadline;
   if (is_resolved_by_caller)
     return submitter_.submit_transfer(transfer.get_view(), condition, std::move(call.callback), deadline);
@@ -100,13 +104,15 @@ void ReferenceResolver::find_original(const TransferAnswer& skipped, Call call) 
       {.wait_while_pending = true, .deadline = call.deadline},
       [this, transfer, call](const Result<TransferAnswer>& result) {
         if (const auto* error = std::get_if<Error>(&result)) return call.callback(*error);
-        const auto& original = std::get<TransferAnswer>(result).receipt;
-        // Without one, the skip was false, or a disaster recovery has discarded the original since.
-        original ? answer_with_original(*transfer, *original, call) : send_transfer(*transfer, call);
+        const auto& original = std::get<TransferAnswer>(result);
+        // Without a receipt, the skip was false, or a disaster recovery has discarded the original since.
+        original.receipt ? answer_with_original(*transfer, original, call) : send_transfer(*transfer, call);
       });
 }
 
-void ReferenceResolver::answer_with_original(TransferRequest transfer, const Receipt& original, Call call) {
+void ReferenceResolver::answer_with_original(TransferRequest transfer, const TransferAnswer& status,
+                                             Call call) {
+  const Receipt& original = status.receipt.value();
   const TransferFields fields = original.get_transfer().fields;
   // Unless it has a UUID and a created_at, the caller may as well mean a new payment, such as the next
   // month's rent.
@@ -117,18 +123,18 @@ void ReferenceResolver::answer_with_original(TransferRequest transfer, const Rec
   if (!call.has_created_at) transfer.created_at = fields.created_at;
   if (!has_same_content(transfer, fields))
     return submit_duplicate(std::move(transfer), original, std::move(call.callback), call.deadline);
-  if (transfer.created_at >= fields.created_at) return call.callback(create_replay_answer(original));
+  if (transfer.created_at >= fields.created_at) return call.callback(create_replay_answer(status));
   // Before format version 4, a UUID can have been paid several times, and each use keeps its own receipt.
-  reader_.read_status(
-      {.key = ReferenceKey{connections_.get_name(), transfer.reference, transfer.created_at},
-       .include_receipt = true},
-      {.deadline = call.deadline},
-      [transfer, original, callback = std::move(call.callback)](Result<TransferAnswer> result) {
-        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
-        const auto& use = std::get<TransferAnswer>(result).receipt;
-        const bool is_match = use && has_same_content(transfer, use->get_transfer().fields);
-        callback(create_replay_answer(is_match ? *use : original));
-      });
+  reader_.read_status({.key = ReferenceKey{connections_.get_name(), transfer.reference, transfer.created_at},
+                       .include_receipt = true},
+                      {.deadline = call.deadline},
+                      [transfer, status, callback = std::move(call.callback)](Result<TransferAnswer> result) {
+                        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+                        const auto& use = std::get<TransferAnswer>(result);
+                        const bool is_match =
+                            use.receipt && has_same_content(transfer, use.receipt->get_transfer().fields);
+                        callback(create_replay_answer(is_match ? use : status));
+                      });
 }
 
 // The ledger retains the original for as long as a created_at up to the original's can execute. So the

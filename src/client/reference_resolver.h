@@ -29,7 +29,8 @@ class ReferenceResolver {
                               TimePoint deadline);
   void send_transfer(const TransferRequest& transfer, Call call);
   void find_original(const TransferAnswer& skipped, Call call);
-  void answer_with_original(TransferRequest transfer, const Receipt& original, Call call);
+  // `status` has the receipt of the original.
+  void answer_with_original(TransferRequest transfer, const TransferAnswer& status, Call call);
 
   Connections& connections_;
   Reader& reader_;

@@ -30,10 +30,11 @@ Transfer to_transfer(const BatchItem& item) {
 
 TransferAnswer create_skipped_answer(SkipReason reason, const BatchItem& item,
                                      std::shared_ptr<BatchAttempts> attempts) {
-  return {
-      .skip_reason = reason,
-      .skipped_transfer = std::make_shared<TransferRequest>(TransferRequest::from_view(to_transfer(item))),
-      .attempts = std::move(attempts)};
+  auto transfer = std::make_shared<TransferRequest>(TransferRequest::from_view(to_transfer(item)));
+  // The library may send it again.
+  if (item.condition.options)
+    transfer->condition = {.deadline = item.condition.deadline, .options = item.condition.options};
+  return {.skip_reason = reason, .skipped_transfer = std::move(transfer), .attempts = std::move(attempts)};
 }
 
 uint64_t generate_stream_id() {
@@ -107,8 +108,7 @@ Submitter::Submitter(Connections& connections, Reader& reader)
 void Submitter::submit_transfer(const Transfer& transfer, const TransferCondition& condition,
                                 Callback<TransferAnswer> callback, TimePoint deadline) {
   try {
-    validate_transfer(transfer);
-    validate_transfer_condition(condition);
+    validate_transfer(transfer, condition);
   } catch (const Error& error) {
     return callback(error);
   }
@@ -460,10 +460,39 @@ void Submitter::deliver_receipts(BatchMap::iterator position, ReceiptRun run, Sk
     } else if (batch.callbacks[batch_offset]) {
       const bool is_replay = batch.attempts->resolve_replay(leaf);
       if (!is_replay) order_.remove_executed_batches(batch_id);
-      run_callback(batch.callbacks[batch_offset],
-                   TransferAnswer{TransferStatus::committed, leaf.id, std::move(receipt), is_replay});
+      TransferAnswer answer{TransferStatus::committed, leaf.id, std::move(receipt), is_replay};
+      if (is_opening_event(leaf)) {
+        deliver_opening_event(std::move(answer), batch.callbacks[batch_offset], batch.deadline);
+      } else {
+        run_callback(batch.callbacks[batch_offset], std::move(answer));
+      }
     }
   }
+}
+
+// A retry gets the opening event even after the payment has ended.
+void Submitter::deliver_opening_event(TransferAnswer answer, Callback<TransferAnswer>& callback,
+                                      TimePoint deadline) {
+  if (!answer.is_replay) {
+    answer.status = TransferStatus::pending;
+    answer.payment_state = PaymentState::queued;
+    return run_callback(callback, std::move(answer));
+  }
+  const TransferFields fields = answer.receipt.value().get_transfer().fields;
+  reader_.read_status(
+      {.key = ReferenceKey{std::string(fields.member), std::string(fields.reference), fields.created_at},
+       .include_receipt = true},
+      {.wait_while_pending = true, .deadline = deadline},
+      [opening = *answer.receipt,
+       callback = std::exchange(callback, nullptr)](Result<TransferAnswer> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return callback(mark_outcome_unknown(*error));
+        auto& current = std::get<TransferAnswer>(result);
+        if (!current.receipt || current.receipt->get_transfer().fields != opening.get_transfer().fields)
+          return callback(
+              Error(ErrorCode::unavailable, "a disaster recovery has discarded the payment; send it again"));
+        current.is_replay = true;
+        callback(std::move(result));
+      });
 }
 
 bool Submitter::needs_confirmation(BatchMap::iterator position, const Skips& skips) const {

@@ -92,6 +92,7 @@ class Submitter {
   // Answers the transfers that have a receipt in `update`. Throws an Error if `update` is wrong.
   Skips deliver_update(BatchMap::iterator position, ReplicaId replica, SubmitUpdate& update);
   void deliver_receipts(BatchMap::iterator position, ReceiptRun run, Skips& skips);
+  void deliver_opening_event(TransferAnswer answer, Callback<TransferAnswer>& callback, TimePoint deadline);
   bool needs_confirmation(BatchMap::iterator position, const Skips& skips) const;
   // Sends the attempt to another replica, which executes it if the origin has only claimed `skips`.
   void start_confirmation(BatchMap::iterator position, const Skips& skips, Duration timeout);

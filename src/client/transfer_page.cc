@@ -35,7 +35,7 @@ TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query
 
 SignedTransfer verify_signed_transfer(ClientContext& context, LogIndex index, SignedTransferAnswer answer) {
   const Receipt receipt(context.verify_receipts(std::move(answer.receipt)), 0);
-  if (receipt.get_index() != index || receipt.get_leaf().kind != EntryKind::transfer) {
+  if (receipt.get_index() != index || !has_transfer_body(receipt.get_leaf().kind)) {
     throw_error(ErrorCode::bad_signature, "the receipt is not that of a transfer at index {}", index);
   }
   verify_authorization(*context.get_configurations(), receipt.get_transfer(), answer.payload,

@@ -1,5 +1,7 @@
 #include "client/transfer_queue.h"
 
+#include "operations/operation_table.h"
+
 namespace lemark {
 namespace {
 
@@ -47,7 +49,8 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const Transf
   batch.builder.add_transfer(transfer, condition);
   batch.callbacks.push_back(std::move(callback));
   batch.byte_count += byte_count;
-  batch.has_checked_transfer |= condition.is_checked;
+  batch.has_checked_transfer |=
+      condition.is_checked || get_operation_definition(transfer.operation).is_command;
   batch.min_created_at = std::min(batch.min_created_at, transfer.created_at);
   batch.max_created_at = std::max(batch.max_created_at, transfer.created_at);
   batch.deadline = std::max(batch.deadline, deadline);

@@ -20,7 +20,8 @@ struct TransferRequest {
   uint64_t amount_minor = 0;
   std::string currency;
   std::string payload;
-  // With `identity` or `is_checked`, the answer can have a skip_reason, which the caller resolves.
+  // With `identity` or `is_checked`, the answer can have a skip_reason, which the caller resolves. With only
+  // `options`, and perhaps `deadline`, the library resolves it.
   TransferCondition condition;
 
   static TransferRequest from_view(const Transfer& transfer) {
@@ -42,6 +43,7 @@ struct TransferRequest {
 
 // The answer to a submission (`committed` with a receipt, or `expired`) or to a status query.
 // A rejected transfer is `committed`: its receipt holds the reason.
+// An open payment is `pending`, with a payment_state and the receipt of its opening event.
 struct TransferAnswer {
   TransferStatus status = TransferStatus::unknown;
   std::optional<EntryId> id;
@@ -55,7 +57,10 @@ struct TransferAnswer {
   // These two accompany skip_reason.
   std::shared_ptr<const TransferRequest> skipped_transfer;
   std::shared_ptr<BatchAttempts> attempts;
+  std::optional<PaymentState> payment_state;
 
+  // If true, `receipt` is not final: the payment has neither settled nor been rejected.
+  bool is_open() const { return payment_state.has_value(); }
   // Requires skip_reason. False, at most once per entry, if an attempt of this call has created `entry`.
   bool is_replay_of(const Receipt& entry) const { return attempts->resolve_replay(entry.get_leaf()); }
 };

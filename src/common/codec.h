@@ -10,7 +10,8 @@
 //   std::vector          u32 count, then the elements
 //   std::optional        bool, then the value if present
 //   std::variant         u8 alternative index, then the value
-//   struct               the members that its static tie_fields(self) lists, in that order
+//   struct               the members that its static tie_fields(self) lists, in that order,
+//                        or what its write_to(writer) writes and its read_from(reader) reads
 
 #include <algorithm>
 #include <bit>
@@ -32,6 +33,12 @@ concept ScalarField = std::is_integral_v<Value> || std::is_enum_v<Value>;
 template <typename Value>
 concept RecordField = requires(Value& value) {
   Value::tie_fields(value);
+};
+
+class ByteReader;
+template <typename Value>
+concept CustomField = requires(Value& value, ByteReader& reader) {
+  value.read_from(reader);
 };
 
 // An output on the stack, for an encoding whose size has a known bound.
@@ -114,6 +121,10 @@ class BasicByteWriter {
   template <RecordField Value>
   void write_field(const Value& value) {
     std::apply([this](const auto&... fields) { this->write_fields(fields...); }, Value::tie_fields(value));
+  }
+  template <CustomField Value>
+  void write_field(const Value& value) {
+    value.write_to(*this);
   }
 
   Output& output_;
@@ -200,6 +211,10 @@ class ByteReader {
   template <RecordField Value>
   void read_field(Value& value) {
     std::apply([this](auto&... fields) { this->read_fields(fields...); }, Value::tie_fields(value));
+  }
+  template <CustomField Value>
+  void read_field(Value& value) {
+    value.read_from(*this);
   }
 
   ByteView remaining_;

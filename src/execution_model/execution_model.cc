@@ -9,8 +9,6 @@
 namespace lemark {
 namespace {
 
-__extension__ using WideInteger = __int128;
-
 constexpr Timestamp microseconds_per_second = 1'000'000;
 constexpr Timestamp max_created_at_lead = 5 * microseconds_per_second;
 constexpr uint64_t max_owned_account_count = 1'048'576;
@@ -21,13 +19,15 @@ std::string_view parse_owner(std::string_view account_name) {
 
 std::string format_result(const ExecutionResult& result) {
   return fmt::format("{} with debtor_sequence {}, creditor_sequence {} and detail {}",
-                     result.outcome == Outcome::settled ? "settled" : get_reason_code(result.outcome),
+                     get_reason_code(result.outcome).empty() ? describe_outcome(result.outcome)
+                                                             : get_reason_code(result.outcome),
                      result.debtor_sequence, result.creditor_sequence, result.detail);
 }
 
 }  // namespace
 
-ExecutionModel::ExecutionModel(Configuration configuration, TimeModel time) : time_(time) {
+ExecutionModel::ExecutionModel(Configuration configuration, TimeModel time, QueueLimits limits)
+    : time_(time), queues_(limits) {
   activate_configuration(std::move(configuration));
 }
 
@@ -37,7 +37,7 @@ void ExecutionModel::restore_account(std::string_view name, std::string_view cur
 
 void ExecutionModel::append_uses(const KeyedLeaf& leaf, std::vector<ReferenceUse>& uses) const {
   const auto* body = std::get_if<TransferBody>(&leaf.body);
-  if (body == nullptr) return;
+  if (body == nullptr || is_final_leaf(leaf)) return;
   const TransferCondition& condition = leaf.get_condition();
   const bool is_duplicate = is_stated_duplicate(leaf);
   ReferenceUse use{
@@ -77,14 +77,15 @@ void ExecutionModel::prefetch_accounts(const KeyedLeaf& leaf) const {
 void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
   const LogIndex index = leaf.id.index;
   time_.start_frame(leaf.ledger_time, leaf.frame_version);
-  if (leaf.kind == EntryKind::governance) apply_governance(std::get<ByteView>(leaf.body));
+  if (leaf.kind == EntryKind::governance) apply_governance(std::get<ByteView>(leaf.body), leaf.id.term);
   if (leaf.kind == EntryKind::configuration) {
     if (!pending_configuration_) throw ModelViolation(index, "activates a configuration without a proposal");
     activate_configuration(std::move(*pending_configuration_));
     pending_configuration_.reset();
   }
-  if (leaf.kind == EntryKind::checkpoint) finish_frame();
+  if (leaf.kind == EntryKind::checkpoint || is_final_leaf(leaf)) return check_scheduled_leaf(leaf);
   const auto* body = std::get_if<TransferBody>(&leaf.body);
+  has_control_entry_ |= body == nullptr;
   if (body == nullptr) return;
 
   time_.retention_horizon = compute_horizon(time_.ledger_time);
@@ -103,6 +104,34 @@ void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
   }
 }
 
+void ExecutionModel::check_scheduled_leaf(const KeyedLeaf& leaf) {
+  const auto read_account = [this](std::string_view name, std::string_view currency) {
+    const auto owner = members_.find(parse_owner(name));
+    return AccountTerms{find_account(compute_name_key(currency, name)), get_debit_cap(name, currency),
+                        owner == members_.end() || owner->second->is_suspended};
+  };
+  if (!scheduled_leaves_ && !queues_.is_empty() && !has_control_entry_ && !pending_configuration_ &&
+      !leaf.is_resume_checkpoint)
+    scheduled_leaves_ = queues_.run_scheduler(leaf.ledger_time, read_account);
+  const bool expects_checkpoint = !scheduled_leaves_ || scheduled_leaves_->empty();
+  if (expects_checkpoint && leaf.kind == EntryKind::checkpoint) {
+    scheduled_leaves_.reset();
+    has_control_entry_ = false;
+    return finish_frame();
+  }
+  if (expects_checkpoint)
+    throw ModelViolation(leaf.id.index, "is not the checkpoint that ends the scheduler's run");
+  const auto [key, commitment, result] = scheduled_leaves_->front();
+  scheduled_leaves_->pop_front();
+  const auto* body = std::get_if<TransferBody>(&leaf.body);
+  if (body == nullptr || QueueModel::compute_payment_key(body->fields) != key ||
+      body->signature_commitment != commitment)
+    throw ModelViolation(leaf.id.index, "is not the final leaf of the payment that the scheduler ends next");
+  if (const ExecutionResult stated = remove_salt(*body); stated != result)
+    throw ModelViolation(leaf.id.index,
+                         fmt::format("is {}, expected {}", format_result(stated), format_result(result)));
+}
+
 void ExecutionModel::finish_frame() {
   time_.retention_horizon = compute_horizon(time_.ledger_time);
   time_.apply_reset();
@@ -113,13 +142,19 @@ Timestamp ExecutionModel::compute_horizon(Timestamp ledger_time) const {
   return static_cast<Timestamp>(std::max<WideInteger>(time_.retention_horizon, ledger_time - window));
 }
 
-void ExecutionModel::apply_governance(ByteView body) {
-  Proposal proposal = decode_value<SignedProposal>(body).proposal;
+void ExecutionModel::apply_governance(ByteView body, Term term) {
+  auto signed_proposal = decode_value<SignedProposal>(body);
+  if (signed_proposal.proposal.find_resume_checkpoint() == nullptr &&
+      verify_suspended_freeze(configuration_, signed_proposal) != nullptr)
+    return;
+  Proposal& proposal = signed_proposal.proposal;
   if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) time_.reset_time = reset->time;
   if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery))
     time_.apply_recovery(epoch->first_term.get_number());
   if (proposal.find_resume_checkpoint() != nullptr) {
     activate_configuration(std::move(proposal.configuration));
+    pending_configuration_.reset();
+    queues_.pause_members(term.get_number());
   } else {
     pending_configuration_ = std::move(proposal.configuration);
   }
@@ -164,8 +199,18 @@ ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf) {
   if (parse_owner(fields.debtor_account) != fields.member) return {Outcome::forbidden};
   if (configuration_.find_currency(fields.currency) == nullptr) return {Outcome::invalid_currency};
   Account* account = find_account(leaf.debtor_key);
-  if (fields.operation == Operation::transfer)
-    return execute_payment(fields, account, find_account(leaf.creditor_key));
+  const std::optional<PaymentOptions>& options = leaf.get_condition().options;
+  if ((options || fields.operation >= Operation::cancel_payment) && configuration_.rules_version < 2)
+    throw ModelViolation(leaf.id.index, "uses the queue before rules_version 2");
+  if (fields.operation >= Operation::cancel_payment) return queues_.execute_command(leaf);
+  if (fields.operation == Operation::transfer) {
+    const ExecutionResult result =
+        execute_payment(fields, account, find_account(leaf.creditor_key),
+                        options && queues_.is_behind_queue(fields, options->priority));
+    return options && result.outcome == Outcome::insufficient_funds
+               ? ExecutionResult{queues_.open_payment(leaf)}
+               : result;
+  }
   if (fields.operation == Operation::close_statement) {
     if (account == nullptr) return {Outcome::unknown_account};
     return {Outcome::settled, account->sequence, 0, account->balance_minor};
@@ -179,7 +224,7 @@ ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf) {
 }
 
 ExecutionResult ExecutionModel::execute_payment(const TransferFields& fields, Account* debtor,
-                                                Account* creditor) const {
+                                                Account* creditor, bool is_behind_queue) const {
   if (fields.amount_minor == 0) return {Outcome::zero_amount};
   if (fields.amount_minor > max_amount_minor) return {Outcome::invalid_amount};
   if (debtor == nullptr || creditor == nullptr) return {Outcome::unknown_account};
@@ -189,7 +234,7 @@ ExecutionResult ExecutionModel::execute_payment(const TransferFields& fields, Ac
   const WideInteger debtor_balance = WideInteger{debtor->balance_minor} - fields.amount_minor;
   const WideInteger creditor_balance = WideInteger{creditor->balance_minor} + fields.amount_minor;
   if (debtor_balance + get_debit_cap(fields.debtor_account, fields.currency) < 0 ||
-      debtor_balance < INT64_MIN)
+      debtor_balance < INT64_MIN || is_behind_queue)
     return {Outcome::insufficient_funds};
   if (creditor_balance > INT64_MAX) return {Outcome::invalid_amount};
   debtor->balance_minor = static_cast<int64_t>(debtor_balance);

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "execution_model/keyed_leaf.h"
+#include "execution_model/queue_model.h"
 #include "execution_model/time_model.h"
 #include "receipt/configuration.h"
 #include "receipt/leaf.h"
@@ -16,14 +17,13 @@ namespace lemark {
 
 class ExecutionModel {
  public:
-  struct Account {
-    int64_t balance_minor = 0;
-    uint64_t sequence = 0;
-  };
+  using Account = ModelAccount;
 
-  // Starts at genesis, or with the values of a snapshot, whose accounts go to restore_account.
-  explicit ExecutionModel(Configuration configuration, TimeModel time = {});
+  // Starts at genesis, or with the values of a snapshot, whose accounts go to restore_account and table
+  // pieces to restore_table_piece.
+  explicit ExecutionModel(Configuration configuration, TimeModel time = {}, QueueLimits limits = {});
   void restore_account(std::string_view name, std::string_view currency, Account account);
+  void restore_table_piece(ByteView piece) { queues_.restore_piece(piece); }
 
   // Appends the input of ReferenceModel for `leaf`, which is the next leaf.
   void append_uses(const KeyedLeaf& leaf, std::vector<ReferenceUse>& uses) const;
@@ -37,18 +37,25 @@ class ExecutionModel {
   const TimeModel& get_time() const { return time_; }
 
  private:
-  void apply_governance(ByteView body);
+  bool is_final_leaf(const Leaf& leaf) const { return scheduled_leaves_ || queues_.is_final_leaf(leaf); }
+  // `leaf` is a final leaf or a checkpoint.
+  void check_scheduled_leaf(const KeyedLeaf& leaf);
+  void apply_governance(ByteView body, Term term);
   void activate_configuration(Configuration configuration);
   Timestamp compute_horizon(Timestamp ledger_time) const;
   Account* find_account(const NameKey& key);
   Account& open_account(std::string_view name, std::string_view currency);
   uint64_t get_debit_cap(std::string_view name, std::string_view currency) const;
   ExecutionResult execute_operation(const KeyedLeaf& leaf);
-  ExecutionResult execute_payment(const TransferFields& fields, Account* debtor, Account* creditor) const;
+  ExecutionResult execute_payment(const TransferFields& fields, Account* debtor, Account* creditor,
+                                  bool is_behind_queue) const;
 
   Configuration configuration_;
   std::optional<Configuration> pending_configuration_;
   TimeModel time_;
+  QueueModel queues_;
+  bool has_control_entry_ = false;                                     // Since the last checkpoint.
+  std::optional<std::deque<QueueModel::FinalLeaf>> scheduled_leaves_;  // The rest of the current run.
   absl::flat_hash_map<NameKey, Account> accounts_;
   absl::flat_hash_map<std::string, uint64_t> owned_account_counts_;
   absl::flat_hash_map<std::string_view, const MemberRecord*> members_;  // Of configuration_.

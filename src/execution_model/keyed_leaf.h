@@ -27,6 +27,7 @@ struct KeyedLeaf : Leaf {
   bool has_uuid = false;
   bool is_marker = false;
   bool is_hold = false;
+  bool is_resume_checkpoint = false;  // Only its frame shows that, so the caller sets it.
   std::optional<NameKey> message_key;
   std::array<NameKey, max_fingerprint_count> fingerprint_keys{};  // As in IdentityUse.
 };

@@ -8,8 +8,9 @@ namespace lemark {
 // All models together, for a ledger that fits in memory.
 class MemoryModel {
  public:
-  explicit MemoryModel(Configuration genesis, uint64_t horizon_entry_count = model_horizon_entry_count)
-      : execution_(std::move(genesis)), conditions_(horizon_entry_count) {}
+  explicit MemoryModel(Configuration genesis, uint64_t horizon_entry_count = model_horizon_entry_count,
+                       QueueLimits limits = {})
+      : execution_(std::move(genesis), {}, limits), conditions_(horizon_entry_count) {}
 
   // Takes the leaves from index 1 on. Throws ModelViolation.
   void check_leaf(const KeyedLeaf& leaf) {

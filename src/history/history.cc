@@ -158,7 +158,14 @@ StoredTransfer History::read_transfer(LogIndex index) const {
       if (result->disposition == Disposition::appended && next_index++ == index) return {batch, offset};
     }
   }
-  throw_error(ErrorCode::not_found, "entry {} is not a transfer", index);
+  if (index < next_index || index - next_index >= frame->scheduled_entries.size())
+    throw_error(ErrorCode::not_found, "entry {} is not a transfer", index);
+  const auto body = decode_value<TransferBody>(frame->scheduled_entries[index - next_index].get_view());
+  const auto opening = find_reference(create_payment_search(body.fields, /*is_final_leaf=*/false));
+  if (!opening || opening->first_index >= index)
+    throw_error(ErrorCode::unavailable, "the opening event of entry {} is not in this replica's history",
+                index);
+  return read_transfer(opening->first_index);
 }
 
 std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& search,

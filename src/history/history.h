@@ -28,7 +28,8 @@ class History {
   ReceiptRange read_receipts(LogIndex first_index, uint64_t max_count) const;
   // Returns about 256 KiB of consecutive frames, from the one that holds `index`.
   std::vector<SharedFrame> read_frames(LogIndex index) const;
-  // Throws Error(not_found) if entry `index` is not a transfer.
+  // Throws Error(not_found) if entry `index` is neither a transfer nor an event. A final leaf gives the
+  // transfer of its opening event.
   StoredTransfer read_transfer(LogIndex index) const;
 
   // Returns the receipt of the first match in the search's order that is not a rejected duplicate, or else

@@ -153,7 +153,7 @@ LeafList decode_leaf_block(ByteView block) {
         LeafFields::tie_fields(fields));
     Leaf leaf{
         fields.kind, {fields.term, fields.index}, fields.ledger_time, to_byte_view(fields.control_body)};
-    if (fields.kind == EntryKind::transfer) leaf.body = get_transfer_body(fields);
+    if (has_transfer_body(fields.kind)) leaf.body = get_transfer_body(fields);
     leaves.append(leaf);
   }
   reader.expect_end();

@@ -173,6 +173,8 @@ bool ReferenceFinder::search_leaves(SegmentReader& segment, IndexRange range) {
     const Leaf leaf = parse_leaf(segment.read_leaf(index));
     const auto* transfer = std::get_if<TransferBody>(&leaf.body);
     if (transfer == nullptr || !is_match(transfer->fields)) continue;
+    if (search_.is_final_leaf && (is_opening_event(leaf) || transfer->result.outcome == Outcome::duplicate))
+      continue;
     const bool is_final = search_.accepts_outcome(transfer->result.outcome);
     if (is_final || !result_) result_ = segment.read_receipts({index, index});
     if (is_final) return true;

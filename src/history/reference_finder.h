@@ -16,6 +16,8 @@ struct ReferenceSearch {
   bool is_first_use = false;  // Finds the oldest match, even if that is a rejected duplicate.
   // With is_first_use: a committed use of the reference, or 0. It can spare the search of the archives.
   LogIndex known_use_index = 0;
+  // With transfer_digest: only the final leaf of that payment matches, not its opening event or a duplicate.
+  bool is_final_leaf = false;
 
   // A search by date or time finds the oldest match too, and any other the newest. The oldest spans of the
   // reference tree are the largest, so a forward search usually ends in its first few tables.
@@ -25,6 +27,16 @@ struct ReferenceSearch {
     return is_first_use || transfer_digest || outcome != Outcome::duplicate;
   }
 };
+
+// Finds the opening event of the payment with `fields`, or with `is_final_leaf`, the entry that has ended it.
+inline ReferenceSearch create_payment_search(const TransferFields& fields, bool is_final_leaf) {
+  return {.member = std::string(fields.member),
+          .reference = std::string(fields.reference),
+          .created_at = {fields.created_at, fields.created_at},
+          .transfer_digest = compute_transfer_digest(fields),
+          .is_first_use = true,
+          .is_final_leaf = is_final_leaf};
+}
 
 // The state of a search for the key of one spelling. The search methods return true if the result is final.
 class ReferenceFinder {

@@ -1,2 +1,2 @@
-lemark_add_library(ledger lemark_wire PkgConfig::Xxhash)
+lemark_add_library(ledger lemark_wire PkgConfig::Xxhash absl::btree absl::flat_hash_map)
 target_compile_definitions(lemark_ledger PRIVATE XXH_INLINE_ALL)

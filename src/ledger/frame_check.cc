@@ -63,13 +63,15 @@ std::vector<SignedItem> list_signed_items(size_t control_entry_count, std::span<
 SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const FramePreparation& preparation) {
   const FrameHeader& header = frame.header;
   const auto& [batches, lookup, transfers, stated_leaves, block_references] = preparation;
-  const FrameOutput output =
-      ledger.execute_frame({header.term, header.ledger_time, frame.control_entries, batches,
-                            frame.proposal.has_value(), frame.salt_key, lookup ? &*lookup : nullptr,
-                            transfers, /*defers_leaves=*/true, frame.version, frame.get_clock_time()});
-  const bool results_match = output.entry_count == header.entry_count &&
-                             output.ends_with_checkpoint == frame.proposal.has_value() &&
-                             std::ranges::equal(encode_results(output.results), frame.results.get_view());
+  const FrameOutput output = ledger.execute_frame(
+      {header.term, header.ledger_time, frame.control_entries, batches, frame.proposal.has_value(),
+       frame.salt_key, lookup ? &*lookup : nullptr, transfers, /*defers_leaves=*/true, frame.version,
+       frame.get_clock_time(), frame.has_resume_checkpoint()});
+  const bool results_match =
+      output.entry_count == header.entry_count && output.ends_with_checkpoint == frame.proposal.has_value() &&
+      std::ranges::equal(encode_results(output.results), frame.results.get_view()) &&
+      std::ranges::equal(output.scheduled_entries, frame.scheduled_entries, std::ranges::equal,
+                         &SharedBytes::get_view, &SharedBytes::get_view);
   if (results_match) {
     SharedHashedLeaves leaves = stated_leaves ? stated_leaves : hash_stated_leaves(frame, batches);
     LEMARK_CHECK(leaves != nullptr, "the executed frame at index {} has no leaves", header.first_index);

@@ -48,6 +48,7 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
 void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
   if (entry.kind == EntryKind::governance) {
     const Proposal proposal = decode_value<SignedProposal>(entry.body).proposal;
+    has_recovery_ |= proposal.find_resume_checkpoint() != nullptr;
     if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery))
       changes_.end.time.apply_reset(reset->time);
     if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery))
@@ -89,11 +90,31 @@ FrameOutput FrameExecutor::execute_entries() {
   }
   frame_state_.emplace(get_configuration(), state_.accounts, state_.tables, changes_.movements);
   output_.ends_with_checkpoint = input_.ends_with_checkpoint;
+  if (has_recovery_) get_scheduler().pause_members(input_.term.get_number());
   execute_transfers();
+  schedule_payments();
   if (output_.ends_with_checkpoint) ++output_.entry_count;
 
   if (output_.entry_count > 0) finish_frame();
   return std::move(output_);
+}
+
+void FrameExecutor::schedule_payments() {
+  FrameBoundary& end = changes_.end;
+  const bool has_control_entry = end.has_control_entry || !input_.control_entries.empty();
+  end.has_control_entry = has_control_entry && !output_.ends_with_checkpoint;
+  OpenPaymentTable& payments = state_.tables.resident.get_table<OpenPayment>();
+  if (payments.count_payments() == 0) return;
+  if (end.configuration_state != state_.get_latest().configuration_state) payments.mark_all_accounts();
+  for (const Movement& movement : changes_.movements) payments.mark_account(movement.creditor);
+  if (!output_.ends_with_checkpoint) return;
+  state_.has_scheduler_backlog = true;
+  if (has_control_entry || end.configuration_state->pending || input_.is_resume_checkpoint) return;
+  auto [entries, has_backlog] = get_scheduler().run_scheduler(get_next_index(), input_.salt_key.value());
+  state_.has_scheduler_backlog = has_backlog;
+  ++state_.scheduler_run_count;
+  output_.entry_count += entries.size();
+  output_.scheduled_entries = std::move(entries);
 }
 
 void FrameExecutor::finish_frame() {
@@ -241,6 +262,8 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
   if (has_version_4_ && (keys.is_hold || (!keys.has_identity() && get_guard().is_reference_held(keys))))
     return append_transfer(make_duplicate_result(0));
   if (input_.ledger_time > transfer.deadline) return append_transfer({Outcome::deadline_passed});
+  frame_state_->set_entry({get_next_index(), input_.ledger_time});
+  if (transfer.has_options) return append_transfer(get_scheduler().enter_payment(transfer));
   return append_transfer(execute_operation(*frame_state_, transfer.fields));
 }
 
@@ -351,7 +374,8 @@ FrameContent make_frame_content(const FrameInput& input, const FrameOutput& outp
                                   static_cast<uint32_t>(output.entry_count), input.ledger_time},
                        .control_entries = {input.control_entries.begin(), input.control_entries.end()},
                        .salt_key = input.salt_key,
-                       .version = input.version};
+                       .version = input.version,
+                       .scheduled_entries = output.scheduled_entries};
   if (output.ends_with_checkpoint) content.proposal.emplace();
   return content;
 }

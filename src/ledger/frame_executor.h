@@ -3,6 +3,7 @@
 #include "ledger/frame_state.h"
 #include "ledger/ledger_state.h"
 #include "ledger/payment_guard.h"
+#include "ledger/payment_scheduler.h"
 
 namespace lemark {
 
@@ -55,6 +56,11 @@ class FrameExecutor {
     return {
         state_.tables, lookup_->stored_keys, {output_.previous_term, output_.first_index - 1}, input_.term};
   }
+  PaymentScheduler get_scheduler() {
+    return {frame_state_.value(), state_.accounts, state_.tables, input_.ledger_time};
+  }
+  // Notes what the frame has changed for the open payments, and runs the scheduler if that is due.
+  void schedule_payments();
   void append_leaves();
   LogIndex get_next_index() const { return output_.first_index + output_.entry_count; }
 
@@ -66,6 +72,7 @@ class FrameExecutor {
   BatchLookup repeated_lookup_;
   SharedPreparedTransfers prepared_ = input_.prepared;
   KeyLists imported_keys_;
+  bool has_recovery_ = false;
   FrameChanges changes_;
   FrameOutput output_;
   std::optional<FrameState> frame_state_;         // Set once the frame's configuration is known.

@@ -26,6 +26,9 @@ class FrameState final : public OperationState {
   // Later savepoints become invalid.
   void roll_back_to(const FrameSavepoint& savepoint);
 
+  void set_entry(EntryContext entry) { entry_ = entry; }
+
+  EntryContext get_entry() const override { return entry_; }
   bool has_currency(std::string_view code) override;
   std::optional<AccountView> find_account(const HashedAccountName& account,
                                           std::string_view currency) const override;
@@ -40,6 +43,7 @@ class FrameState final : public OperationState {
   AccountTable& accounts_;
   LedgerTables& tables_;
   std::vector<Movement>& movements_;
+  EntryContext entry_;
   std::array<char, Account::currency_bytes> last_currency_{};  // The last that has_currency has found.
 };
 

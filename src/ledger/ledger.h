@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "api/open_payments.h"
 #include "ledger/configuration_state.h"
 #include "ledger/ledger_delta.h"
 #include "ledger/prepared_transfers.h"
@@ -36,6 +37,9 @@ struct FrameInput {
   // The leader's latest estimate of the present, if ledger_time may lag. A transfer whose deadline lies
   // between the two is skipped: it may be late, but its entry could not say so.
   Timestamp clock_time = 0;
+  // The frame ends the ledger that a disaster recovery has salvaged. The scheduler does not run in it, since
+  // the lost entries may have cancelled any open payment.
+  bool is_resume_checkpoint = false;
 };
 
 struct FrameOutput {
@@ -46,6 +50,7 @@ struct FrameOutput {
   std::vector<TransferResult> results;  // One per transfer of every batch.
   // Also set without FrameInput::ends_with_checkpoint if a result is_stream_advance.
   bool ends_with_checkpoint = false;
+  std::vector<SharedBytes> scheduled_entries;  // As in FrameContent.
 };
 
 // The executed frame without its results, batches and certificate. Its proposal, if it has one, is zeroed.
@@ -55,6 +60,12 @@ struct AccountState {
   int64_t balance_minor = 0;
   uint64_t debit_cap_minor = 0;
   uint64_t sequence = 0;
+};
+
+struct SchedulerStatus {
+  size_t open_payment_count = 0;
+  bool has_backlog = false;  // A hint that the next run has entries.
+  uint64_t run_count = 0;    // Since this Ledger was constructed.
 };
 
 struct LedgerState;
@@ -114,6 +125,9 @@ class Ledger {
   const SharedConfigurationState& get_configuration_state() const;
   const KeyImportProgress& get_key_import() const;
   PreparationBasis get_preparation_basis() const;
+  SchedulerStatus get_scheduler_status() const;
+  // False if no entry has opened a payment of `member`.
+  bool has_queued_payments(std::string_view member) const;
   // The index of the first entry with this identity, while the reference is retained.
   // It reads from disk unless `lookup` is a look_up_reference in the current stored references.
   std::optional<LogIndex> find_reference(std::string_view member, std::string_view reference,
@@ -153,6 +167,10 @@ class Ledger {
   Timestamp get_committed_time() const;
   Timestamp get_committed_retention_horizon() const;
   std::optional<AccountState> find_committed_account(std::string_view name, std::string_view currency) const;
+
+  // Nothing unless the transfer is an open payment.
+  std::optional<PaymentState> find_committed_payment_state(const TransferFields& fields) const;
+  OpenPaymentsAnswer list_committed_payments(const OpenPaymentsQuery& query) const;
 
   // For the trace checks, which must not rely on the methods that answers use.
   StateReport report_committed_state() const;

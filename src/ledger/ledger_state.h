@@ -22,17 +22,19 @@ struct FrameBoundary {
   SharedConfigurationState configuration_state;
   size_t account_count = 0;
   LedgerTables::Savepoints savepoints{};
-  bool has_version_4 = false;  // Then no later frame has an earlier version.
-  uint8_t marker_version = 0;  // Of the last snapshot marker since the last snapshot point, or 0.
+  bool has_version_4 = false;      // Then no later frame has an earlier version.
+  bool has_control_entry = false;  // Since the last checkpoint.
+  uint8_t marker_version = 0;      // Of the last snapshot marker since the last snapshot point, or 0.
   KeyImportProgress key_import;
   uint64_t configuration_checksum = 0;
   uint64_t checksum = 0;
   StateSample sample;
 
   uint64_t sum_fields() const {
-    uint64_t sum = sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon,
-                             time.confirmed_time, account_count, has_version_4, marker_version,
-                             key_import.imported_index, key_import.target_index, key_import.lost_key_time);
+    uint64_t sum =
+        sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon, time.confirmed_time,
+                  account_count, has_version_4, has_control_entry, marker_version, key_import.imported_index,
+                  key_import.target_index, key_import.lost_key_time);
     for (const auto& [segment_count, record_count, replaced_count] : savepoints)
       sum += sum_words(segment_count, record_count, replaced_count);
     return sum;
@@ -83,6 +85,9 @@ struct LedgerState {
   // replace.
   LogIndex substituted_index = 0;
   SharedStoredReferences original_references;
+  // As in SchedulerStatus. They affect no result.
+  bool has_scheduler_backlog = false;
+  uint64_t scheduler_run_count = 0;
   MerkleTree tree;
   FrameBoundary committed;
   std::deque<FrameChanges> uncommitted;

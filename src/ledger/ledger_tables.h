@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/open_payment_table.h"
 #include "ledger/resident_table.h"
 #include "ledger/stream_order.h"
 
@@ -19,8 +20,18 @@ struct Reconciliation {
   uint64_t key = 0;  // Of the member.
 };
 
+// The last netting pass. Its table has at most one record.
+struct NettingCursor {
+  static constexpr TableNumber table_number = 6;
+
+  uint64_t key = 0;
+  uint64_t second = 0;  // Of its ledger time.
+  RecordText<8> currency;
+};
+
 // To add a table to the state, list its record type here.
-using ResidentTables = ResidentTableList<StreamSlot, ImportCompletion, Reconciliation>;
+using ResidentTables =
+    ResidentTableList<StreamSlot, ImportCompletion, Reconciliation, OpenPayment, MemberQueue, NettingCursor>;
 
 // The keyed state of execution. `references` and `keys` have a segment for each interval between snapshot
 // points that the stored references lack.

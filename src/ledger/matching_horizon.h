@@ -12,6 +12,9 @@ struct ExecutionLimits {
   size_t min_sealed_record_count = size_t{1} << 15;
   uint64_t stream_set_count = 256;  // Per member.
   uint64_t streams_per_set = 16;
+  size_t open_payment_count = size_t{1} << 17;  // Per member.
+  size_t scheduler_step_count = 64;  // After this many, a run of the scheduler starts no further round.
+  size_t netting_candidate_count = 1024;
 };
 
 // The uses of a fingerprint or another key by the entries of one segment.

@@ -30,7 +30,8 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
   };
   for (const SharedBatch& batch : batches) {
     const bool is_authorized = is_batch_authorized(basis.configuration_state->configuration, *batch);
-    prepared->batches.push_back({is_authorized, batch->has_conditions, batch->check_time, batch->stream});
+    prepared->batches.push_back({is_authorized, batch->has_conditions, batch->check_time, batch->stream,
+                                 &batch->signature_commitment});
     const std::string_view member = copy_text(batch->member);
     for (const BatchItem& item : batch->items) {
       const TransferFields& fields = item.fields;
@@ -42,12 +43,15 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
              compute_account_hash(basis.hash_seed, fields.creditor_account, fields.currency)},
             copy_text(fields.currency),
             fields.amount_minor,
-            fields.operation},
+            fields.operation,
+            /*is_behind_queue=*/false,
+            item.payload},
            fields.created_at,
            get_content_tag(item.transfer_digest),
            &item,
            &prepared->batches.back(),
            item.condition.is_checked,
+           item.condition.options.has_value(),
            item.condition.duplicate_of.value_or(0),
            item.condition.deadline.value_or(UINT64_MAX)});
     }

@@ -20,6 +20,7 @@ struct PreparedBatch {
   bool has_conditions = false;
   std::optional<Timestamp> check_time;
   std::optional<StreamPosition> stream;
+  const Digest* signature_commitment = nullptr;
 };
 
 struct PreparedTransfer {
@@ -29,6 +30,7 @@ struct PreparedTransfer {
   const BatchItem* item = nullptr;
   const PreparedBatch* batch = nullptr;
   bool is_checked = false;
+  bool has_options = false;
   LogIndex duplicate_of = 0;  // 0 if its condition has none.
   Timestamp deadline = UINT64_MAX;
 };

@@ -87,19 +87,27 @@ class ResidentTable final : public KeyedTable<Record> {
   size_t merged_count_ = 0;  // Of the records of the oldest segment.
 };
 
-// One ResidentTable for each of Records.
+// A record type with secondary indexes specialises this, with a table that has the methods of ResidentTable.
+template <typename Record>
+struct TableSelector {
+  using Table = ResidentTable<Record>;
+};
+template <typename Record>
+using TableOf = typename TableSelector<Record>::Table;
+
+// One table for each of Records.
 template <typename... Records>
 class ResidentTableList {
  public:
   static constexpr size_t table_count = sizeof...(Records);
 
-  explicit ResidentTableList(uint64_t hash_seed) : tables_(ResidentTable<Records>(hash_seed)...) {
+  explicit ResidentTableList(uint64_t hash_seed) : tables_(TableOf<Records>(hash_seed)...) {
     static_assert(((count_tables(Records::table_number) == 1) && ...), "a table_number is used twice");
   }
 
   template <typename Record>
-  ResidentTable<Record>& get_table() {
-    return std::get<ResidentTable<Record>>(tables_);
+  TableOf<Record>& get_table() {
+    return std::get<TableOf<Record>>(tables_);
   }
   // Returns false if no table has `table_number`.
   bool visit_table(TableNumber table_number, const auto& visit) {
@@ -115,7 +123,7 @@ class ResidentTableList {
     return std::ranges::count(std::array{recent_uses_table_number, Records::table_number...}, number);
   }
 
-  std::tuple<ResidentTable<Records>...> tables_;
+  std::tuple<TableOf<Records>...> tables_;
 };
 
 }  // namespace lemark

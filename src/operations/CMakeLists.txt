@@ -1,1 +1,1 @@
-lemark_add_library(operations lemark_common)
+lemark_add_library(operations lemark_crypto)

@@ -29,12 +29,19 @@ struct AccountView {
   uint64_t debit_cap_minor = 0;
 };
 
+// The entry that the executing request gets.
+struct EntryContext {
+  LogIndex index = 0;
+  Timestamp ledger_time = 0;
+};
+
 // The replicated state, as the execution of an operation reads and changes it. The ledger can undo each
 // change, and includes it in snapshots, so an operation holds only business rules.
 class OperationState {
  public:
   virtual ~OperationState() = default;
 
+  virtual EntryContext get_entry() const = 0;
   // `code` has passed validate_currency_code.
   virtual bool has_currency(std::string_view code) = 0;
 

@@ -9,6 +9,9 @@ namespace lemark {
 extern const OperationDefinition transfer_operation;
 extern const OperationDefinition open_account_operation;
 extern const OperationDefinition close_statement_operation;
+extern const OperationDefinition cancel_payment_operation;
+extern const OperationDefinition amend_payment_operation;
+extern const OperationDefinition resume_payments_operation;
 
 namespace {
 
@@ -17,6 +20,10 @@ constexpr std::array listed_operations = {
     &transfer_operation,
     &open_account_operation,
     &close_statement_operation,
+    // Rules version 2.
+    &cancel_payment_operation,
+    &amend_payment_operation,
+    &resume_payments_operation,
 };
 
 // Equals get_account_owner(account_name) == member, since no member's name has a '/', and saves its search.

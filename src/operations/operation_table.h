@@ -18,6 +18,8 @@ struct OperationFields {
   std::string_view currency;
   uint64_t amount_minor = 0;
   Operation operation = Operation::transfer;
+  bool is_behind_queue = false;  // Queued payments have the first claim to the debtor's funds.
+  ByteView payload;
 };
 
 struct OperationDefinition {
@@ -25,6 +27,7 @@ struct OperationDefinition {
   std::string_view name;  // In JSON and in reports.
   // The ledger executes no batch with the operation before governors have activated this version.
   uint32_t rules_version = 1;
+  bool is_command = false;  // Its entry is an event, which a feed has only on request.
   // The JSON key of ExecutionResult::detail after `settled`, or empty if that is 0. An operation with a
   // detail moves no money, since the salt of its leaf then occupies creditor_sequence.
   std::string_view detail_name;

@@ -25,6 +25,10 @@ constexpr std::array<OutcomeText, static_cast<size_t>(max_outcome) + 1> outcome_
     {"AG01", "transaction forbidden"},
     {"AG03", "account limit reached"},
     {"AB03", "deadline passed"},
+    {"", "queued"},
+    {"DS02", "cancelled"},
+    {"NOOR", "payment not open"},
+    {"AG03", "queue limit reached"},
 }};
 
 const OutcomeText& get_outcome_text(Outcome outcome) {

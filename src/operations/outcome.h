@@ -6,7 +6,7 @@
 
 namespace lemark {
 
-// `settled`, or a rejection with its ISO 20022 reason code.
+// `settled`, `queued`, or a rejection with its ISO 20022 reason code.
 enum class Outcome : uint8_t {
   settled = 0,
   zero_amount = 1,            // AM01
@@ -19,10 +19,14 @@ enum class Outcome : uint8_t {
   forbidden = 8,              // AG01
   account_limit_reached = 9,  // AG03
   deadline_passed = 10,       // AB03
+  queued = 11,                // Only in an opening event. The payment is neither settled nor rejected yet.
+  cancelled = 12,             // DS02
+  payment_not_open = 13,      // NOOR
+  queue_limit_reached = 14,   // AG03
 };
-constexpr Outcome max_outcome = Outcome::deadline_passed;
+constexpr Outcome max_outcome = Outcome::queue_limit_reached;
 
-// Returns "" for `settled`.
+// Returns "" for `settled` and `queued`.
 std::string_view get_reason_code(Outcome outcome);
 std::string_view describe_outcome(Outcome outcome);
 

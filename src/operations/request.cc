@@ -20,4 +20,11 @@ void validate_account_request(const Transfer& request) {
   }
 }
 
+void validate_payload_size(const Transfer& request, size_t expected_bytes) {
+  if (request.payload.size() != expected_bytes) {
+    throw_error(ErrorCode::invalid_argument, "the payload of operation {} has {} bytes, expected {}",
+                static_cast<unsigned>(request.operation), request.payload.size(), expected_bytes);
+  }
+}
+
 }  // namespace lemark

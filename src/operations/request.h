@@ -19,6 +19,9 @@ enum class Operation : uint8_t {
   transfer = 1,
   open_account = 2,
   close_statement = 3,
+  cancel_payment = 4,
+  amend_payment = 5,
+  resume_payments = 6,
 };
 
 // An account is (name, currency). Its name is "<member>" (the settlement account) or "<member>/<label>".
@@ -48,5 +51,7 @@ struct Transfer {
 void validate_text_field(std::string_view field_name, std::string_view text, size_t max_bytes);
 // Throws Error(invalid_argument) if `request` has a creditor or an amount.
 void validate_account_request(const Transfer& request);
+// Throws Error(invalid_argument) unless the payload has `expected_bytes`.
+void validate_payload_size(const Transfer& request, size_t expected_bytes);
 
 }  // namespace lemark

@@ -9,11 +9,12 @@ void validate_transfer_request(const Transfer& request) {
   validate_text_field("creditor_account", request.creditor_account, max_account_name_bytes);
 }
 
-Outcome check_settlement(const AccountView& debtor, const AccountView& creditor, int64_t amount_minor) {
+Outcome check_settlement(const AccountView& debtor, const AccountView& creditor, int64_t amount_minor,
+                         bool is_behind_queue) {
   if (debtor.id == creditor.id) return Outcome::forbidden;
   if (creditor.is_blocked) return Outcome::blocked_account;
   int64_t debtor_balance = 0;
-  if (__builtin_sub_overflow(debtor.balance_minor, amount_minor, &debtor_balance) ||
+  if (is_behind_queue || __builtin_sub_overflow(debtor.balance_minor, amount_minor, &debtor_balance) ||
       (debtor_balance < 0 && 0 - static_cast<uint64_t>(debtor_balance) > debtor.debit_cap_minor)) {
     return Outcome::insufficient_funds;
   }
@@ -32,7 +33,7 @@ ExecutionResult settle_transfer(OperationState& state, const OperationFields& fi
   if (!debtor || !creditor) return {Outcome::unknown_account};
 
   const auto amount_minor = static_cast<int64_t>(fields.amount_minor);
-  const Outcome outcome = check_settlement(*debtor, *creditor, amount_minor);
+  const Outcome outcome = check_settlement(*debtor, *creditor, amount_minor, fields.is_behind_queue);
   if (outcome != Outcome::settled) return {outcome};
   state.move_money(debtor->id, creditor->id, amount_minor);
   return {Outcome::settled, debtor->sequence + 1, creditor->sequence + 1};

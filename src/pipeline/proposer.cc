@@ -133,6 +133,17 @@ bool Proposer::should_advance_idle_time() const {
          leadership_.has_disk_space();
 }
 
+// The scheduler runs only at a checkpoint. Expiry and netting need one a second.
+bool Proposer::should_run_scheduler() const {
+  constexpr uint64_t max_uncommitted_count = 4096;
+  const SchedulerStatus status = ledger_.get_scheduler_status();
+  return status.open_payment_count > 0 &&
+         (status.has_backlog || runtime_.get_time() >= next_checkpoint_time_ + std::chrono::seconds(1)) &&
+         log_.count_uncommitted_entries() < max_uncommitted_count &&
+         leadership_.get_successor() == no_replica && log_writer_.has_capacity() &&
+         leadership_.has_disk_space();
+}
+
 bool Proposer::should_close_frame() const {
   const ReplicaOptions& options = runtime_.options;
   if (queue_.empty() || pending_frames_.size() >= max_pending_frame_count ||
@@ -296,11 +307,13 @@ void Proposer::make_progress() {
   }
   while (should_close_frame()) close_frame();
 
-  const bool needs_checkpoint = frame_log_.needs_checkpoint() || should_advance_idle_time();
+  const bool needs_checkpoint =
+      frame_log_.needs_checkpoint() || should_advance_idle_time() || should_run_scheduler();
   if (!is_checkpoint_due()) {
     if (needs_checkpoint || !queue_.empty()) timer_.schedule_wakeup(runtime_, next_checkpoint_time_);
   } else if (needs_checkpoint && pending_frames_.empty()) {
     append_draft({.ends_with_checkpoint = true});
+    if (should_run_scheduler()) timer_.schedule_wakeup(runtime_, next_checkpoint_time_);
   }
 }
 

@@ -6,11 +6,18 @@
 namespace lemark {
 namespace {
 
+constexpr std::array<std::string_view, 3> priority_names = {"urgent", "high", "normal"};
+
 void describe_transfer(const Configuration& configuration, const TransferBody& transfer, Json& output) {
   const TransferFields& fields = transfer.fields;
   const ExecutionResult result = remove_salt(transfer);
-  output["outcome"] = result.outcome == Outcome::settled ? "settled" : "rejected";
-  if (result.outcome != Outcome::settled) {
+  if (result.outcome == Outcome::settled) {
+    output["outcome"] = get_operation_definition(fields.operation).is_command ? "applied" : "settled";
+  } else if (result.outcome == Outcome::queued) {
+    output["outcome"] = "open";
+    output["payment_state"] = format_payment_state(PaymentState::queued);
+  } else {
+    output["outcome"] = "rejected";
     output["reason_code"] = get_reason_code(result.outcome);
     output["reason"] = describe_outcome(result.outcome);
   }
@@ -64,9 +71,27 @@ std::string_view format_status(TransferStatus status) {
 
 std::string_view format_operation(Operation operation) { return get_operation_definition(operation).name; }
 
+std::string_view format_payment_state(PaymentState state) {
+  constexpr std::array names = {"queued", "paused", "cancelling"};
+  return names.at(static_cast<size_t>(state) - 1);
+}
+
+std::string_view format_priority(Priority priority) {
+  return priority_names.at(static_cast<size_t>(priority));
+}
+
+Priority parse_priority(std::string_view name) {
+  const auto* match = std::ranges::find(priority_names, name);
+  if (match == priority_names.end()) {
+    throw_error(ErrorCode::invalid_argument, "priority {} is not one of {}", quote_text(name),
+                fmt::join(priority_names, ", "));
+  }
+  return static_cast<Priority>(match - priority_names.begin());
+}
+
 Json describe_leaf(const Configuration& configuration, const Leaf& leaf) {
   constexpr std::array kind_names = {"genesis",  "transfer",   "checkpoint",    "term_start", "nonce",
-                                     "snapshot", "governance", "configuration", "key_import"};
+                                     "snapshot", "governance", "configuration", "key_import", "event"};
   Json output = {{"transaction_id", format_transaction_id(leaf.id)},
                  {"index", leaf.id.index},
                  {"kind", kind_names.at(static_cast<size_t>(leaf.kind))},
@@ -74,6 +99,23 @@ Json describe_leaf(const Configuration& configuration, const Leaf& leaf) {
   if (const auto* transfer = std::get_if<TransferBody>(&leaf.body)) {
     describe_transfer(configuration, *transfer, output);
   }
+  return output;
+}
+
+Json describe_open_payment(const Configuration& configuration, const ListedPayment& payment) {
+  Json output = {{"index", payment.index},
+                 {"payment_state", format_payment_state(payment.state)},
+                 {"reference", payment.reference},
+                 {"created_at", format_timestamp(payment.created_at)},
+                 {"debtor_account", payment.debtor_account},
+                 {"creditor_account", payment.creditor_account}};
+  if (const CurrencyRecord* currency = configuration.find_currency(payment.currency))
+    output["amount"] = format_amount(payment.amount_minor, currency->minor_digits);
+  output["amount_minor"] = payment.amount_minor;
+  output["currency"] = payment.currency;
+  output["priority"] = format_priority(payment.priority);
+  output["position"] = payment.position;
+  output["expires_at"] = format_timestamp(payment.expires_at);
   return output;
 }
 

@@ -35,6 +35,12 @@ BatchItem make_batch_item(std::string_view member, const Transfer& transfer) {
           transfer.payload};
 }
 
+void validate_item_condition(Operation operation, const TransferCondition& condition) {
+  validate_transfer_condition(condition);
+  if (condition.options && operation != Operation::transfer)
+    throw_error(ErrorCode::invalid_argument, "operation {} has no options", static_cast<unsigned>(operation));
+}
+
 void read_conditions(ByteReader& reader, SignedBatch& batch) {
   batch.has_conditions = true;
   reader.read_fields(batch.stream);
@@ -42,7 +48,8 @@ void read_conditions(ByteReader& reader, SignedBatch& batch) {
     throw_error(ErrorCode::invalid_argument, "stream sequence is 0, expected at least 1");
   for (BatchItem& item : batch.items) {
     reader.read_fields(item.condition);
-    validate_transfer_condition(item.condition);
+    validate_item_condition(item.fields.operation, item.condition);
+    if (item.condition.options) batch.rules_version = std::max(batch.rules_version, queue_rules_version);
   }
 }
 
@@ -79,6 +86,9 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
     for (BatchItem& item : batch->items) reader.read_fields(item.condition.is_checked);
   }
   if (version == format_version_4) read_conditions(reader, *batch);
+  // Such a batch waits until the ledger has format version 4, without which no snapshot holds the queue.
+  if (batch->rules_version >= queue_rules_version && !batch->has_conditions)
+    throw_error(ErrorCode::invalid_argument, "a command requires batch version 4, not {}", version);
   reader.expect_end();
   return batch;
 }
@@ -201,6 +211,11 @@ void validate_transfer(const Transfer& transfer) {
     throw_error(ErrorCode::invalid_argument, "payload has {} bytes, the limit is {}", transfer.payload.size(),
                 max_payload_bytes);
   }
+}
+
+void validate_transfer(const Transfer& transfer, const TransferCondition& condition) {
+  validate_transfer(transfer);
+  validate_item_condition(transfer.operation, condition);
 }
 
 Digest compute_transfer_digest(const TransferFields& fields) {

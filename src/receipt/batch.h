@@ -27,7 +27,7 @@ namespace lemark {
 constexpr size_t max_batch_transfer_count = 1024;
 constexpr size_t max_payload_bytes = size_t{60} * 1024;
 constexpr size_t max_batch_bytes = size_t{2} << 20;
-constexpr size_t max_condition_bytes = 85;  // Of one encoded TransferCondition.
+constexpr size_t max_condition_bytes = 87;  // Of one encoded TransferCondition.
 
 // What a member authorises: a transfer with its payload replaced by the payload's SHA-256.
 struct TransferFields {
@@ -86,7 +86,7 @@ struct SignedBatch {
   std::optional<Timestamp> check_time;  // As in BatchCondition.
   std::optional<StreamPosition> stream;
   bool has_conditions = false;  // It has version 4.
-  uint32_t rules_version = 1;   // The first that has each of its operations.
+  uint32_t rules_version = 1;   // The first that has each of its operations and options.
   uint32_t tree_size = 0;
   Digest root{};
   Digest signature_commitment{};
@@ -101,6 +101,8 @@ using SharedBatch = std::shared_ptr<const SignedBatch>;
 
 // Throws Error(invalid_argument) if a field breaks a syntax or size limit.
 void validate_transfer(const Transfer& transfer);
+// The same for a transfer with its condition.
+void validate_transfer(const Transfer& transfer, const TransferCondition& condition);
 Digest compute_transfer_digest(const TransferFields& fields);
 // Distinguishes the transfers of one identity. A member that constructs a collision between two of
 // its own transfers only gets the second treated as a retry, which moves no money.

@@ -66,8 +66,7 @@ VerifiedEvidence verify_evidence(ConfigurationHistory& history, std::istream& in
   VerifiedEvidence evidence{verify_receipt(history, to_string_view(receipt_text))};
   evidence.unknown_recoveries = reader.list_added_recoveries();
   const Leaf leaf = parse_leaf(evidence.receipt.leaf);
-  if (leaf.kind != EntryKind::transfer)
-    throw_error(ErrorCode::invalid_argument, "the entry is not a transfer");
+  if (!has_transfer_body(leaf.kind)) throw_error(ErrorCode::invalid_argument, "the entry is not a transfer");
   Authorization authorization;
   ByteReader fields(encoded_authorization);
   fields.read_fields(evidence.payload, authorization);

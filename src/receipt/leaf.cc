@@ -13,9 +13,15 @@ constexpr size_t max_transfer_leaf_bytes = 1536;
 
 }  // namespace
 
+EntryKind get_entry_kind(const TransferBody& body) {
+  return get_operation_definition(body.fields.operation).is_command || body.result.outcome == Outcome::queued
+             ? EntryKind::event
+             : EntryKind::transfer;
+}
+
 void append_leaf(const Leaf& leaf, Bytes& output) {
   const auto* transfer_body = std::get_if<TransferBody>(&leaf.body);
-  LEMARK_CHECK((transfer_body != nullptr) == (leaf.kind == EntryKind::transfer),
+  LEMARK_CHECK((transfer_body != nullptr) == has_transfer_body(leaf.kind),
                "body does not match entry kind {}", static_cast<unsigned>(leaf.kind));
   FixedBuffer<max_transfer_leaf_bytes> buffer;
   BasicByteWriter writer(buffer);
@@ -32,15 +38,19 @@ Leaf parse_leaf(ByteView encoded) {
   }
   Leaf leaf;
   reader.read_fields(leaf.kind, leaf.id, leaf.ledger_time);
-  if (leaf.kind > EntryKind::key_import) {
+  if (leaf.kind > EntryKind::event) {
     throw_error(ErrorCode::invalid_argument, "unknown entry kind {}", static_cast<unsigned>(leaf.kind));
   }
-  if (leaf.kind == EntryKind::transfer) {
+  if (has_transfer_body(leaf.kind)) {
     auto& body = leaf.body.emplace<TransferBody>();
     reader.read_fields(body);
-    // Both throw for an unknown value.
-    get_operation_definition(body.fields.operation);
-    get_reason_code(body.result.outcome);
+    get_reason_code(body.result.outcome);  // Throws for an unknown value.
+    if (leaf.kind != get_entry_kind(body) ||
+        (body.result.outcome == Outcome::queued && body.fields.operation != Operation::transfer)) {
+      throw_error(ErrorCode::invalid_argument, "entry kind {} cannot have operation {} with outcome {}",
+                  static_cast<unsigned>(leaf.kind), static_cast<unsigned>(body.fields.operation),
+                  static_cast<unsigned>(body.result.outcome));
+    }
   } else {
     leaf.body = reader.read_value<ByteView>();
   }

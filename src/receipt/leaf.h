@@ -1,7 +1,7 @@
 #pragma once
 
 // Ledger leaves. Encoding: "lemark/leaf/v1", u8 kind, term, index, ledger time, then the body: the
-// fields of TransferBody for a transfer, and otherwise a length-prefixed byte string.
+// fields of TransferBody for a transfer or an event, and otherwise a length-prefixed byte string.
 
 #include <string>
 #include <variant>
@@ -13,7 +13,7 @@ namespace lemark {
 
 enum class EntryKind : uint8_t {
   genesis = 0,     // Body: the digest of configuration 0. Term, index and ledger time are 0.
-  transfer = 1,    // Any Operation.
+  transfer = 1,    // Any Operation other than a command. It is final.
   checkpoint = 2,  // Empty body.
   term_start = 3,  // Body: the leader's ElectionCertificate.
   nonce = 4,       // Body: the ID and fresh nonce of a replica that lost its signer state.
@@ -21,7 +21,12 @@ enum class EntryKind : uint8_t {
   governance = 6,
   configuration = 7,
   key_import = 8,  // Body: the SHA-256 of a KeyImport, whose keys would let a reader test guessed references.
+  event = 9,       // A command, or the opening of a payment that waits. It moves no money.
 };
+
+constexpr bool has_transfer_body(EntryKind kind) {
+  return kind == EntryKind::transfer || kind == EntryKind::event;
+}
 
 struct TransferBody {
   TransferFields fields;
@@ -35,8 +40,16 @@ struct Leaf {
   EntryKind kind = EntryKind::genesis;
   EntryId id;
   Timestamp ledger_time = 0;
-  std::variant<ByteView, TransferBody> body;  // TransferBody exactly if kind is `transfer`.
+  std::variant<ByteView, TransferBody> body;  // TransferBody exactly if kind is `transfer` or `event`.
 };
+
+// `transfer` or `event`. Throws Error(invalid_argument) if the operation is unknown.
+EntryKind get_entry_kind(const TransferBody& body);
+
+// True if the entry has opened a payment. A later transfer leaf with the same fields ends that.
+inline bool is_opening_event(const Leaf& leaf) {
+  return leaf.kind == EntryKind::event && std::get<TransferBody>(leaf.body).result.outcome == Outcome::queued;
+}
 
 // True if the entry moved money.
 inline bool is_settled_transfer(const Leaf& leaf) {

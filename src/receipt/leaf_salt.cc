@@ -33,6 +33,10 @@ TransferBody make_transfer_body(const SignedBatch& batch, const BatchItem& item,
       has_salt ? replace_salt(item.fields.operation, result, compute_leaf_salt(*salt_key, index)) : result};
 }
 
+void add_salt(TransferBody& body, const SaltKey& salt_key, LogIndex index) {
+  body.result = replace_salt(body.fields.operation, body.result, compute_leaf_salt(salt_key, index));
+}
+
 ExecutionResult remove_salt(const TransferBody& body) {
   return replace_salt(body.fields.operation, body.result, 0);
 }

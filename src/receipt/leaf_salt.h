@@ -17,6 +17,8 @@ TransferBody make_transfer_body(const SignedBatch& batch, const BatchItem& item,
                                 const ExecutionResult& result, const std::optional<SaltKey>& salt_key,
                                 LogIndex index);
 
+// Replaces the unused field of `body`, which is that of leaf `index`.
+void add_salt(TransferBody& body, const SaltKey& salt_key, LogIndex index);
 // The result that execution gave.
 ExecutionResult remove_salt(const TransferBody& body);
 

@@ -19,7 +19,13 @@ void validate_payment_identity(const PaymentIdentity& identity) {
 }
 
 void validate_transfer_condition(const TransferCondition& condition) {
-  const auto& [is_checked, identity, searched_id, duplicate_of, deadline] = condition;
+  const auto& [is_checked, identity, searched_id, duplicate_of, deadline, options] = condition;
+  if (options) {
+    if (!is_checked) throw_error(ErrorCode::invalid_argument, "options require is_checked");
+    if (options->mode != PaymentMode::queue)
+      throw_error(ErrorCode::invalid_argument, "unknown mode {}", static_cast<unsigned>(options->mode));
+    validate_priority(options->priority);
+  }
   if (deadline && !is_checked) throw_error(ErrorCode::invalid_argument, "deadline requires is_checked");
   if ((identity && !is_checked) || (searched_id && !identity) || (duplicate_of && !searched_id)) {
     throw_error(ErrorCode::invalid_argument,

@@ -6,8 +6,10 @@
 #include <array>
 #include <optional>
 
+#include "common/codec.h"
 #include "common/error.h"
 #include "common/types.h"
+#include "operations/payment_options.h"
 
 namespace lemark {
 
@@ -86,10 +88,27 @@ struct TransferCondition {
   std::optional<LogIndex> duplicate_of;  // The search found this entry, so the transfer must move no money.
   // Execution rejects the transfer with AB03 at any later ledger time. It requires is_checked.
   std::optional<Timestamp> deadline;
+  // With them, the transfer may stay open, until `deadline` at the latest. They require is_checked.
+  std::optional<PaymentOptions> options;
 
   bool operator==(const TransferCondition&) const = default;
-  static auto tie_fields(auto& self) {
-    return std::tie(self.is_checked, self.identity, self.searched_id, self.duplicate_of, self.deadline);
+
+  // The first byte has two flags, so that options cost the other transfers nothing.
+  static constexpr uint8_t checked_flag = 1;
+  static constexpr uint8_t options_flag = 2;
+  void write_to(auto& writer) const {
+    writer.write_fields(static_cast<uint8_t>((is_checked ? checked_flag : 0) | (options ? options_flag : 0)),
+                        identity, searched_id, duplicate_of, deadline);
+    if (options) writer.write_fields(*options);
+  }
+  void read_from(ByteReader& reader) {
+    const auto flags = reader.read_value<uint8_t>();
+    if (flags > (checked_flag | options_flag))
+      throw_error(ErrorCode::invalid_argument, "the flags of a condition are {}, expected 0 to 3", flags);
+    is_checked = (flags & checked_flag) != 0;
+    reader.read_fields(identity, searched_id, duplicate_of, deadline);
+    options.reset();
+    if ((flags & options_flag) != 0) reader.read_fields(options.emplace());
   }
 };
 

@@ -54,10 +54,12 @@
 #include "service/member_reads.h"
 #include "service/omission_monitor.h"
 #include "service/open_batches.h"
+#include "service/open_payment_reads.h"
 #include "service/proposal_forwarder.h"
 #include "service/queries.h"
 #include "service/receipt_lookup.h"
 #include "service/reference_checker.h"
+#include "service/scheduler_monitor.h"
 #include "service/status_reads.h"
 #include "snapshot_replication/key_importer.h"
 #include "snapshot_replication/log_replay.h"
@@ -190,6 +192,8 @@ struct ReplicaComponents final {
   ExpiryGuard expiry_guard{runtime, ledger};
   Queries queries{ledger, expiry_guard, consensus, read_barrier, frame_log, history_queries, receipt_lookup};
   StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
+  OpenPaymentReads open_payment_reads{ledger,         consensus,    read_barrier,
+                                      receipt_lookup, status_reads, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
   ProposalForwarder proposal_forwarder{runtime,        ledger,          consensus,       messenger,
@@ -209,6 +213,7 @@ struct ReplicaComponents final {
                       batch_answers, open_batches, leader_stream, retry_lookup,   reference_checker};
   ForwardingInbox forwarding_inbox{runtime, messenger, admission};
   LedgerTimeMonitor ledger_time_monitor{runtime, ledger, ledger_clock, leader_monitor, frame_log};
+  SchedulerMonitor scheduler_monitor{runtime, ledger, leader_monitor};
   WorkMonitor work_monitor{runtime, status.work, *this};
 };
 

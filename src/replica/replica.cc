@@ -119,7 +119,7 @@ void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
 
 void Replica::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
   query.any_spelling |= get_format_version() >= format_version_4;
-  components_->status_reads.read_status(std::move(query), std::move(callback));
+  components_->open_payment_reads.read_status(std::move(query), std::move(callback));
   components_->runtime.make_progress();
 }
 
@@ -141,6 +141,11 @@ void Replica::find_payments(PaymentQuery query, Callback<PaymentAnswer> callback
         Error(ErrorCode::unavailable, "FindPayments needs format version 4, which is not active yet"));
   callback = components_->answer_gate.guard_callback(query, std::move(callback));
   components_->member_reads.find_payments(std::move(query), std::move(callback));
+  components_->runtime.make_progress();
+}
+
+void Replica::list_open_payments(OpenPaymentsQuery query, Callback<OpenPaymentsAnswer> callback) {
+  components_->open_payment_reads.list_payments(std::move(query), std::move(callback));
   components_->runtime.make_progress();
 }
 
@@ -216,7 +221,8 @@ ReplicaStatus Replica::get_status() const {
           .ledger_time = components_->ledger.get_time(),
           .is_healthy = health_detail.empty(),
           .health_detail = health_detail,
-          .history = history};
+          .history = history,
+          .open_payment_count = components_->ledger.get_scheduler_status().open_payment_count};
 }
 
 }  // namespace lemark

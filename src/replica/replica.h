@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "api/fork_report.h"
+#include "api/open_payments.h"
 #include "api/payment_search.h"
 #include "api/requests.h"
 #include "api/signed_transfer.h"
@@ -52,6 +53,7 @@ class Replica {
   void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
   void find_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
+  void list_open_payments(OpenPaymentsQuery query, Callback<OpenPaymentsAnswer> callback);
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
   // Checks the report of `party` in the background, and returns the proof that the replica has, if any.
   ForkReport exchange_fork_report(const std::string& party, const ForkReport& report);

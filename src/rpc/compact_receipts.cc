@@ -10,8 +10,8 @@ void compact_leaves(const SignedBatch& batch, ReceiptRun& run) {
   for (size_t offset = 0; offset < leaves.size(); ++offset) {
     const Leaf leaf = parse_leaf(leaves.get_leaf(offset));
     const auto* body = std::get_if<TransferBody>(&leaf.body);
-    if (body == nullptr || leaf.id.term != compact.term || leaf.ledger_time != compact.ledger_time ||
-        body->signature_commitment != batch.signature_commitment ||
+    if (leaf.kind != EntryKind::transfer || leaf.id.term != compact.term ||
+        leaf.ledger_time != compact.ledger_time || body->signature_commitment != batch.signature_commitment ||
         body->fields != batch.items.at(run.first_offset + offset).fields) {
       return;
     }

@@ -310,7 +310,14 @@ v1::GetStatusResponse to_proto(const StatusAnswer& answer) {
   if (answer.id) *message.mutable_transaction_id() = to_proto(*answer.id);
   if (answer.receipt) *message.mutable_receipt() = to_proto(*answer.receipt);
   message.set_commit_index(answer.commit_index);
+  if (answer.payment_state) message.set_payment_state(static_cast<v1::PaymentState>(*answer.payment_state));
   return message;
+}
+
+PaymentState parse_payment_state(v1::PaymentState state) {
+  if (!v1::PaymentState_IsValid(state) || state == v1::NOT_OPEN)
+    throw_error(ErrorCode::invalid_argument, "unknown payment_state {}", static_cast<int>(state));
+  return static_cast<PaymentState>(state);
 }
 
 StatusAnswer from_proto(const v1::GetStatusResponse& message) {
@@ -321,6 +328,8 @@ StatusAnswer from_proto(const v1::GetStatusResponse& message) {
                       .commit_index = message.commit_index()};
   if (message.has_transaction_id()) answer.id = from_proto(message.transaction_id());
   if (message.has_receipt()) answer.receipt = from_proto(message.receipt());
+  if (message.payment_state() != v1::NOT_OPEN)
+    answer.payment_state = parse_payment_state(message.payment_state());
   return answer;
 }
 

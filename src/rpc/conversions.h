@@ -32,6 +32,8 @@ BalanceAnswer from_proto(const v1::GetBalanceResponse& message);
 v1::GetStatusRequest to_proto(const StatusQuery& query);
 StatusQuery from_proto(const v1::GetStatusRequest& message);
 v1::GetStatusResponse to_proto(const StatusAnswer& answer);
+// Throws Error(invalid_argument) unless `state` is that of an open payment.
+PaymentState parse_payment_state(v1::PaymentState state);
 StatusAnswer from_proto(const v1::GetStatusResponse& message);
 
 v1::GetConsistencyProofRequest to_proto(const ConsistencyQuery& query);

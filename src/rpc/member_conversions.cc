@@ -24,6 +24,7 @@ v1::WatchRequest to_proto(const WatchQuery& query) {
   message.set_account(query.account);
   message.set_currency(query.currency);
   message.set_settled_only(query.is_settled_only);
+  message.set_include_events(query.includes_events);
   message.set_max_count(query.max_count);
   message.set_wait_ms(
       std::chrono::ceil<std::chrono::milliseconds>(std::min(query.wait, max_watch_wait)).count());
@@ -53,7 +54,8 @@ WatchQuery from_proto(const v1::WatchRequest& message) {
           .max_count = message.max_count() == 0 ? max_page_transfer_count
                                                 : std::min(message.max_count(), max_page_transfer_count),
           .wait = std::min<Duration>(std::chrono::milliseconds(message.wait_ms()), max_watch_wait),
-          .min_commit_index = message.min_commit_index()};
+          .min_commit_index = message.min_commit_index(),
+          .includes_events = message.include_events()};
 }
 
 v1::WatchResponse to_proto(const WatchAnswer& answer) {
@@ -157,6 +159,62 @@ PaymentAnswer from_proto(const v1::FindPaymentsResponse& message) {
     answer.candidates.push_back(
         {candidate.index(), parse_payment_identity(candidate.identity()), candidate.is_marker()});
   }
+  return answer;
+}
+
+v1::ListOpenPaymentsRequest to_proto(const OpenPaymentsQuery& query) {
+  v1::ListOpenPaymentsRequest message;
+  message.set_member(query.member);
+  message.set_after_index(query.after_index);
+  message.set_max_count(query.max_count);
+  message.set_min_commit_index(query.min_commit_index);
+  return message;
+}
+
+OpenPaymentsQuery from_proto(const v1::ListOpenPaymentsRequest& message) {
+  validate_party_name("member", message.member());
+  return {message.member(), message.after_index(),
+          message.max_count() == 0 ? max_listed_payment_count
+                                   : std::min(message.max_count(), max_listed_payment_count),
+          message.min_commit_index()};
+}
+
+v1::ListOpenPaymentsResponse to_proto(const OpenPaymentsAnswer& answer) {
+  v1::ListOpenPaymentsResponse message;
+  for (const ListedPayment& payment : answer.payments) {
+    auto* element = message.add_payments();
+    element->set_index(payment.index);
+    element->set_reference(payment.reference);
+    element->set_created_at(payment.created_at);
+    element->set_debtor_account(payment.debtor_account);
+    element->set_creditor_account(payment.creditor_account);
+    element->set_amount_minor(payment.amount_minor);
+    element->set_currency(payment.currency);
+    element->set_payload_digest(std::string(to_string_view(payment.payload_digest)));
+    element->set_state(static_cast<v1::PaymentState>(payment.state));
+    element->set_priority(static_cast<uint32_t>(payment.priority));
+    element->set_position(payment.position);
+    element->set_expires_at(payment.expires_at);
+  }
+  message.set_has_more(answer.has_more);
+  message.set_pause_id(answer.pause_id);
+  message.set_commit_index(answer.commit_index);
+  return message;
+}
+
+OpenPaymentsAnswer from_proto(const v1::ListOpenPaymentsResponse& message) {
+  OpenPaymentsAnswer answer{{}, message.has_more(), message.pause_id(), message.commit_index()};
+  for (const auto& element : message.payments()) {
+    const auto priority = static_cast<Priority>(std::min<uint32_t>(element.priority(), UINT8_MAX));
+    validate_priority(priority);
+    answer.payments.push_back(
+        {element.index(), element.reference(), element.created_at(), element.debtor_account(),
+         element.creditor_account(), element.amount_minor(), element.currency(),
+         to_byte_array<Digest>("payload_digest", to_byte_view(element.payload_digest())),
+         parse_payment_state(element.state()), priority, element.position(), element.expires_at()});
+  }
+  if (answer.has_more && answer.payments.empty())
+    throw_error(ErrorCode::invalid_argument, "has_more is set on an empty page");
   return answer;
 }
 

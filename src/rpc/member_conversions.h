@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/open_payments.h"
 #include "api/payment_search.h"
 #include "api/signed_transfer.h"
 #include "api/unused_references.h"
@@ -23,6 +24,12 @@ v1::FindPaymentsRequest to_proto(const PaymentQuery& query);
 PaymentQuery from_proto(const v1::FindPaymentsRequest& message);
 v1::FindPaymentsResponse to_proto(const PaymentAnswer& answer);
 PaymentAnswer from_proto(const v1::FindPaymentsResponse& message);
+
+v1::ListOpenPaymentsRequest to_proto(const OpenPaymentsQuery& query);
+// Clamps max_count to its limit.
+OpenPaymentsQuery from_proto(const v1::ListOpenPaymentsRequest& message);
+v1::ListOpenPaymentsResponse to_proto(const OpenPaymentsAnswer& answer);
+OpenPaymentsAnswer from_proto(const v1::ListOpenPaymentsResponse& message);
 
 v1::CheckReferencesRequest to_proto(const ReferenceQuery& query);
 // Throws Error(invalid_argument) unless it has the valid references of one batch.

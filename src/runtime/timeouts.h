@@ -125,6 +125,7 @@ constexpr int snapshot_handover = 7;
 constexpr int snapshot_complaint = 32;
 // It equals batch_complaint for a busy leader.
 constexpr int ledger_time_complaint = 64;
+constexpr int scheduler_complaint = ledger_time_complaint;
 constexpr int max_time_refusal_interval = 16;
 static_assert(batch_broadcast + batch_resend_interval + batch_complaint < batch_abandonment,
               "the peers' complaints must overlap the origin's");

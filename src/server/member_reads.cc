@@ -82,6 +82,18 @@ void handle_find_payments(ServiceContext& context,
   post_checked_request(context.host, min_commit_index, require_member, std::move(find_payments), callback);
 }
 
+void handle_list_open_payments(ServiceContext& context,
+                               UnaryCall<v1::ListOpenPaymentsRequest, v1::ListOpenPaymentsResponse>& call) {
+  call.begin_client_request();
+  const OpenPaymentsQuery query = from_proto(call.get_request());
+  call.get_caller().require_account_access(query.member);
+  const auto callback = call.create_read_callback<OpenPaymentsAnswer>(
+      [](const OpenPaymentsAnswer& answer) { return to_proto(answer); }, ResponseThread::worker);
+  post_checked_request(
+      context.host, query.min_commit_index, std::bind_front(require_known_member, query.member),
+      [query, callback](Replica& replica) { replica.list_open_payments(query, callback); }, callback);
+}
+
 void handle_check_references(ServiceContext& /*context*/,
                              UnaryCall<v1::CheckReferencesRequest, v1::CheckReferencesResponse>& call) {
   call.begin_client_request();
@@ -100,6 +112,7 @@ void add_member_read_methods(RpcServer& server) {
   server.add_unary_method("/lemark.v1.Ledger/Watch", handle_watch);
   server.add_unary_method("/lemark.v1.Ledger/GetSignedTransfer", handle_get_signed_transfer);
   server.add_unary_method("/lemark.v1.Ledger/FindPayments", handle_find_payments, max_search_request_bytes);
+  server.add_unary_method("/lemark.v1.Ledger/ListOpenPayments", handle_list_open_payments);
   server.add_unary_method("/lemark.v1.Ledger/CheckReferences", handle_check_references,
                           max_check_request_bytes);
 }

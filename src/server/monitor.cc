@@ -122,6 +122,8 @@ void Monitor::update_status_metrics() {
   set_gauge("format_version", "The latest format version that every replica reads.", status.format_version);
   set_gauge("unimported_entries", "The earlier entries whose keys format version 4 still waits for.",
             status.unimported_entry_count);
+  set_gauge("open_payments", "Payments of all members that wait in the liquidity queue.",
+            status.open_payment_count);
   set_gauge("voters", "Voting replicas in the current configuration.",
             std::popcount(context_.host.get_configuration()->get_voters()));
   set_gauge("connected_peers", "Peers to which every channel is open.",

@@ -30,7 +30,7 @@ Bytes serialize_answer(const BalanceAnswer& answer) {
 
 Bytes serialize_answer(const StatusAnswer& answer) {
   return encode_fields(static_cast<uint8_t>(answer.status), answer.id, answer.commit_index,
-                       answer.receipt ? serialize_receipts(*answer.receipt) : Bytes());
+                       answer.payment_state, answer.receipt ? serialize_receipts(*answer.receipt) : Bytes());
 }
 
 Bytes serialize_answer(const ReadAnswer& answer) {
@@ -52,6 +52,10 @@ Bytes serialize_answer(const SignedTransferAnswer& answer) {
 
 Bytes serialize_answer(const PaymentAnswer& answer) {
   return encode_fields(answer.candidates, answer.searched_id, answer.commit_index);
+}
+
+Bytes serialize_answer(const OpenPaymentsAnswer& answer) {
+  return encode_fields(answer.payments, answer.has_more, answer.pause_id, answer.commit_index);
 }
 
 Bytes serialize_answer(const ConsistencyAnswer& answer) {

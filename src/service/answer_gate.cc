@@ -172,6 +172,20 @@ Callback<PaymentAnswer> AnswerGate::guard_callback(const PaymentQuery& query,
   };
 }
 
+Callback<OpenPaymentsAnswer> AnswerGate::guard_callback(const OpenPaymentsQuery& query,
+                                                        Callback<OpenPaymentsAnswer> callback) {
+  return [this, group = answer_steps_.get_read_group(), min_index = query.min_commit_index,
+          callback = std::move(callback)](Result<OpenPaymentsAnswer> result) {
+    if (const auto* answer = std::get_if<OpenPaymentsAnswer>(&result)) {
+      const bool is_committed =
+          answer->payments.empty() || answer->payments.back().index <= answer->commit_index;
+      if (auto error = record_answer(*group, min_index, {answer->commit_index, is_committed}))
+        return callback(*error);
+    }
+    callback(std::move(result));
+  };
+}
+
 Callback<ConsistencyAnswer> AnswerGate::guard_callback(const ConsistencyQuery& query,
                                                        Callback<ConsistencyAnswer> callback) {
   return [this, group = answer_steps_.get_read_group(), query,

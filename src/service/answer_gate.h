@@ -63,6 +63,8 @@ class AnswerGate {
   Callback<SignedTransferAnswer> guard_callback(SignedTransferQuery query,
                                                 Callback<SignedTransferAnswer> callback);
   Callback<PaymentAnswer> guard_callback(const PaymentQuery& query, Callback<PaymentAnswer> callback);
+  Callback<OpenPaymentsAnswer> guard_callback(const OpenPaymentsQuery& query,
+                                              Callback<OpenPaymentsAnswer> callback);
   Callback<ConsistencyAnswer> guard_callback(const ConsistencyQuery& query,
                                              Callback<ConsistencyAnswer> callback);
   // For the link that answers a proposal.

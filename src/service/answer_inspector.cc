@@ -90,7 +90,9 @@ ReceiptSummaries summarize_receipts(const StatusQuery& query, const StatusAnswer
   if (!answer.receipt) return summaries;
   const auto* key = std::get_if<ReferenceKey>(&query.key);
   add_summary(summaries, *answer.receipt, [&](const Leaf& leaf, size_t) {
-    return answer.status == TransferStatus::committed && leaf.id == answer.id &&
+    const bool has_status =
+        answer.payment_state ? is_opening_event(leaf) : answer.status == TransferStatus::committed;
+    return has_status && leaf.id == answer.id &&
            (key == nullptr || has_identity(leaf, key->member, key->reference));
   });
   return summaries;
@@ -142,7 +144,7 @@ QuerySummary AnswerInspector::summarize_absence(const BalanceQuery& query, LogIn
 QuerySummary AnswerInspector::summarize_absence(const SignedTransferQuery& query,
                                                 LogIndex commit_index) const {
   const std::optional<Leaf> leaf = find_leaf(query.index);
-  return {commit_index, query.index > commit_index || !leaf || leaf->kind != EntryKind::transfer};
+  return {commit_index, query.index > commit_index || !leaf || !has_transfer_body(leaf->kind)};
 }
 
 QuerySummary AnswerInspector::summarize_answer(const StatusQuery& query, const StatusAnswer& answer) const {
@@ -163,6 +165,12 @@ bool AnswerInspector::matches_ledger(const ReferenceKey& key, bool is_first_use,
                                      const StatusAnswer& answer) const {
   const std::optional<Leaf> leaf = answer.id ? find_leaf(answer.id->index) : std::nullopt;
   if (leaf && leaf->id == answer.id && !has_identity(*leaf, key.member, key.reference)) return false;
+  if (answer.payment_state) {
+    if (answer.status != TransferStatus::pending || !answer.receipt) return false;
+    const Leaf opening = parse_leaf(answer.receipt->leaves.get_leaf(0));
+    return is_opening_event(opening) && opening.id.index <= answer.commit_index &&
+           ledger_.find_committed_payment_state(*find_fields(opening)) == answer.payment_state;
+  }
   const bool has_time = key.created_at || key.created_day;
   const auto use_index = ledger_.find_use_in_memory(key.member, key.reference, answer.commit_index);
   if (answer.status == TransferStatus::committed)

@@ -1,5 +1,5 @@
 // Frame: u8 version, the fields of FrameContent, and from version 2 the salt key.
-// From version 4, the clock readings and the skip attestation follow.
+// From version 4, the clock readings, the skip attestation and the scheduled entries follow.
 // From version 3, the list of submission IDs follows unless it is empty.
 // Batches: zstd frames that state their content sizes, in version 1 only one. The content is each batch with
 // a u32 length. Results: per transfer, a tag byte (disposition in bits 0-2, outcome in bits 3-6, bit 7 set if
@@ -51,7 +51,9 @@ void validate_entries(const FrameContent& content) {
       throw_error(ErrorCode::invalid_argument, "control entry has kind {}", static_cast<int>(entry.kind));
     }
   }
-  const size_t min_entry_count = content.control_entries.size() + (content.proposal ? 1 : 0);
+  if (!content.scheduled_entries.empty() && !content.proposal)
+    throw_error(ErrorCode::invalid_argument, "frame has scheduled entries, but no checkpoint");
+  const size_t min_entry_count = content.count_unrequested_entries();
   if (header.entry_count < min_entry_count || header.entry_count > min_entry_count + content.results.size()) {
     throw_error(ErrorCode::invalid_argument,
                 "frame entry_count {} disagrees with {} non-transfer entries and {} result bytes",
@@ -75,7 +77,8 @@ SharedFrame decode_frame(SharedBytes encoded) {
   }
   reader.read_fields(static_cast<FrameContent&>(*frame));
   if (frame->version >= salted_format_version) reader.read_fields(frame->salt_key.emplace());
-  if (frame->version >= format_version_4) reader.read_fields(frame->clock_readings, frame->skip_attestation);
+  if (frame->version >= format_version_4)
+    reader.read_fields(frame->clock_readings, frame->skip_attestation, frame->scheduled_entries);
   if (frame->clock_readings.size() > max_replica_count) {
     throw_error(ErrorCode::invalid_argument, "frame has {} clock readings, expected at most {}",
                 frame->clock_readings.size(), max_replica_count);
@@ -121,7 +124,8 @@ Bytes encode_unsigned_frame(const FrameContent& content) {
   ByteWriter(encoded).write_fields(static_cast<uint8_t>(content.get_version()), content);
   if (content.salt_key) ByteWriter(encoded).write_fields(*content.salt_key);
   if (content.version >= format_version_4)
-    ByteWriter(encoded).write_fields(content.clock_readings, content.skip_attestation);
+    ByteWriter(encoded).write_fields(content.clock_readings, content.skip_attestation,
+                                     content.scheduled_entries);
   if (content.version >= guarded_format_version && !content.results.empty() &&
       !content.submission_ids.empty())
     ByteWriter(encoded).write_fields(content.submission_ids);
@@ -172,7 +176,7 @@ std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Fra
 }
 
 bool needs_skip_attestation(const FrameContent& frame, std::span<const SharedBatch> batches) {
-  size_t max_entry_count = frame.control_entries.size() + (frame.proposal ? 1 : 0);
+  size_t max_entry_count = frame.count_unrequested_entries();
   for (const SharedBatch& batch : batches) max_entry_count += batch->items.size();
   return frame.version >= format_version_4 && frame.header.entry_count < max_entry_count;
 }
@@ -249,27 +253,32 @@ LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBat
     }
   }
   size_t transfer_count = 0;
-  Bytes stream_advances;
+  Bytes checkpoint_content;
   for (const SharedBatch& batch : batches) {
     if (frame.version >= format_version_4 && transfer_count < results.size() &&
         is_stream_advance(results[transfer_count])) {
-      ByteWriter(stream_advances).write_fields(uint64_t{leaves.size()}, batch->signature_commitment);
+      ByteWriter(checkpoint_content).write_fields(uint64_t{leaves.size()}, batch->signature_commitment);
     }
     for (const BatchItem& item : batch->items) {
       const size_t offset = transfer_count++;
       if (offset >= results.size() || results[offset].disposition != Disposition::appended) continue;
-      append_entry(EntryKind::transfer,
-                   make_transfer_body(*batch, item, results[offset].result, frame.salt_key,
-                                      header.first_index + leaves.size()));
+      const TransferBody body = make_transfer_body(*batch, item, results[offset].result, frame.salt_key,
+                                                   header.first_index + leaves.size());
+      append_entry(get_entry_kind(body), body);
     }
   }
+  for (const SharedBytes& entry : frame.scheduled_entries)
+    append_entry(EntryKind::transfer, decode_value<TransferBody>(entry.get_view()));
+  // Otherwise a host could pass the last transfers off as scheduled entries, and drop their batches.
+  if (!frame.scheduled_entries.empty())
+    ByteWriter(checkpoint_content).write_fields(uint64_t{frame.scheduled_entries.size()});
   // The root must cover everything that changes the state.
-  if (!stream_advances.empty()) {
+  if (!checkpoint_content.empty()) {
     if (!frame.proposal) {
       throw_error(ErrorCode::invalid_argument, "frame at index {} advances a stream, but has no checkpoint",
                   header.first_index);
     }
-    append_entry(EntryKind::checkpoint, ByteView(compute_sha256({stream_advances})));
+    append_entry(EntryKind::checkpoint, ByteView(compute_sha256({checkpoint_content})));
   } else if (frame.proposal) {
     append_entry(EntryKind::checkpoint, ByteView());
   }

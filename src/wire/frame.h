@@ -1,7 +1,7 @@
 #pragma once
 
 // A frame is the unit of replication and storage. Its entries are, in order: the control entries,
-// the transfers that execution did not skip, and the checkpoint entry if it has a proposal.
+// the transfers that execution did not skip, and with a proposal, the scheduled entries and the checkpoint.
 
 #include <memory>
 #include <optional>
@@ -121,8 +121,16 @@ struct FrameContent {
   std::vector<SubmissionId> submission_ids;  // Empty, or one per batch. Encoded from version 3 on.
   std::vector<ClockReading> clock_readings;  // Empty, or those of a majority. Encoded from version 4 on.
   std::optional<SkipAttestation> skip_attestation;  // Present exactly if needs_skip_attestation.
+  // The encoded TransferBody of each final leaf that the scheduler has appended. Encoded from version 4 on.
+  std::vector<SharedBytes> scheduled_entries;
 
   FormatVersion get_version() const { return version; }
+  // No leader has signed the checkpoint with which a disaster recovery ends the salvaged ledger.
+  bool has_resume_checkpoint() const { return proposal && proposal->signature == Signature{}; }
+  // The entries that no batch of the frame has caused.
+  size_t count_unrequested_entries() const {
+    return control_entries.size() + scheduled_entries.size() + (proposal ? 1 : 0);
+  }
   Timestamp get_clock_time() const { return skip_attestation ? skip_attestation->clock_time : 0; }
   // The fields of every version.
   static auto tie_fields(auto& self) {

@@ -30,6 +30,8 @@ struct ClusterOptions {
   bool reverts_replica = false;
   // The random simulation adds a CheckedClient for each member.
   bool has_checked_clients = false;
+  // The random simulation adds a QueueClient for each member. It needs rules version 2.
+  bool has_queue_clients = false;
   bool is_verbose = false;
   // The leaves of the resume checkpoints in `replica`'s history, whose IDs replicas answer as invalid.
   std::vector<Bytes> resume_leaves;
@@ -91,6 +93,8 @@ class SimulatedCluster final : private HostObserver {
   void read_balance(ReplicaId replica, const BalanceQuery& query, Callback<BalanceAnswer> callback);
   void read_status(ReplicaId replica, const StatusQuery& query, Callback<StatusAnswer> callback);
   void read_feed(ReplicaId replica, const WatchQuery& query, Callback<WatchAnswer> callback);
+  // For a request whose caller checks the answer.
+  void send_request(ReplicaId replica, std::function<void(Replica&)> call);
   // The governors sign `proposal`. The callback may never run.
   void submit_proposal(ReplicaId replica, const Proposal& proposal, Callback<std::string> callback);
 
@@ -119,7 +123,6 @@ class SimulatedCluster final : private HostObserver {
   void add_host(ReplicaId id);
   void adopt_configurations(const ConfigurationHistory& history);
   void deliver_packet(const Packet& packet);
-  void send_request(ReplicaId replica, std::function<void(Replica&)> call);
 
   ClusterOptions options_;
   ConfigurationHistory history_;

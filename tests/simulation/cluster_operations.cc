@@ -167,7 +167,7 @@ void audit_ledger(SimulatedCluster& cluster) {
   while (fetch_missing_receipts(cluster, terms))
     check_deadline(cluster, start_time, "the receipts of all entries");
   // A CheckedClient's repeated attempts can still be in flight, and their answers need the later entries.
-  if (cluster.get_options().has_checked_clients) {
+  if (cluster.get_options().has_checked_clients || cluster.get_options().has_queue_clients) {
     const ReplicaId leader = cluster.find_leader();
     if (leader == no_replica || cluster.get_host(leader).get_status().last_index > last_index)
       return audit_ledger(cluster);

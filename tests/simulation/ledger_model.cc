@@ -51,7 +51,10 @@ void LedgerModel::check_execution(const Leaf& leaf, SignedItem item, FormatVersi
 void LedgerModel::apply_transfer(const Leaf& leaf, const TransferBody& body) {
   const TransferFields& fields = body.fields;
   const LogIndex index = leaf.id.index;
-  require_condition(!is_outside_window(fields.created_at, index),
+  const std::span<const LogIndex> earlier_entries = find_entries(fields.member, fields.reference);
+  const bool is_final_leaf = !earlier_entries.empty() && is_opening_event(leaves_[earlier_entries.front()]) &&
+                             body.result.outcome != Outcome::duplicate;
+  require_condition(is_final_leaf || !is_outside_window(fields.created_at, index),
                     "P7: index {} executes a transfer that is older than the duplicate window", index);
   reference_entries_[{fields.member, fields.reference}].push_back(index);
   if (!is_settled_transfer(leaf)) return;
@@ -90,7 +93,7 @@ std::vector<LogIndex> LedgerModel::list_feed_entries(std::string_view member, Lo
   std::vector<LogIndex> indexes;
   for (LogIndex index = cursor + 1; index <= std::min(last_index, get_last_index()); ++index) {
     const auto* body = std::get_if<TransferBody>(&leaves_[index].body);
-    if (body == nullptr) continue;
+    if (leaves_[index].kind != EntryKind::transfer) continue;
     const bool is_credit = body->result.outcome == Outcome::settled &&
                            get_account_owner(body->fields.creditor_account) == member;
     if (is_credit || body->fields.member == member) indexes.push_back(index);

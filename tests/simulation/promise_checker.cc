@@ -31,8 +31,24 @@ void check_status(const LedgerModel& model, EntryId id, const StatusAnswer& answ
                     committed_term);
 }
 
+// `entries` are the opening event and any final leaf of a payment, which has opened by the answer's commit
+// index.
+void check_payment_status(const LedgerModel& model, std::span<const LogIndex> entries,
+                          const StatusAnswer& answer) {
+  const bool is_open = entries.size() == 1 || entries[1] > answer.commit_index;
+  require_condition(answer.payment_state.has_value() == is_open &&
+                        answer.status == (is_open ? TransferStatus::pending : TransferStatus::committed) &&
+                        answer.id == model.get_leaf(entries[is_open ? 0 : 1]).id,
+                    "P4: the payment that opened at index {} had status {} at commit index {}", entries[0],
+                    static_cast<int>(answer.status), answer.commit_index);
+}
+
 void check_status(const LedgerModel& model, const ReferenceKey& key, const StatusAnswer& answer) {
   const std::span<const LogIndex> entries = model.find_entries(key.member, key.reference);
+  if (!entries.empty() && entries[0] <= answer.commit_index && is_opening_event(model.get_leaf(entries[0])))
+    return check_payment_status(model, entries, answer);
+  require_condition(!answer.payment_state, "P4: reference {} had a payment_state without an opening event",
+                    key.reference);
   require_condition(answer.status != TransferStatus::invalid, "P4: reference {} had status invalid",
                     key.reference);
   if (answer.status == TransferStatus::committed) {
@@ -149,8 +165,11 @@ void PromiseChecker::record_status(const StatusQuery& query, LogIndex required_i
       !(answer.receipt && answer.id && answer.receipt->first_index == answer.id->index)) {
     context_.report_failure("P2: a committed status lacks the requested receipt");
   }
-  status_reads_.emplace_back(
-      query, StatusAnswer{answer.status, answer.id, {}, std::max(required_index, answer.commit_index)});
+  status_reads_.emplace_back(query,
+                             StatusAnswer{.status = answer.status,
+                                          .id = answer.id,
+                                          .commit_index = std::max(required_index, answer.commit_index),
+                                          .payment_state = answer.payment_state});
 }
 
 void PromiseChecker::record_feed_page(const WatchQuery& query, const WatchAnswer& answer) {

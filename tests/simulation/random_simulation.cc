@@ -4,6 +4,7 @@
 #include "simulation/client.h"
 #include "simulation/cluster_operations.h"
 #include "simulation/fault_injector.h"
+#include "simulation/queue_client.h"
 #include "simulation/reconfiguration.h"
 
 namespace lemark::simulation {
@@ -106,6 +107,9 @@ void run_random_simulation(SimulatedCluster& cluster) {
   std::deque<CheckedClient> checked_clients;
   for (size_t member_index = 0; member_index < 3 && cluster.get_options().has_checked_clients; ++member_index)
     checked_clients.emplace_back(cluster, member_index);
+  std::deque<QueueClient> queue_clients;
+  for (size_t member_index = 0; member_index < 3 && cluster.get_options().has_queue_clients; ++member_index)
+    queue_clients.emplace_back(cluster, member_index);
   FaultInjector injector(cluster);
   ReconfigurationWorkload reconfiguration(cluster, injector);
   context.run_for(random.draw_duration(2s, 10s));
@@ -134,10 +138,13 @@ void run_random_simulation(SimulatedCluster& cluster) {
   wait_until(
       cluster, [&] { return reconfiguration.is_idle(); }, "the end of the last configuration change");
   for (CheckedClient& client : checked_clients) client.stop_new_payments();
+  for (QueueClient& client : queue_clients) client.stop_new_payments();
   finish_workload(cluster, clients);
+  finish_workload(cluster, queue_clients);
   finish_workload(cluster, checked_clients);
   audit_ledger(cluster);
   for (const CheckedClient& client : checked_clients) client.check_payments();
+  for (const QueueClient& client : queue_clients) client.check_payments();
   cluster.get_trace_monitor().finish_validation();
   // Operators are alerted to these, so a cluster of correct replicas must have none.
   for (const auto& [name, count] : context.get_counters()) {

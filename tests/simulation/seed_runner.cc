@@ -56,6 +56,14 @@ SeedResult run_condition_seed(uint64_t seed, bool is_verbose) {
   return run_simulation(options, run_random_simulation);
 }
 
+SeedResult run_queue_seed(uint64_t seed, bool is_verbose) {
+  ClusterOptions options = draw_cluster_options(seed);
+  options.is_verbose = is_verbose;
+  options.has_queue_clients = true;
+  options.replica.genesis.rules_version = queue_rules_version;
+  return run_simulation(options, run_random_simulation);
+}
+
 SeedResult run_simulation(const ClusterOptions& options, void (*run_workload)(SimulatedCluster&)) {
   SimulatedCluster cluster(options);
   SeedResult result{.seed = options.seed};

@@ -17,6 +17,9 @@ SeedResult run_seed(uint64_t seed, bool is_verbose = false);
 // The same with a CheckedClient for each member, and mostly with a short duplicate window.
 SeedResult run_condition_seed(uint64_t seed, bool is_verbose = false);
 
+// The same with a QueueClient for each member.
+SeedResult run_queue_seed(uint64_t seed, bool is_verbose = false);
+
 SeedResult run_simulation(const ClusterOptions& options, void (*run_workload)(SimulatedCluster&));
 
 using SeedFunction = SeedResult (*)(uint64_t seed, bool is_verbose);

@@ -9,6 +9,7 @@
 #include "crypto/key_file.h"
 #include "crypto/random_text.h"
 #include "governance/configuration_editor.h"
+#include "ledger/configuration_state.h"
 #include "signer/signer.h"
 #include "signer/volatile_record.h"
 #include "startup/server_config.h"
@@ -122,6 +123,7 @@ void ClusterDirectory::write_files(const ClusterLayout& layout,
   const std::vector<std::string> addresses = assign_addresses(layout);
   const std::string& validator_address = addresses[addresses.size() - validator_port_count];
   Configuration genesis{.origin = generate_origin(),
+                        .rules_version = max_rules_version,
                         .duplicate_window_seconds = layout.duplicate_window_seconds};
   create_parties(layout, genesis);
   for (ReplicaId id = 0; id < layout.replica_count; ++id) {

@@ -7,6 +7,8 @@ namespace lemark {
 
 // The ledger answered, and an operation had no effect.
 constexpr int rejected_exit_status = 3;
+// A payment waits in the queue, so it has neither settled nor been rejected.
+constexpr int open_exit_status = 4;
 
 // Creates a client with its own context, as the identity that load_identity returns.
 // Its reads are no older than any receipt of a client with the same state directory.

@@ -1,5 +1,6 @@
 #include "common/file.h"
 #include "governance/configuration_editor.h"
+#include "ledger/configuration_state.h"
 #include "receipt/weak_keys.h"
 #include "tools/governance/commands.h"
 #include "tools/governance/configuration_report.h"
@@ -69,6 +70,12 @@ void add_genesis_assemble_command(CLI::App& parent) {
   command
       .add_option("--duplicate-window", options->draft.duplicate_window_seconds,
                   "Seconds for which a reference is retained")
+      ->capture_default_str();
+  options->draft.rules_version = max_rules_version;
+  command
+      .add_option("--rules-version", options->draft.rules_version,
+                  "Execution rules; programs of release 1.2.0 have only 1")
+      ->check(CLI::Range(uint32_t{1}, max_rules_version))
       ->capture_default_str();
   command.add_flag("--allow-nonstandard-digits", options->allow_nonstandard_digits,
                    "Accept a new currency whose minor digits differ from ISO 4217");

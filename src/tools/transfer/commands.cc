@@ -1,6 +1,7 @@
 #include "tools/transfer/commands.h"
 
 #include "tools/transfer/checkpoint_commands.h"
+#include "tools/transfer/payment_commands.h"
 #include "tools/transfer/query_commands.h"
 #include "tools/transfer/verify_command.h"
 #include "tools/transfer/write_commands.h"
@@ -10,6 +11,7 @@ namespace lemark {
 void register_transfer_commands(CLI::App& app) {
   add_transfer_command(app);
   add_account_open_command(get_command_group(app, "account", "Manage a member's accounts"));
+  add_payment_commands(get_command_group(app, "payment", "Manage the payments that wait in the queue"));
   add_balance_command(app);
   add_status_command(app);
   CLI::App& receipt = get_command_group(app, "receipt", "Fetch and verify receipts");

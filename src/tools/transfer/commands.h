@@ -4,7 +4,7 @@
 
 namespace lemark {
 
-// Adds `transfer`, `account open`, `balance`, `status`, `receipt get` and `receipt verify`.
+// Adds `transfer`, `account open`, `payment`, `balance`, `status`, `receipt get` and `receipt verify`.
 void register_transfer_commands(CLI::App& app);
 
 }  // namespace lemark

@@ -30,15 +30,22 @@ void run_status_command(const LookupOptions& options) {
   Json report = {{"status", format_status(answer.status)}};
   if (answer.id) report["transaction_id"] = format_transaction_id(*answer.id);
   if (answer.receipt) report.update(save_and_describe_receipt(*answer.receipt, {}));
-  if (options.use_json) return print_json(report);
-  fmt::print("{}{}\n", format_status(answer.status),
-             answer.id ? " as " + format_transaction_id(*answer.id) : "");
-  if (answer.receipt) print_receipt_report(report, false);
+  add_payment_state(answer, report);
+  if (options.use_json) {
+    print_json(report);
+  } else {
+    fmt::print("{}{}\n", format_status(answer.status),
+               answer.id ? " as " + format_transaction_id(*answer.id) : "");
+    if (answer.receipt) print_receipt_report(report, false);
+  }
+  if (answer.is_open()) throw CLI::RuntimeError(open_exit_status);
 }
 
 void run_receipt_get_command(const LookupOptions& options) {
   const Receipt receipt = look_up_receipt(*connect_for_lookup(options), options);
   print_receipt_report(save_and_describe_receipt(receipt, options.receipt_path), options.use_json);
+  if (options.transaction_id.empty() && is_opening_event(receipt.get_leaf()))
+    throw CLI::RuntimeError(open_exit_status);
 }
 
 }  // namespace

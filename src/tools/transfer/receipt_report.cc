@@ -1,5 +1,7 @@
 #include "tools/transfer/receipt_report.h"
 
+#include <absl/strings/ascii.h>
+
 #include "common/file.h"
 #include "operations/operation_table.h"
 
@@ -15,10 +17,11 @@ std::string get_text(const Json& report, std::string_view key) {
 
 std::string format_headline(const Json& report) {
   if (!report.contains("outcome")) return fmt::format("COMMITTED: {} entry", get_text(report, "kind"));
-  const std::string outcome =
-      report.contains("reason_code")
-          ? fmt::format("REJECTED {} ({})", get_text(report, "reason_code"), get_text(report, "reason"))
-          : "SETTLED";
+  std::string outcome = absl::AsciiStrToUpper(get_text(report, "outcome"));
+  if (report.contains("reason_code"))
+    outcome += fmt::format(" {} ({})", get_text(report, "reason_code"), get_text(report, "reason"));
+  if (report.contains("payment_state"))
+    outcome += fmt::format(" ({}, not settled)", get_text(report, "payment_state"));
   const std::string currency = get_text(report, "currency");
   const std::string debtor_account = get_text(report, "debtor_account");
   if (report.at("operation") != "transfer") {
@@ -51,6 +54,10 @@ Json save_and_describe_receipt(const Receipt& receipt, const std::filesystem::pa
     report["receipt_file"] = output_path.string();
   }
   return report;
+}
+
+void add_payment_state(const TransferAnswer& answer, Json& report) {
+  if (answer.payment_state) report["payment_state"] = format_payment_state(*answer.payment_state);
 }
 
 void print_receipt_report(const Json& report, bool use_json) {

@@ -35,22 +35,29 @@ PayloadCheck verify_payload_file(const ConfigurationHistory& history, const Conf
 Json verify_journal(const ConfigurationHistory& history, const std::filesystem::path& path) {
   uint64_t receipt_count = 0;
   uint64_t settled_count = 0;
+  uint64_t open_count = 0;
   read_journal(history, path, [&](const JournalRecord& record) {
     receipt_count += record.count;
     for (uint32_t offset = record.first_offset; offset < record.first_offset + record.count; ++offset) {
-      if (is_settled_transfer(parse_leaf(record.range.leaves.get_leaf(offset)))) ++settled_count;
+      const Leaf leaf = parse_leaf(record.range.leaves.get_leaf(offset));
+      if (is_settled_transfer(leaf)) ++settled_count;
+      if (is_opening_event(leaf)) ++open_count;
     }
   });
-  return {{"valid", true},
-          {"receipt_count", receipt_count},
-          {"settled_count", settled_count},
-          {"rejected_count", receipt_count - settled_count}};
+  Json report = {{"valid", true},
+                 {"receipt_count", receipt_count},
+                 {"settled_count", settled_count},
+                 {"rejected_count", receipt_count - settled_count - open_count}};
+  if (open_count > 0) report["open_count"] = open_count;
+  return report;
 }
 
 void print_report(const Json& report) {
   if (!report.contains("receipt_count")) return print_receipt_report(report, false);
-  fmt::print("{} valid receipts: {} settled, {} rejected\n", report["receipt_count"].get<uint64_t>(),
-             report["settled_count"].get<uint64_t>(), report["rejected_count"].get<uint64_t>());
+  fmt::print(
+      "{} valid receipts: {} settled, {} rejected{}\n", report["receipt_count"].get<uint64_t>(),
+      report["settled_count"].get<uint64_t>(), report["rejected_count"].get<uint64_t>(),
+      report.contains("open_count") ? fmt::format(", {} open", report["open_count"].get<uint64_t>()) : "");
 }
 
 Json verify_receipt_file(const VerifyOptions& options, const ConfigurationHistory& history,
@@ -90,7 +97,8 @@ void add_receipt_verify_command(CLI::App& parent) {
   command.add_option("--payload-file", options->payload_path,
                      "Also check that this is the transfer's payload");
   add_json_option(command, options->use_json);
-  command.footer("Exit status: 0 if every receipt is valid, whether its transfer settled or was rejected.");
+  command.footer(
+      "Exit status: 0 if every receipt is valid, whether its transfer settled, was rejected or was queued.");
   command.callback([options] { run_verify_command(*options); });
 }
 

@@ -19,6 +19,9 @@ struct WriteOptions {
   TransferRequest request;
   std::string amount;
   std::string created_at;
+  std::string mode = "immediate";
+  std::string priority;
+  std::string expires_at;
   std::filesystem::path payload_path;
   std::filesystem::path receipt_path;
   bool use_json = false;
@@ -27,6 +30,13 @@ struct WriteOptions {
 TransferRequest build_request(const WriteOptions& options, Client& client) {
   TransferRequest request = options.request;
   check_unreserved_reference(request.reference);
+  if (options.mode == "queue") {
+    request.condition.options = {.priority = options.priority.empty() ? Priority::normal
+                                                                      : parse_priority(options.priority)};
+    if (!options.expires_at.empty()) request.condition.deadline = parse_timestamp(options.expires_at);
+  } else if (!options.priority.empty() || !options.expires_at.empty()) {
+    throw_error(ErrorCode::invalid_argument, "--priority and --expires-at require --mode queue");
+  }
   const uint8_t minor_digits = fetch_minor_digits(client, request.currency);
   if (request.operation == Operation::transfer)
     request.amount_minor = parse_amount_option(options.amount, minor_digits);
@@ -93,7 +103,9 @@ void run_write_command(const WriteOptions& options) {
   const Outcome outcome = answer.receipt->get_transfer().result.outcome;
   Json report = save_submitted_receipt(*answer.receipt, options.receipt_path);
   report["is_replay"] = answer.is_replay;
+  add_payment_state(answer, report);
   print_receipt_report(report, options.use_json);
+  if (answer.is_open()) throw CLI::RuntimeError(open_exit_status);
   if (outcome != Outcome::settled) throw CLI::RuntimeError(rejected_exit_status);
 }
 
@@ -108,7 +120,9 @@ void add_write_options(CLI::App& command, const std::shared_ptr<WriteOptions>& o
                     OutputKind::receipt);
   add_connection_options(command, options->connection);
   add_json_option(command, options->use_json);
-  command.footer("Exit status: 0 if settled, 3 if rejected or expired, and another value after an error.");
+  command.footer(
+      "Exit status: 0 if settled, 3 if rejected or expired, 4 if the payment is open, and another value "
+      "after an error.");
   command.callback([options] { run_write_command(*options); });
 }
 
@@ -122,6 +136,14 @@ void add_transfer_command(CLI::App& parent) {
   command.add_option("--to", options->request.creditor_account, "Creditor account")->required();
   command.add_option("--amount", options->amount, "Decimal amount, such as 12.50")->required();
   command.add_option("--payload-file", options->payload_path, "Message to store with the transfer");
+  command
+      .add_option("--mode", options->mode,
+                  "`queue` waits for funds instead of being rejected (default: immediate)")
+      ->check(CLI::IsMember({"immediate", "queue"}));
+  command.add_option("--priority", options->priority,
+                     "In the queue: urgent, high or normal (default: normal)");
+  command.add_option("--expires-at", options->expires_at,
+                     "RFC 3339 time at which it leaves the queue, rejected (default: after 24 hours)");
   add_write_options(command, options);
 }
 

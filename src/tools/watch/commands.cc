@@ -33,6 +33,7 @@ struct WatchOptions {
   bool starts_at_end = false;
   bool stops_at_end = false;
   bool is_incoming_only = false;
+  bool includes_events = false;
   uint64_t max_count = UINT64_MAX;
   bool use_json = false;
 };
@@ -96,7 +97,8 @@ void run_watch(const WatchOptions& options) {
                          .cursor = load_cursor(options),
                          .account = options.account,
                          .currency = options.currency,
-                         .wait = options.stops_at_end ? Duration() : max_watch_wait};
+                         .wait = options.stops_at_end ? Duration() : max_watch_wait,
+                         .includes_events = options.includes_events};
   FeedReader feed(*client, query);
   std::optional<FeedCursor> saved_cursor = query.cursor;
   SequenceChecker sequence_checker(query);
@@ -138,6 +140,8 @@ void register_watch_commands(CLI::App& app) {
   CLI::Option* currency = add_currency_option(command, options->currency)->required(false)->needs(account);
   account->needs(currency);
   command.add_flag("--incoming", options->is_incoming_only, "Print only settled payments from other members");
+  command.add_flag("--events", options->includes_events,
+                   "Also print when a payment joins the queue, and the commands on it");
   CLI::Option* cursor = command.add_option("--cursor", options->cursor,
                                            "Start after this cursor (default: the ledger's start)");
   command.add_flag("--from-now", options->starts_at_end, "Start after the latest committed entry")

@@ -82,8 +82,12 @@ TEST(BatchTest, SignatureCoversTheCondition) {
 }
 
 TransferCondition make_full_condition() {
-  return {true, PaymentIdentity{1, 2, true, false, {{FingerprintKind::values, 3, true}}}, EntryId{4, 6}, 5,
-          9};
+  return {true,
+          PaymentIdentity{1, 2, true, false, {{FingerprintKind::values, 3, true}}},
+          EntryId{4, 6},
+          5,
+          9,
+          PaymentOptions{.priority = Priority::high}};
 }
 
 TEST(BatchTest, SignatureCoversTheConditionsAndTheStream) {
@@ -139,7 +143,7 @@ TEST(BatchTest, EnforcesLimits) {
       {{.currency = "eur"}, "currency"},
       {{.payload = std::string(max_payload_bytes + 1, 'p')}, "payload"},
       {{.operation = Operation::open_account}, "empty creditor_account"},
-      {{.operation = Operation{4}}, "unknown operation"},
+      {{.operation = Operation{255}}, "unknown operation"},
   };
   for (const auto& test_case : cases) {
     EXPECT_ERROR(make_test_batch("bank01", {test_case.first}), invalid_argument, test_case.second);
@@ -164,10 +168,16 @@ TEST(LeafTest, ParsesWhatWasAppended) {
   EXPECT_EQ(encode_fields(std::get<TransferBody>(leaf.body)), encode_fields(body));
   EXPECT_EQ(get_reason_code(body.result.outcome), "AM05");
 
-  encoded[encoded.size() - 25] = 11;
-  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 11");
-  encoded[15] = 9;
-  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown entry kind 9");
+  encoded[15] = static_cast<uint8_t>(EntryKind::event);
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "entry kind 9 cannot have operation 1");
+  encoded[encoded.size() - 25] = static_cast<uint8_t>(Outcome::queued);
+  EXPECT_TRUE(is_opening_event(parse_leaf(encoded)));
+  encoded[15] = static_cast<uint8_t>(EntryKind::transfer);
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "entry kind 1 cannot have operation 1 with outcome 11");
+  encoded[encoded.size() - 25] = 15;
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 15");
+  encoded[15] = 10;
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown entry kind 10");
   encoded[14] = '2';
   EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "lemark/leaf/v2");
 }

@@ -1,0 +1,37 @@
+#include "client/payment_commands.h"
+
+#include "common/clock.h"
+#include "common/codec.h"
+#include "crypto/random_text.h"
+
+namespace lemark {
+namespace {
+
+TransferRequest create_command(Operation operation, std::string_view account, std::string_view currency,
+                               const Bytes& payload) {
+  return {.operation = operation,
+          .reference = generate_random_hex(16),
+          .created_at = get_current_timestamp(),
+          .debtor_account = std::string(account),
+          .currency = std::string(currency),
+          .payload = std::string(to_string_view(payload))};
+}
+
+}  // namespace
+
+TransferRequest create_cancel_request(const TransferFields& payment) {
+  return create_command(Operation::cancel_payment, payment.debtor_account, payment.currency,
+                        encode_fields(compute_transfer_digest(payment)));
+}
+
+TransferRequest create_amend_request(const TransferFields& payment, std::optional<Priority> priority,
+                                     std::optional<Timestamp> expires_at) {
+  return create_command(Operation::amend_payment, payment.debtor_account, payment.currency,
+                        encode_fields(Amendment{compute_transfer_digest(payment), priority, expires_at}));
+}
+
+TransferRequest create_resume_request(std::string_view member, std::string_view currency, uint64_t pause_id) {
+  return create_command(Operation::resume_payments, member, currency, encode_fields(pause_id));
+}
+
+}  // namespace lemark

@@ -1,0 +1,18 @@
+#pragma once
+
+// The requests that manage open payments. Each has a random reference and the current time, and is submitted
+// like a transfer. Its receipt has the outcome `settled` if the ledger has applied it.
+
+#include "client/types.h"
+
+namespace lemark {
+
+// `payment` is from the payment's opening event, or from ListedPayment::get_fields.
+TransferRequest create_cancel_request(const TransferFields& payment);
+// A new priority moves the payment behind the others of that priority.
+TransferRequest create_amend_request(const TransferFields& payment, std::optional<Priority> priority,
+                                     std::optional<Timestamp> expires_at);
+// `currency` is any of the ledger's, and `pause_id` is that of an OpenPaymentsAnswer.
+TransferRequest create_resume_request(std::string_view member, std::string_view currency, uint64_t pause_id);
+
+}  // namespace lemark

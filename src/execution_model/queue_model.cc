@@ -1,0 +1,300 @@
+#include "execution_model/queue_model.h"
+
+#include <set>
+
+#include "common/codec.h"
+
+namespace lemark {
+namespace {
+
+constexpr Timestamp one_day = Timestamp{86'400} * 1'000'000;
+
+std::string read_padded_text(ByteReader& reader, size_t byte_count) {
+  const std::string_view text = to_string_view(reader.read_raw(byte_count));
+  return std::string(text.substr(0, text.find('\0')));
+}
+
+std::string get_payer(std::string_view account) { return std::string(account.substr(0, account.find('/'))); }
+
+}  // namespace
+
+struct QueueModel::Run {
+  Timestamp ledger_time = 0;
+  const AccountReader& read_account;
+  std::deque<FinalLeaf> leaves;
+
+  WideInteger get_available(std::string_view name, std::string_view currency) const {
+    const AccountTerms terms = read_account(name, currency);
+    return WideInteger{terms.account->balance_minor} + terms.debit_cap_minor;
+  }
+  bool is_blocked(const Payment& payment) const {
+    return read_account(payment.debtor, payment.currency).is_blocked ||
+           read_account(payment.creditor, payment.currency).is_blocked;
+  }
+};
+
+NameKey QueueModel::compute_payment_key(const TransferFields& fields) {
+  const Digest digest = compute_transfer_digest(fields);
+  return ByteReader(digest).read_value<NameKey>();
+}
+
+// The layouts are in docs/snapshots.md. The payments precede their members.
+void QueueModel::restore_piece(ByteView piece) {
+  ByteReader reader(piece);
+  const auto table_number = reader.read_value<uint8_t>();
+  while (table_number == 4 && !reader.get_remaining().empty()) {
+    Payment payment;
+    std::array<uint8_t, 8> unused{};
+    Digest payload_digest{};
+    reader.read_fields(payment.key, payment.index, payment.position, payment.opened_at, payment.expires_at,
+                       /*created_at=*/unused, payment.amount_minor, /*account IDs=*/unused, payload_digest,
+                       payment.signature_commitment);
+    reader.read_raw(max_reference_bytes);
+    payment.debtor = read_padded_text(reader, max_account_name_bytes);
+    payment.creditor = read_padded_text(reader, max_account_name_bytes);
+    payment.currency = read_padded_text(reader, 3);
+    reader.read_fields(payment.priority);
+    payment.is_cancelled = reader.read_value<uint32_t>() != 0;
+    add_payment(payment);
+  }
+  while (table_number == 5 && !reader.get_remaining().empty()) {
+    const ByteView key = reader.read_raw(sizeof(NameKey));
+    const auto [pause_id, resume_index] = reader.read_value<std::array<uint64_t, 2>>();
+    if (pause_id == 0 || resume_index != 0) continue;
+    for (auto& [name, member] : members_) {
+      const Digest digest = compute_sha256({to_byte_view(name)});
+      if (std::equal(key.begin(), key.end(), digest.begin())) member.pause_id = pause_id;
+    }
+  }
+  if (table_number == 6) {
+    netting_second_ = reader.read_value<std::array<uint64_t, 2>>()[1];
+    netting_currency_ = read_padded_text(reader, 8);
+  }
+}
+
+void QueueModel::add_payment(const Payment& payment) {
+  const Payment* stored = &(payments_[payment.key] = payment);
+  Member& member = members_[get_payer(payment.debtor)];
+  member.by_end[{!payment.is_cancelled, payment.is_cancelled ? 0 : payment.expires_at, payment.index}] =
+      stored;
+  if (!payment.is_cancelled)
+    member.queues[{payment.currency, payment.debtor}][{payment.priority, payment.position}] = stored;
+}
+
+QueueModel::Payment QueueModel::remove_payment(NameKey key) {
+  Payment payment = std::move(payments_.extract(key).mapped());
+  Member& member = members_[get_payer(payment.debtor)];
+  member.by_end.erase({!payment.is_cancelled, payment.is_cancelled ? 0 : payment.expires_at, payment.index});
+  member.queues[{payment.currency, payment.debtor}].erase({payment.priority, payment.position});
+  if (member.queues[{payment.currency, payment.debtor}].empty())
+    member.queues.erase({payment.currency, payment.debtor});
+  return payment;
+}
+
+bool QueueModel::is_final_leaf(const Leaf& leaf) const {
+  if (payments_.empty() || leaf.kind != EntryKind::transfer) return false;
+  const auto& body = std::get<TransferBody>(leaf.body);
+  return body.result.outcome != Outcome::duplicate && payments_.contains(compute_payment_key(body.fields));
+}
+
+bool QueueModel::is_behind_queue(const TransferFields& fields, Priority priority) const {
+  const auto member = members_.find(fields.member);
+  if (member == members_.end()) return false;
+  const auto queue =
+      member->second.queues.find({std::string(fields.currency), std::string(fields.debtor_account)});
+  if (queue == member->second.queues.end()) return false;
+  const Priority first_priority = queue->second.begin()->second->priority;
+  return first_priority != Priority::normal && first_priority <= priority;
+}
+
+Outcome QueueModel::open_payment(const KeyedLeaf& leaf) {
+  const auto& [fields, commitment, result] = std::get<TransferBody>(leaf.body);
+  const Timestamp expires_at = leaf.get_condition().deadline.value_or(leaf.ledger_time + one_day);
+  if (members_[std::string(fields.member)].by_end.size() >= limits_.open_payment_count ||
+      expires_at - leaf.ledger_time > 400 * one_day || payments_.contains(compute_payment_key(fields)))
+    return Outcome::queue_limit_reached;
+  add_payment({compute_payment_key(fields), leaf.id.index, leaf.id.index, leaf.ledger_time, expires_at,
+               fields.amount_minor, commitment, std::string(fields.debtor_account),
+               std::string(fields.creditor_account), std::string(fields.currency),
+               leaf.get_condition().options.value().priority});
+  return Outcome::queued;
+}
+
+ExecutionResult QueueModel::execute_command(const KeyedLeaf& leaf) {
+  if (leaf.item == nullptr) throw ModelViolation(leaf.id.index, "is a command without a batch");
+  const TransferFields& fields = leaf.item->fields;
+  ByteReader payload(leaf.item->payload);
+  if (fields.operation == Operation::resume_payments) {
+    uint64_t& pause_id = members_[std::string(fields.member)].pause_id;
+    if (pause_id == 0 || pause_id != payload.read_value<uint64_t>()) return {Outcome::payment_not_open};
+    pause_id = 0;
+    return {Outcome::settled};
+  }
+  const auto target = payments_.find(ByteReader(payload.read_raw(sizeof(Digest))).read_value<NameKey>());
+  if (target == payments_.end()) return {Outcome::payment_not_open};
+  Payment payment = target->second;
+  if (payment.debtor != fields.debtor_account || payment.currency != fields.currency ||
+      payment.is_cancelled || payment.expires_at < leaf.ledger_time)
+    return {Outcome::payment_not_open};
+  if (fields.operation == Operation::cancel_payment) {
+    payment.is_cancelled = true;
+  } else {
+    const auto priority = payload.read_value<std::optional<Priority>>();
+    payment.expires_at = payload.read_value<std::optional<Timestamp>>().value_or(payment.expires_at);
+    if (payment.expires_at < leaf.ledger_time) return {Outcome::deadline_passed};
+    if (payment.expires_at > payment.opened_at + 400 * one_day) return {Outcome::queue_limit_reached};
+    if (priority && std::exchange(payment.priority, *priority) != priority) payment.position = leaf.id.index;
+  }
+  remove_payment(payment.key);
+  add_payment(payment);
+  return {.detail = static_cast<int64_t>(payment.index)};
+}
+
+void QueueModel::pause_members(uint64_t pause_id) {
+  for (auto& [name, member] : members_) {
+    if (!member.by_end.empty()) member.pause_id = pause_id;
+  }
+}
+
+void QueueModel::end_payment(Run& run, const Payment& payment, Outcome outcome) {
+  ExecutionResult result{outcome};
+  if (outcome == Outcome::settled) {
+    ModelAccount& debtor = *run.read_account(payment.debtor, payment.currency).account;
+    ModelAccount& creditor = *run.read_account(payment.creditor, payment.currency).account;
+    debtor.balance_minor -= static_cast<int64_t>(payment.amount_minor);
+    creditor.balance_minor += static_cast<int64_t>(payment.amount_minor);
+    result = {outcome, ++debtor.sequence, ++creditor.sequence};
+  }
+  run.leaves.push_back({payment.key, payment.signature_commitment, result});
+  Member& member = members_[get_payer(remove_payment(payment.key).debtor)];
+  if (member.by_end.empty()) member.pause_id = 0;
+}
+
+bool QueueModel::try_take_step(Run& run, const Member& member) {
+  if (member.by_end.empty()) return false;
+  if (const Payment& first = *member.by_end.begin()->second;
+      first.is_cancelled || first.expires_at < run.ledger_time) {
+    end_payment(run, first, first.is_cancelled ? Outcome::cancelled : Outcome::insufficient_funds);
+    return true;
+  }
+  if (member.pause_id != 0) return false;
+  const Payment* selected = nullptr;
+  for (const auto& [account, queue] : member.queues) {
+    const Payment& head = *queue.begin()->second;
+    if ((selected == nullptr || head.position < selected->position) &&
+        (run.is_blocked(head) || run.get_available(head.debtor, head.currency) >= head.amount_minor))
+      selected = &head;
+  }
+  if (selected == nullptr) return false;
+  const WideInteger creditor_balance =
+      run.read_account(selected->creditor, selected->currency).account->balance_minor;
+  Outcome outcome =
+      creditor_balance + selected->amount_minor > INT64_MAX ? Outcome::invalid_amount : Outcome::settled;
+  if (run.is_blocked(*selected)) outcome = Outcome::blocked_account;
+  end_payment(run, *selected, outcome);
+  return true;
+}
+
+std::deque<QueueModel::FinalLeaf> QueueModel::run_scheduler(Timestamp ledger_time,
+                                                            const AccountReader& read_account) {
+  Run run{ledger_time, read_account};
+  for (bool has_step = true; has_step && run.leaves.size() < limits_.step_count;) {
+    has_step = false;
+    for (const auto& [name, member] : members_) has_step |= try_take_step(run, member);
+  }
+  if (ledger_time / 1'000'000 != netting_second_) run_netting_pass(run);
+  return std::move(run.leaves);
+}
+
+void QueueModel::run_netting_pass(Run& run) {
+  std::set<std::string> currencies;
+  for (const auto& [name, member] : members_) {
+    for (const auto& [account, queue] : member.queues) {
+      if (account.second == name) currencies.insert(account.first);
+    }
+  }
+  if (currencies.empty()) return;
+  const auto next = currencies.upper_bound(netting_currency_);
+  netting_currency_ = next != currencies.end() ? *next : *currencies.begin();
+  netting_second_ = run.ledger_time / 1'000'000;
+  std::vector<const Payment*> candidates = list_candidates(run);
+  for (const bool drops_by_amount : {false, true}) {
+    for (const Payment* payment : drop_candidates(run, candidates, drops_by_amount)) {
+      std::erase(candidates, payment);
+      end_payment(run, *payment, Outcome::settled);
+    }
+  }
+}
+
+// Returns them by debtor, and then in the order of its queue.
+std::vector<const QueueModel::Payment*> QueueModel::list_candidates(const Run& run) const {
+  std::vector<std::pair<Queue::const_iterator, Queue::const_iterator>> remainders;
+  for (const auto& [name, member] : members_) {
+    const auto queue = member.queues.find({netting_currency_, name});
+    if (queue != member.queues.end() && member.pause_id == 0)
+      remainders.emplace_back(queue->second.begin(), queue->second.end());
+  }
+  std::vector<const Payment*> candidates;
+  std::map<std::string_view, WideInteger> debits;
+  std::map<std::string_view, WideInteger> credits;
+  const auto get_balance = [&](std::string_view name) {
+    return run.read_account(name, netting_currency_).account->balance_minor;
+  };
+  for (size_t previous_count = SIZE_MAX; previous_count != candidates.size();) {
+    previous_count = candidates.size();
+    for (auto& [next, end] : remainders) {
+      if (next == end || candidates.size() == limits_.candidate_count) continue;
+      const Payment& payment = *(next++)->second;
+      if (payment.expires_at < run.ledger_time || run.is_blocked(payment) ||
+          get_balance(payment.debtor) - debits[payment.debtor] - payment.amount_minor < INT64_MIN ||
+          get_balance(payment.creditor) + credits[payment.creditor] + payment.amount_minor > INT64_MAX) {
+        next = end;
+        continue;
+      }
+      debits[payment.debtor] += payment.amount_minor;
+      credits[payment.creditor] += payment.amount_minor;
+      candidates.push_back(&payment);
+    }
+  }
+  std::ranges::stable_sort(candidates, {}, &Payment::debtor);
+  return candidates;
+}
+
+std::vector<const QueueModel::Payment*> QueueModel::drop_candidates(const Run& run,
+                                                                    std::vector<const Payment*> candidates,
+                                                                    bool drops_by_amount) {
+  struct Position {
+    WideInteger funds_minor = 0;
+    std::vector<const Payment*> payments;
+  };
+  std::map<std::string_view, Position> positions;
+  for (const Payment* payment : candidates) {
+    for (const std::string* name : {&payment->debtor, &payment->creditor})
+      positions.try_emplace(*name, Position{run.get_available(*name, payment->currency)});
+    positions[payment->debtor].payments.push_back(payment);
+    positions[payment->debtor].funds_minor -= payment->amount_minor;
+    positions[payment->creditor].funds_minor += payment->amount_minor;
+  }
+  const auto is_in_deficit = [](const auto& entry) {
+    return entry.second.funds_minor < 0 && !entry.second.payments.empty();
+  };
+  for (auto entry = positions.begin();
+       (entry = std::ranges::find_if(positions, is_in_deficit)) != positions.end();) {
+    Position& position = entry->second;
+    const auto compute_rank = [&](const Payment* payment) {
+      const bool is_normal = drops_by_amount && payment->priority == Priority::normal;
+      const bool covers_deficit = is_normal && payment->amount_minor >= -position.funds_minor;
+      const WideInteger amount_minor = is_normal ? payment->amount_minor : 0;
+      return std::tuple(covers_deficit, covers_deficit ? -amount_minor : amount_minor, payment->priority,
+                        payment->position);
+    };
+    const Payment* dropped = std::ranges::max(position.payments, {}, compute_rank);
+    std::erase(position.payments, dropped);
+    std::erase(candidates, dropped);
+    position.funds_minor += dropped->amount_minor;
+    positions[dropped->creditor].funds_minor -= dropped->amount_minor;
+  }
+  return candidates;
+}
+
+}  // namespace lemark

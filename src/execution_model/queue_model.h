@@ -1,0 +1,100 @@
+#pragma once
+
+// The rules of docs/execution.md on the queue. It examines every queue in every run, so it has none of the
+// ledger's marks, which could miss a payment that can settle.
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "execution_model/keyed_leaf.h"
+
+namespace lemark {
+
+__extension__ using WideInteger = __int128;
+
+struct ModelAccount {
+  int64_t balance_minor = 0;
+  uint64_t sequence = 0;
+};
+
+// An account with what the configuration says about it.
+struct AccountTerms {
+  ModelAccount* account = nullptr;
+  uint64_t debit_cap_minor = 0;
+  bool is_blocked = false;
+};
+
+// Tests lower them.
+struct QueueLimits {
+  size_t open_payment_count = 131'072;
+  size_t step_count = 64;
+  size_t candidate_count = 1024;
+};
+
+class QueueModel {
+ public:
+  // The account exists.
+  using AccountReader = std::function<AccountTerms(std::string_view name, std::string_view currency)>;
+
+  explicit QueueModel(QueueLimits limits) : limits_(limits) {}
+  // Takes any table piece of a snapshot.
+  void restore_piece(ByteView piece);
+
+  bool is_empty() const { return payments_.empty(); }
+  // True if `leaf` states that it ends an open payment.
+  bool is_final_leaf(const Leaf& leaf) const;
+  bool is_behind_queue(const TransferFields& fields, Priority priority) const;
+  Outcome open_payment(const KeyedLeaf& leaf);
+  ExecutionResult execute_command(const KeyedLeaf& leaf);
+  void pause_members(uint64_t pause_id);
+
+  struct FinalLeaf {
+    NameKey key{};
+    Digest signature_commitment{};
+    ExecutionResult result;
+  };
+  // Changes the accounts, and returns the leaves that the run must have.
+  std::deque<FinalLeaf> run_scheduler(Timestamp ledger_time, const AccountReader& read_account);
+  static NameKey compute_payment_key(const TransferFields& fields);
+
+ private:
+  struct Payment {
+    NameKey key{};
+    LogIndex index = 0;
+    LogIndex position = 0;
+    Timestamp opened_at = 0;
+    Timestamp expires_at = 0;
+    uint64_t amount_minor = 0;
+    Digest signature_commitment{};
+    std::string debtor;
+    std::string creditor;
+    std::string currency;
+    Priority priority = Priority::normal;
+    bool is_cancelled = false;
+  };
+  using Queue = std::map<std::pair<Priority, LogIndex>, const Payment*>;
+  struct Member {
+    uint64_t pause_id = 0;  // 0 unless it is paused.
+    std::map<std::tuple<bool, Timestamp, LogIndex>, const Payment*> by_end;
+    std::map<std::pair<std::string, std::string>, Queue> queues;  // By currency and account.
+  };
+  struct Run;
+
+  void add_payment(const Payment& payment);
+  Payment remove_payment(NameKey key);
+  void end_payment(Run& run, const Payment& payment, Outcome outcome);
+  bool try_take_step(Run& run, const Member& member);
+  void run_netting_pass(Run& run);
+  std::vector<const Payment*> list_candidates(const Run& run) const;
+  static std::vector<const Payment*> drop_candidates(const Run& run, std::vector<const Payment*> candidates,
+                                                     bool drops_by_amount);
+
+  QueueLimits limits_;
+  std::map<NameKey, Payment> payments_;
+  std::map<std::string, Member, std::less<>> members_;
+  uint64_t netting_second_ = 0;
+  std::string netting_currency_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,185 @@
+#include "ledger/open_payment_table.h"
+
+#include <absl/container/btree_set.h>
+
+#include "common/sort_unique.h"
+
+namespace lemark {
+namespace {
+
+std::pair<Timestamp, LogIndex> get_end_order(const OpenPayment& payment) {
+  return {payment.cancelled_flag != 0 ? 0 : payment.expires_at, payment.index};
+}
+
+bool is_from_settlement_account(const OpenPayment& payment) {
+  return payment.debtor_account.get_view() == payment.get_member();
+}
+
+std::pair<std::string, std::string> get_settlement_order(const OpenPayment& payment) {
+  return {std::string(payment.currency.get_view()), std::string(payment.get_member())};
+}
+
+}  // namespace
+
+const OpenPayment& OpenPaymentTable::get_record(const RecordKey& key) const {
+  const OpenPayment* payment = find_record(key);
+  require_intact(payment != nullptr, "an index of the open payments");
+  return *payment;
+}
+
+void OpenPaymentTable::begin_change(const RecordKey& key) {
+  Change& change = uncommitted_changes_.emplace_back(Change{get_savepoint(), key});
+  if (const OpenPayment* previous = find_record(key)) remove_from_indexes(change.previous.emplace(*previous));
+}
+
+void OpenPaymentTable::store_record(const OpenPayment& payment) {
+  begin_change(payment.key);
+  add_to_indexes(payment);
+  records_.store_record(payment);
+}
+
+void OpenPaymentTable::erase_record(const RecordKey& key) {
+  begin_change(key);
+  records_.erase_record(key);
+}
+
+void OpenPaymentTable::add_to_indexes(const OpenPayment& payment) {
+  ++payment_count_;
+  MemberIndexes& member = members_[std::string(payment.get_member())];
+  member.by_index.emplace(payment.index, payment.key);
+  member.by_end_time.emplace(get_end_order(payment), payment.key);
+  if (payment.cancelled_flag != 0) return;
+  const auto [queue, is_new] = queues_.try_emplace(payment.debtor_id);
+  queue->second.emplace(std::pair(payment.priority, payment.position), payment.key);
+  if (is_new && is_from_settlement_account(payment))
+    settlement_queues_.emplace(get_settlement_order(payment), payment.debtor_id);
+  mark_account(payment.debtor_id);
+}
+
+void OpenPaymentTable::remove_from_indexes(const OpenPayment& payment) {
+  --payment_count_;
+  const auto member = members_.find(payment.get_member());
+  require_intact(member != members_.end() && member->second.by_index.erase(payment.index) == 1 &&
+                     member->second.by_end_time.erase(get_end_order(payment)) == 1,
+                 "an index of the open payments");
+  member->second.marked_heads.erase(payment.position);
+  if (member->second.by_index.empty()) members_.erase(member);
+  if (payment.cancelled_flag != 0) return;
+  Queue& queue = queues_[payment.debtor_id];
+  require_intact(queue.erase({payment.priority, payment.position}) == 1, "the queue of an account");
+  if (!queue.empty()) return mark_account(payment.debtor_id);
+  queues_.erase(payment.debtor_id);
+  marked_accounts_.erase(payment.debtor_id);
+  if (is_from_settlement_account(payment)) settlement_queues_.erase(get_settlement_order(payment));
+}
+
+void OpenPaymentTable::roll_back_to(const Savepoint& savepoint) {
+  std::vector<RecordKey> keys;
+  for (; !uncommitted_changes_.empty() && uncommitted_changes_.back().savepoint >= savepoint;
+       uncommitted_changes_.pop_back())
+    keys.push_back(uncommitted_changes_.back().key);
+  sort_unique(keys);
+  for (const RecordKey& key : keys) {
+    if (const OpenPayment* payment = find_record(key)) remove_from_indexes(*payment);
+  }
+  records_.roll_back_to(savepoint);
+  for (const RecordKey& key : keys) {
+    if (const OpenPayment* payment = find_record(key)) add_to_indexes(*payment);
+  }
+  mark_all_accounts();  // Balances are rolled back too.
+}
+
+void OpenPaymentTable::commit_through(const Savepoint& savepoint) {
+  while (!uncommitted_changes_.empty() && uncommitted_changes_.front().savepoint < savepoint)
+    uncommitted_changes_.pop_front();
+  records_.commit_through(savepoint);
+}
+
+void OpenPaymentTable::restore_records(ByteView encoded) {
+  records_.restore_records(encoded);
+  for (ByteReader reader(encoded); !reader.get_remaining().empty();) {
+    OpenPayment payment;
+    std::memcpy(&payment, reader.read_raw(sizeof payment).data(), sizeof payment);
+    add_to_indexes(payment);
+  }
+}
+
+size_t OpenPaymentTable::count_payments(std::string_view member) const {
+  const auto entry = members_.find(member);
+  return entry == members_.end() ? 0 : entry->second.by_index.size();
+}
+
+std::optional<std::string> OpenPaymentTable::find_next_member(std::string_view previous_member) const {
+  const auto entry = members_.upper_bound(previous_member);
+  return entry == members_.end() ? std::nullopt : std::optional(entry->first);
+}
+
+const OpenPaymentTable::Queue* OpenPaymentTable::find_queue(AccountId account) const {
+  const auto entry = queues_.find(account);
+  return entry == queues_.end() ? nullptr : &entry->second;
+}
+
+const OpenPayment* OpenPaymentTable::find_ended_payment(std::string_view member,
+                                                        Timestamp ledger_time) const {
+  const auto entry = members_.find(member);
+  if (entry == members_.end()) return nullptr;
+  const auto& [order, key] = *entry->second.by_end_time.begin();
+  return order.first < ledger_time ? &get_record(key) : nullptr;
+}
+
+void OpenPaymentTable::mark_all_accounts() {
+  for (const auto& [account, queue] : queues_) marked_accounts_.insert(account);
+}
+
+bool OpenPaymentTable::has_marked_head(std::string_view member) {
+  for (const AccountId account : marked_accounts_) {
+    const OpenPayment& head = get_record(queues_.at(account).begin()->second);
+    members_[std::string(head.get_member())].marked_heads.emplace(head.position, account);
+  }
+  marked_accounts_.clear();
+  const auto entry = members_.find(member);
+  return entry != members_.end() && !entry->second.marked_heads.empty();
+}
+
+const OpenPayment* OpenPaymentTable::take_marked_head(std::string_view member) {
+  while (has_marked_head(member)) {
+    auto& heads = members_.find(member)->second.marked_heads;
+    const auto [position, account] = *heads.begin();
+    heads.erase(heads.begin());
+    const auto& [order, key] = *queues_.at(account).begin();
+    if (order.second == position) return &get_record(key);
+  }
+  return nullptr;
+}
+
+std::optional<OpenPayment> OpenPaymentTable::find_committed_record(const RecordKey& key) const {
+  const auto change = std::ranges::find(uncommitted_changes_, key, &Change::key);
+  if (change != uncommitted_changes_.end()) return change->previous;
+  const OpenPayment* payment = find_record(key);
+  return payment != nullptr ? std::optional(*payment) : std::nullopt;
+}
+
+std::vector<OpenPayment> OpenPaymentTable::list_committed_records(std::string_view member,
+                                                                  LogIndex after_index,
+                                                                  size_t max_count) const {
+  std::vector<OpenPayment> payments;
+  absl::btree_set<RecordKey> changed_keys;
+  for (const auto& [savepoint, key, previous] : uncommitted_changes_) {
+    if (changed_keys.insert(key).second && previous && previous->index > after_index &&
+        previous->get_member() == member)
+      payments.push_back(*previous);
+  }
+  if (const auto indexes = members_.find(member); indexes != members_.end()) {
+    const auto& by_index = indexes->second.by_index;
+    const size_t end_count = payments.size() + max_count;
+    for (auto entry = by_index.upper_bound(after_index);
+         entry != by_index.end() && payments.size() < end_count; ++entry) {
+      if (!changed_keys.contains(entry->second)) payments.push_back(get_record(entry->second));
+    }
+  }
+  std::ranges::sort(payments, {}, &OpenPayment::index);
+  payments.resize(std::min(payments.size(), max_count));
+  return payments;
+}
+
+}  // namespace lemark

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <map>
+#include <string>
+
+#include "ledger/resident_table.h"
+#include "operations/open_payment.h"
+
+namespace lemark {
+
+// The open payments, with the orders in which the scheduler and members read them.
+//
+// Only the records are replicated state. The indexes are a function of them, so a snapshot has none. The set
+// of heads to examine is a superset of the heads that can end, so its excess affects no result.
+class OpenPaymentTable final : public KeyedTable<OpenPayment> {
+ public:
+  // An account's payments that are not cancelled, by priority and position.
+  using Queue = absl::btree_map<std::pair<Priority, LogIndex>, RecordKey>;
+  // By currency and member.
+  using SettlementQueues = std::map<std::pair<std::string, std::string>, AccountId>;
+
+  explicit OpenPaymentTable(uint64_t hash_seed) : records_(hash_seed) {}
+
+  const OpenPayment* find_record(const RecordKey& key) const override { return records_.find_record(key); }
+  void store_record(const OpenPayment& payment) override;
+  void erase_record(const RecordKey& key) override;
+  // `key` is from an index. Throws MemoryCorruption if it has no record.
+  const OpenPayment& get_record(const RecordKey& key) const;
+
+  // As in ResidentTable.
+  Savepoint get_savepoint() const { return records_.get_savepoint(); }
+  void roll_back_to(const Savepoint& savepoint);
+  void commit_through(const Savepoint& savepoint);
+  void scrub_memory(uint64_t step_number) const { records_.scrub_memory(step_number); }
+  TableDelta capture_delta() { return records_.capture_delta(); }
+  void restore_records(ByteView encoded);
+
+  // These include uncommitted changes. A returned pointer may be null, and is valid until the next change.
+  size_t count_payments() const { return payment_count_; }
+  size_t count_payments(std::string_view member) const;
+  // The first member after `previous_member`, by name, that has an open payment.
+  std::optional<std::string> find_next_member(std::string_view previous_member) const;
+  const Queue* find_queue(AccountId account) const;
+  const SettlementQueues& get_settlement_queues() const { return settlement_queues_; }
+  // The member's first cancelled payment, or else its first that has expired by `ledger_time`.
+  const OpenPayment* find_ended_payment(std::string_view member, Timestamp ledger_time) const;
+
+  // Call one of these whenever the head of a queue may have become able to end. A change of a record implies
+  // it.
+  void mark_account(AccountId account) {
+    if (queues_.contains(account)) marked_accounts_.insert(account);
+  }
+  void mark_all_accounts();
+  bool has_marked_head(std::string_view member);
+  // Returns the member's marked head with the lowest position, and removes its mark.
+  const OpenPayment* take_marked_head(std::string_view member);
+
+  std::optional<OpenPayment> find_committed_record(const RecordKey& key) const;
+  // The first `max_count` committed payments of `member` whose index is above `after_index`, in that order.
+  std::vector<OpenPayment> list_committed_records(std::string_view member, LogIndex after_index,
+                                                  size_t max_count) const;
+
+ private:
+  struct MemberIndexes {
+    absl::btree_map<LogIndex, RecordKey> by_index;
+    absl::btree_map<std::pair<Timestamp, LogIndex>, RecordKey> by_end_time;
+    absl::btree_map<LogIndex, AccountId> marked_heads;  // By position. Some may be heads no longer.
+  };
+  struct Change {
+    Savepoint savepoint;  // Before the change.
+    RecordKey key;
+    std::optional<OpenPayment> previous;
+  };
+
+  void begin_change(const RecordKey& key);
+  void add_to_indexes(const OpenPayment& payment);
+  void remove_from_indexes(const OpenPayment& payment);
+
+  ResidentTable<OpenPayment> records_;
+  std::deque<Change> uncommitted_changes_;
+  size_t payment_count_ = 0;
+  std::map<std::string, MemberIndexes, std::less<>> members_;  // None is empty, and no queue is.
+  absl::flat_hash_map<AccountId, Queue> queues_;
+  SettlementQueues settlement_queues_;
+  absl::flat_hash_set<AccountId> marked_accounts_;  // Not yet in marked_heads.
+};
+
+template <>
+struct TableSelector<OpenPayment> {
+  using Table = OpenPaymentTable;
+};
+
+}  // namespace lemark

@@ -1,0 +1,194 @@
+#include "ledger/payment_scheduler.h"
+
+#include "common/codec.h"
+
+namespace lemark {
+
+TransferFields get_transfer_fields(const OpenPayment& payment) {
+  return {payment.get_member(),
+          Operation::transfer,
+          payment.reference.get_view(),
+          payment.created_at,
+          payment.debtor_account.get_view(),
+          payment.creditor_account.get_view(),
+          payment.amount_minor,
+          payment.currency.get_view(),
+          payment.payload_digest};
+}
+
+ExecutionResult PaymentScheduler::enter_payment(const PreparedTransfer& transfer) {
+  const BatchItem& item = *transfer.item;
+  const Priority priority = item.condition.options.value().priority;
+  OperationFields fields = transfer.fields;
+  const AccountId debtor_id =
+      accounts_.find_account(fields.debtor_account.hash, fields.debtor_account.name, fields.currency);
+  if (const OpenPaymentTable::Queue* queue = payments_.find_queue(debtor_id))
+    fields.is_behind_queue = queue->begin()->first.first <= std::min(priority, Priority::high);
+  const ExecutionResult result = execute_operation(state_, fields);
+  if (result.outcome != Outcome::insufficient_funds) return result;
+
+  const LogIndex index = state_.get_entry().index;
+  const OpenPayment payment{
+      .key = get_payment_key(item.transfer_digest),
+      .index = index,
+      .position = index,
+      .opened_at = ledger_time_,
+      .expires_at = item.condition.deadline.value_or(ledger_time_ + default_payment_lifetime.count()),
+      .created_at = item.fields.created_at,
+      .amount_minor = fields.amount_minor,
+      .debtor_id = debtor_id,
+      .creditor_id =
+          accounts_.find_account(fields.creditor_account.hash, fields.creditor_account.name, fields.currency),
+      .payload_digest = item.fields.payload_digest,
+      .signature_commitment = *transfer.batch->signature_commitment,
+      .reference = RecordText<max_reference_bytes>::from_view(item.fields.reference),
+      .debtor_account = RecordText<max_account_name_bytes>::from_view(fields.debtor_account.name),
+      .creditor_account = RecordText<max_account_name_bytes>::from_view(fields.creditor_account.name),
+      .currency = RecordText<Account::currency_bytes>::from_view(fields.currency),
+      .priority = priority};
+  // A member could construct two transfers whose digests share a key.
+  if (payments_.count_payments(fields.member) >= tables_.limits.open_payment_count ||
+      payment.exceeds_max_lifetime() || payments_.find_record(payment.key) != nullptr)
+    return {Outcome::queue_limit_reached};
+  if (payments_.count_payments(fields.member) == 0) {
+    const RecordKey queue_key = compute_queue_key(fields.member);
+    if (member_queues_.find_record(queue_key) == nullptr) member_queues_.store_record({queue_key});
+  }
+  payments_.store_record(payment);
+  return {Outcome::queued};
+}
+
+void PaymentScheduler::pause_members(uint64_t pause_id) {
+  for (auto member = payments_.find_next_member({}); member; member = payments_.find_next_member(*member))
+    member_queues_.store_record({compute_queue_key(*member), pause_id});
+}
+
+bool PaymentScheduler::is_paused(std::string_view member) const {
+  const MemberQueue* queue = member_queues_.find_record(compute_queue_key(member));
+  return queue != nullptr && queue->is_paused_at();
+}
+
+PaymentScheduler::Run PaymentScheduler::run_scheduler(LogIndex first_index, const SaltKey& salt_key) && {
+  first_index_ = first_index;
+  salt_key_ = salt_key;
+  // A round is never cut short, so each member has a step in each run, and no cursor is needed.
+  do {
+    run_.has_backlog = false;
+    for (auto member = payments_.find_next_member({}); member; member = payments_.find_next_member(*member))
+      run_.has_backlog |= try_take_step(*member);
+  } while (run_.has_backlog && run_.entries.size() < tables_.limits.scheduler_step_count);
+  run_netting_pass();
+  return std::move(run_);
+}
+
+bool PaymentScheduler::try_take_step(std::string_view member) {
+  if (const OpenPayment* payment = payments_.find_ended_payment(member, ledger_time_)) {
+    end_payment(*payment, {payment->cancelled_flag != 0 ? Outcome::cancelled : Outcome::insufficient_funds});
+    return true;
+  }
+  if (!payments_.has_marked_head(member) || is_paused(member)) return false;
+  while (const OpenPayment* head = payments_.take_marked_head(member)) {
+    const ExecutionResult result = try_settle_payment(*head);
+    if (result.outcome == Outcome::insufficient_funds) continue;
+    end_payment(*head, result);
+    return true;
+  }
+  return false;
+}
+
+ExecutionResult PaymentScheduler::try_settle_payment(const OpenPayment& payment) {
+  if (is_blocked(payment.debtor_id)) return {Outcome::blocked_account};
+  const TransferFields fields = get_transfer_fields(payment);
+  const auto hash_name = [&](std::string_view name) {
+    return HashedAccountName{name, accounts_.hash_account(name, fields.currency)};
+  };
+  return execute_operation(
+      state_, {fields.member, hash_name(fields.debtor_account), hash_name(fields.creditor_account),
+               fields.currency, fields.amount_minor});
+}
+
+void PaymentScheduler::run_netting_pass() {
+  const OpenPaymentTable::SettlementQueues& queues = payments_.get_settlement_queues();
+  if (queues.empty()) return;
+  ResidentTable<NettingCursor>& cursors = tables_.resident.get_table<NettingCursor>();
+  const NettingCursor* stored_cursor = cursors.find_record(0);
+  const NettingCursor cursor = stored_cursor != nullptr ? *stored_cursor : NettingCursor();
+  const auto second = static_cast<uint64_t>(Duration(ledger_time_) / std::chrono::seconds(1));
+  if (second == cursor.second) return;
+  // No member's name starts with '~'.
+  const auto next_queue = queues.upper_bound({std::string(cursor.currency.get_view()), "~"});
+  const std::string currency = (next_queue != queues.end() ? next_queue : queues.begin())->first.first;
+  cursors.store_record({.second = second, .currency = RecordText<8>::from_view(currency)});
+
+  for (const RecordKey& key : select_netted_payments(collect_candidates(currency))) {
+    const OpenPayment& payment = payments_.get_record(key);
+    state_.move_money(payment.debtor_id, payment.creditor_id, static_cast<int64_t>(payment.amount_minor));
+    end_payment(payment, {Outcome::settled, accounts_.get_account(payment.debtor_id).current.sequence,
+                          accounts_.get_account(payment.creditor_id).current.sequence});
+    run_.has_backlog = true;
+  }
+}
+
+std::vector<NettingAccount> PaymentScheduler::collect_candidates(const std::string& currency) const {
+  std::vector<NettingAccount> accounts;
+  // Each account's balance after only its debits, and after only its credits, so that no order overflows.
+  std::vector<std::pair<WideAmount, WideAmount>> balance_ranges;
+  absl::flat_hash_map<AccountId, size_t> offsets;
+  const auto find_or_add_account = [&](AccountId id) {
+    const auto [entry, is_new] = offsets.try_emplace(id, accounts.size());
+    if (is_new) {
+      accounts_.verify_account(id);
+      const Account& account = accounts_.get_account(id);
+      accounts.push_back({WideAmount{account.current.balance_minor} + account.debit_cap_minor});
+      balance_ranges.emplace_back(account.current.balance_minor, account.current.balance_minor);
+    }
+    return entry->second;
+  };
+  struct QueueReader {
+    size_t debtor = 0;
+    OpenPaymentTable::Queue::const_iterator next;
+    OpenPaymentTable::Queue::const_iterator end;
+  };
+  std::deque<QueueReader> readers;
+  const OpenPaymentTable::SettlementQueues& queues = payments_.get_settlement_queues();
+  for (auto entry = queues.lower_bound({currency, ""});
+       entry != queues.end() && entry->first.first == currency; ++entry) {
+    if (is_paused(entry->first.second) || is_blocked(entry->second)) continue;
+    const OpenPaymentTable::Queue& queue = *payments_.find_queue(entry->second);
+    readers.push_back({find_or_add_account(entry->second), queue.begin(), queue.end()});
+  }
+  for (size_t count = 0; !readers.empty() && count < tables_.limits.netting_candidate_count;
+       readers.pop_front()) {
+    const auto [debtor, next, end] = readers.front();
+    const OpenPayment& payment = payments_.get_record(next->second);
+    const size_t creditor = find_or_add_account(payment.creditor_id);
+    if (payment.has_ended_by(ledger_time_) || is_blocked(payment.creditor_id) ||
+        balance_ranges[debtor].first - payment.amount_minor < INT64_MIN ||
+        balance_ranges[creditor].second + payment.amount_minor > INT64_MAX)
+      continue;
+    balance_ranges[debtor].first -= payment.amount_minor;
+    balance_ranges[creditor].second += payment.amount_minor;
+    accounts[debtor].candidates.push_back(
+        {payment.key, payment.amount_minor, creditor, payment.priority == Priority::normal});
+    ++count;
+    if (std::next(next) != end) readers.push_back({debtor, std::next(next), end});
+  }
+  return accounts;
+}
+
+void PaymentScheduler::end_payment(OpenPayment payment, const ExecutionResult& result) {
+  const LogIndex index = first_index_ + run_.entries.size();
+  TransferBody body{get_transfer_fields(payment), payment.signature_commitment, result};
+  add_salt(body, salt_key_, index);
+  run_.entries.emplace_back(encode_fields(body));
+  payments_.erase_record(payment.key);
+  if (result.outcome == Outcome::settled) payments_.mark_account(payment.creditor_id);
+  // A pause ends with its last payment, so that it does not hold back the payments of a later day.
+  if (payments_.count_payments(body.fields.member) == 0 && is_paused(body.fields.member)) {
+    MemberQueue queue = *member_queues_.find_record(compute_queue_key(body.fields.member));
+    queue.resume_index = index;
+    member_queues_.store_record(queue);
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,152 @@
+#include "tools/transfer/payment_commands.h"
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "client/payment_commands.h"
+#include "tools/common/connect.h"
+#include "tools/common/output_option.h"
+#include "tools/common/table.h"
+#include "tools/transfer/lookup_options.h"
+#include "tools/transfer/receipt_report.h"
+
+namespace lemark {
+namespace {
+
+struct PaymentCommandOptions : LookupOptions {
+  std::string priority;
+  std::string expires_at;
+};
+
+void run_list_command(const PaymentCommandOptions& options) {
+  const auto client = options.member.empty() ? connect_member(options.connection, "")
+                                             : connect_client(options.connection, options.member);
+  const auto configuration = client->refresh_configuration();
+  Json payments = Json::array();
+  OpenPaymentsAnswer page{.has_more = true};
+  for (OpenPaymentsQuery query{options.member}; page.has_more;) {
+    page = client->list_open_payments(query, options.get_replica());
+    for (const ListedPayment& payment : page.payments) {
+      payments.push_back(describe_open_payment(*configuration, payment));
+      query.after_index = payment.index;
+    }
+  }
+  if (options.use_json) return print_json({{"payments", payments}, {"is_paused", page.pause_id != 0}});
+  if (payments.empty()) return fmt::print("No open payments\n");
+  print_table(payments, {"reference", "payment_state", "priority", "debtor_account", "creditor_account",
+                         "amount", "currency", "expires_at"});
+  if (page.pause_id != 0)
+    fmt::print(
+        "A disaster recovery has paused these payments. Check them, and run `lemark payment resume`.\n");
+}
+
+// Returns the answer for the payment of --reference, which has a receipt.
+TransferAnswer look_up_payment(Client& client, const PaymentCommandOptions& options) {
+  ReferenceKey key{client.get_name(), options.reference};
+  if (!options.created_at.empty()) key.created_at = parse_timestamp(options.created_at);
+  TransferAnswer answer = client.get_status({.key = key, .include_receipt = true});
+  if (!answer.receipt) {
+    throw_error(ErrorCode::not_found, "{} has no committed payment with the reference {}: its status is {}",
+                key.member, quote_text(key.reference), format_status(answer.status));
+  }
+  return answer;
+}
+
+Receipt submit_command(Client& client, const TransferRequest& command) {
+  const TransferAnswer answer = client.submit_transfer(command);
+  if (!answer.receipt)
+    throw_error(ErrorCode::unavailable, "the command has expired; check this host's clock");
+  return *answer.receipt;
+}
+
+void print_command_receipt(const Receipt& receipt, const PaymentCommandOptions& options) {
+  print_receipt_report(save_and_describe_receipt(receipt, options.receipt_path), options.use_json);
+  if (receipt.get_transfer().result.outcome != Outcome::settled)
+    throw CLI::RuntimeError(rejected_exit_status);
+}
+
+// The report is that of the payment, since only its final leaf says whether the cancellation came in time.
+void run_cancel_command(const PaymentCommandOptions& options) {
+  const auto client = connect_member(options.connection, options.member);
+  TransferAnswer answer = look_up_payment(*client, options);
+  if (answer.is_open()) {
+    const Receipt opening = answer.receipt.value();
+    const TransferFields fields = opening.get_transfer().fields;
+    submit_command(*client, create_cancel_request(fields));
+    const StatusQuery query{.key = ReferenceKey{client->get_name(), options.reference, fields.created_at},
+                            .include_receipt = true};
+    const auto deadline = std::chrono::steady_clock::now() + client->get_timeout();
+    while ((answer = client->get_status(query)).is_open() && std::chrono::steady_clock::now() < deadline)
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    if (!answer.receipt) throw_error(ErrorCode::not_found, "a disaster recovery has discarded the payment");
+  }
+  Json report = save_and_describe_receipt(*answer.receipt, options.receipt_path);
+  add_payment_state(answer, report);
+  print_receipt_report(report, options.use_json);
+  if (answer.is_open()) throw CLI::RuntimeError(open_exit_status);
+  if (answer.receipt->get_transfer().result.outcome != Outcome::cancelled)
+    throw CLI::RuntimeError(rejected_exit_status);
+}
+
+void run_amend_command(const PaymentCommandOptions& options) {
+  std::optional<Priority> priority;
+  std::optional<Timestamp> expires_at;
+  if (!options.priority.empty()) priority = parse_priority(options.priority);
+  if (!options.expires_at.empty()) expires_at = parse_timestamp(options.expires_at);
+  const auto client = connect_member(options.connection, options.member);
+  const Receipt payment = look_up_payment(*client, options).receipt.value();
+  print_command_receipt(
+      submit_command(*client, create_amend_request(payment.get_transfer().fields, priority, expires_at)),
+      options);
+}
+
+void run_resume_command(const PaymentCommandOptions& options) {
+  const auto client = connect_member(options.connection, options.member);
+  const uint64_t pause_id = client->list_open_payments({.max_count = 1}).pause_id;
+  if (pause_id == 0) {
+    if (options.use_json) return print_json({{"is_paused", false}});
+    return fmt::print("The payments of {} are not paused\n", client->get_name());
+  }
+  const std::string currency = client->get_context().get_configuration()->currencies.front().code;
+  print_command_receipt(
+      submit_command(*client, create_resume_request(client->get_name(), currency, pause_id)), options);
+}
+
+}  // namespace
+
+void add_payment_commands(CLI::App& parent) {
+  const auto options = std::make_shared<PaymentCommandOptions>();
+  CLI::App& list = *parent.add_subcommand("list", "List a member's open payments");
+  CLI::App& cancel = *parent.add_subcommand("cancel", "Cancel an open payment");
+  CLI::App& amend = *parent.add_subcommand("amend", "Change the priority or the expiry of an open payment");
+  CLI::App& resume =
+      *parent.add_subcommand("resume", "Let open payments settle again after a disaster recovery");
+  for (CLI::App* command : {&list, &cancel, &amend, &resume})
+    command->add_option("--member", options->member, "The payer (default: the owner of the key)");
+  for (CLI::App* command : {&cancel, &amend}) {
+    command->add_option("--reference", options->reference, "The payment's reference")->required();
+    command->add_option("--created-at", options->created_at,
+                        "The payment's RFC 3339 time, if its reference was reused");
+  }
+  CLI::App& changes = *amend.add_option_group("Changes", "What to change");
+  changes.add_option("--priority", options->priority, "urgent, high or normal");
+  changes.add_option("--expires-at", options->expires_at, "RFC 3339 time");
+  changes.require_option(1, 2);
+  add_read_options(list, *options);
+  for (CLI::App* command : {&cancel, &amend, &resume}) {
+    add_output_option(*command, "--receipt", options->receipt_path, "File to save the receipt to",
+                      OutputKind::receipt);
+    add_connection_options(*command, options->connection);
+    add_json_option(*command, options->use_json);
+  }
+  cancel.footer(
+      "Exit status: 0 if the payment is cancelled, 3 if it has settled or ended otherwise, 4 if it is still "
+      "open.");
+  amend.footer("Exit status: 0 if the change is applied, 3 if it is rejected.");
+  list.callback([options] { run_list_command(*options); });
+  cancel.callback([options] { run_cancel_command(*options); });
+  amend.callback([options] { run_amend_command(*options); });
+  resume.callback([options] { run_resume_command(*options); });
+}
+
+}  // namespace lemark
