@@ -64,6 +64,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [certified-catalog](certified-catalog.md) | Adopting archived history, and sharing its verification |
 | [storage-identity](storage-identity.md) | Detecting wrong archives and directories |
 | [hung-storage](hung-storage.md) | Archives and disks that do not respond |
+| [liquidity-queue](liquidity-queue.md) | Open payments, a scheduler without hidden state, and netting |
 | [one-file-per-operation](one-file-per-operation.md) | Operations in one table, and undo and snapshots written once for all state tables |
 | [memory-corruption](memory-corruption.md) | Checksums of the state in memory |
 | [background-reads](background-reads.md) | Reads of history beside a backlog of payments, and why the spelling index stays |

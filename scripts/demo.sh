@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Starts 7 replicas and the live validator, settles transfers, kills the leader, verifies a receipt
-# offline and validates the traces. It installs and builds first, unless LEMARK_BIN_DIRECTORY names
+# Starts 7 replicas and the live validator, settles transfers, kills the leader, resolves a gridlock,
+# verifies a receipt offline and validates the traces. It installs and builds first, unless LEMARK_BIN_DIRECTORY names
 # existing programs. Its data goes to a temporary directory, which it deletes.
 # Usage: scripts/demo.sh
 set -euo pipefail
@@ -17,6 +17,12 @@ run_command() {
 pay_invoice() {
   run_command lemark transfer --directory cluster --from bank01 --to bank02 --amount "$2" --currency EUR \
     --reference "$1" --receipt "$1.receipt"
+}
+
+# The amount is twice the debit cap, so the payment stays open, with exit status 4.
+queue_payment() {
+  run_command lemark transfer --directory cluster --from "$1" --to "$2" --amount 20000000000 --currency USD \
+    --mode queue --reference gridlock || [[ $? == 4 ]]
 }
 
 clean_up() {
@@ -60,6 +66,13 @@ print_step "Repeat the first transfer on the new leader: it pays once"
 pay_invoice invoice-1 12.50
 print_step "Settle another transfer"
 pay_invoice invoice-2 30.00
+
+print_step "Queue three payments in a cycle, which no bank can pay alone: netting settles all"
+queue_payment bank01 bank02
+queue_payment bank02 bank03
+queue_payment bank03 bank01
+until lemark status --directory cluster --member bank01 --reference gridlock >/dev/null; do sleep 0.2; done
+run_command lemark status --directory cluster --member bank01 --reference gridlock
 
 print_step "Stop the cluster, and verify a receipt offline"
 run_command lemark cluster down --directory cluster

@@ -32,6 +32,15 @@ EXPECTED_OUTPUT = {
         "Production refuses it",
     ],
     "keys": ["The key file is refused", '"is_replay":true', "SETTLED: 5.00 EUR", "balance: -2600"],
+    "treasury": [
+        "OPEN (queued, not settled): 10000.00 EUR from bank01 to bank02",
+        "SETTLED: 10000.00 EUR from bank01 to bank02",
+        "bank01: 0.00 EUR",
+        "APPLIED: amend_payment",
+        "OPEN (queued, not settled): 25.00 EUR",
+        "REJECTED DS02 (cancelled): 50000.00 EUR",
+        "SETTLED: 25.00 EUR",
+    ],
 }
 
 

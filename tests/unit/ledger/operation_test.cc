@@ -14,7 +14,7 @@ TEST(OperationTableTest, ListsEachOperationAtItsNumber) {
     SCOPED_TRACE(definition.name);
     EXPECT_EQ(&get_operation_definition(definition.operation), &definition);
     EXPECT_EQ(std::ranges::count(operation_table, definition.name, &OperationDefinition::name), 1);
-    EXPECT_LE(definition.rules_version, max_rules_version + 1);  // The next version may be incomplete.
+    EXPECT_LE(definition.rules_version, max_rules_version);
   }
   for (const size_t number : {size_t{0}, operation_table.size() + 1, size_t{255}})
     EXPECT_ERROR(get_operation_definition(static_cast<Operation>(number)), invalid_argument,

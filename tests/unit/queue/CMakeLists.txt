@@ -1,0 +1,1 @@
+lemark_add_test(queue lemark_snapshot lemark_execution_model lemark_testing)
