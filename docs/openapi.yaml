@@ -13,7 +13,7 @@ paths:
   /v1/transfers:
     post:
       operationId: submitTransfers
-      summary: Submit up to 10,000 transfers, and wait for their final status
+      summary: Submit up to 10,000 transfers, and wait until each is final or open
       description: >-
         Nothing is sent if any transfer is malformed. Status 200 does not mean paid: read each `outcome`.
         Repeating a request never pays twice. On an upgraded ledger, pacs.008 and pacs.009 get 503
@@ -24,6 +24,9 @@ paths:
           in: query
           description: The comma-separated references of ISO 20022 transactions that got AM05 but are separate payments
           schema: {type: string}
+        - {name: mode, in: query, description: Like the next two only for a payment file, schema: {enum: [immediate, queue]}}
+        - $ref: "#/components/parameters/priority"
+        - $ref: "#/components/parameters/expiresAt"
       requestBody:
         required: true
         content:
@@ -39,7 +42,7 @@ paths:
       responses:
         "200":
           description: One answer per transfer, in the order and the format of the request
-          content:
+          content: &answers
             application/json:
               schema:
                 oneOf:
@@ -49,6 +52,9 @@ paths:
               schema: {type: string, description: pacs.002.001.10}
             text/csv:
               schema: {type: string}
+        "202":
+          description: The same, if a payment is open. It has neither settled nor been rejected
+          content: *answers
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: findTransfer
@@ -76,6 +82,11 @@ paths:
       responses:
         "200":
           description: A C2SP tlog-proof file
+          content:
+            text/plain:
+              schema: {type: string}
+        "202":
+          description: The same for the opening event of an open payment, which proves no settlement
           content:
             text/plain:
               schema: {type: string}
@@ -110,6 +121,11 @@ paths:
       responses:
         "200":
           description: A C2SP tlog-proof file
+          content:
+            text/plain:
+              schema: {type: string}
+        "202":
+          description: The same for the opening event of an open payment, which proves no settlement
           content:
             text/plain:
               schema: {type: string}
@@ -165,17 +181,19 @@ paths:
       operationId: listIncomingPayments
       summary: Read one page of the settled payments from other members, in ledger order
       parameters:
-        - name: cursor
+        - &cursor
+          name: cursor
           in: query
           description: A `next_cursor`, the `cursor` of a payment, 0 for the start, or `now`
           schema: {type: string, default: "0", pattern: "^([0-9]+|now)$"}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 2048, default: 1000}}
-        - name: wait
+        - &limit {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 2048, default: 1000}}
+        - &wait
+          name: wait
           in: query
           description: Holds the request for up to a second while the member has no new entry. `cursor=now` returns at once
           schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/receipt"
-      responses:
+      responses: &page
         "200":
           description: A page, which can be empty even if `is_at_end` is false
           content:
@@ -189,6 +207,83 @@ paths:
                   next_cursor: {type: integer, format: int64}
                   is_at_end: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
+  /v1/outgoing-payments:
+    get:
+      operationId: listOutgoingPayments
+      summary: Read one page of the member's settled and rejected transfers, in ledger order
+      parameters:
+        - *cursor
+        - *limit
+        - *wait
+        - $ref: "#/components/parameters/receipt"
+        - name: events
+          in: query
+          description: Adds the opening events of its payments, and its commands
+          schema: {type: boolean, default: false}
+      responses: *page
+  /v1/open-payments:
+    get:
+      operationId: listOpenPayments
+      summary: Read one page of the member's payments that wait in the queue, in index order
+      parameters:
+        - {name: after_index, in: query, description: That of the previous page's last payment, schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1024, default: 1000}}
+        - $ref: "#/components/parameters/minCommitIndex"
+      responses:
+        "200":
+          description: A page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [payments, has_more]
+                additionalProperties: false
+                properties:
+                  payments: {type: array, items: {$ref: "#/components/schemas/OpenPayment"}}
+                  has_more: {type: boolean}
+                  pause_id: {type: string, description: Present while a disaster recovery has paused the payments}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/open-payments/cancel:
+    post:
+      operationId: cancelPayment
+      summary: Cancel an open payment. If it has settled or ended otherwise, the status is 409
+      parameters:
+        - $ref: "#/components/parameters/referenceQuery"
+        - $ref: "#/components/parameters/createdAt"
+        - $ref: "#/components/parameters/receipt"
+      responses:
+        "200":
+          description: The payment, which has ended with DS02
+          content: &answer
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+        "202":
+          description: The payment, which is `cancelling` and can no longer settle
+          content: *answer
+        default: {$ref: "#/components/responses/Error"}
+  /v1/open-payments/amend:
+    post:
+      operationId: amendPayment
+      summary: Change the priority, the expiry or both. If the ledger rejects that, the status is 409
+      parameters:
+        - $ref: "#/components/parameters/referenceQuery"
+        - $ref: "#/components/parameters/createdAt"
+        - $ref: "#/components/parameters/priority"
+        - $ref: "#/components/parameters/expiresAt"
+        - $ref: "#/components/parameters/receipt"
+      responses: &command
+        "200":
+          description: The command, with the outcome `applied`
+          content: *answer
+        default: {$ref: "#/components/responses/Error"}
+  /v1/open-payments/resume:
+    post:
+      operationId: resumePayments
+      summary: Let open payments settle again after a disaster recovery. Without that pause, the status is 409
+      parameters:
+        - {name: pause_id, in: query, required: true, description: From the list that you have checked, schema: {type: string}}
+        - $ref: "#/components/parameters/receipt"
+      responses: *command
   /healthz:
     get:
       operationId: getHealth
@@ -229,6 +324,8 @@ components:
       in: query
       description: Narrows the search of history, and permits the status `expired`
       schema: {type: string, format: date-time}
+    priority: {name: priority, in: query, schema: {$ref: "#/components/schemas/Priority"}}
+    expiresAt: {name: expires_at, in: query, schema: {type: string, format: date-time}}
     minCommitIndex:
       name: min_commit_index
       in: query
@@ -243,13 +340,31 @@ components:
     Error:
       description: >-
         400 malformed, 401 wrong token, 403 another member's data or a missing scope, 404 not found, 405 wrong method, 409 a cursor that
-        a disaster recovery revoked, 413 body over 16 MiB,
+        a disaster recovery revoked or a command that was not applied, 413 body over 16 MiB,
         415 wrong Content-Type, 429 overloaded, 503 no answer within the timeout. Repeat the request
         unchanged after 429 or 503.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
   schemas:
+    Priority: {enum: [urgent, high, normal]}
+    PaymentState: {enum: [queued, paused, cancelling]}
+    OpenPayment:
+      type: object
+      additionalProperties: false
+      properties:
+        index: {type: integer, description: Of its opening event}
+        payment_state: {$ref: "#/components/schemas/PaymentState"}
+        reference: {type: string}
+        created_at: {type: string, format: date-time}
+        debtor_account: {type: string}
+        creditor_account: {type: string}
+        amount: {type: string}
+        amount_minor: {type: integer, format: int64}
+        currency: {type: string}
+        priority: {$ref: "#/components/schemas/Priority"}
+        position: {type: integer, description: The lowest of an account and a priority is first}
+        expires_at: {type: string, format: date-time}
     Transfer:
       type: object
       required: [reference, creditor_account, amount, currency]
@@ -271,9 +386,12 @@ components:
         amount: {type: [string, number], description: A decimal that is read exactly, examples: ["12.50"]}
         currency: {type: string, examples: [EUR]}
         payload: {type: string, description: "At most 61,440 bytes as UTF-8"}
+        mode: {enum: [immediate, queue], default: immediate, description: The next two require `queue`}
+        priority: {$ref: "#/components/schemas/Priority", default: normal}
+        expires_at: {type: string, format: date-time, description: Defaults to 24 hours after its entry}
     Answer:
       type: object
-      description: A committed answer has the fields of its ledger entry
+      description: A committed answer has the fields of its ledger entry, and an open payment those of its opening event
       required: [status]
       additionalProperties: false
       properties:
@@ -285,7 +403,11 @@ components:
         is_replay:
           type: boolean
           description: Of a submission. An earlier request has executed the transfer, and this one has moved no money
-        outcome: {enum: [settled, rejected]}
+        outcome: {enum: [settled, rejected, open, applied], description: Only `settled` has moved money}
+        payment_state:
+          $ref: "#/components/schemas/PaymentState"
+          description: The current state with the status `pending`. A `committed` opening event always has `queued`
+        payment_index: {type: integer, description: Of the opening event that a command has changed}
         reason_code: {type: string, description: ISO 20022, examples: [AM04]}
         reason: {type: string}
         original_index: {type: integer, description: For AM05}
@@ -294,7 +416,7 @@ components:
         cursor: {type: integer, format: int64, description: Resumes a feed after this payment}
         kind: {type: string}
         ledger_time: {type: string, format: date-time}
-        operation: {enum: [transfer, open_account, close_statement]}
+        operation: {enum: [transfer, open_account, close_statement, cancel_payment, amend_payment, resume_payments]}
         member: {type: string}
         reference: {type: string}
         created_at: {type: string, format: date-time}
@@ -330,5 +452,6 @@ components:
           properties:
             code: {type: string, examples: [invalid_argument]}
             message: {type: string}
+            entry: {$ref: "#/components/schemas/Answer", description: With the code not_applied}
             first_revoked_index: {type: integer, format: int64, description: With the code revoked_cursor}
             resume_cursor: {type: integer, format: int64, description: With the code revoked_cursor}

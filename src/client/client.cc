@@ -3,6 +3,7 @@
 #include <future>
 
 #include "client/balance_merger.h"
+#include "client/payment_commands.h"
 #include "client/reference_resolver.h"
 
 namespace lemark {
@@ -225,6 +226,19 @@ void Client::list_open_payments_async(OpenPaymentsQuery query, Callback<OpenPaym
 OpenPaymentsAnswer Client::list_open_payments(OpenPaymentsQuery query, ReplicaId replica) {
   return wait_for_result<OpenPaymentsAnswer>(
       [&](auto callback) { list_open_payments_async(std::move(query), std::move(callback), replica); });
+}
+
+void Client::get_payment_status_async(const Receipt& opening, Callback<TransferAnswer> callback) {
+  if (!admit_request(callback)) return;
+  reader_->read_status(create_payment_query(opening), {.wait_while_pending = true},
+                       [opening, callback = std::move(callback)](Result<TransferAnswer> result) {
+                         callback(check_payment_status(opening, std::move(result)));
+                       });
+}
+
+TransferAnswer Client::get_payment_status(const Receipt& opening) {
+  return wait_for_result<TransferAnswer>(
+      [&](auto callback) { get_payment_status_async(opening, std::move(callback)); });
 }
 
 void Client::find_original_async(std::string reference, Callback<TransferAnswer> callback) {

@@ -85,6 +85,10 @@ class Client {
   void list_open_payments_async(OpenPaymentsQuery query, Callback<OpenPaymentsAnswer> callback,
                                 ReplicaId replica = no_replica);
   OpenPaymentsAnswer list_open_payments(OpenPaymentsQuery query, ReplicaId replica = no_replica);
+  // Reads what has become of the payment of `opening`, an opening event of any age. The answer has a receipt.
+  void get_payment_status_async(const Receipt& opening, Callback<TransferAnswer> callback);
+  TransferAnswer get_payment_status(const Receipt& opening);
+
   // Returns the latest certificate and, if the query has checkpoints, the proof between them, both verified.
   ConsistencyAnswer get_consistency_proof(const ConsistencyQuery& query, ReplicaId replica = no_replica);
 

@@ -1,5 +1,6 @@
 #include "client/payment_commands.h"
 
+#include "client/errors.h"
 #include "common/clock.h"
 #include "common/codec.h"
 #include "crypto/random_text.h"
@@ -18,6 +19,19 @@ TransferRequest create_command(Operation operation, std::string_view account, st
 }
 
 }  // namespace
+
+StatusQuery create_payment_query(const Receipt& opening) {
+  const TransferFields fields = opening.get_transfer().fields;
+  return {.key = ReferenceKey{std::string(fields.member), std::string(fields.reference), fields.created_at},
+          .include_receipt = true};
+}
+
+Result<TransferAnswer> check_payment_status(const Receipt& opening, Result<TransferAnswer> result) {
+  if (const auto* error = std::get_if<Error>(&result)) return mark_outcome_unknown(*error);
+  const std::optional<Receipt>& receipt = std::get<TransferAnswer>(result).receipt;
+  if (receipt && receipt->get_transfer().fields == opening.get_transfer().fields) return result;
+  return Error(ErrorCode::unavailable, "a disaster recovery has discarded the payment; send it again");
+}
 
 TransferRequest create_cancel_request(const TransferFields& payment) {
   return create_command(Operation::cancel_payment, payment.debtor_account, payment.currency,

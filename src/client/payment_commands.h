@@ -7,6 +7,12 @@
 
 namespace lemark {
 
+// Selects the payment of `opening`, an opening event. The answer has that event while the payment is open,
+// and afterwards its final leaf.
+StatusQuery create_payment_query(const Receipt& opening);
+// Returns `result`, the answer to that query, or Error(unavailable) if the ledger no longer has the payment.
+Result<TransferAnswer> check_payment_status(const Receipt& opening, Result<TransferAnswer> result);
+
 // `payment` is from the payment's opening event, or from ListedPayment::get_fields.
 TransferRequest create_cancel_request(const TransferFields& payment);
 // A new priority moves the payment behind the others of that priority.

@@ -3,6 +3,7 @@
 #include "api/lost_entries.h"
 #include "api/reference.h"
 #include "client/original_transfer.h"
+#include "client/payment_commands.h"
 #include "rpc/compact_receipts.h"
 
 namespace lemark {
@@ -478,21 +479,13 @@ void Submitter::deliver_opening_event(TransferAnswer answer, Callback<TransferAn
     answer.payment_state = PaymentState::queued;
     return run_callback(callback, std::move(answer));
   }
-  const TransferFields fields = answer.receipt.value().get_transfer().fields;
-  reader_.read_status(
-      {.key = ReferenceKey{std::string(fields.member), std::string(fields.reference), fields.created_at},
-       .include_receipt = true},
-      {.wait_while_pending = true, .deadline = deadline},
-      [opening = *answer.receipt,
-       callback = std::exchange(callback, nullptr)](Result<TransferAnswer> result) {
-        if (const auto* error = std::get_if<Error>(&result)) return callback(mark_outcome_unknown(*error));
-        auto& current = std::get<TransferAnswer>(result);
-        if (!current.receipt || current.receipt->get_transfer().fields != opening.get_transfer().fields)
-          return callback(
-              Error(ErrorCode::unavailable, "a disaster recovery has discarded the payment; send it again"));
-        current.is_replay = true;
-        callback(std::move(result));
-      });
+  const Receipt opening = answer.receipt.value();
+  reader_.read_status(create_payment_query(opening), {.wait_while_pending = true, .deadline = deadline},
+                      [opening, callback = std::exchange(callback, nullptr)](Result<TransferAnswer> status) {
+                        Result<TransferAnswer> result = check_payment_status(opening, std::move(status));
+                        if (auto* current = std::get_if<TransferAnswer>(&result)) current->is_replay = true;
+                        callback(std::move(result));
+                      });
 }
 
 bool Submitter::needs_confirmation(BatchMap::iterator position, const Skips& skips) const {

@@ -7,6 +7,7 @@
 
 #include "api/reference.h"
 #include "common/text.h"
+#include "gateway/gateway_call.h"
 #include "gateway/transfer_json.h"
 #include "payload/payload_check.h"
 #include "payments/branch_admissions.h"
@@ -17,43 +18,11 @@
 #include "payments/status_report.h"
 #include "presentation/created_at.h"
 #include "presentation/formats.h"
+#include "presentation/queue_options.h"
 #include "receipt/amount.h"
 #include "receipt/recovery.h"
 
 namespace lemark {
-
-struct GatewayApi::Call {
-  HttpRequest request;
-  RequestTarget target;
-  HttpResponder respond;
-
-  // The variable component of a route such as /v1/transfers/{reference}.
-  const std::string& get_identifier() const { return target.components[2]; }
-  std::optional<std::string> find_parameter(const std::string& name) const {
-    const auto parameter = target.parameters.find(name);
-    return parameter == target.parameters.end() ? std::nullopt : std::optional(parameter->second);
-  }
-  std::string get_reference() const {
-    if (target.components.size() > 2) {
-      if (!target.has_empty_component) return get_identifier();
-      throw_error(ErrorCode::invalid_argument,
-                  "a slash in the path may be part of the reference; use the query parameter reference");
-    }
-    std::string reference = find_parameter("reference").value_or("");
-    if (reference.empty()) throw_error(ErrorCode::invalid_argument, "query parameter reference is missing");
-    return reference;
-  }
-  LogIndex get_min_commit_index() const {
-    return parse_decimal("min_commit_index", find_parameter("min_commit_index").value_or("0"));
-  }
-  bool get_flag(const std::string& name) const {
-    const std::string value = find_parameter(name).value_or("false");
-    if (value != "true" && value != "false") {
-      throw_error(ErrorCode::invalid_argument, "{} is {}, expected true or false", name, quote_text(value));
-    }
-    return value == "true";
-  }
-};
 
 namespace {
 
@@ -66,33 +35,6 @@ struct ItemAnswer {
 using Answers = std::vector<ItemAnswer>;
 using Instructions = std::vector<PaymentInstruction>;
 using InstructionAnswers = std::vector<InstructionAnswer>;
-
-HttpResponse make_json_response(const Json& body) {
-  return {HttpStatus::ok, "application/json", body.dump() + "\n"};
-}
-
-Json describe_answer(const TransferAnswer& answer, bool include_receipt, ReceiptFormatter& formatter) {
-  Json output = Json::object();
-  if (answer.receipt) {
-    output = describe_leaf(*answer.receipt->get_range().configuration, answer.receipt->get_leaf());
-    if (include_receipt) output["receipt"] = formatter.format_receipt(*answer.receipt);
-  } else if (answer.id) {
-    output["transaction_id"] = format_transaction_id(*answer.id);
-  }
-  output["status"] = format_status(answer.status);
-  return output;
-}
-
-// Returns a client callback that responds with the error, or with format_response(value) on an HTTP thread.
-template <typename Value, typename Formatter>
-Callback<Value> make_response_callback(const HttpResponder& respond, Formatter format_response) {
-  return [respond, format_response = std::move(format_response)](Result<Value> result) {
-    respond([result = std::move(result), format_response] {
-      const auto* error = std::get_if<Error>(&result);
-      return error != nullptr ? make_error_response(*error) : format_response(std::get<Value>(result));
-    });
-  };
-}
 
 void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAnswer> callback) {
   if (input.has_created_at) return client.submit_transfer_async(input.transfer, std::move(callback));
@@ -149,7 +91,10 @@ void submit_items(const ClientContext& context, size_t count, const Submit& subm
 HttpResponse format_status_report(const Configuration& configuration, PaymentFormat format,
                                   const Instructions& instructions, const InstructionAnswers& answers) {
   const StatusReportWriter writer(format, configuration);
-  HttpResponse response{HttpStatus::ok, format == PaymentFormat::csv ? "text/csv" : "application/xml", ""};
+  const bool has_open_payment =
+      std::ranges::any_of(answers, [](const auto& answer) { return answer.payment_state.has_value(); });
+  HttpResponse response{select_success_status(has_open_payment),
+                        format == PaymentFormat::csv ? "text/csv" : "application/xml", ""};
   writer.append_header(response.body, get_current_timestamp());
   for (size_t index = 0; index < answers.size(); ++index) {
     writer.append_status(response.body, instructions[index], answers[index]);
@@ -197,7 +142,11 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
     bool uses_configuration = false;
   };
   static const std::vector<Route> routes = {
-      {"POST", {"v1", "transfers"}, {"receipt", "confirm_new"}, &GatewayApi::post_transfers, true},
+      {"POST",
+       {"v1", "transfers"},
+       {"receipt", "confirm_new", "mode", "priority", "expires_at"},
+       &GatewayApi::post_transfers,
+       true},
       {"GET",
        {"v1", "transfers", "*"},
        {"created_at", "receipt", "min_commit_index"},
@@ -217,6 +166,23 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
        {"v1", "incoming-payments"},
        {"cursor", "limit", "wait", "receipt"},
        &GatewayApi::get_incoming_payments},
+      {"GET",
+       {"v1", "outgoing-payments"},
+       {"cursor", "limit", "wait", "receipt", "events"},
+       &GatewayApi::get_outgoing_payments},
+      {"GET",
+       {"v1", "open-payments"},
+       {"after_index", "limit", "min_commit_index"},
+       &GatewayApi::get_open_payments},
+      {"POST",
+       {"v1", "open-payments", "cancel"},
+       {"reference", "created_at", "receipt"},
+       &GatewayApi::post_cancellation},
+      {"POST",
+       {"v1", "open-payments", "amend"},
+       {"reference", "created_at", "receipt", "priority", "expires_at"},
+       &GatewayApi::post_amendment},
+      {"POST", {"v1", "open-payments", "resume"}, {"pause_id", "receipt"}, &GatewayApi::post_resumption},
   };
   RequestTarget target = parse_request_target(request.target);
   const auto has_path = [&target](const Route& candidate) {
@@ -296,6 +262,10 @@ void GatewayApi::post_transfers(const Call& call) const {
 }
 
 void GatewayApi::post_json_transfers(const Call& call) const {
+  for (const char* name : {"mode", "priority", "expires_at"}) {
+    if (call.find_parameter(name))
+      throw_error(ErrorCode::invalid_argument, "in a JSON request, {} is a field of each transfer", name);
+  }
   JsonTransfers input =
       parse_json_transfers(call.request.body, *client_.get_context().get_configuration(), client_.get_name());
   std::vector<std::string> references;
@@ -312,7 +282,8 @@ void GatewayApi::post_json_transfers(const Call& call) const {
       item["reference"] = references[index];
       item["is_replay"] = answer.is_replay;
     }
-    return make_json_response(is_array ? output : output.front());
+    const bool has_open_payment = std::ranges::any_of(answers, &TransferAnswer::is_open, &ItemAnswer::answer);
+    return make_json_response(is_array ? output : output.front(), select_success_status(has_open_payment));
   };
   const auto submit_item = [&](size_t index, Callback<ItemAnswer> callback) {
     auto handle_result = [is_array = input.is_array,
@@ -353,6 +324,8 @@ void GatewayApi::post_payment_file(const Call& call) const {
 void GatewayApi::submit_payment_file(const Call& call) const {
   const auto configuration = client_.get_context().get_configuration();
   PaymentFileOptions options = file_options_;
+  options.condition =
+      parse_queue_options({call.get_text("mode"), call.get_text("priority"), call.get_text("expires_at")});
   options.max_created_at = get_max_created_at();
   options.min_duplicate_window_seconds =
       find_min_duplicate_window(*client_.get_context().get_configurations());
@@ -435,7 +408,8 @@ void GatewayApi::get_transaction(const Call& call) const {
 void GatewayApi::get_receipt(const Call& call) const {
   const auto format_response = [](const TransferAnswer& answer) {
     if (answer.receipt)
-      return HttpResponse{HttpStatus::ok, "text/plain; charset=utf-8", answer.receipt->format_text()};
+      return HttpResponse{select_success_status(answer.is_open()), "text/plain; charset=utf-8",
+                          answer.receipt->format_text()};
     return make_error_response(
         HttpStatus::not_found,
         fmt::format("the transfer has no receipt: its status is {}", format_status(answer.status)));
@@ -478,6 +452,19 @@ void GatewayApi::get_payload(const Call& call) const {
 }
 
 void GatewayApi::get_incoming_payments(const Call& call) const {
+  answer_feed_query(call, is_incoming_payment);
+}
+
+void GatewayApi::get_outgoing_payments(const Call& call) const {
+  answer_feed_query(call, [](std::string_view member, const Leaf& leaf) {
+    const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
+    return fields.member == member &&
+           (leaf.kind == EntryKind::event || fields.operation == Operation::transfer);
+  });
+}
+
+void GatewayApi::answer_feed_query(const Call& call,
+                                   bool (*selects_leaf)(std::string_view member, const Leaf&)) const {
   const std::string cursor = call.find_parameter("cursor").value_or("0");
   const uint64_t limit = parse_decimal("limit", call.find_parameter("limit").value_or("1000"));
   if (limit == 0 || limit > max_page_transfer_count) {
@@ -487,13 +474,14 @@ void GatewayApi::get_incoming_payments(const Call& call) const {
       .member = client_.get_name(),
       .cursor = cursor == "now" ? std::nullopt : std::optional(parse_decimal("cursor", cursor)),
       .max_count = static_cast<uint32_t>(limit),
-      .wait = call.get_flag("wait") ? max_watch_wait : Duration()};
-  const auto format_response = [member = query.member,
+      .wait = call.get_flag("wait") ? max_watch_wait : Duration(),
+      .includes_events = call.get_flag("events")};
+  const auto format_response = [member = query.member, selects_leaf,
                                 include_receipt = call.get_flag("receipt")](const TransferPage& page) {
     Json payments = Json::array();
     ReceiptFormatter formatter;
     for (const Receipt& receipt : page.receipts) {
-      if (!is_incoming_payment(member, receipt.get_leaf())) continue;
+      if (!selects_leaf(member, receipt.get_leaf())) continue;
       payments.push_back(
           describe_answer({TransferStatus::committed, std::nullopt, receipt}, include_receipt, formatter));
       payments.back()["cursor"] = page.get_cursor(receipt);

@@ -37,6 +37,16 @@ class GatewayApi {
   void get_metrics(const Call& call) const;
   void get_payload(const Call& call) const;
   void get_incoming_payments(const Call& call) const;
+  void get_outgoing_payments(const Call& call) const;
+  void answer_feed_query(const Call& call, bool (*selects_leaf)(std::string_view member, const Leaf&)) const;
+
+  // These are in open_payment_routes.cc.
+  void get_open_payments(const Call& call) const;
+  void post_cancellation(const Call& call) const;
+  void post_amendment(const Call& call) const;
+  void post_resumption(const Call& call) const;
+  // Calls `handle_payment` if the call's reference has a receipt, and otherwise responds with an error.
+  void look_up_payment(const Call& call, std::function<void(const TransferAnswer&)> handle_payment) const;
 
   ReferenceKey parse_reference_key(const Call& call) const;
   // Also finds the payment of a resend that has another reference.

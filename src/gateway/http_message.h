@@ -12,6 +12,7 @@ namespace lemark {
 
 enum class HttpStatus : uint16_t {
   ok = 200,
+  accepted = 202,
   bad_request = 400,
   unauthorized = 401,
   forbidden = 403,

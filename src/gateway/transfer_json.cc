@@ -8,14 +8,27 @@
 #include "payments/instruction_checker.h"
 #include "presentation/created_at.h"
 #include "presentation/formats.h"
+#include "presentation/queue_options.h"
 #include "receipt/amount.h"
 
 namespace lemark {
 namespace {
 
-enum Field : uint8_t { reference, created_at, debtor_account, creditor_account, amount, currency, payload };
-constexpr std::array<std::string_view, 7> field_names = {
-    "reference", "created_at", "debtor_account", "creditor_account", "amount", "currency", "payload"};
+enum Field : uint8_t {
+  reference,
+  created_at,
+  debtor_account,
+  creditor_account,
+  amount,
+  currency,
+  payload,
+  mode,
+  priority,
+  expires_at
+};
+constexpr std::array<std::string_view, 10> field_names = {
+    "reference", "created_at", "debtor_account", "creditor_account", "amount",
+    "currency",  "payload",    "mode",           "priority",         "expires_at"};
 
 // The SAX interface keeps the text of numbers, and reveals repeated keys.
 class TransferParser final : public Json::json_sax_t {
@@ -98,6 +111,8 @@ class TransferParser final : public Json::json_sax_t {
     transfer.amount_minor =
         parse_amount(take_required_value(amount), get_minor_digits(configuration_, transfer.currency));
     if (values_[created_at]) transfer.created_at = parse_created_at(*values_[created_at]);
+    transfer.condition = parse_queue_options(
+        {values_[mode].value_or(""), values_[priority].value_or(""), values_[expires_at].value_or("")});
     const std::string normalized_reference = validate_normalized_transfer(transfer.get_view());
     check_unreserved_reference(normalized_reference);
     check_payload(configuration_, transfer.get_view()).require_no_mismatch();

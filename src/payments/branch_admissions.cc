@@ -2,6 +2,7 @@
 
 #include "api/reference.h"
 #include "common/text.h"
+#include "payments/blocking_calls.h"
 #include "payments/instruction_checker.h"
 #include "receipt/receipt.h"
 
@@ -48,8 +49,15 @@ bool BranchAdmissions::precedes_admission(std::string_view institution_bic, cons
                          .include_receipt = true})
             .receipt;
     // With another created_at, the reference can be that of a new payment.
-    return original && original->get_index() < admission->second.index &&
-           (is_uuid(reference) || original->get_transfer().fields.created_at == transfer.created_at);
+    if (!original ||
+        !(is_uuid(reference) || original->get_transfer().fields.created_at == transfer.created_at))
+      return false;
+    if (original->get_index() < admission->second.index) return true;
+    // A payment that has waited in the queue got its creditor with its opening event.
+    if (original->get_range().configuration->rules_version < queue_rules_version) return false;
+    const std::optional<Receipt> first_use = find_first_uses(client_, {reference}).front();
+    return first_use && is_opening_event(first_use->get_leaf()) &&
+           first_use->get_index() < admission->second.index;
   } catch (const Error& error) {
     throw_error(ErrorCode::unavailable, "cannot look up the reference {}: {}", reference, error.what());
   }

@@ -66,6 +66,12 @@ struct InstructionAnswer {
   bool is_expired = false;
   std::string_view reason_code;
   std::string reason;
+  // Set exactly if `receipt` is an opening event, in each answer of InstructionSubmitter.
+  std::optional<PaymentState> payment_state;
+
+  static InstructionAnswer from_transfer_answer(const TransferAnswer& answer, bool is_replay) {
+    return {.receipt = answer.receipt, .is_replay = is_replay, .payment_state = answer.payment_state};
+  }
 };
 
 // The normalized references of refused transactions that their sender confirms to be separate payments.
@@ -77,7 +83,8 @@ using InstructionHandler = std::function<void(const PaymentInstruction&)>;
 enum class DateOrder : uint8_t { unspecified, day_first, month_first };
 
 struct PaymentFileOptions {
-  std::string member;  // The submitter, which must own every debtor account.
+  std::string member;           // The submitter, which must own every debtor account.
+  TransferCondition condition;  // Of each transfer, from parse_queue_options. ISO 20022 elements refine it.
   std::optional<char> decimal_mark;
   DateOrder date_order = DateOrder::unspecified;
   absl::TimeZone time_zone = absl::UTCTimeZone();  // Of times that state no UTC offset.

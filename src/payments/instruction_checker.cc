@@ -135,6 +135,7 @@ void InstructionChecker::add_instruction(uint64_t line_number,
   PaymentInstruction* instruction = nullptr;
   const bool is_valid = run_check(line_number, [&] {
     instruction = &build_instruction();
+    if (!instruction->is_iso20022()) instruction->transfer.condition = options_.condition;
     // The client normalizes a printable spelling, after it has looked for a stored transfer with that one.
     std::string& reference = instruction->transfer.reference;
     if (!is_printable_ascii(reference)) reference = normalize_reference(reference);

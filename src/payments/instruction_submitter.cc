@@ -18,6 +18,18 @@ namespace {
 constexpr size_t min_round_size = 16;
 constexpr size_t max_round_size = 4096;
 
+// A lookup finds the opening event of a payment even after that has ended, so its state is read again.
+void deliver_answer(Client& client, InstructionAnswer answer, const Callback<InstructionAnswer>& callback) {
+  const std::optional<Receipt>& receipt = answer.receipt;
+  if (!receipt || answer.payment_state || !is_opening_event(receipt->get_leaf()))
+    return callback(std::move(answer));
+  client.get_payment_status_async(
+      *receipt, [is_replay = answer.is_replay, callback](const Result<TransferAnswer>& result) {
+        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+        callback(InstructionAnswer::from_transfer_answer(std::get<TransferAnswer>(result), is_replay));
+      });
+}
+
 // A row that is too old for an AM05 entry fails with `invalid_argument` if another payment has its
 // reference. A suspended member gets `permission_denied` for a replay too, but can read its original.
 void answer_refused_row(Client& client, const std::shared_ptr<const PaymentInstruction>& row,
@@ -25,33 +37,38 @@ void answer_refused_row(Client& client, const std::shared_ptr<const PaymentInstr
   const bool is_denied = error.get_code() == ErrorCode::permission_denied;
   if (!is_denied && error.get_code() != ErrorCode::invalid_argument) return callback(error);
   const bool is_permanent = is_uuid(normalize_reference(row->transfer.reference));
-  auto handle_status = [=](const Result<TransferAnswer>& result) {
+  auto handle_status = [=, &client](const Result<TransferAnswer>& result) {
     const auto* answer = std::get_if<TransferAnswer>(&result);
     if (answer == nullptr) return callback(mark_outcome_unknown(std::get<Error>(result)));
     if (!answer->receipt) return callback(error);
     const TransferFields original = answer->receipt->get_transfer().fields;
     const TransferRequest& request = row->transfer;
     if (has_same_content(request, original) && (is_permanent || request.created_at == original.created_at))
-      return is_denied ? callback(InstructionAnswer{.receipt = answer->receipt, .is_replay = true})
-                       : callback(error);
+      return is_denied
+                 ? deliver_answer(client, InstructionAnswer::from_transfer_answer(*answer, true), callback)
+                 : callback(error);
     // No entry would record this AM05, so the row could execute once the original has left the window.
     if (is_denied && !is_permanent && request.created_at > original.created_at) return callback(error);
     callback(create_other_content_answer(*answer->receipt));
   };
   if (is_permanent) return client.find_first_use_async(row->transfer.reference, std::move(handle_status));
+  // A row in queue mode needs a reference that no entry of any age has.
+  if (row->transfer.condition.options && !is_denied)
+    return client.find_original_async(row->transfer.reference, std::move(handle_status));
   const ReferenceKey key{client.get_name(), row->transfer.reference, row->transfer.created_at};
   client.get_status_async({.key = key, .include_receipt = true}, std::move(handle_status));
 }
 
 void submit_row(Client& client, const std::shared_ptr<const PaymentInstruction>& row,
                 Callback<InstructionAnswer> callback) {
-  client.submit_transfer_async(row->transfer, [&client, row, callback = std::move(callback)](
-                                                  const Result<TransferAnswer>& result) {
-    if (const auto* error = std::get_if<Error>(&result))
-      return answer_refused_row(client, row, *error, callback);
-    const auto& answer = std::get<TransferAnswer>(result);
-    callback(answer.receipt ? InstructionAnswer{answer.receipt, answer.is_replay} : create_expired_answer());
-  });
+  client.submit_transfer_async(
+      row->transfer, [&client, row, callback = std::move(callback)](const Result<TransferAnswer>& result) {
+        if (const auto* error = std::get_if<Error>(&result))
+          return answer_refused_row(client, row, *error, callback);
+        const auto& answer = std::get<TransferAnswer>(result);
+        callback(answer.receipt ? InstructionAnswer::from_transfer_answer(answer, answer.is_replay)
+                                : create_expired_answer());
+      });
 }
 
 // The fingerprints that one round has sent, with the digests of their messages.
@@ -132,7 +149,9 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
   }
 
   void finish_call(Call& call, Result<InstructionAnswer> result) {
-    call.callback(std::move(result));
+    auto* answer = std::get_if<InstructionAnswer>(&result);
+    answer != nullptr ? deliver_answer(client_, std::move(*answer), call.callback)
+                      : call.callback(std::move(result));
     set_state(call, State::answered);
   }
 
@@ -160,7 +179,9 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
     } else if (is_rejected_as_duplicate(result)) {
       progress.duplicate_entry = {answer->receipt, answer->is_replay};
     } else if (answer->receipt) {
-      return finish_call(*call, progress.create_answer(*answer->receipt, answer->is_replay));
+      InstructionAnswer output = progress.create_answer(*answer->receipt, answer->is_replay);
+      output.payment_state = answer->payment_state;
+      return finish_call(*call, std::move(output));
     } else if (answer->skip_reason) {
       progress.attempts.push_back(answer->attempts);
     } else {
@@ -233,6 +254,7 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
     TransferRequest transfer = call->progress.instruction->transfer;
     transfer.condition = send.condition;
     if (!send.hold_reference.empty()) transfer.reference = call->hold.emplace(send).hold_reference;
+    if (call->hold || send.condition.duplicate_of) transfer.condition.options.reset();  // It only records.
     // The time of the message is executable whenever its payments are, also if this host's clock is ahead.
     if (const Timestamp time = get_current_timestamp(); call->hold || send.condition.duplicate_of)
       transfer.created_at = call->progress.has_expired ? time : std::min(time, transfer.created_at);

@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include "common/text.h"
+#include "operations/open_payment.h"
 #include "payments/field_parsers.h"
 #include "payments/iso20022_schema.h"
 
@@ -32,10 +33,12 @@ constexpr RefusedElement refused_group_elements[] = {
 constexpr RefusedElement refused_transaction_elements[] = {
     {"SttlmTmReq/CLSTm", deadline_reason},
     {"SttlmTmReq/TillTm", deadline_reason},
-    {"SttlmTmReq/RjctTm", deadline_reason},
     {"SttlmTmIndctn", "says that another system has already settled the payment"},
     {"PmtSgntr/ILPV4", "sets an Interledger condition, which the ledger cannot enforce"},
 };
+
+constexpr RefusedElement rejection_time{"SttlmTmReq/RjctTm",
+                                        "sets a deadline, which only --mode queue enforces"};
 
 void check_absence(const XmlNode& section, std::span<const RefusedElement> refused_elements) {
   for (const auto& [path, reason] : refused_elements) {
@@ -102,6 +105,13 @@ absl::Time parse_xml_time(std::string_view element_name, const std::string& text
               quote_text(text));
 }
 
+Priority parse_settlement_priority(const std::string& code) {
+  if (code == "URGT") return Priority::urgent;
+  if (code == "HIGH") return Priority::high;
+  if (code == "NORM") return Priority::normal;
+  throw_error(ErrorCode::invalid_argument, "SttlmPrty is {}, expected URGT, HIGH or NORM", quote_text(code));
+}
+
 absl::Time to_time(Timestamp timestamp) { return absl::FromUnixMicros(static_cast<int64_t>(timestamp)); }
 
 }  // namespace
@@ -151,16 +161,53 @@ void SettlementConditions::check_transaction(const XmlNode& transaction, uint64_
   check_common_elements(transaction, line_number);
   check_expiry(transaction, "AddtlDtTm/XpryDtTm");
   if (const XmlNode* start_time = transaction.find_element("SttlmTmReq/FrTm")) {
-    std::string date = transaction.get_text("IntrBkSttlmDt");
-    if (date.empty()) date = group_.get_text("IntrBkSttlmDt");
-    if (date.empty()) date = absl::FormatTime("%E4Y-%m-%d", to_time(created_at_), time_zone_);
-    date.resize(std::string_view("2027-01-31").size());
-    check_start_time("SttlmTmReq/FrTm", date + 'T' + start_time->text, time_zone_, checker_.get_options());
+    check_start_time("SttlmTmReq/FrTm", add_settlement_date(transaction, start_time->text), time_zone_,
+                     checker_.get_options());
   }
   check_absence(transaction, refused_transaction_elements);
+  if (!is_queue_mode()) check_absence(transaction, std::array{rejection_time});
 }
 
-std::optional<Timestamp> SettlementConditions::find_deadline(const XmlNode& transaction) const {
+std::string SettlementConditions::add_settlement_date(const XmlNode& transaction,
+                                                      const std::string& time) const {
+  std::string date = transaction.get_text("IntrBkSttlmDt");
+  if (date.empty()) date = group_.get_text("IntrBkSttlmDt");
+  if (date.empty()) date = absl::FormatTime("%E4Y-%m-%d", to_time(created_at_), time_zone_);
+  date.resize(std::string_view("2027-01-31").size());
+  return date + 'T' + time;
+}
+
+TransferCondition SettlementConditions::create_condition(const XmlNode& transaction) const {
+  const std::optional<Timestamp> instant_deadline = find_instant_deadline(transaction);
+  if (!is_queue_mode()) return {.deadline = instant_deadline};
+  const std::optional<Timestamp> deadline = find_queue_deadline(transaction);
+  if (instant_deadline) return {.deadline = std::min(*instant_deadline, deadline.value_or(UINT64_MAX))};
+  PaymentOptions options = checker_.get_options().condition.options.value();
+  if (const XmlNode* priority = transaction.find_element("SttlmPrty"))
+    options.priority = parse_settlement_priority(priority->text);
+  return {.deadline = deadline, .options = options};
+}
+
+std::optional<Timestamp> SettlementConditions::find_queue_deadline(const XmlNode& transaction) const {
+  const PaymentFileOptions& options = checker_.get_options();
+  std::optional<Timestamp> deadline = options.condition.deadline;
+  const auto limit_deadline = [&](std::string_view path, const std::string& text,
+                                  Timestamp default_deadline) {
+    const Timestamp time = absl::ToUnixMicros(parse_xml_time(path, text, time_zone_));
+    deadline = std::min(deadline.value_or(default_deadline), time);
+  };
+  if (const XmlNode* time = transaction.find_element(rejection_time.path))
+    limit_deadline(rejection_time.path, add_settlement_date(transaction, time->text), UINT64_MAX);
+  // A late XpryDtTm does not extend the default lifetime.
+  for (const XmlNode* expiry : {group_.find_element("XpryDtTm"), transaction.find_element("XpryDtTm"),
+                                transaction.find_element("AddtlDtTm/XpryDtTm")}) {
+    if (expiry != nullptr)
+      limit_deadline("XpryDtTm", expiry->text, options.get_current_time() + default_payment_lifetime.count());
+  }
+  return deadline;
+}
+
+std::optional<Timestamp> SettlementConditions::find_instant_deadline(const XmlNode& transaction) const {
   const auto is_instant = [](const XmlNode& section) {
     return absl::EqualsIgnoreCase(section.get_text("PmtTpInf/LclInstrm/Cd"), "INST") ||
            absl::EqualsIgnoreCase(section.get_text("PmtTpInf/LclInstrm/Prtry"), "INST");
@@ -194,10 +241,11 @@ void SettlementConditions::check_settlement_date(const std::string& date, uint64
   checked_date_ = date;
 }
 
-// No transfer executes after its duplicate window, so a later expiry holds by itself.
+// No immediate transfer executes after its duplicate window, so a later expiry holds by itself. In queue
+// mode, the expiry becomes the deadline.
 void SettlementConditions::check_expiry(const XmlNode& section, std::string_view path) {
   const XmlNode* expiry = section.find_element(path);
-  if (expiry == nullptr) return;
+  if (expiry == nullptr || is_queue_mode()) return;
   const uint64_t window_seconds = checker_.get_configuration().duplicate_window_seconds;
   const absl::Duration lifetime = parse_xml_time(path, expiry->text, time_zone_) - to_time(created_at_);
   if (lifetime >= absl::Seconds(window_seconds)) return;

@@ -1,7 +1,7 @@
 #pragma once
 
-// The elements that decide whether and when a payment settles. The ledger settles at once and without
-// conditions, so each function throws Error(invalid_argument), naming the element, if that would be wrong.
+// The elements that decide whether and when a payment settles. Each function throws
+// Error(invalid_argument), naming the element, if the ledger cannot do what one demands.
 
 #include "payments/instruction_checker.h"
 #include "payments/xml_tree.h"
@@ -24,11 +24,17 @@ class SettlementConditions {
   void check_transaction(const XmlNode& transaction, uint64_t line_number);
   // Of the latest transaction, as in PaymentInstruction.
   bool has_early_expiry() const { return has_early_expiry_; }
-  // The last ledger time at which the transaction may settle, if it is an instant payment.
-  std::optional<Timestamp> find_deadline(const XmlNode& transaction) const;
+  // Sets `deadline` and `options`. An instant payment never waits in the queue.
+  TransferCondition create_condition(const XmlNode& transaction) const;
   Timestamp get_created_at() const { return created_at_; }
 
  private:
+  bool is_queue_mode() const { return checker_.get_options().condition.options.has_value(); }
+  // Joins `time`, an xs:time, with the transaction's settlement date.
+  std::string add_settlement_date(const XmlNode& transaction, const std::string& time) const;
+  std::optional<Timestamp> find_instant_deadline(const XmlNode& transaction) const;
+  // The earliest of --expires-at, RjctTm and XpryDtTm.
+  std::optional<Timestamp> find_queue_deadline(const XmlNode& transaction) const;
   // Checks the elements that both a group header and a transaction can have.
   void check_common_elements(const XmlNode& section, uint64_t line_number);
   void check_settlement_date(const std::string& date, uint64_t line_number);

@@ -160,7 +160,7 @@ class MessageReader {
     conditions_->check_transaction(transaction, section_.get_line_number());
     instruction_.has_early_expiry = conditions_->has_early_expiry();
     TransferRequest& transfer = instruction_.transfer;
-    transfer.condition.deadline = conditions_->find_deadline(transaction);
+    transfer.condition = conditions_->create_condition(transaction);
     checker_.set_current_transfer(transfer);
     transfer.debtor_account = resolve_debtor(group_.get_root(), transaction, checker_).name;
     transfer.creditor_account = resolve_creditor(group_.get_root(), transaction, checker_).name;

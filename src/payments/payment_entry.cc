@@ -19,6 +19,7 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
     return;
   }
   std::optional<PaymentTransaction> transaction = parse_payment_transaction(transfer);
+  const bool is_rejected = body.result.outcome != Outcome::settled && body.result.outcome != Outcome::queued;
   const bool is_hold = !parse_held_reference(body.fields.reference).empty();
   if (!transaction && !alias && body.result.outcome != Outcome::duplicate &&
       is_payment_message(transfer.payload)) {
@@ -26,7 +27,7 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
     unreadable_payment = RecordedPayment{.transaction = {.reference = reference},
                                          .ledger_reference = reference,
                                          .id = receipt.get_leaf().id,
-                                         .is_rejected = body.result.outcome != Outcome::settled,
+                                         .is_rejected = is_rejected,
                                          .is_unreadable = true};
   }
   // The refusal of a held reference names no original, and says nothing about the payment.
@@ -41,7 +42,7 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
                             .message_digest = identity ? identity->message_digest : 0,
                             .original_index = get_original_index(receipt),
                             .is_hold = is_hold,
-                            .is_rejected = body.result.outcome != Outcome::settled,
+                            .is_rejected = is_rejected,
                             .is_identified = identity && !identity->is_ambiguous && !is_hold};
 }
 

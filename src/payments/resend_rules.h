@@ -19,6 +19,8 @@ struct RecordedPayment {
   ShortDigest original_digest = 0;  // The message_digest of that entry. Only a search sets it.
   bool is_marker_record = false;
   bool is_hold = false;
+  // At once. A payment that has waited in the queue counts as paid however it ends, so that no decision about
+  // its resends depends on their time.
   bool is_rejected = false;
   bool is_identified = false;  // It has signed an identity that is not ambiguous, and is no hold.
   // A payment message that the tools cannot parse. It has no keys, so it matches whatever finds it.

@@ -74,6 +74,7 @@ TransferAnswer resolve_resend_status(Client& client, const StatusQuery& query, c
   if (!is_named) return answer;
   // The outcome of an alias entry is not that of its resend.
   if (!payment && use.first_entry.alias) return {.commit_index = answer.commit_index};
+  if (is_opening_event(result.get_leaf())) return client.get_payment_status(result);
   return {.status = TransferStatus::committed,
           .id = result.get_leaf().id,
           .receipt = result,

@@ -23,6 +23,7 @@ std::string_view format_ledger_time(Timestamp time) {
 
 struct ReportFields : StatusFields {
   bool is_replay = false;
+  bool is_open = false;
   std::string transaction_id;
   std::string_view ledger_time;
 };
@@ -40,7 +41,10 @@ void append_transaction_status(std::string& output, const PaymentInstruction& in
   append_xml_element(output, "OrgnlEndToEndId", identifiers.end_to_end_id);
   append_xml_element(output, "OrgnlTxId", identifiers.transaction_id);
   append_xml_element(output, "OrgnlUETR", identifiers.uetr);
-  if (fields.reason_code.empty()) {
+  if (fields.is_open) {
+    output += fmt::format("<TxSts>PDNG</TxSts><StsRsnInf>{}<AddtlInf>{}</AddtlInf></StsRsnInf>",
+                          fields.is_replay ? replay_information : "", fields.reason);
+  } else if (fields.reason_code.empty()) {
     output += "<TxSts>ACSC</TxSts>";
     if (fields.is_replay) output += fmt::format("<StsRsnInf>{}</StsRsnInf>", replay_information);
     output.append("<FctvIntrBkSttlmDt><DtTm>")
@@ -64,6 +68,9 @@ void append_transaction_status(std::string& output, const PaymentInstruction& in
 StatusFields describe_status(const InstructionAnswer& answer) {
   if (!answer.receipt) return {answer.is_expired ? "expired" : "rejected", answer.reason_code, answer.reason};
   const ExecutionResult result = answer.receipt->get_transfer().result;
+  LEMARK_CHECK((result.outcome == Outcome::queued) == answer.payment_state.has_value(),
+               "payment_state does not match the outcome of entry {}", answer.receipt->get_index());
+  if (answer.payment_state) return {"open", "", "waits in the queue, not settled"};
   if (result.outcome == Outcome::settled) return {"settled"};
   StatusFields fields{"rejected", get_reason_code(result.outcome),
                       std::string(describe_outcome(result.outcome))};
@@ -91,7 +98,7 @@ void StatusReportWriter::append_header(std::string& output, Timestamp report_tim
 void StatusReportWriter::append_status(std::string& output, const PaymentInstruction& instruction,
                                        const InstructionAnswer& answer) const {
   const TransferRequest& transfer = instruction.transfer;
-  ReportFields fields{describe_status(answer), answer.is_replay};
+  ReportFields fields{describe_status(answer), answer.is_replay, answer.payment_state.has_value()};
   if (answer.receipt) {
     const Leaf leaf = answer.receipt->get_leaf();
     fields.transaction_id = format_transaction_id(leaf.id);

@@ -6,7 +6,7 @@ namespace lemark {
 
 struct StatusFields {
   std::string_view status;
-  std::string_view reason_code;  // Empty if the transfer has settled.
+  std::string_view reason_code;  // Empty if the transfer has settled or is open.
   std::string reason;
 };
 

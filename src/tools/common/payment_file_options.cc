@@ -69,4 +69,15 @@ void add_payment_file_options(CLI::App& command, PaymentFileOptions& options) {
                  "Only warn if a message's CtrlSum or total differs from the sum of its amounts");
 }
 
+void add_queue_options(CLI::App& command, QueueOptions& options) {
+  command
+      .add_option("--mode", options.mode,
+                  "`queue` waits for funds instead of being rejected (default: immediate)")
+      ->check(CLI::IsMember({"immediate", "queue"}));
+  command.add_option("--priority", options.priority,
+                     "In the queue: urgent, high or normal (default: normal)");
+  command.add_option("--expires-at", options.expires_at,
+                     "RFC 3339 time at which it leaves the queue, rejected (default: after 24 hours)");
+}
+
 }  // namespace lemark

@@ -28,6 +28,7 @@ constexpr std::chrono::seconds check_refresh_timeout(3);
 struct SubmitCommandOptions {
   ConnectionOptions connection;
   SubmissionOptions submission;
+  QueueOptions queue;
   bool is_check_only = false;
   bool use_json = false;
 };
@@ -52,7 +53,9 @@ std::string_view find_unpayable_reason(const PaymentInstruction& instruction,
   if (instruction.identifiers.resend_flag == ResendFlag::duplicate)
     return "CpyDplct is DUPL, so it can only be a replay";
   if (transfer.condition.deadline.value_or(UINT64_MAX) < get_current_timestamp())
-    return "the deadline of the instant payment has passed, so it can only be a replay";
+    return transfer.condition.options
+               ? "its expiry has passed, so it can only be a replay"
+               : "the deadline of the instant payment has passed, so it can only be a replay";
   if (instruction.has_early_expiry)
     return "XpryDtTm precedes the end of the duplicate window, so it can only be a replay";
   const Duration window = std::chrono::seconds(configuration.duplicate_window_seconds);
@@ -113,22 +116,28 @@ void print_file_summary(const Json& summary) {
 
 void print_submission_summary(const SubmissionSummary& summary, double elapsed_seconds, bool use_json) {
   if (use_json) {
-    print_json({{"transfer_count", summary.transfer_count},
-                {"settled_count", summary.settled_count},
-                {"rejected_count", summary.rejected_count},
-                {"expired_count", summary.expired_count},
-                {"replayed_count", summary.replayed_count},
-                {"resumed_count", summary.resumed_count},
-                {"revoked_count", summary.revoked_count},
-                {"elapsed_seconds", elapsed_seconds},
-                {"report", summary.report_path},
-                {"receipt_journal", summary.journal_path},
-                {"receipt_directory",
-                 summary.receipt_directory.empty() ? Json() : Json(summary.receipt_directory)}});
-    return;
+    Json report = {
+        {"transfer_count", summary.transfer_count},
+        {"settled_count", summary.settled_count},
+        {"rejected_count", summary.rejected_count},
+        {"expired_count", summary.expired_count},
+        {"replayed_count", summary.replayed_count},
+        {"resumed_count", summary.resumed_count},
+        {"revoked_count", summary.revoked_count},
+        {"elapsed_seconds", elapsed_seconds},
+        {"report", summary.report_path},
+        {"receipt_journal", summary.journal_path},
+        {"receipt_directory", summary.receipt_directory.empty() ? Json() : Json(summary.receipt_directory)}};
+    if (summary.open_count > 0) report["open_count"] = summary.open_count;
+    return print_json(report);
   }
   fmt::print("{} transfers in {:.1f} s: {} settled, {} rejected, {} expired\n", summary.transfer_count,
              elapsed_seconds, summary.settled_count, summary.rejected_count, summary.expired_count);
+  if (summary.open_count > 0) {
+    fmt::print(
+        "{} are open in the queue, neither settled nor rejected. Repeat this command for their outcome\n",
+        summary.open_count);
+  }
   if (summary.replayed_count > 0)
     fmt::print("{} are replays of earlier submissions, and moved no money in this run\n",
                summary.replayed_count);
@@ -198,6 +207,7 @@ void run_submit(SubmitCommandOptions& options) {
   }
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   print_submission_summary(summary, elapsed.count(), options.use_json);
+  if (summary.open_count > 0) throw CLI::RuntimeError(open_exit_status);
   if (summary.settled_count != summary.transfer_count) throw CLI::RuntimeError(rejected_exit_status);
 }
 
@@ -247,13 +257,17 @@ void register_submit_command(CLI::App& app) {
       ->type_name("DECIMAL");
   command.add_option("--transfer-count", submission.file.transfer_count,
                      "Refuse FILE unless it has this many transfers");
+  add_queue_options(command, options->queue);
   add_payment_file_options(command, submission.file);
   add_json_option(command, options->use_json);
   command.footer(
       "CSV columns: reference,created_at,debtor_account,creditor_account,amount,currency[,payload]\n"
-      "Sending a file again never pays twice. Exit status: 0 if all settled, 3 if any is rejected or\n"
-      "expired, 1 if the file is refused or the run is incomplete.");
-  command.callback([options] { options->is_check_only ? run_check(*options) : run_submit(*options); });
+      "Sending a file again never pays twice. Exit status: 0 if all settled, 4 if any is open, otherwise\n"
+      "3 if any is rejected or expired, 1 if the file is refused or the run is incomplete.");
+  command.callback([options] {
+    options->submission.file.condition = parse_queue_options(options->queue);
+    options->is_check_only ? run_check(*options) : run_submit(*options);
+  });
 }
 
 void register_extract_command(CLI::App& app) {

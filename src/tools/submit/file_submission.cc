@@ -76,7 +76,7 @@ class ResultWriter {
     if (answer.is_replay) ++summary_.replayed_count;
     const StatusFields status = describe_status(answer);
     if (status.reason_code.empty()) {
-      ++summary_.settled_count;
+      ++(answer.payment_state ? summary_.open_count : summary_.settled_count);
       return;
     }
     ++(answer.is_expired ? summary_.expired_count : summary_.rejected_count);
@@ -203,8 +203,9 @@ size_t withdraw_from_other_journals(const std::filesystem::path& own_path, Clien
   return total_count;
 }
 
-// Removes the journal's next receipt if it can be the answer to `instruction`, and returns it if it is that
-// of this very transfer. The journal has no receipt for some instructions, and an original's for others.
+// Removes the journal's next receipt if it can be the answer to `instruction`, and returns it if it is the
+// final one of this very transfer. The journal has no receipt for some instructions, and an original's for
+// others.
 std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const PaymentInstruction& instruction) {
   const Receipt* next_receipt = journal.peek_receipt();
   if (next_receipt == nullptr) return std::nullopt;
@@ -219,6 +220,7 @@ std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const Payment
     return std::nullopt;
   }
   journal.pop_receipt();
+  if (is_opening_event(receipt.get_leaf())) return std::nullopt;
   if (fields.created_at != transfer.created_at || !has_same_content(transfer, fields)) return std::nullopt;
   return receipt;
 }

@@ -21,6 +21,7 @@ struct SubmissionSummary {
   size_t settled_count = 0;
   size_t rejected_count = 0;
   size_t expired_count = 0;
+  size_t open_count = 0;
   size_t replayed_count = 0;  // Executed before this run. Includes resumed_count.
   size_t resumed_count = 0;   // Answered from the journal of an earlier run.
   size_t revoked_count = 0;   // Answered in an earlier run, but discarded by a disaster recovery.

@@ -17,9 +17,8 @@ BufferedFile open_unlinked_file(const std::filesystem::path& directory) {
 }
 
 auto tie_derived_fields(auto& instruction, TransactionKeys& keys) {
-  return std::tie(instruction.message_index, instruction.has_early_expiry,
-                  instruction.transfer.condition.deadline, keys, keys.has_instruction_id,
-                  keys.has_end_to_end_id, keys.has_placeholder_message_id);
+  return std::tie(instruction.message_index, instruction.has_early_expiry, instruction.transfer.condition,
+                  keys, keys.has_instruction_id, keys.has_end_to_end_id, keys.has_placeholder_message_id);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "presentation/created_at.h"
 #include "tools/common/connect.h"
 #include "tools/common/output_option.h"
+#include "tools/common/payment_file_options.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {
@@ -19,9 +20,7 @@ struct WriteOptions {
   TransferRequest request;
   std::string amount;
   std::string created_at;
-  std::string mode = "immediate";
-  std::string priority;
-  std::string expires_at;
+  QueueOptions queue;
   std::filesystem::path payload_path;
   std::filesystem::path receipt_path;
   bool use_json = false;
@@ -30,13 +29,7 @@ struct WriteOptions {
 TransferRequest build_request(const WriteOptions& options, Client& client) {
   TransferRequest request = options.request;
   check_unreserved_reference(request.reference);
-  if (options.mode == "queue") {
-    request.condition.options = {.priority = options.priority.empty() ? Priority::normal
-                                                                      : parse_priority(options.priority)};
-    if (!options.expires_at.empty()) request.condition.deadline = parse_timestamp(options.expires_at);
-  } else if (!options.priority.empty() || !options.expires_at.empty()) {
-    throw_error(ErrorCode::invalid_argument, "--priority and --expires-at require --mode queue");
-  }
+  request.condition = parse_queue_options(options.queue);
   const uint8_t minor_digits = fetch_minor_digits(client, request.currency);
   if (request.operation == Operation::transfer)
     request.amount_minor = parse_amount_option(options.amount, minor_digits);
@@ -136,14 +129,7 @@ void add_transfer_command(CLI::App& parent) {
   command.add_option("--to", options->request.creditor_account, "Creditor account")->required();
   command.add_option("--amount", options->amount, "Decimal amount, such as 12.50")->required();
   command.add_option("--payload-file", options->payload_path, "Message to store with the transfer");
-  command
-      .add_option("--mode", options->mode,
-                  "`queue` waits for funds instead of being rejected (default: immediate)")
-      ->check(CLI::IsMember({"immediate", "queue"}));
-  command.add_option("--priority", options->priority,
-                     "In the queue: urgent, high or normal (default: normal)");
-  command.add_option("--expires-at", options->expires_at,
-                     "RFC 3339 time at which it leaves the queue, rejected (default: after 24 hours)");
+  add_queue_options(command, options->queue);
   add_write_options(command, options);
 }
 
