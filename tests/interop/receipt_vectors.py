@@ -158,7 +158,7 @@ def format_history(signed_proposal, kind=EntryKind.GOVERNANCE, signers=MAJORITY)
 class Vector:
     name: str
     receipt: str  # Or an evidence file.
-    verdict: str  # "settled", "rejected", "committed" (not a transfer) or "invalid".
+    verdict: str  # "settled", "rejected", "open", "applied", "committed" (not a transfer) or "invalid".
     history: str | None = None
     genesis: str = format_genesis(GENESIS)
     # Go's packages check the proof and the note in canonical form, and know nothing of Lemark's own formats.
@@ -244,8 +244,8 @@ def list_format_vectors():
         "leaf_names_other_index": encode_transfer_leaf(index=6),
         "leaf_names_later_term": encode_transfer_leaf(term=TERM + 1),
         "leaf_has_other_tag": leaf.replace(b"/v1", b"/v2"),
-        "leaf_has_unknown_kind": encode_leaf(9, bytes(4)),
-        "leaf_has_unknown_outcome": encode_transfer_leaf(outcome=11),
+        "leaf_has_unknown_kind": encode_leaf(255, bytes(4)),
+        "leaf_has_unknown_outcome": encode_transfer_leaf(outcome=255),
         "leaf_has_trailing_byte": leaf + b"\x00",
         "leaf_is_truncated": leaf[:-1],
     }
@@ -364,6 +364,8 @@ def format_evidence(
     links=(),
     configuration_number=0,
     sent_payload=MARKUP_PAYLOAD,
+    kind=EntryKind.TRANSFER,
+    outcome=Outcome.SETTLED,
     **changes,
 ):
     """The transfer is at offset 1 of a batch of 3. `changes` replaces parts of the file after the signing."""
@@ -384,7 +386,7 @@ def format_evidence(
         "trailing_bytes": b"",
         **changes,
     }
-    leaf = encode_leaf(EntryKind.TRANSFER, fields + parts["commitment"] + struct.pack("<BQQq", 0, 1, 1, 0))
+    leaf = encode_leaf(kind, fields + parts["commitment"] + struct.pack("<BQQq", outcome, 1, 1, 0))
     authorization = b"".join(
         [
             encode_integer(len(parts["payload"]), 4),

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from selenium.webdriver.common.by import By
 
+from interop.queue_vectors import QUEUE_VECTORS
 from interop.receipt_vectors import MARKUP_PAYLOAD, MARKUP_REFERENCE, VECTORS, write_vector_files
 from interop.verifier_page import WEB_DIRECTORY
 
@@ -37,6 +38,14 @@ def test_page_explains_the_result(page, tmp_path, name, expected_texts):
     result = page.add_files(*write_vector_files(VECTORS[name], tmp_path))
     page.driver.save_screenshot(str(tmp_path / "page.png"))
     assert [text for text in expected_texts if text not in result] == []
+
+
+def test_open_payment_is_counted_and_listed_before_a_settled_one(page, tmp_path):
+    names = ("transfer_transfer_settled", "event_transfer_queued")
+    settled, opening = (write_vector_files(QUEUE_VECTORS[name], tmp_path / name) for name in names)
+    result = page.add_files(*settled[:2], opening[1].rename(tmp_path / "opening.tlog-proof"))
+    assert page.get_verdicts() == ["open", "settled"]
+    assert "1 open; 1 settled" in result and "Open: queued, not settled" in result
 
 
 def test_page_marks_the_replicas_that_signed(page, tmp_path):

@@ -40,9 +40,10 @@ def get_python_verdict(genesis_path, path, history_path):
         receipt = verify_evidence(verifier, text).receipt if is_evidence else verifier.verify_receipt(text)
     except LemarkError:
         return "invalid"
-    if receipt.leaf.kind != EntryKind.TRANSFER:
+    if receipt.leaf.kind not in (EntryKind.TRANSFER, EntryKind.EVENT):
         return "committed"
-    return "settled" if receipt.is_settled else "rejected"
+    assert receipt.is_settled == (receipt.outcome_name == "settled")
+    return receipt.outcome_name
 
 
 def get_browser_verdicts(browser, path_groups):

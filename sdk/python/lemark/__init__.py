@@ -21,9 +21,11 @@ from .feed import TransferPage
 from .identity import Fingerprint, FingerprintKind, PaymentIdentity, TransferCondition
 from .keys import Signer, load_signing_key
 from .leaf import EntryKind, ExecutedTransfer, Leaf, Outcome, TransactionId
+from .open_payments import OpenPayment, OpenPaymentList
 from .payload import check_payload
 from .payment_search import PaymentCandidate, PaymentSearch
 from .proof_file import apply_proved_recoveries
+from .queue_options import Mode, PaymentState, Priority
 from .receipt import Receipt
 from .statement import Statement, verify_statement
 from .transfer import Operation, Transfer, normalize_reference
@@ -42,14 +44,19 @@ __all__ = [
     "InvalidArgumentError",
     "Leaf",
     "LemarkError",
+    "Mode",
     "NotFoundError",
+    "OpenPayment",
+    "OpenPaymentList",
     "Operation",
     "Outcome",
     "PayloadMismatchError",
     "PaymentCandidate",
     "PaymentIdentity",
     "PaymentSearch",
+    "PaymentState",
     "PermissionDeniedError",
+    "Priority",
     "Receipt",
     "ReusedReferenceError",
     "RevokedCursorError",

@@ -28,7 +28,9 @@ def describe_receipt(receipt: Receipt) -> str:
         if is_known_currency
         else f"{transfer.amount_minor} minor units of"
     )
-    outcome = "SETTLED" if receipt.is_settled else f"REJECTED ({transfer.outcome.reason_code})"
+    outcome = receipt.outcome_name.upper()
+    if reason := "queued, not settled" if receipt.is_opening_event else transfer.outcome.reason_code:
+        outcome += f" ({reason})"
     return (
         f"{outcome}: {transfer.operation.name.lower()} {transfer.reference!r}, {amount} {transfer.currency} "
         f"from {transfer.debtor_account!r} to {transfer.creditor_account!r}\n{proof}"

@@ -18,20 +18,36 @@ from .answers import Answer, Balance
 from .balance import BalanceReader
 from .configuration import Configuration
 from .connections import Connections
-from .encoding import parse_decimal
-from .errors import InvalidArgumentError
+from .encoding import encode_integer, parse_decimal
+from .errors import InvalidArgumentError, NotFoundError, UnavailableError
 from .external_signer import CheckedSigner
 from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
-from .identity import CHECKED_CONDITION, UNCHECKED_CONDITION, PaymentIdentity, encode_condition
+from .identity import CHECKED_CONDITION, UNCHECKED_CONDITION, PaymentIdentity
 from .keys import Signer, is_pkcs11_uri, load_signing_key
 from .leaf import TransactionId
+from .open_payments import (
+    OpenPaymentList,
+    create_command,
+    create_payment_command,
+    encode_amendment,
+    read_open_payments,
+)
+from .originals import read_payment_status
 from .payload import check_payload
 from .payment_search import PaymentSearch, find_payments
+from .queue_options import Priority
 from .reader import read_reference, read_status
 from .receipt import Receipt
 from .submission import ResultCallback, Submission
 from .submitter import Submitter
-from .transfer import Transfer, encode_transfer, is_uuid, validate_transfer
+from .transfer import (
+    Operation,
+    Transfer,
+    encode_transfer,
+    encode_transfer_condition,
+    is_uuid,
+    validate_transfer,
+)
 from .transfer_list import submit_list
 from .v1 import ledger_pb2
 from .verifier import Verifier
@@ -149,7 +165,10 @@ class Client:
         self._connections.raise_commit_index(index)
 
     def submit_transfer(self, transfer: Transfer) -> Answer:
-        """Returns COMMITTED with a verified receipt, which may be a rejection, or EXPIRED."""
+        """Returns COMMITTED with a verified receipt, which may be a rejection, or EXPIRED.
+
+        A payment that waits in the queue is PENDING, with a payment_state and its opening event.
+        """
         return self.submit_transfers([transfer])[0]
 
     def submit_transfer_async(self, transfer: Transfer) -> "Future[Answer]":
@@ -195,6 +214,52 @@ class Client:
             self._connections, ledger_pb2.GetStatusRequest(transaction_id=key), self._get_deadline()
         )
 
+    def list_open_payments(self, member: str | None = None) -> OpenPaymentList:
+        """`member` defaults to this client."""
+        return read_open_payments(self._connections, member or self.name, self._get_deadline())
+
+    def cancel_payment(self, reference: str, created_at: datetime | None = None) -> Answer:
+        """Returns the status of the payment, which may have settled first: check `is_cancelled`."""
+        answer, receipt = self._look_up_payment(reference, created_at)
+        if not answer.is_open:
+            return answer
+        self._submit_command(create_payment_command(Operation.CANCEL_PAYMENT, receipt))
+        return read_payment_status(self._connections, receipt, self._get_deadline())
+
+    def amend_payment(
+        self,
+        reference: str,
+        created_at: datetime | None = None,
+        *,
+        priority: Priority | str | None = None,
+        expires_at: datetime | None = None,
+    ) -> Receipt:
+        """Returns the receipt of the command: check `is_applied`."""
+        amendment = encode_amendment(priority, expires_at)
+        _, receipt = self._look_up_payment(reference, created_at)
+        return self._submit_command(create_payment_command(Operation.AMEND_PAYMENT, receipt, amendment))
+
+    def resume_payments(self, pause_id: int) -> Receipt:
+        """Ends the pause that list_open_payments has reported. Check `is_applied` of the receipt."""
+        if type(pause_id) is not int or not 0 < pause_id < 1 << 64:
+            raise InvalidArgumentError(f"pause_id is {pause_id!r}, expected that of list_open_payments")
+        currency, payload = self.configuration.currencies[0].code, encode_integer(pause_id, 8)
+        return self._submit_command(create_command(Operation.RESUME_PAYMENTS, self.name, currency, payload))
+
+    def _look_up_payment(self, reference: str, created_at: datetime | None) -> tuple[Answer, Receipt]:
+        answer = self.get_status(reference, created_at)
+        if answer.receipt is None:
+            raise NotFoundError(
+                f"reference {reference!r} has no committed payment: its status is {answer.status.name}"
+            )
+        return answer, answer.receipt
+
+    def _submit_command(self, command: Transfer) -> Receipt:
+        receipt = self.submit_transfer(command).receipt
+        if receipt is None:
+            raise UnavailableError("the command has expired; check the clock of this host")
+        return receipt
+
     def get_payload(self, receipt: Receipt, *, allow_mismatch: bool = False) -> bytes:
         """Fetches the payload of a committed transfer, and verifies it and the member's signature.
 
@@ -214,13 +279,19 @@ class Client:
         )
 
     def read_transfers(
-        self, cursor: int | None = 0, member: str | None = None, wait: bool = False
+        self,
+        cursor: int | None = 0,
+        member: str | None = None,
+        wait: bool = False,
+        *,
+        include_events: bool = False,
     ) -> TransferPage:
         """Reads one page of the entries that `member` submitted, and of the settled transfers that credit it.
 
         `member` defaults to this client. The page starts after `cursor`, or after the latest entry if it is
         None. With `wait`, an empty page returns only after a second. Raises RevokedCursorError if a disaster
-        recovery discarded entries at or before `cursor`.
+        recovery discarded entries at or before `cursor`. `include_events` adds the member's commands, and the
+        opening events of its payments.
         """
         if cursor is not None and not 0 <= cursor < 1 << 64:
             raise InvalidArgumentError(f"cursor is {cursor}, expected an unsigned 64-bit integer")
@@ -228,23 +299,31 @@ class Client:
             member=member or self.name,
             cursor=cursor,
             start_at_end=cursor is None,
+            include_events=include_events,
             wait_ms=_WATCH_WAIT_MS if wait and cursor is not None else 0,
         )
         return read_page(self._connections, request, self._get_deadline())
 
     def watch_transfers(
-        self, cursor: int | None = 0, member: str | None = None, incoming_only: bool = False
+        self,
+        cursor: int | None = 0,
+        member: str | None = None,
+        incoming_only: bool = False,
+        *,
+        include_events: bool = False,
     ) -> Iterator[Receipt]:
         """Yields the entries of read_transfers without end, gap or repeat. `receipt.cursor` resumes it."""
         # A generator would not fix the start before its first next().
         if cursor is None:
             cursor = self.read_transfers(None, member).next_cursor
-        return self._follow_feed(cursor, member or self.name, incoming_only)
+        return self._follow_feed(cursor, member or self.name, incoming_only, include_events)
 
-    def _follow_feed(self, cursor: int, member: str, incoming_only: bool) -> Iterator[Receipt]:
+    def _follow_feed(
+        self, cursor: int, member: str, incoming_only: bool, include_events: bool
+    ) -> Iterator[Receipt]:
         checker = SequenceChecker(member)
         while True:
-            page = self.read_transfers(cursor, member, wait=True)
+            page = self.read_transfers(cursor, member, wait=True, include_events=include_events)
             for receipt in page.receipts:
                 checker.check_entry(receipt)
                 if not incoming_only or is_incoming_payment(member, receipt):
@@ -303,10 +382,10 @@ class Client:
         submission = Submission(
             transfer.reference, created_at, record, fields, UNCHECKED_CONDITION, deliver_result, key
         )
-        if transfer.condition:
-            submission.condition = encode_condition(transfer.condition)
-            submission.is_resolved_by_caller = True
+        if (transfer.condition or transfer.mode) and (condition := encode_transfer_condition(transfer)):
+            submission.condition = condition
+            submission.is_resolved_by_caller = transfer.condition is not None
         elif transfer.created_at is None or is_uuid(transfer.reference):
             submission.condition = CHECKED_CONDITION
-            submission.has_created_at = transfer.created_at is not None
+        submission.has_created_at = transfer.created_at is not None
         return submission

@@ -7,7 +7,7 @@ from .configuration import Replica
 from .connections import Connections
 from .cursor import CursorCodec
 from .errors import InvalidArgumentError, UnavailableError, VerificationError
-from .leaf import ExecutedTransfer
+from .leaf import EntryKind, ExecutedTransfer
 from .reader import read_with_confirmation, read_with_retries
 from .receipt import Receipt
 from .transfer import Operation
@@ -104,8 +104,9 @@ def read_page(
         for receipt in receipts:
             transfer = receipt.leaf.body
             is_own = isinstance(transfer, ExecutedTransfer) and transfer.member == request.member
+            is_selected = request.include_events or receipt.leaf.kind != EntryKind.EVENT
             if receipt.index <= previous_index or not (
-                is_own or is_incoming_payment(request.member, receipt)
+                (is_own and is_selected) or is_incoming_payment(request.member, receipt)
             ):
                 raise VerificationError(f"entry {receipt.index} is out of order, or is not in the feed")
             previous_index = receipt.index

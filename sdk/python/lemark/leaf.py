@@ -17,6 +17,7 @@ KIND_OFFSET = len(LEAF_TAG)
 BODY_OFFSET = KIND_OFFSET + 1 + 3 * 8
 # The outcome, two sequence numbers and the detail end a transfer's leaf.
 OUTCOME_OFFSET = -(1 + 3 * 8)
+_REASON_CODES = ",AM01,AM03,AM04,AM05,AM12,AC01,AC06,AG01,AG03,AB03,,DS02,NOOR,AG03".split(",")
 
 
 class EntryKind(IntEnum):
@@ -29,10 +30,11 @@ class EntryKind(IntEnum):
     GOVERNANCE = 6
     CONFIGURATION = 7
     KEY_IMPORT = 8
+    EVENT = 9  # A command, or the opening of a payment that waits. It moves no money.
 
 
 class Outcome(IntEnum):
-    SETTLED = 0
+    SETTLED = 0  # For a command: applied.
     ZERO_AMOUNT = 1
     INVALID_CURRENCY = 2
     INSUFFICIENT_FUNDS = 3
@@ -43,11 +45,15 @@ class Outcome(IntEnum):
     FORBIDDEN = 8
     ACCOUNT_LIMIT_REACHED = 9
     DEADLINE_PASSED = 10
+    QUEUED = 11  # Neither settled nor rejected. A later entry ends the payment.
+    CANCELLED = 12
+    PAYMENT_NOT_OPEN = 13
+    QUEUE_LIMIT_REACHED = 14
 
     @property
     def reason_code(self) -> str:
-        """The ISO 20022 reason code, or "" for SETTLED."""
-        return ("", "AM01", "AM03", "AM04", "AM05", "AM12", "AC01", "AC06", "AG01", "AG03", "AB03")[self]
+        """The ISO 20022 reason code, or "" for SETTLED and QUEUED."""
+        return _REASON_CODES[self]
 
 
 class TransactionId(NamedTuple):
@@ -73,7 +79,9 @@ class ExecutedTransfer:
     outcome: Outcome
     debtor_sequence: int
     creditor_sequence: int
-    detail: int  # The original's index for DUPLICATE, the balance for CLOSE_STATEMENT, and otherwise 0.
+    # The original's index for DUPLICATE, the balance for CLOSE_STATEMENT, the index of the opening event for
+    # CANCEL_PAYMENT and AMEND_PAYMENT, and otherwise 0.
+    detail: int
 
 
 @dataclass(frozen=True, slots=True)
@@ -122,6 +130,17 @@ def _read_transfer(reader: ByteReader) -> ExecutedTransfer:
     )
 
 
+def _check_entry_kind(kind: EntryKind, transfer: ExecutedTransfer) -> None:
+    operation, outcome = transfer.operation, transfer.outcome
+    is_queued = outcome == Outcome.QUEUED
+    if (kind == EntryKind.EVENT) != (is_queued or operation.is_command) or (
+        is_queued and operation != Operation.TRANSFER
+    ):
+        raise InvalidArgumentError(
+            f"entry kind {kind.name} cannot have operation {operation.name} with outcome {outcome.name}"
+        )
+
+
 def parse_leaf(encoded: bytes) -> Leaf:
     reader = ByteReader(encoded)
     if (tag := reader.read_raw(len(LEAF_TAG))) != LEAF_TAG:
@@ -131,7 +150,9 @@ def parse_leaf(encoded: bytes) -> Leaf:
         kind,
         TransactionId(reader.read_integer(8), reader.read_integer(8)),
         reader.read_time(),
-        _read_transfer(reader) if kind == EntryKind.TRANSFER else reader.read_bytes(),
+        _read_transfer(reader) if kind in (EntryKind.TRANSFER, EntryKind.EVENT) else reader.read_bytes(),
     )
     reader.expect_end()
+    if isinstance(leaf.body, ExecutedTransfer):
+        _check_entry_kind(kind, leaf.body)
     return leaf

@@ -11,8 +11,10 @@ from queue import SimpleQueue
 
 from .answers import Answer, Status
 from .connections import Connections, RetrySchedule
-from .errors import InvalidArgumentError, ReusedReferenceError
+from .encoding import DIGEST_SIZE
+from .errors import InvalidArgumentError, ReusedReferenceError, UnavailableError
 from .identity import UNCHECKED_CONDITION
+from .leaf import BODY_OFFSET, OUTCOME_OFFSET
 from .reader import MAX_QUERY_COUNT, read_reference, read_references
 from .receipt import Receipt
 from .submission import Submission
@@ -36,7 +38,7 @@ def _create_reused_reference_error(original: Receipt, is_permanent: bool) -> Reu
     transfer = original.transfer
     return ReusedReferenceError(
         f"reference {transfer.reference!r} was already used before the duplicate window, by the "
-        f"{'settled' if original.is_settled else 'rejected'} transaction {original.leaf.transaction_id}, "
+        f"{original.outcome_name} transaction {original.leaf.transaction_id}, "
         "so this transfer moved no money. To get that transfer's receipt, repeat the request with "
         f"created_at {transfer.created_at.isoformat()}. "
         "To make a new payment, use a new reference"
@@ -50,6 +52,34 @@ def has_same_content(transfer: Transfer, original: Receipt) -> bool:
         _get_money_fields(transfer) == _get_money_fields(fields)
         and sha256(transfer.payload).digest() == fields.payload_digest
     )
+
+
+def _is_uncommitted(answer: Answer) -> bool:
+    return answer.status == Status.PENDING and not answer.is_open
+
+
+def _create_replay_answer(status: Answer) -> Answer:
+    return Answer(status.status, status.receipt, is_replay=True, payment_state=status.payment_state)
+
+
+def read_payment_status(connections: Connections, opening_event: Receipt, deadline: float) -> Answer:
+    """The answer has `opening_event` while its payment is open, and afterwards the final entry."""
+    fields = opening_event.transfer
+    schedule = RetrySchedule(deadline, connections.is_closed)
+    schedule.last_failure = "the final entry of the payment is still pending"
+    for _ in schedule:
+        answer = read_reference(connections, fields.member, fields.reference, fields.created_at, deadline)
+        if not _is_uncommitted(answer):
+            break
+    if not _has_payment(answer, opening_event):
+        raise UnavailableError("a disaster recovery has discarded the payment; send it again")
+    return answer
+
+
+def _has_payment(answer: Answer, opening_event: Receipt) -> bool:
+    fields = slice(BODY_OFFSET, OUTCOME_OFFSET - DIGEST_SIZE)
+    receipt = answer.receipt
+    return receipt is not None and receipt.leaf_bytes[fields] == opening_event.leaf_bytes[fields]
 
 
 class OriginalResolver:
@@ -99,8 +129,11 @@ class OriginalResolver:
         for submission in group:
             submission.deadline = deadline
             # Without one, the skip was false, or a disaster recovery has discarded the original since.
-            if original := answers[submission.reference].receipt:
-                self._apply_original(submission, original)
+            answer = answers[submission.reference]
+            if submission.opening_event is not None:
+                self._report_payment(submission, submission.opening_event, answer)
+            elif answer.receipt:
+                self._apply_original(submission, answer.receipt, answer)
         self._resubmit([submission for submission in group if not submission.is_answered])
 
     def _read_originals(self, references: list[str], timeout: float) -> dict[str, Answer]:
@@ -108,12 +141,18 @@ class OriginalResolver:
         schedule = RetrySchedule(time.monotonic() + timeout, self._connections.is_closed)
         schedule.last_failure = "an earlier transfer with the same reference is still pending"
         attempts = iter(schedule)
-        while pending := [key for key, answer in answers.items() if answer.status == Status.PENDING]:
+        while pending := [key for key, answer in answers.items() if _is_uncommitted(answer)]:
             next(attempts)
             answers.update(zip(pending, read_references(self._connections, self._member, pending, timeout)))
         return answers
 
-    def _apply_original(self, submission: Submission, original: Receipt) -> None:
+    def _report_payment(self, submission: Submission, opening_event: Receipt, status: Answer) -> None:
+        """`status` is that of the latest use of the reference, which is nearly always the payment."""
+        if not _has_payment(status, opening_event):
+            status = read_payment_status(self._connections, opening_event, submission.deadline)
+        submission.set_result(_create_replay_answer(status))
+
+    def _apply_original(self, submission: Submission, original: Receipt, status: Answer) -> None:
         """Answers `submission`, or turns it into a duplicate that the ledger rejects with AM05."""
         transfer, fields = decode_transfer(submission.record), original.transfer
         window = timedelta(seconds=self._connections.verifier.configuration.duplicate_window_seconds)
@@ -136,7 +175,7 @@ class OriginalResolver:
         if created_at < fields.created_at:
             use = read_reference(
                 self._connections, self._member, submission.reference, created_at, submission.deadline
-            ).receipt
-            if use and has_same_content(transfer, use):
-                original = use
-        submission.set_result(Answer(Status.COMMITTED, original, is_replay=True))
+            )
+            if use.receipt and has_same_content(transfer, use.receipt):
+                status = use
+        submission.set_result(_create_replay_answer(status))

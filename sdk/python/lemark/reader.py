@@ -20,6 +20,7 @@ from .connections import AttemptTimeoutError, Connections, RetrySchedule
 from .encoding import to_microseconds
 from .errors import LemarkError, UnavailableError, VerificationError
 from .leaf import ExecutedTransfer, Outcome, TransactionId
+from .queue_options import PaymentState
 from .receipt import Receipt
 from .replica_tracker import exclude_alternative
 from .transfer import is_uuid, is_valid_name, normalize_reference
@@ -127,10 +128,17 @@ def _verify_status(
             f"status {response.status} at commit_index {response.commit_index} is unusable"
         )
     answer = Answer(Status(response.status), commit_index=response.commit_index)
-    if answer.status == Status.COMMITTED:
+    is_by_reference = request.HasField("reference")
+    if state := int(response.payment_state):
+        if state not in set(PaymentState) or answer.status != Status.PENDING or not is_by_reference:
+            raise VerificationError(f"payment_state {state} does not apply to the status or the query")
+        answer.payment_state = PaymentState(state)
+    if answer.status == Status.COMMITTED or answer.is_open:
         answer.receipt = connections.verify_range(replica, response.receipt)[0]
         if not _matches_request(answer.receipt, request):
             raise VerificationError(f"the receipt of entry {answer.receipt.index} is for another transfer")
+        if is_by_reference and answer.receipt.is_opening_event != answer.is_open:
+            raise VerificationError("exactly an open payment has the receipt of an opening event")
     elif answer.status == Status.PENDING:
         answer.pending_id = TransactionId(response.transaction_id.term, response.transaction_id.index)
     return answer
@@ -138,6 +146,8 @@ def _verify_status(
 
 def _is_status_proved(request: ledger_pb2.GetStatusRequest, answer: Answer) -> bool:
     """A receipt alone could be that of an earlier use of the reference, or of a rejected duplicate."""
+    if answer.is_open:  # The payment may have ended since its opening event.
+        return False
     if answer.receipt is None or request.HasField("transaction_id"):
         return answer.receipt is not None
     transfer = answer.receipt.transfer
@@ -154,8 +164,9 @@ def _confirm_status(
     if _is_status_proved(request, answer):
         return answer
 
-    def get_claim(item: Answer) -> tuple[Status, TransactionId | None]:
-        return item.status, item.receipt.leaf.transaction_id if item.receipt else item.pending_id
+    def get_claim(item: Answer) -> tuple[Status, TransactionId | None, PaymentState | None]:
+        transaction_id = item.receipt.leaf.transaction_id if item.receipt else item.pending_id
+        return item.status, transaction_id, item.payment_state
 
     for other_replica, other in answers.items():
         if other_replica != replica and get_claim(other) == get_claim(answer):

@@ -12,7 +12,7 @@ RECEIPT_HEADER = "c2sp.org/tlog-proof@v1"
 
 
 class Receipt:
-    """Proves that a ledger entry is committed. A rejected transfer has a receipt too: check `is_settled`."""
+    """Proves that a ledger entry is committed. A rejected or open payment has one too: check `is_settled`."""
 
     __slots__ = ("leaf_bytes", "index", "certificate", "_build_proof", "_cursor_codec", "_leaf")
 
@@ -53,6 +53,25 @@ class Receipt:
     def is_settled(self) -> bool:
         leaf = self.leaf_bytes
         return leaf[KIND_OFFSET] == EntryKind.TRANSFER and leaf[OUTCOME_OFFSET] == Outcome.SETTLED
+
+    @property
+    def is_opening_event(self) -> bool:
+        """Whether the entry has queued a payment. It does not show how or whether that has ended."""
+        leaf = self.leaf_bytes
+        return leaf[KIND_OFFSET] == EntryKind.EVENT and leaf[OUTCOME_OFFSET] == Outcome.QUEUED
+
+    @property
+    def is_applied(self) -> bool:
+        """Whether the entry is a command that has taken effect."""
+        leaf = self.leaf_bytes
+        return leaf[KIND_OFFSET] == EntryKind.EVENT and leaf[OUTCOME_OFFSET] == Outcome.SETTLED
+
+    @property
+    def outcome_name(self) -> str:
+        """One of "settled", "rejected", "open" and "applied". Requires that the entry has a `transfer`."""
+        if self.transfer.outcome.reason_code:
+            return "rejected"
+        return "open" if self.is_opening_event else "applied" if self.is_applied else "settled"
 
     @property
     def signer_names(self) -> list[str]:

@@ -8,6 +8,7 @@ from typing import Any
 from .answers import Answer
 from .batch_attempts import BatchAttempts
 from .errors import LemarkError
+from .receipt import Receipt
 
 # Called once per submission, with its `key`, on a thread of the submitter. One callback serves many
 # submissions, because a closure for each would add to the garbage collector's work.
@@ -28,6 +29,7 @@ class Submission:
     is_resolved_by_caller: bool = False  # The result can have a skip_reason.
     expiry_error: LemarkError | None = None  # Replaces the result EXPIRED.
     skipped_attempts: tuple[BatchAttempts, ...] = ()  # Those of the same call in earlier batches.
+    opening_event: Receipt | None = None  # A replayed one, whose payment may have ended.
     is_answered: bool = False
 
     def set_result(self, result: Answer | Exception) -> None:
@@ -35,5 +37,6 @@ class Submission:
             return
         self.is_answered = True
         if self.skipped_attempts and isinstance(result, Answer) and result.receipt and result.is_replay:
-            result.is_replay = all(item.resolve_replay(result.receipt) for item in self.skipped_attempts)
+            entry = self.opening_event or result.receipt
+            result.is_replay = all(item.resolve_replay(entry) for item in self.skipped_attempts)
         self.deliver_result(self.key, result)

@@ -31,6 +31,7 @@ from .identity import UNCHECKED_CONDITION
 from .keys import Signer
 from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind
 from .originals import OriginalResolver, create_other_content_error, has_same_content
+from .queue_options import PaymentState
 from .reader import has_one_voter, read_reference, read_with_retries
 from .receipt import Receipt
 from .stream_order import OpenBatch, Stage, StreamOrder
@@ -384,16 +385,30 @@ class Submitter:
                 if not is_equal and not self._check_unequal_receipt(submission, receipt):
                     # A transfer from before the duplicate window gets the original's receipt, not AM05.
                     skips[offset] = None
+                elif not is_equal and receipt.is_opening_event:
+                    self._deliver_opening_event(batch, submission, receipt)
                 elif not submission.is_answered:
                     submission.set_result(
                         Answer(_COMMITTED, receipt, None, batch.attempts.resolve_replay(receipt))
                     )
+        self._resolve_originals(
+            batch, [item for item in batch.submissions if item.opening_event and not item.is_answered]
+        )
         if batch.attempts.claimed_indexes:
             self._order.remove_batch(batch.open_batch, has_entry=True)
         return {offset: reason for offset, reason in skips.items() if offset < len(batch.submissions)}
 
+    def _deliver_opening_event(self, batch: _Batch, submission: Submission, receipt: Receipt) -> None:
+        """A retry gets the opening event even after the payment has ended, so it needs a lookup."""
+        if submission.is_answered:
+            return
+        if batch.attempts.resolve_replay(receipt):
+            submission.opening_event = receipt
+        else:
+            submission.set_result(Answer(Status.PENDING, receipt, payment_state=PaymentState.QUEUED))
+
     def _check_unequal_receipt(self, submission: Submission, receipt: Receipt) -> bool:
-        """Returns whether only the spelling of the reference differs. Raises for another reference."""
+        """Returns whether only the kind or the spelling differs. Raises for another reference."""
         fields = receipt.transfer
         if fields.member != self._member or normalize_reference(fields.reference) != submission.reference:
             raise VerificationError(f"the receipt for {submission.reference!r} is that of another transfer")

@@ -4,7 +4,7 @@ import re
 import secrets
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import KW_ONLY, dataclass, replace
 from datetime import datetime
 from enum import IntEnum
 from functools import lru_cache
@@ -15,6 +15,7 @@ from .errors import InvalidArgumentError
 from .identity import StreamPosition, TransferCondition, encode_condition, encode_position
 from .keys import Signer, get_public_key
 from .merkle import compute_root, hash_leaf
+from .queue_options import Mode, Priority, parse_option
 
 MAX_BATCH_TRANSFER_COUNT = 1024
 MAX_BATCH_BYTES = 2 << 20
@@ -45,11 +46,19 @@ class Operation(IntEnum):
     TRANSFER = 1
     OPEN_ACCOUNT = 2  # Opens debtor_account. creditor_account is empty and amount_minor is 0.
     CLOSE_STATEMENT = 3  # Records the balance of debtor_account. Same unused fields as OPEN_ACCOUNT.
+    # The commands, which the methods of Client with these names send.
+    CANCEL_PAYMENT = 4
+    AMEND_PAYMENT = 5
+    RESUME_PAYMENTS = 6
+
+    @property
+    def is_command(self) -> bool:
+        return self in (Operation.CANCEL_PAYMENT, Operation.AMEND_PAYMENT, Operation.RESUME_PAYMENTS)
 
     @property
     def has_detail(self) -> bool:
         """Whether the `detail` of its entries has a value."""
-        return self == Operation.CLOSE_STATEMENT
+        return self in (Operation.CLOSE_STATEMENT, Operation.CANCEL_PAYMENT, Operation.AMEND_PAYMENT)
 
 
 @dataclass(slots=True)
@@ -67,6 +76,11 @@ class Transfer:
     operation: Operation = Operation.TRANSFER
     # If set, the answer can have a skip_reason, which the caller resolves.
     condition: TransferCondition | None = None
+    _: KW_ONLY
+    mode: Mode | str | None = None  # With "queue", it waits for funds. The default is "immediate".
+    # These two require the mode "queue". The defaults are "normal", and 24 hours after its entry.
+    priority: Priority | str | None = None
+    expires_at: datetime | None = None
 
 
 # A transfer as a batch holds it, and its fields as the signature covers them and the leaf repeats them.
@@ -144,9 +158,27 @@ def validate_transfer(transfer: Transfer) -> str:
         raise InvalidArgumentError(
             f"payload has {len(transfer.payload)} bytes, the limit is {MAX_PAYLOAD_BYTES}"
         )
-    if transfer.condition:
-        encode_condition(transfer.condition)
+    if transfer.condition or transfer.expires_at or not (transfer.mode is transfer.priority is None):
+        encode_transfer_condition(transfer)
     return reference
+
+
+def encode_transfer_condition(transfer: Transfer) -> bytes | None:
+    """Returns None for an immediate transfer without a condition."""
+    if transfer.mode is None or parse_option(Mode, transfer.mode) == Mode.IMMEDIATE:
+        if transfer.priority is not None or transfer.expires_at is not None:
+            raise InvalidArgumentError('priority and expires_at require mode="queue"')
+        return encode_condition(transfer.condition) if transfer.condition else None
+    if transfer.operation != Operation.TRANSFER:
+        raise InvalidArgumentError(f"{transfer.operation.name} has no mode")
+    condition = transfer.condition or TransferCondition()
+    if transfer.expires_at is not None:
+        validate_time(transfer.expires_at)
+        condition = replace(
+            condition, deadline=min(transfer.expires_at, condition.deadline or transfer.expires_at)
+        )
+    priority = Priority.NORMAL if transfer.priority is None else parse_option(Priority, transfer.priority)
+    return encode_condition(condition, bytes([Mode.QUEUE, priority]))
 
 
 def encode_transfer(member: str, transfer: Transfer, created_at: datetime) -> EncodedTransfer:

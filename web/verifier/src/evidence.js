@@ -9,7 +9,7 @@ import {
 } from "./crypto.js";
 import * as codec from "./encoding.js";
 import { LineReader, areBytesEqual, concatenateBytes, decodeText, decodeValue } from "./encoding.js";
-import { transferFieldsCodec } from "./leaf.js";
+import { hasTransferBody, transferFieldsCodec } from "./leaf.js";
 import { checkPayload } from "./payload.js";
 import { ProofFileReader } from "./proof_file.js";
 
@@ -93,7 +93,7 @@ export async function verifyEvidence(verifier, text) {
   };
   await reader.expectEnd();
   const receipt = await verifier.verifyReceipt(decodeText(values.receipt));
-  if (receipt.leaf.kind !== "transfer") throw new Error("the entry is not a transfer");
+  if (!hasTransferBody(receipt.leaf.kind)) throw new Error("the entry is not a transfer");
   const authorization = decodeValue(authorizationCodec, values.authorization);
   await verifyAuthorization(verifier.getConfigurations(), receipt.leaf.body, authorization);
   const linkedCheckpoint = values.consistency

@@ -14,6 +14,7 @@ const kindNames = [
   "governance",
   "configuration",
   "key import",
+  "event",
 ];
 // Indexed by the operation. `describeEntry` states what a settled entry did, from its fields and `detail`.
 export const operations = [
@@ -32,8 +33,27 @@ export const operations = [
     describeEntry: ({ debtorAccount, detail }, formatMoney) =>
       `The balance of ${debtorAccount} was ${formatMoney(detail)}.`,
   },
+  {
+    name: "cancel a payment of",
+    isCommand: true,
+    describeEntry: ({ debtorAccount, detail }) =>
+      `The open payment of ${debtorAccount} at index ${detail} was cancelled. This entry moved no money.`,
+  },
+  {
+    name: "amend a payment of",
+    isCommand: true,
+    describeEntry: ({ debtorAccount, detail }) =>
+      `The open payment of ${debtorAccount} at index ${detail} was amended. This entry moved no money.`,
+  },
+  {
+    name: "resume the payments of",
+    isCommand: true,
+    describeEntry: ({ member }) => `The open payments of ${member} were resumed. This entry moved no money.`,
+  },
 ];
-// Indexed by the outcome. Outcome 0 is "settled".
+// The outcome of an opening event. The payment has neither settled nor been rejected.
+export const queuedOutcome = 11;
+// Indexed by the outcome. Outcome 0 is "settled", or "applied" for a command.
 export const rejectionReasons = [
   null,
   "AM01, zero amount",
@@ -46,6 +66,10 @@ export const rejectionReasons = [
   "AG01, transaction forbidden",
   "AG03, account limit reached",
   "AB03, deadline passed",
+  null,
+  "DS02, cancelled",
+  "NOOR, payment not open",
+  "AG03, queue limit reached",
 ];
 
 const headerCodec = defineRecord({ kind: u8, term: u64, index: u64, ledgerTime: u64 });
@@ -69,6 +93,22 @@ const transferBodyCodec = defineRecord({
   detail: i64,
 });
 
+export const hasTransferBody = (kind) => kind === "transfer" || kind === "event";
+
+function checkTransferBody(kind, { fields, outcome }) {
+  const operation = operations[fields.operation];
+  if (!operation || outcome >= rejectionReasons.length) {
+    throw new Error(`the leaf has an unknown operation (${fields.operation}) or outcome (${outcome})`);
+  }
+  const isQueued = outcome === queuedOutcome;
+  const expectedKind = isQueued || operation.isCommand ? "event" : "transfer";
+  if (kind !== expectedKind || (isQueued && operation.name !== "transfer")) {
+    throw new Error(
+      `a leaf of kind ${kind} cannot have operation ${fields.operation} with outcome ${outcome}`,
+    );
+  }
+}
+
 export function parseLeaf(encoded) {
   const reader = new ByteReader(encoded);
   const tag = string.read(reader);
@@ -76,16 +116,9 @@ export function parseLeaf(encoded) {
   const header = headerCodec.read(reader);
   const kind = kindNames[header.kind];
   if (kind === undefined) throw new Error(`the leaf has the unknown kind ${header.kind}`);
-  const body = (kind === "transfer" ? transferBodyCodec : bytes).read(reader);
+  const body = (hasTransferBody(kind) ? transferBodyCodec : bytes).read(reader);
   reader.expectEnd();
-  if (
-    kind === "transfer" &&
-    (!operations[body.fields.operation] || body.outcome >= rejectionReasons.length)
-  ) {
-    throw new Error(
-      `the leaf has an unknown operation (${body.fields.operation}) or outcome (${body.outcome})`,
-    );
-  }
+  if (hasTransferBody(kind)) checkTransferBody(kind, body);
   if (header.ledgerTime > maxTime || body.fields?.createdAt > maxTime) {
     throw new Error("the leaf has a time after the year 9999");
   }

@@ -91,7 +91,7 @@ function getOutcome({ elements: [banner] }) {
   return heading[0].toLowerCase() + heading.slice(1);
 }
 
-const needsAttention = ({ elements: [banner] }) => banner.classList.contains("rejected");
+const needsAttention = ({ elements: [banner] }) => banner.matches(".rejected, .open");
 
 function formatOutcomeCounts(proofs) {
   const counts = new Map();
@@ -100,7 +100,7 @@ function formatOutcomeCounts(proofs) {
 }
 
 // Failures come first, so that no valid input hides one. Checkpoints, which prove no payment, are next, and
-// then rejections.
+// then rejections and open payments.
 function listVerdictElements(verdicts) {
   const failures = verdicts.filter(({ isValid }) => !isValid);
   const checkpoints = verdicts.filter(({ isValid, isCheckpoint }) => isValid && isCheckpoint);

@@ -1,7 +1,7 @@
 // Builds the result panel. Text enters the page only through Element.append, never as markup.
 
 import { toHex } from "./encoding.js";
-import { operations, rejectionReasons } from "./leaf.js";
+import { hasTransferBody, operations, queuedOutcome, rejectionReasons } from "./leaf.js";
 import { appendVisibleBytes, appendVisibleText } from "./visible_text.js";
 
 const duplicateOutcome = 4;
@@ -61,8 +61,13 @@ export function addReservation([banner], title, explanation) {
 
 function createTransferBanner(configuration, { fields, outcome, detail }) {
   const { debtorAccount, creditorAccount, currency } = fields;
-  const { name: operation, describeEntry } = operations[fields.operation];
+  const { name: operation, isCommand, describeEntry } = operations[fields.operation];
   const formatMoney = (amountMinor) => formatAmount(configuration, amountMinor, currency);
+  if (outcome === queuedOutcome) {
+    const payment = `A payment of ${formatMoney(fields.amountMinor)} from ${debtorAccount} to ${creditorAccount}`;
+    const summary = `${payment} entered the queue. This entry moved no money. Only the payment's final receipt shows how it ended.`;
+    return createBanner("open", "Open: queued, not settled", summary);
+  }
   if (outcome !== 0) {
     const request =
       operation === "transfer"
@@ -72,6 +77,7 @@ function createTransferBanner(configuration, { fields, outcome, detail }) {
     return createBanner("rejected", verdict, `The ledger refused to ${request}. This entry moved no money.`);
   }
   const summary = describeEntry({ ...fields, detail }, formatMoney);
+  if (isCommand) return createBanner("neutral", "Applied", summary);
   return createBanner("settled", operation === "transfer" ? "Settled" : "Recorded", summary);
 }
 
@@ -143,7 +149,7 @@ export function createCertificateSection(certificate, comparison) {
 // `receipt` is a result of Verifier.verifyReceipt or of verifyEvidence.
 export function createReceiptReport(inputName, receipt, comparison) {
   const { leaf, configuration } = receipt;
-  const isTransfer = leaf.kind === "transfer";
+  const isTransfer = hasTransferBody(leaf.kind);
   return [
     isTransfer
       ? createTransferBanner(configuration, leaf.body)

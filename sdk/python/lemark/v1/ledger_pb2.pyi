@@ -4,7 +4,11 @@ from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
+CANCELLING: PaymentState
 DESCRIPTOR: _descriptor.FileDescriptor
+NOT_OPEN: PaymentState
+PAUSED: PaymentState
+QUEUED: PaymentState
 
 class Certificate(_message.Message):
     __slots__ = ["configuration_number", "root", "signatures", "term", "tree_size"]
@@ -256,23 +260,76 @@ class GetStatusRequest(_message.Message):
     def __init__(self, transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., reference: _Optional[_Union[GetStatusRequest.Reference, _Mapping]] = ..., include_receipt: bool = ..., min_commit_index: _Optional[int] = ..., allow_stale_absence: bool = ..., any_spelling: bool = ..., first_use: bool = ...) -> None: ...
 
 class GetStatusResponse(_message.Message):
-    __slots__ = ["commit_index", "receipt", "status", "transaction_id"]
+    __slots__ = ["commit_index", "payment_state", "receipt", "status", "transaction_id"]
     class Status(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     COMMITTED: GetStatusResponse.Status
     COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     EXPIRED: GetStatusResponse.Status
     INVALID: GetStatusResponse.Status
+    PAYMENT_STATE_FIELD_NUMBER: _ClassVar[int]
     PENDING: GetStatusResponse.Status
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     UNKNOWN: GetStatusResponse.Status
     commit_index: int
+    payment_state: PaymentState
     receipt: ReceiptRange
     status: GetStatusResponse.Status
     transaction_id: TransactionId
-    def __init__(self, status: _Optional[_Union[GetStatusResponse.Status, str]] = ..., transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., commit_index: _Optional[int] = ...) -> None: ...
+    def __init__(self, status: _Optional[_Union[GetStatusResponse.Status, str]] = ..., transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., commit_index: _Optional[int] = ..., payment_state: _Optional[_Union[PaymentState, str]] = ...) -> None: ...
+
+class ListOpenPaymentsRequest(_message.Message):
+    __slots__ = ["after_index", "max_count", "member", "min_commit_index"]
+    AFTER_INDEX_FIELD_NUMBER: _ClassVar[int]
+    MAX_COUNT_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    after_index: int
+    max_count: int
+    member: str
+    min_commit_index: int
+    def __init__(self, member: _Optional[str] = ..., after_index: _Optional[int] = ..., max_count: _Optional[int] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
+
+class ListOpenPaymentsResponse(_message.Message):
+    __slots__ = ["commit_index", "has_more", "pause_id", "payments"]
+    class Payment(_message.Message):
+        __slots__ = ["amount_minor", "created_at", "creditor_account", "currency", "debtor_account", "expires_at", "index", "payload_digest", "position", "priority", "reference", "state"]
+        AMOUNT_MINOR_FIELD_NUMBER: _ClassVar[int]
+        CREATED_AT_FIELD_NUMBER: _ClassVar[int]
+        CREDITOR_ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+        CURRENCY_FIELD_NUMBER: _ClassVar[int]
+        DEBTOR_ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+        EXPIRES_AT_FIELD_NUMBER: _ClassVar[int]
+        INDEX_FIELD_NUMBER: _ClassVar[int]
+        PAYLOAD_DIGEST_FIELD_NUMBER: _ClassVar[int]
+        POSITION_FIELD_NUMBER: _ClassVar[int]
+        PRIORITY_FIELD_NUMBER: _ClassVar[int]
+        REFERENCE_FIELD_NUMBER: _ClassVar[int]
+        STATE_FIELD_NUMBER: _ClassVar[int]
+        amount_minor: int
+        created_at: int
+        creditor_account: str
+        currency: str
+        debtor_account: str
+        expires_at: int
+        index: int
+        payload_digest: bytes
+        position: int
+        priority: int
+        reference: str
+        state: PaymentState
+        def __init__(self, index: _Optional[int] = ..., reference: _Optional[str] = ..., created_at: _Optional[int] = ..., debtor_account: _Optional[str] = ..., creditor_account: _Optional[str] = ..., amount_minor: _Optional[int] = ..., currency: _Optional[str] = ..., payload_digest: _Optional[bytes] = ..., state: _Optional[_Union[PaymentState, str]] = ..., priority: _Optional[int] = ..., position: _Optional[int] = ..., expires_at: _Optional[int] = ...) -> None: ...
+    COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    HAS_MORE_FIELD_NUMBER: _ClassVar[int]
+    PAUSE_ID_FIELD_NUMBER: _ClassVar[int]
+    PAYMENTS_FIELD_NUMBER: _ClassVar[int]
+    commit_index: int
+    has_more: bool
+    pause_id: int
+    payments: _containers.RepeatedCompositeFieldContainer[ListOpenPaymentsResponse.Payment]
+    def __init__(self, payments: _Optional[_Iterable[_Union[ListOpenPaymentsResponse.Payment, _Mapping]]] = ..., has_more: bool = ..., pause_id: _Optional[int] = ..., commit_index: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ["first_query_id", "queries"]
@@ -485,10 +542,11 @@ class TransactionId(_message.Message):
     def __init__(self, term: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
-    __slots__ = ["account", "currency", "cursor", "is_cursor_checked", "last_index", "max_count", "member", "min_commit_index", "settled_only", "start_at_end", "wait_ms"]
+    __slots__ = ["account", "currency", "cursor", "include_events", "is_cursor_checked", "last_index", "max_count", "member", "min_commit_index", "settled_only", "start_at_end", "wait_ms"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     CURRENCY_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    INCLUDE_EVENTS_FIELD_NUMBER: _ClassVar[int]
     IS_CURSOR_CHECKED_FIELD_NUMBER: _ClassVar[int]
     LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
     MAX_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -500,6 +558,7 @@ class WatchRequest(_message.Message):
     account: str
     currency: str
     cursor: int
+    include_events: bool
     is_cursor_checked: bool
     last_index: int
     max_count: int
@@ -508,7 +567,7 @@ class WatchRequest(_message.Message):
     settled_only: bool
     start_at_end: bool
     wait_ms: int
-    def __init__(self, member: _Optional[str] = ..., cursor: _Optional[int] = ..., start_at_end: bool = ..., account: _Optional[str] = ..., currency: _Optional[str] = ..., max_count: _Optional[int] = ..., wait_ms: _Optional[int] = ..., min_commit_index: _Optional[int] = ..., settled_only: bool = ..., last_index: _Optional[int] = ..., is_cursor_checked: bool = ...) -> None: ...
+    def __init__(self, member: _Optional[str] = ..., cursor: _Optional[int] = ..., start_at_end: bool = ..., account: _Optional[str] = ..., currency: _Optional[str] = ..., max_count: _Optional[int] = ..., wait_ms: _Optional[int] = ..., min_commit_index: _Optional[int] = ..., settled_only: bool = ..., last_index: _Optional[int] = ..., is_cursor_checked: bool = ..., include_events: bool = ...) -> None: ...
 
 class WatchResponse(_message.Message):
     __slots__ = ["commit_index", "next_cursor", "receipts"]
@@ -519,3 +578,6 @@ class WatchResponse(_message.Message):
     next_cursor: int
     receipts: _containers.RepeatedCompositeFieldContainer[ReceiptRange]
     def __init__(self, receipts: _Optional[_Iterable[_Union[ReceiptRange, _Mapping]]] = ..., next_cursor: _Optional[int] = ..., commit_index: _Optional[int] = ...) -> None: ...
+
+class PaymentState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = []
