@@ -65,6 +65,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [storage-identity](storage-identity.md) | Detecting wrong archives and directories |
 | [hung-storage](hung-storage.md) | Archives and disks that do not respond |
 | [liquidity-queue](liquidity-queue.md) | Open payments, a scheduler without hidden state, and netting |
+| [open-payments-in-clients](open-payments-in-clients.md) | What changes once a receipt need not be final |
 | [one-file-per-operation](one-file-per-operation.md) | Operations in one table, and undo and snapshots written once for all state tables |
 | [memory-corruption](memory-corruption.md) | Checksums of the state in memory |
 | [background-reads](background-reads.md) | Reads of history beside a backlog of payments, and why the spelling index stays |

@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import resource
 import subprocess
 import time
@@ -11,44 +10,14 @@ from contextlib import ExitStack, closing
 from urllib.parse import quote
 from xml.etree import ElementTree
 
-import jsonschema
 import pytest
-import yaml
 
 from lemark import Verifier
+from support.checked_gateway import CheckedGateway
 from support.client_proxy import start_client_proxies
 from support.gateway import Gateway
 from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics
-from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
-
-OPENAPI = yaml.safe_load((SOURCE_DIRECTORY / "docs/openapi.yaml").read_text())
-
-
-class CheckedGateway(Gateway):
-    def send_request(self, method, path, *arguments, **options):
-        status, body = super().send_request(method, path, *arguments, **options)
-        if status != 200:
-            schema = {"$ref": "#/components/schemas/Error"}
-        else:
-            (operations,) = (
-                value
-                for pattern, value in OPENAPI["paths"].items()
-                if re.fullmatch(re.sub("{.*?}", "[^/]+", pattern), path.partition("?")[0])
-            )
-            content = operations[method.lower()]["responses"]["200"]["content"]
-            schema = {"type": "string"} if isinstance(body, str) else content["application/json"]["schema"]
-        jsonschema.validate(body, {**schema, "components": OPENAPI["components"]})
-        return status, body
-
-    def read_resource(self, path):
-        status, body = self.send_request("GET", path)
-        assert status == 200, body
-        return body
-
-    def post_transfers(self, body, query="", **options):
-        status, answer = self.send_request("POST", f"/v1/transfers{query}", body, **options)
-        assert status == 200, answer
-        return answer
+from support.programs import TIMEOUT_SECONDS, wait_until
 
 
 @pytest.fixture(scope="module")
