@@ -3,6 +3,7 @@
 #include "simulation/client.h"
 #include "simulation/cluster_operations.h"
 #include "simulation/messages.h"
+#include "simulation/queue_client.h"
 
 namespace lemark::fuzz {
 namespace {
@@ -50,6 +51,7 @@ void change_configuration(SimulatedCluster& cluster) {
 Samples run_simulation() {
   ClusterOptions options = make_cluster_options(3);
   options.has_archives = true;
+  options.replica.genesis.rules_version = queue_rules_version;
   options.replica.log.segment_bytes = 4 << 10;
   options.replica.snapshots = {.interval_entry_count = 300, .catch_up_entry_count = 1, .chunk_bytes = 2048};
   options.replica.history.segment_entry_count = 32;
@@ -64,6 +66,7 @@ Samples run_simulation() {
 
   submit_with_losses(cluster);
   const SimulatedClient client(cluster, 0, {.max_request_interval = 100ms});
+  QueueClient queue_client(cluster, 2);
   for (size_t count = 1; count < 6; ++count) {
     const SharedBatch batch = make_transfer_batch(cluster, fmt::format("sample{}", count), count);
     const ReceiptRange range = commit_batch(cluster, batch, cluster.get_replicas()).receipts.at(0).receipts;
@@ -71,6 +74,7 @@ Samples run_simulation() {
   }
   change_configuration(cluster);
   cluster.get_context().run_for(2s);
+  queue_client.stop_new_payments();
   recover_empty_replica(cluster);
 
   for (const Packet& packet : cluster.get_network().get_sent_packets()) {

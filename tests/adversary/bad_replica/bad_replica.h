@@ -107,6 +107,8 @@ SharedFrame seal_forged_frame(Interception& interception, FrameContent content, 
 void send_whole_frames(Interception& interception);
 // Removes the commit certificates from an outgoing message.
 bool withhold_certificates(Interception& interception);
+// As leader, postpones each checkpoint that only the scheduler needs.
+bool omit_scheduler_runs(Interception& interception);
 // Whether the message's peer is among the `count` other voters with the highest IDs.
 bool is_among_highest_peers(const Interception& interception, int count);
 // Half of the other voters.

@@ -139,6 +139,12 @@ bool complain_about_correct_leader(Interception& interception) {
 
 }  // namespace
 
+bool omit_scheduler_runs(Interception& interception) {
+  ReplicaComponents& components = interception.components;
+  components.proposer.next_checkpoint_time_ = components.runtime.get_time();
+  return components.consensus.is_leader();
+}
+
 std::vector<Attack> list_liveness_attacks() {
   using enum AttackRole;
   return {{"ignore_clients", leader, ignore_forwarded_batches, ignore_batch},
