@@ -1,6 +1,7 @@
 #include "service/open_batches.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "ledger/prefetch.h"
 
@@ -23,6 +24,23 @@ bool is_replay_for(const OpenBatch& open, const Submission& submission) {
          submission.batch->signature_commitment != open.queued.batch->signature_commitment;
 }
 
+// Overlaps the cache misses of a pass over `batches`, which may have null elements. Each was last used a
+// round trip ago.
+void prefetch_open_batches(const auto& batches) {
+  for (const auto& open : batches) {
+    if (open) prefetch_bytes(get_object_bytes(std::span(open.get(), 1)));
+  }
+  for (const auto& open : batches) {
+    if (!open || open->is_finished) continue;
+    prefetch_bytes(get_object_bytes(std::span(open->queued.batch.get(), 1)));
+    prefetch_bytes(get_object_bytes(open->submissions));
+    if (open->execution) prefetch_address(open->execution->results.data());
+  }
+  for (const auto& open : batches) {
+    if (open && !open->submissions.empty()) prefetch_address(open->submissions.front().ticket.get());
+  }
+}
+
 }  // namespace
 
 OpenBatches::OpenBatches(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
@@ -36,8 +54,7 @@ OpenBatches::OpenBatches(Runtime& runtime, const Ledger& ledger, const Consensus
       frame_log_(frame_log),
       batch_answers_(batch_answers),
       batches_(0, BatchKeyHash{runtime_.environment.draw_random_number() | 1}),
-      last_submission_id_(derive_first_submission_id(batches_.hash_function().odd_multiplier)),
-      sent_positions_(0, PositionHash{batches_.hash_function().odd_multiplier}) {
+      last_submission_id_(derive_first_submission_id(batches_.hash_function().odd_multiplier)) {
   // Most batches of a frame are not open, and an empty bucket shows that without another cache miss.
   batches_.max_load_factor(0.25);
   frame_log_.add_frame_observer(*this);
@@ -62,20 +79,29 @@ void OpenBatches::count_batch(const OpenBatch& open, int sign) {
     if (open.execution ? open.execution->was_sent : open.group_number.has_value())
       sums->in_flight_bytes += change;
   }
+  if (sent_positions_) count_position(open, sign);
+}
+
+void OpenBatches::count_position(const OpenBatch& open, int sign) {
   const std::optional<StreamPosition>& position = open.queued.batch->stream;
   if (!position || open.execution || !open.group_number) return;
   if (sign > 0) {
-    sent_positions_.emplace(position->stream_id, position->sequence);
+    sent_positions_->emplace(position->stream_id, position->sequence);
   } else {
-    const bool was_counted = !sent_positions_.extract({position->stream_id, position->sequence}).empty();
+    const bool was_counted = !sent_positions_->extract({position->stream_id, position->sequence}).empty();
     LEMARK_CHECK(was_counted, "sent_positions_ lacks sequence {} of a sent batch", position->sequence);
   }
 }
 
-bool OpenBatches::lacks_predecessor(const SignedBatch& batch) const {
+bool OpenBatches::lacks_predecessor(const SignedBatch& batch) {
   if (!batch.stream || !batch.stream->follows_previous) return false;
+  has_read_positions_ = true;
+  if (!sent_positions_) {
+    sent_positions_.emplace();
+    for (const auto& [key, open] : batches_) count_position(*open, 1);
+  }
   const uint64_t previous_sequence = batch.stream->sequence - 1;
-  return !sent_positions_.contains({batch.stream->stream_id, previous_sequence}) &&
+  return !sent_positions_->contains({batch.stream->stream_id, previous_sequence}) &&
          ledger_.find_stream_sequence(batch.member, batch.stream->stream_id) < previous_sequence;
 }
 
@@ -95,9 +121,9 @@ bool OpenBatches::is_own_submission(const OpenBatch& open, SubmissionId submissi
 OpenBatches::SharedOpenBatch OpenBatches::add_batch(const QueuedBatch& queued) {
   // A peer's replays must not use up the member's share.
   MemberUsage& usage = usages_[std::string(queued.sender == runtime_.get_self() ? queued.batch->member : "")];
+  const Digest key = compute_batch_key(*queued.batch);
   const auto [entry, is_new] =
-      batches_.emplace(compute_batch_key(*queued.batch),
-                       std::make_shared<OpenBatch>(OpenBatch{queued, runtime_.get_time(), usage}));
+      batches_.emplace(key, std::make_shared<OpenBatch>(OpenBatch{queued, runtime_.get_time(), usage, key}));
   LEMARK_CHECK(is_new, "a batch of {} is already open", queued.batch->member);
   ++batch_counts_.at(queued.sender);
   count_batch(*entry->second, 1);
@@ -172,7 +198,7 @@ void OpenBatches::finish_batch(OpenBatch& open) {
   count_batch(open, -1);
   open.is_finished = true;
   --batch_counts_[open.queued.sender];
-  batches_.erase(compute_batch_key(*open.queued.batch));
+  batches_.erase(open.key);
   open.queued.batch = nullptr;
   LEMARK_CHECK(!batches_.empty() || totals_.in_flight_bytes == 0,
                "{} bytes are in flight without an open batch", totals_.in_flight_bytes);
@@ -201,6 +227,10 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
                                const FrameSummary& summary) {
   if (batches_.empty()) return;
   prefetch_bytes(get_object_bytes(summary.batches));
+  std::vector<SharedOpenBatch> matches(batches.size());
+  for (size_t offset = 0; offset < batches.size(); ++offset)
+    matches[offset] = find_batch(summary.batches[offset].key);
+  prefetch_open_batches(matches);
   const std::vector<TransferResult> frame_results = decode_results(frame.results.get_view());
   std::span<const TransferResult> remaining_results = frame_results;
   LogIndex next_index = frame.header.first_index + frame.control_entries.size();
@@ -212,7 +242,7 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
     const auto results = remaining_results.first(transfer_count);
     remaining_results = remaining_results.subspan(results.size());
     ledger_bytes_ += byte_count;
-    const SharedOpenBatch open = find_batch(key);
+    const SharedOpenBatch& open = matches[offset];
     if (!open) other_origin_deadline_ = activity_deadline;
     if (other_member_deadline_ < activity_deadline && batch->member != last_member_) {
       last_member_ = batch->member;
@@ -319,6 +349,7 @@ size_t OpenBatches::count_window_bytes() const {
 
 void OpenBatches::handle_tick() {
   const Duration now = runtime_.get_time();
+  if (!std::exchange(has_read_positions_, false)) sent_positions_.reset();
   const Duration disk_delay = runtime_.status.storage.get_sync_allowance();
   execution_samples_.emplace_back(now, executed_bytes_);
   while (!execution_samples_.empty() && execution_samples_.front().first <= now - disk_delay)
@@ -336,7 +367,12 @@ void OpenBatches::handle_tick() {
 
 void OpenBatches::make_progress() {
   const LogIndex commit_index = consensus_.get_commit_id().index;
-  for (; !executed_batches_.empty() && executed_batches_.front()->execution->frame_last_index <= commit_index;
+  const auto is_committed = [commit_index](const SharedOpenBatch& open) {
+    return open->execution->frame_last_index <= commit_index;
+  };
+  prefetch_open_batches(std::ranges::subrange(executed_batches_.begin(),
+                                              std::ranges::find_if_not(executed_batches_, is_committed)));
+  for (; !executed_batches_.empty() && is_committed(executed_batches_.front());
        executed_batches_.pop_front()) {
     if (reported_batch_count_ > 0) --reported_batch_count_;
     OpenBatch& open = *executed_batches_.front();

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <bit>
 #include <deque>
+#include <set>
 #include <unordered_map>
-#include <unordered_set>
 
 #include "consensus/consensus.h"
 #include "liveness/link_monitor.h"
@@ -50,6 +49,7 @@ struct OpenBatch {
   QueuedBatch queued;
   Duration arrival_time{};
   MemberUsage& usage;
+  Digest key{};                         // Its compute_batch_key.
   std::vector<Submission> submissions;  // The first, and its retries. None if only a peer has passed it on.
   std::optional<Execution> execution;
   std::optional<uint8_t> queue_number;  // Its stream's, while it is in the OriginQueue.
@@ -106,7 +106,7 @@ class OpenBatches : public Component, public FrameObserver {
   // Returns the replays to send ahead of `open`, and adds them to its bytes.
   std::vector<SharedBatch> charge_predecessors(OpenBatch& open);
   // True if `batch` follows a position that has not executed here, and that this origin has not sent.
-  bool lacks_predecessor(const SignedBatch& batch) const;
+  bool lacks_predecessor(const SignedBatch& batch);
   // For an unsent batch whose transfers are all in the log. `results` is from Ledger::find_originals.
   void adopt_originals(const SharedOpenBatch& open, std::vector<TransferResult> results);
   // Counts bytes that the leader has received and not appended toward the member's allowance.
@@ -129,18 +129,10 @@ class OpenBatches : public Component, public FrameObserver {
   void make_progress() override;
 
  private:
-  using Position = std::pair<uint64_t, uint64_t>;  // A stream ID and a sequence.
-  struct PositionHash {
-    uint64_t odd_multiplier = 1;  // As in BatchKeyHash.
-
-    size_t operator()(const Position& position) const {
-      return (std::rotl(position.first * odd_multiplier, 32) + position.second) * odd_multiplier;
-    }
-  };
-
   SharedOpenBatch find_batch(const Digest& key) const;
   // Adds the batch to the byte counts if `sign` is 1, and removes it if `sign` is -1.
   void count_batch(const OpenBatch& open, int sign);
+  void count_position(const OpenBatch& open, int sign);
   // Whether a batch of the log with the key and signature of `open` stems from this origin's submission.
   bool is_own_submission(const OpenBatch& open, SubmissionId submission_id) const;
   void set_execution(const SharedOpenBatch& open, OpenBatch::Execution execution);
@@ -164,8 +156,10 @@ class OpenBatches : public Component, public FrameObserver {
   size_t reported_batch_count_ = 0;               // The first of those, whose `pending` answers are sent.
   std::unordered_map<std::string, MemberUsage> usages_;  // The empty name has the batches from peers.
   OpenBytes totals_;
-  // Of each batch in totals_.sent_bytes that has one.
-  std::unordered_multiset<Position, PositionHash> sent_positions_;
+  // The stream ID and the sequence of each batch in totals_.sent_bytes that has a position. Only clients that
+  // have had a refusal need it, so it exists until a tick interval has passed without a read.
+  std::optional<std::multiset<std::pair<uint64_t, uint64_t>>> sent_positions_;
+  bool has_read_positions_ = false;
   uint64_t committed_bytes_ = 0;  // That this origin has sent.
   uint64_t ledger_bytes_ = 0;
   size_t indebted_member_count_ = 0;
