@@ -12,8 +12,10 @@
 #include "startup/history_config.h"
 
 // jemalloc returns an arena's free pages only when a thread uses that arena again. With many mostly idle
-// threads, the resident size would keep rising without this (journal/duplicate-window.md).
-const char* malloc_conf = "background_thread:true";  // NOLINT(*-non-const-global-variables)
+// threads, the resident size would keep rising without this (journal/duplicate-window.md). By default it also
+// returns a block of 8 MiB or more at once, so each snapshot would fault its buffers in again.
+// NOLINTNEXTLINE(*-non-const-global-variables)
+const char* malloc_conf = "background_thread:true,oversize_threshold:0";
 
 namespace lemark {
 namespace {
