@@ -108,7 +108,7 @@ class FrameBenchmark {
       lookup = look_up_batches(nullptr, batches);
     });
     FrameContent content;
-    evict_private_caches();
+    if (samples_by_stage_.contains("bytes")) evict_private_caches();  // Not while accounts are opened.
     measure_stage("execute", [&] {
       const FrameOutput output = ledger_.execute_frame(input);
       LEMARK_CHECK(output.entry_count > input.batches.size(), "only {} transfers have executed",

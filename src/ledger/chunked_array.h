@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/huge_pages.h"
+#include "ledger/prefetch.h"
 
 namespace lemark {
 
@@ -18,12 +19,17 @@ class ChunkedArray {
 
   void append_element(const Element& element) {
     if (size_ == chunks_.size() * chunk_size) chunks_.emplace_back().reserve(size_ == 0 ? 0 : chunk_size);
-    chunks_[size_++ / chunk_size].push_back(element);
+    HugePageVector<Element>& chunk = chunks_[size_++ / chunk_size];
+    chunk.push_back(element);
+    // Appends are too far apart in time for the hardware prefetcher.
+    if (chunk.size() + prefetch_distance < chunk.capacity())
+      prefetch_address(&chunk.back() + prefetch_distance);
   }
   void remove_last_element() { chunks_[--size_ / chunk_size].pop_back(); }
 
  private:
   static constexpr size_t chunk_size = 4096;
+  static constexpr size_t prefetch_distance = 256 / sizeof(Element);
 
   std::vector<HugePageVector<Element>> chunks_;
   size_t size_ = 0;

@@ -10,8 +10,8 @@
 namespace lemark {
 namespace {
 
-// Each stage of prefetches is this many transfers ahead of the next.
-constexpr size_t stage_distance = 3;
+// Prefetches are issued back to back for this many transfers, so that their page walks overlap.
+constexpr size_t prefetch_group_size = 32;
 
 TransferResult make_retry_result(LogIndex index) {
   return {Disposition::retry, {.detail = static_cast<int64_t>(index)}};
@@ -167,30 +167,28 @@ void FrameExecutor::prefetch_records(size_t offset) const {
     state_.tables.resident.get_table<StreamSlot>().prefetch_record(*key);
 }
 
-// A software pipeline: the cache misses of later transfers overlap the execution of earlier ones.
 void FrameExecutor::execute_transfers() {
   const std::span<const PreparedTransfer> transfers = prepared_->transfers;
   const std::span<const TransferKeys> keys = lookup_->transfer_keys;
+  prefetch_bytes(get_object_bytes(lookup_->identity_keys));
   prefetch_bytes(get_object_bytes(prepared_->batches));
   prefetch_bytes(get_object_bytes(prepared_->texts));
   size_t batch_offset = 0;  // Of the current batch's first transfer.
-  for (size_t step = 0; step < transfers.size() + 3 * stage_distance; ++step) {
-    if (step < transfers.size()) {
-      prefetch_bytes(get_object_bytes(transfers.subspan(step, 1)));
-      prefetch_bytes(get_object_bytes(keys.subspan(step, 1)));
-      prefetch_address(&lookup_->identity_keys[step]);
+  for (size_t begin = 0; begin < transfers.size(); begin += prefetch_group_size) {
+    const size_t end = std::min(begin + prefetch_group_size, transfers.size());
+    const size_t next_count = std::min(prefetch_group_size, transfers.size() - end);
+    prefetch_bytes(get_object_bytes(transfers.subspan(end, next_count)));
+    prefetch_bytes(get_object_bytes(keys.subspan(end, next_count)));
+    for (size_t offset = begin; offset < end; ++offset) prefetch_slots(offset);
+    for (size_t offset = begin; offset < end; ++offset) prefetch_records(offset);
+    for (size_t offset = begin; offset < end; ++offset) {
+      const PreparedBatch* batch = transfers[offset].batch;
+      if (offset > 0 && batch != transfers[offset - 1].batch) batch_offset = offset;
+      output_.results.push_back(
+          execute_transfer(transfers[offset], keys[offset], lookup_->identity_keys[offset]));
+      if (batch != ordered_batch_ && (offset + 1 == transfers.size() || transfers[offset + 1].batch != batch))
+        finish_skipped_batch(*batch, keys[offset], std::span(output_.results).subspan(batch_offset));
     }
-    // In the first steps, the differences wrap around.
-    if (step - stage_distance < transfers.size()) prefetch_slots(step - stage_distance);
-    if (step - 2 * stage_distance < transfers.size()) prefetch_records(step - 2 * stage_distance);
-    if (step < 3 * stage_distance) continue;
-    const size_t offset = step - 3 * stage_distance;
-    const PreparedBatch* batch = transfers[offset].batch;
-    if (offset > 0 && batch != transfers[offset - 1].batch) batch_offset = offset;
-    output_.results.push_back(
-        execute_transfer(transfers[offset], keys[offset], lookup_->identity_keys[offset]));
-    if (batch != ordered_batch_ && (offset + 1 == transfers.size() || transfers[offset + 1].batch != batch))
-      finish_skipped_batch(*batch, keys[offset], std::span(output_.results).subspan(batch_offset));
   }
 }
 

@@ -39,8 +39,6 @@ class HashIndex {
   void prefetch_slot(uint64_t hash) const {
     const Shard& shard = shards_[get_shard_index(hash)];
     prefetch_address(shard.slots.data() + (hash & shard.mask));
-    // Few probes are longer.
-    prefetch_address(shard.slots.data() + ((hash + 2) & shard.mask));
   }
 
   void insert_position(uint64_t hash, uint32_t position);
