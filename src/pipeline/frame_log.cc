@@ -229,7 +229,8 @@ void FrameLog::store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedE
   const FrameSummary& summary = preparation.transfers ? preparation.transfers->summary : own_summary;
   for (FrameObserver* observer : observers_) observer->handle_frame(*frame, preparation.batches, summary);
   if (!is_replaying_) log_writer_.write_frame(frame);
-  if (!is_replaying_) runtime_.count_appended_entries(frame->header.entry_count);
+  if (!is_replaying_)
+    runtime_.batching_interval.count_frame(preparation.batches.size(), frame->header.entry_count);
   status_.appended_bytes += frame->encoded.size();
   for (const BlockReference& block : preparation.block_references) status_.appended_bytes -= block.size;
   frames_.push_back({std::move(frame),

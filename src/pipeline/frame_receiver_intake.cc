@@ -19,7 +19,7 @@ constexpr size_t signature_groups_per_thread = 4;
 
 // A known block counts only where a reader of the log finds a block with the same bounds.
 std::vector<SharedBatch> verify_unknown_blocks(SignatureCache& signatures, const Frame& frame,
-                                               const KnownBlocks& known) {
+                                               const KnownBlocks& known, const ParallelLoop& run_loop) {
   size_t next_offset = 0;
   return read_blocks(frame.batches.get_view(), [&](ByteView block) {
     if (next_offset < known.references.size() && block.size() == known.references[next_offset].size &&
@@ -27,7 +27,7 @@ std::vector<SharedBatch> verify_unknown_blocks(SignatureCache& signatures, const
       return *known.batches[next_offset++];
     }
     std::vector<SharedBatch> batches = decompress_block(block);
-    signatures.verify_signatures(batches);
+    signatures.verify_signatures(batches, run_loop);
     return batches;
   });
 }
@@ -39,7 +39,7 @@ FramePreparation prepare_frame(Environment& environment, SignatureCache& signatu
   };
   FramePreparation preparation{.batches = known.references.empty()
                                               ? decompress_batches(frame.batches)
-                                              : verify_unknown_blocks(signatures, frame, known),
+                                              : verify_unknown_blocks(signatures, frame, known, run_loop),
                                .block_references = known.references};
   if (known.references.empty()) signatures.verify_signatures(preparation.batches, run_loop);
   preparation.transfers = prepare_transfers(basis, preparation.batches);

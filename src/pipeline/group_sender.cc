@@ -87,9 +87,8 @@ void GroupSender::make_progress() {
   for (; !closed_groups_.empty() && closed_groups_.front()->is_compressed; closed_groups_.pop_front())
     send_group(*closed_groups_.front());
   if (batches_.empty()) return;
-  const Duration close_time =
-      last_close_time_ + runtime_.scale_interval(runtime_.options.checkpoint_interval) /
-                             (is_sharing() ? 1 : groups_per_checkpoint);
+  const Duration close_time = last_close_time_ + runtime_.batching_interval.get_interval() /
+                                                     (is_sharing() ? 1 : groups_per_checkpoint);
   if (leader_ == runtime_.get_self() || runtime_.get_time() >= close_time) return close_group();
   timer_.schedule_wakeup(runtime_, close_time);
 }

@@ -33,8 +33,10 @@ struct ReplicaOptions {
   Duration heartbeat_interval = std::chrono::milliseconds(40);
   // A follower stands for election after 0.75 to 1.5 times this long without its leader.
   Duration election_timeout = std::chrono::milliseconds(300);
-  // The least time between checkpoints, each of which costs every replica two syncs.
+  // The batching interval of an idle ledger. See BatchingInterval.
   Duration checkpoint_interval = std::chrono::milliseconds(3);
+  // The batching interval grows by a millisecond for this many batches per second.
+  uint64_t batch_rate_per_interval_millisecond = 25'000;
   // A read that no majority confirms within this time fails with `unavailable`.
   Duration read_timeout = std::chrono::seconds(2);
 

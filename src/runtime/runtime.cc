@@ -4,12 +4,6 @@ namespace lemark {
 namespace {
 
 constexpr int ticks_per_heartbeat = 4;
-constexpr int rate_smoothing_tick_count = 8;
-constexpr int scheduling_delays_per_interval = 8;
-// Threads can also wait at a low load, where longer intervals save nothing. So the limit of an interval is
-// proportional to the entries per second: 3 ms at 75,000.
-constexpr std::chrono::nanoseconds interval_per_entry_rate{40};
-constexpr Duration max_scaled_interval = std::chrono::milliseconds(12);
 
 }  // namespace
 
@@ -30,9 +24,8 @@ Runtime::Runtime(ReplicaOptions replica_options, Environment& replica_environmen
 void Runtime::start_ticks() {
   schedule_callback(options.heartbeat_interval / ticks_per_heartbeat, [this] {
     clock_.record_tick(environment.get_monotonic_time());
-    const std::chrono::duration<double> tick_duration = options.heartbeat_interval / ticks_per_heartbeat;
-    const double rate = static_cast<double>(std::exchange(tick_entry_count_, 0)) / tick_duration.count();
-    entries_per_second_ += (rate - entries_per_second_) / rate_smoothing_tick_count;
+    batching_interval.update_interval(options.heartbeat_interval / ticks_per_heartbeat,
+                                      environment.get_scheduling_delay());
     if (!released_objects_.empty()) submit_job(JobQueue::pool, [] { return Completion(); });
     for (Component* component : components_) component->handle_tick();
     start_ticks();
@@ -74,12 +67,6 @@ void Runtime::schedule_callback(Duration delay, Completion callback) {
 Duration Runtime::draw_stagger_delay(Duration interval) const {
   constexpr Duration max_delay = std::chrono::seconds(2);
   return draw_duration(std::min(interval / 2, max_delay));
-}
-
-Duration Runtime::scale_interval(Duration interval) const {
-  const auto rate_limit = std::chrono::duration_cast<Duration>(interval_per_entry_rate * entries_per_second_);
-  return std::max(interval, std::min({environment.get_scheduling_delay() * scheduling_delays_per_interval,
-                                      rate_limit, max_scaled_interval}));
 }
 
 Duration Runtime::draw_duration(Duration limit) const {

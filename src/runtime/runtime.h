@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "runtime/batching_interval.h"
 #include "runtime/environment.h"
 #include "runtime/local_status.h"
 #include "runtime/options.h"
@@ -57,10 +58,7 @@ class Runtime final : public TraceSink {
   }
   // The time of every timeout. See RunningClock.
   Duration get_time() const { return clock_.get_time(environment.get_monotonic_time()); }
-  // Returns `interval`, or a longer one while the processors are saturated. It is for work whose cost per
-  // occurrence is fixed, so that fewer occurrences leave more time for transfers.
-  Duration scale_interval(Duration interval) const;
-  void count_appended_entries(uint64_t entry_count) { tick_entry_count_ += entry_count; }
+  Duration scale_interval(Duration interval) const { return batching_interval.scale_interval(interval); }
   // Returns a uniform random duration in [0, limit].
   Duration draw_duration(Duration limit) const;
   // Returns a delay for background work that recurs every `interval` at the same entries on all replicas.
@@ -76,6 +74,7 @@ class Runtime final : public TraceSink {
   const ReplicaOptions options;
   Environment& environment;
   const LocalStatus& status;
+  BatchingInterval batching_interval{options};
   // For the batches from peers. Several origins can send one, and a lagging follower can receive it
   // repeatedly.
   SignatureCache batch_signatures{get_origin(), /*slot_count=*/size_t{1} << 15};
@@ -90,8 +89,6 @@ class Runtime final : public TraceSink {
   std::vector<Component*> components_;
   std::vector<std::shared_ptr<const void>> released_objects_;
   bool has_changed_ = false;
-  uint64_t tick_entry_count_ = 0;
-  double entries_per_second_ = 0;
 };
 
 // Makes the components run at a given time, with at most one callback scheduled.

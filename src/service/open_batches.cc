@@ -337,7 +337,7 @@ Duration OpenBatches::estimate_network_latency() const {
   const size_t quorum_offset = std::popcount(voters) / 2;
   const Duration quorum_round_trip =
       quorum_offset < round_trips.size() ? round_trips[quorum_offset] : Duration();
-  return leader_round_trip + quorum_round_trip + runtime_.options.checkpoint_interval;
+  return leader_round_trip + quorum_round_trip + runtime_.batching_interval.get_interval();
 }
 
 size_t OpenBatches::count_window_bytes() const {

@@ -96,6 +96,7 @@ void read_timing_options(TomlReader& file, ReplicaOptions& options) {
   if (options.checkpoint_interval > 5 * options.election_timeout) {
     file.throw_key_error("checkpoint_interval_ms", "must be at most 5 times election_timeout_ms");
   }
+  read_integer(file, "batch_rate_per_interval_ms", 1, max_size, options.batch_rate_per_interval_millisecond);
   read_milliseconds(file, "read_timeout_ms", 100, options.read_timeout);
 }
 
