@@ -273,9 +273,11 @@ void Proposer::count_skipped_bytes(const PendingFrame& frame, std::span<const Tr
 void Proposer::append_pending_frame(PendingFrame& frame) {
   const bool is_last_ready = pending_frames_.empty() || !pending_frames_.front()->compressed_batches;
   const SharedPreparedTransfers transfers = frame.preparation.transfers;
+  // A checkpoint is due here only if the pool has delayed the frame that ends the interval.
+  const bool ends_with_checkpoint = is_last_ready && (is_checkpoint_requested_ || is_checkpoint_due());
   const auto results = append_draft({.preparation = std::move(frame.preparation),
                                      .compressed_batches = std::move(*frame.compressed_batches),
-                                     .ends_with_checkpoint = is_last_ready && is_checkpoint_requested_,
+                                     .ends_with_checkpoint = ends_with_checkpoint,
                                      .submission_ids = list_submission_ids(frame.groups)},
                                     transfers->summary.member_times);
   runtime_.record_stage("frame_preparation", frame.preparation_start_time);
