@@ -89,8 +89,8 @@ void GroupSender::make_progress() {
   if (batches_.empty()) return;
   const Duration close_time = last_close_time_ + runtime_.batching_interval.get_interval() /
                                                      (is_sharing() ? 1 : groups_per_checkpoint);
-  if (leader_ == runtime_.get_self() || runtime_.get_time() >= close_time) return close_group();
-  timer_.schedule_wakeup(runtime_, close_time);
+  if (leader_ == runtime_.get_self() || timer_.has_reached(close_time)) return close_group();
+  timer_.schedule_end(close_time);
 }
 
 }  // namespace lemark

@@ -65,7 +65,7 @@ class GroupSender : public Component {
   uint64_t total_bytes_ = 0;
   RateEstimator rate_{std::chrono::milliseconds(100)};
   Duration last_close_time_{};
-  WakeupTimer timer_;
+  IntervalTimer timer_{runtime_};
   std::deque<std::shared_ptr<OutgoingGroup>> closed_groups_;
 };
 

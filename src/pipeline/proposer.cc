@@ -130,7 +130,7 @@ bool Proposer::can_end_interval() const {
 }
 
 bool Proposer::is_checkpoint_due() const {
-  return runtime_.get_time() >= next_checkpoint_time_ || leadership_.get_successor() != no_replica;
+  return timer_.has_reached(next_checkpoint_time_) || leadership_.get_successor() != no_replica;
 }
 
 bool Proposer::should_advance_idle_time() const {
@@ -326,7 +326,7 @@ void Proposer::make_progress() {
       frame_log_.needs_checkpoint() || should_advance_idle_time() || should_run_scheduler();
   if (!is_checkpoint_due()) {
     if (needs_checkpoint || !queue_.empty() || !pending_frames_.empty())
-      timer_.schedule_wakeup(runtime_, next_checkpoint_time_);
+      timer_.schedule_end(next_checkpoint_time_);
   } else if (needs_checkpoint && pending_frames_.empty()) {
     is_checkpoint_requested_ = false;
     append_draft({.ends_with_checkpoint = true});

@@ -5,6 +5,7 @@
 #include "pipeline/copy_detector.h"
 #include "pipeline/fair_queue.h"
 #include "pipeline/frame_log.h"
+#include "pipeline/interval_timer.h"
 #include "pipeline/log_writer.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/leadership.h"
@@ -110,7 +111,7 @@ class Proposer : public Component {
   size_t pending_bytes_ = 0;
   Duration next_checkpoint_time_{};
   bool is_checkpoint_requested_ = false;  // A frame with ends_interval has left the pool, without one so far.
-  WakeupTimer timer_;
+  IntervalTimer timer_{runtime_};
   std::array<uint64_t, max_replica_count> skipped_bytes_{};
 };
 

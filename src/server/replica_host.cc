@@ -81,6 +81,7 @@ TransportHandlers ReplicaHost::create_transport_handlers() {
 void ReplicaHost::start_replica() {
   replica_ = std::make_unique<Replica>(config_.replica, static_cast<Environment&>(*this));
   publish_configurations();
+  loop_.set_poll_duration(config_.poll_duration);
   replica_thread_ = start_named_thread("replica", ThreadClass::relay,
                                        [this] { run_or_exit([this] { loop_.run_loop(); }); });
 }
@@ -92,6 +93,15 @@ void ReplicaHost::stop_replica() {
 
 void ReplicaHost::post_request(Request request) {
   loop_.post_task([this, request = std::move(request)] { request(*replica_); });
+}
+
+void ReplicaHost::post_submissions(Request request) {
+  loop_.post_deferrable_task([this, request = std::move(request)] { request(*replica_); });
+}
+
+void ReplicaHost::defer_submissions(Duration delay) {
+  if (!config_.defers_submissions) return;
+  loop_.defer_wakeups(TaskLoop::Clock::now() + delay);
 }
 
 std::shared_ptr<const Configuration> ReplicaHost::get_configuration() const {

@@ -30,6 +30,8 @@ class ReplicaHost : private Environment {
 
   // Runs `request` on the replica thread. This and the getters are thread-safe.
   void post_request(Request request);
+  // For a request that only submits batches. See Environment::defer_submissions.
+  void post_submissions(Request request);
   std::shared_ptr<const Configuration> get_configuration() const;
   std::shared_ptr<const ConfigurationHistory> get_configurations() const;
   const PublicKey& get_public_key() const { return public_key_; }
@@ -44,6 +46,7 @@ class ReplicaHost : private Environment {
  private:
   void submit_job(JobQueue queue, Job job) override;
   void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) override;
+  void defer_submissions(Duration delay) override;
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
                     FormatVersion version) override;
   void defer_message(ReplicaId peer, Bytes message, Duration max_delay) override;

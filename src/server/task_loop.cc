@@ -1,15 +1,24 @@
 #include "server/task_loop.h"
 
+#include <thread>
 #include <utility>
 
 namespace lemark {
 
+void TaskLoop::append_task(Task task) {
+  const std::scoped_lock lock(mutex_);
+  tasks_.push_back(std::move(task));
+  has_task_ = true;
+}
+
 void TaskLoop::post_task(Task task) {
-  {
-    const std::scoped_lock lock(mutex_);
-    tasks_.push_back(std::move(task));
-  }
+  append_task(std::move(task));
   task_condition_.notify_one();
+}
+
+void TaskLoop::post_deferrable_task(Task task) {
+  append_task(std::move(task));
+  if (Clock::now() >= deferral_end_time_.load(std::memory_order_relaxed)) task_condition_.notify_one();
 }
 
 void TaskLoop::post_urgent_task(Task task) {
@@ -44,12 +53,20 @@ void TaskLoop::run_loop() {
   }
 }
 
+void TaskLoop::poll_tasks(Clock::time_point deadline) const {
+  deadline = std::min(deadline, Clock::now() + poll_duration_);
+  while (!has_task_ && !has_urgent_task_ && Clock::now() < deadline) std::this_thread::yield();
+}
+
 bool TaskLoop::wait_for_tasks(std::vector<Task>& tasks) {
   const auto deadline = timers_.empty() ? Clock::time_point::max() : timers_.begin()->first;
+  poll_tasks(deadline);
   std::unique_lock lock(mutex_);
-  task_condition_.wait_until(lock, deadline,
-                             [this] { return is_stopping_ || has_urgent_task_ || !tasks_.empty(); });
+  if (Clock::now() < deadline)
+    task_condition_.wait_until(lock, deadline,
+                               [this] { return is_stopping_ || has_urgent_task_ || has_task_; });
   tasks.swap(tasks_);
+  has_task_ = false;
   return !is_stopping_;
 }
 

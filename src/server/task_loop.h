@@ -20,15 +20,23 @@ class TaskLoop {
 
   // Thread-safe. Tasks of one kind run in order.
   void post_task(Task task);
+  // An ordinary task, which does not wake the thread before the time of defer_wakeups.
+  void post_deferrable_task(Task task);
   void post_urgent_task(Task task);
   void stop_loop();
 
   // Only on the loop's thread, or before it starts. With no delay, `task` follows the queued tasks.
   void schedule_task(Clock::duration delay, Task task);
+  // Only on the loop's thread. Requires a timer at or after `time`.
+  void defer_wakeups(Clock::time_point time) { deferral_end_time_.store(time, std::memory_order_relaxed); }
+  // Only on the loop's thread. An idle thread polls for this long before it sleeps.
+  void set_poll_duration(Clock::duration duration) { poll_duration_ = duration; }
   // Returns after stop_loop.
   void run_loop();
 
  private:
+  void append_task(Task task);
+  void poll_tasks(Clock::time_point deadline) const;
   bool wait_for_tasks(std::vector<Task>& tasks);
   void run_urgent_tasks();
   void run_due_timers();
@@ -38,6 +46,9 @@ class TaskLoop {
   std::condition_variable task_condition_;
   std::vector<Task> tasks_;
   std::vector<Task> urgent_tasks_;
+  Clock::duration poll_duration_{};
+  std::atomic<Clock::time_point> deferral_end_time_{};
+  std::atomic<bool> has_task_ = false;
   std::atomic<bool> has_urgent_task_ = false;
   bool is_stopping_ = false;
 };
