@@ -72,7 +72,7 @@ void BlockCache::start_verifications(Route& route) {
   }
   while (route.started_count < std::min(queue.size(), max_started_count)) {
     ReceivedBlock& received = queue[route.started_count++];
-    runtime_.submit_job(JobQueue::verification, [this, &route, &received]() -> Completion {
+    runtime_.submit_job(JobQueue::pool, [this, &route, &received]() -> Completion {
       auto result =
           capture_error([&] { return verify_block(runtime_.batch_signatures, received.compressed); });
       return [this, &route, &received, result = std::move(result)] {

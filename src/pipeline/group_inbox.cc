@@ -95,7 +95,7 @@ Duration GroupInbox::get_verification_duration() const {
 void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group) {
   group->verification_start_time = runtime_.get_time();
   runtime_.submit_job(
-      JobQueue::verification, [this, group, configuration = ledger_.get_configuration()]() -> Completion {
+      JobQueue::pool, [this, group, configuration = ledger_.get_configuration()]() -> Completion {
         auto result = capture_error([&] {
           return verify_group(*configuration, runtime_.batch_signatures, group->cause.sender, group->message);
         });

@@ -17,7 +17,7 @@ namespace lemark {
 // below it.
 constexpr FormatVersion min_peer_protocol_version = guarded_format_version;
 
-// Jobs of one queue run one at a time and in order, except those of `pool`, `history` and `verification`.
+// Jobs of one queue run one at a time and in order, except those of `pool` and `history`.
 enum class JobQueue : uint8_t {
   log,          // Appends, truncates and syncs the log.
   signer,       // Saves the signer state.
@@ -26,15 +26,7 @@ enum class JobQueue : uint8_t {
   snapshot,     // Writes, receives and deletes snapshots, and compacts reference runs.
   maintenance,  // Indexes and seals committed history.
   archive,      // Uploads, verifies and scrubs sealed segments. Its jobs can block for seconds.
-  // Verifies the groups and blocks of origins, on the threads of `pool`. The two queues take turns, so a
-  // transfer waits behind a burst of signatures once, and not again at each later stage.
-  verification,
 };
-
-// The queue whose threads run the jobs of `queue`.
-constexpr JobQueue get_thread_queue(JobQueue queue) {
-  return queue == JobQueue::verification ? JobQueue::pool : queue;
-}
 
 // Each channel is a separate connection, so that frames never delay votes and heartbeats.
 enum class Channel : uint8_t { control, frames, bulk };

@@ -12,7 +12,7 @@
 namespace lemark {
 namespace {
 
-// Of the queues that have threads, in the order of JobQueue.
+// In the order of JobQueue.
 constexpr std::array<std::string_view, 7> queue_names = {"log",      "signer",      "pool",   "history",
                                                          "snapshot", "maintenance", "archive"};
 // The history queue has these besides its lookup threads, for sealing, backfill and snapshot pieces.
@@ -120,29 +120,25 @@ void ReplicaHost::publish_configurations() {
 }
 
 void ReplicaHost::submit_job(JobQueue queue, Job job) {
-  WorkerPool::FairShare& share = queue_shares_.at(static_cast<size_t>(queue));
-  queue = get_thread_queue(queue);
   const auto queue_index = static_cast<size_t>(queue);
   queues_.at(queue_index)
-      .submit_fair_task(share, /*cost=*/1,
-                        [this, queue, queue_index, job = std::move(job), submit_time = get_monotonic_time()] {
-                          const Duration start_time = get_monotonic_time();
-                          run_or_exit([&] {
-                            Completion completion = job();
-                            if (!completion) return;
-                            // On a busy leader, the syncs that its co-signature needs would each wait behind
-                            // several frames.
-                            if (get_thread_class(queue) == ThreadClass::relay)
-                              return loop_.post_urgent_task(std::move(completion));
-                            if (queue != JobQueue::pool) return loop_.post_task(std::move(completion));
-                            const Duration ideal_end_time = submit_time + (get_monotonic_time() - start_time);
-                            loop_.post_task([this, ideal_end_time, completion = std::move(completion)] {
-                              scheduling_delay_.add_sample(get_monotonic_time() - ideal_end_time);
-                              completion();
-                            });
-                          });
-                          metrics_.record_job(queue_names[queue_index], get_monotonic_time() - start_time);
-                        });
+      .submit_task([this, queue, queue_index, job = std::move(job), submit_time = get_monotonic_time()] {
+        const Duration start_time = get_monotonic_time();
+        run_or_exit([&] {
+          Completion completion = job();
+          if (!completion) return;
+          // On a busy leader, the syncs that its co-signature needs would each wait behind several frames.
+          if (get_thread_class(queue) == ThreadClass::relay)
+            return loop_.post_urgent_task(std::move(completion));
+          if (queue != JobQueue::pool) return loop_.post_task(std::move(completion));
+          const Duration ideal_end_time = submit_time + (get_monotonic_time() - start_time);
+          loop_.post_task([this, ideal_end_time, completion = std::move(completion)] {
+            scheduling_delay_.add_sample(get_monotonic_time() - ideal_end_time);
+            completion();
+          });
+        });
+        metrics_.record_job(queue_names[queue_index], get_monotonic_time() - start_time);
+      });
 }
 
 void ReplicaHost::run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) {

@@ -101,7 +101,6 @@ class ReplicaHost : private Environment {
   TaskLoop loop_;
   std::atomic<bool> has_unauthenticated_message_ = false;  // At most one waits in loop_.
   SchedulingDelay scheduling_delay_;
-  std::array<WorkerPool::FairShare, static_cast<size_t>(JobQueue::verification) + 1> queue_shares_;
   std::deque<WorkerPool> queues_;
   PeerTransport transport_;
   MessageCoalescer coalescer_{loop_, transport_};

@@ -29,7 +29,7 @@ struct SimulatedHost::Process {
   std::vector<Completion> deferred_tasks;  // Tasks that became due during a pause.
   SimulatedProcessor rpc_thread;
   SimulatedProcessor replica_thread;
-  std::map<JobQueue, AlternatingProcessor> workers;
+  std::map<JobQueue, SimulatedProcessor> workers;
   bool is_paused = false;
   bool has_cosigned = false;
 };
@@ -280,19 +280,16 @@ Job SimulatedHost::add_job_cost(JobQueue queue, Job job) {
     Completion completion = job();
     const Duration cost = costs_->signature_check * (signature_check_count - initial_check_count) +
                           (queue == JobQueue::history ? costs_->history_job : Duration{});
-    const auto schedule = [this](Duration delay, Completion end) {
-      schedule_callback(delay, std::move(end));
-    };
-    process_->workers.try_emplace(get_thread_queue(queue), schedule)
-        .first->second.add_operation(queue == JobQueue::verification, cost, std::move(completion));
+    const Duration delay = process_->workers[queue].add_operation(context_.get_time(), cost);
+    if (completion) schedule_callback(delay, std::move(completion));
     return Completion();
   };
 }
 
 void SimulatedHost::submit_job(JobQueue queue, Job job) {
-  if (costs_ && (get_thread_queue(queue) == JobQueue::pool || queue == JobQueue::history))
+  if (costs_ && (queue == JobQueue::pool || queue == JobQueue::history))
     job = add_job_cost(queue, std::move(job));
-  process_->queues.submit_job(get_thread_queue(queue), std::move(job));
+  process_->queues.submit_job(queue, std::move(job));
 }
 
 void SimulatedHost::schedule_callback(Duration delay, Completion callback) {
