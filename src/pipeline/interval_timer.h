@@ -4,8 +4,8 @@
 
 namespace lemark {
 
-// Ends a batching interval. Clients' batches that arrive during it would only wait for that end, so they do
-// not wake the replica thread. The end therefore follows the tasks that are queued by then.
+// Ends a batching interval. The end waits for the callback and not only for the clock, so that the batches
+// whose wakeup was deferred are not left for the next interval.
 class IntervalTimer {
  public:
   explicit IntervalTimer(Runtime& runtime) : runtime_(runtime) {}
@@ -14,10 +14,10 @@ class IntervalTimer {
   // Makes the components run at `end_time`, with at most one callback scheduled.
   void schedule_end(Duration end_time) {
     if (std::exchange(is_scheduled_, true)) return;
-    const Duration delay = end_time - runtime_.get_time();
-    runtime_.environment.defer_submissions(delay);
-    runtime_.environment.schedule_callback(
-        delay, [this] { runtime_.schedule_callback({}, [this] { is_scheduled_ = false; }); });
+    runtime_.environment.schedule_interval_end(end_time - runtime_.get_time(), [this] {
+      is_scheduled_ = false;
+      runtime_.make_progress();
+    });
   }
 
  private:

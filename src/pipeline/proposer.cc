@@ -116,17 +116,9 @@ std::shared_ptr<const std::vector<TransferResult>> Proposer::append_draft(
   const FrameTimes times = leadership_.select_frame_times(member_times);
   draft.ledger_time = times.ledger_time;
   draft.clock_time = times.clock_time;
-  // A requested checkpoint has started its interval when its frame closed.
-  if (draft.ends_with_checkpoint && !std::exchange(is_checkpoint_requested_, false)) start_interval();
+  if (draft.ends_with_checkpoint)
+    next_checkpoint_time_ = runtime_.get_time() + runtime_.batching_interval.get_interval();
   return frame_log_.append_frame(std::move(draft));
-}
-
-void Proposer::start_interval() {
-  next_checkpoint_time_ = runtime_.get_time() + runtime_.batching_interval.get_interval();
-}
-
-bool Proposer::can_end_interval() const {
-  return is_checkpoint_due() && std::ranges::none_of(pending_frames_, &PendingFrame::ends_interval);
 }
 
 bool Proposer::is_checkpoint_due() const {
@@ -164,7 +156,7 @@ bool Proposer::should_close_frame() const {
   if (queue_.get_byte_count() >= options.frame_target_bytes || queued_batch_count_ >= max_frame_batch_count) {
     return true;
   }
-  return can_end_interval() || (pending_frames_.empty() && queue_.get_byte_count() >= min_early_frame_bytes);
+  return pending_frames_.empty() && (is_checkpoint_due() || queue_.get_byte_count() >= min_early_frame_bytes);
 }
 
 // The followers already have a shared block, and the leader would have to send them what remains of it.
@@ -273,11 +265,9 @@ void Proposer::count_skipped_bytes(const PendingFrame& frame, std::span<const Tr
 void Proposer::append_pending_frame(PendingFrame& frame) {
   const bool is_last_ready = pending_frames_.empty() || !pending_frames_.front()->compressed_batches;
   const SharedPreparedTransfers transfers = frame.preparation.transfers;
-  // A checkpoint is due here only if the pool has delayed the frame that ends the interval.
-  const bool ends_with_checkpoint = is_last_ready && (is_checkpoint_requested_ || is_checkpoint_due());
   const auto results = append_draft({.preparation = std::move(frame.preparation),
                                      .compressed_batches = std::move(*frame.compressed_batches),
-                                     .ends_with_checkpoint = ends_with_checkpoint,
+                                     .ends_with_checkpoint = is_last_ready && is_checkpoint_due(),
                                      .submission_ids = list_submission_ids(frame.groups)},
                                     transfers->summary.member_times);
   runtime_.record_stage("frame_preparation", frame.preparation_start_time);
@@ -288,7 +278,6 @@ void Proposer::drop_waiting_batches() {
   pending_frames_.clear();
   pending_transfer_count_ = 0;
   pending_bytes_ = 0;
-  is_checkpoint_requested_ = false;
   while (!queue_.empty()) pop_group();
 }
 
@@ -313,24 +302,17 @@ void Proposer::make_progress() {
     pending_frames_.pop_front();
     pending_transfer_count_ -= frame->transfer_count;
     pending_bytes_ -= frame->byte_count;
-    is_checkpoint_requested_ |= frame->ends_interval;
     if (!frame->groups.empty()) append_pending_frame(*frame);
   }
   while (should_close_frame()) close_frame();
-  if (!pending_frames_.empty() && can_end_interval()) {
-    pending_frames_.back()->ends_interval = true;
-    start_interval();
-  }
 
   const bool needs_checkpoint =
       frame_log_.needs_checkpoint() || should_advance_idle_time() || should_run_scheduler();
   if (!is_checkpoint_due()) {
-    if (needs_checkpoint || !queue_.empty() || !pending_frames_.empty())
-      timer_.schedule_end(next_checkpoint_time_);
+    if (needs_checkpoint || !queue_.empty()) timer_.schedule_end(next_checkpoint_time_);
   } else if (needs_checkpoint && pending_frames_.empty()) {
-    is_checkpoint_requested_ = false;
     append_draft({.ends_with_checkpoint = true});
-    if (should_run_scheduler()) timer_.schedule_wakeup(runtime_, next_checkpoint_time_);
+    if (should_run_scheduler()) timer_.schedule_end(next_checkpoint_time_);
   }
 }
 

@@ -72,15 +72,11 @@ class Proposer : public Component {
     size_t byte_count = 0;
     std::optional<SharedBytes> compressed_batches;  // Set once prepared on the pool.
     Duration preparation_start_time{};
-    bool ends_interval = false;  // It was the last one to close before a checkpoint became due.
   };
 
   QueuedGroup pop_group();
   void drop_waiting_batches();
-  void start_interval();
   bool is_checkpoint_due() const;
-  // One checkpoint at a time waits for the pool, so a slow pool gets fewer frames.
-  bool can_end_interval() const;
   bool should_advance_idle_time() const;
   bool should_run_scheduler() const;
   bool should_close_frame() const;
@@ -110,7 +106,6 @@ class Proposer : public Component {
   size_t pending_transfer_count_ = 0;
   size_t pending_bytes_ = 0;
   Duration next_checkpoint_time_{};
-  bool is_checkpoint_requested_ = false;  // A frame with ends_interval has left the pool, without one so far.
   IntervalTimer timer_{runtime_};
   std::array<uint64_t, max_replica_count> skipped_bytes_{};
 };

@@ -7,6 +7,8 @@ namespace lemark {
 namespace {
 
 constexpr int rate_smoothing_count = 8;
+// So that a lightly loaded ledger keeps exactly the configured interval.
+using ExtensionSteps = std::chrono::duration<int64_t, std::ratio<1, 4000>>;
 constexpr Duration max_load_extension = std::chrono::milliseconds(8);
 constexpr int scheduling_delays_per_interval = 8;
 // Threads can also wait at a low load, where longer intervals save nothing. So the limit of the saturation
@@ -30,7 +32,7 @@ void BatchingInterval::update_interval(Duration elapsed_time, Duration schedulin
   update_rate(entries_per_second_, entry_count_);
   const std::chrono::duration<double, std::milli> extension(
       batches_per_second_ / static_cast<double>(options_.batch_rate_per_interval_millisecond));
-  load_extension_ = std::min(std::chrono::duration_cast<Duration>(extension), max_load_extension);
+  load_extension_ = std::min<Duration>(std::chrono::floor<ExtensionSteps>(extension), max_load_extension);
   const auto rate_limit = std::chrono::duration_cast<Duration>(interval_per_entry_rate * entries_per_second_);
   saturation_interval_ =
       std::min({scheduling_delay * scheduling_delays_per_interval, rate_limit, max_saturation_interval});

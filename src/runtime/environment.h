@@ -54,11 +54,12 @@ class Environment {
   // For jobs of JobQueue::pool, and for the start: a ParallelLoop on the calling thread and up to
   // `helper_count` others of that queue.
   virtual void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) = 0;
-  // With no delay, `callback` follows the tasks that are already queued.
   virtual void schedule_callback(Duration delay, Completion callback) = 0;
-  // A hint that clients' batches would only wait for a callback that is scheduled after `delay`, so that
-  // until then they need not wake the replica thread.
-  virtual void defer_submissions(Duration /*delay*/) {}
+  // For a callback that clients' batches would wait for anyway. Until it runs, they need not wake the replica
+  // thread, and it follows those that have arrived within `delay`.
+  virtual void schedule_interval_end(Duration delay, Completion callback) {
+    schedule_callback(delay, std::move(callback));
+  }
   // The peer receives `head` and `tail` as one message. A message may be lost, duplicated or reordered.
   // It is dropped unless the process that would receive it has announced at least `version`.
   virtual void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,

@@ -99,9 +99,9 @@ void ReplicaHost::post_submissions(Request request) {
   loop_.post_deferrable_task([this, request = std::move(request)] { request(*replica_); });
 }
 
-void ReplicaHost::defer_submissions(Duration delay) {
-  if (!config_.defers_submissions) return;
-  loop_.defer_wakeups(TaskLoop::Clock::now() + delay);
+void ReplicaHost::schedule_interval_end(Duration delay, Completion callback) {
+  if (!config_.defers_submissions) return loop_.schedule_task(delay, std::move(callback));
+  loop_.defer_wakeups(delay, std::move(callback));
 }
 
 std::shared_ptr<const Configuration> ReplicaHost::get_configuration() const {

@@ -30,7 +30,7 @@ class ReplicaHost : private Environment {
 
   // Runs `request` on the replica thread. This and the getters are thread-safe.
   void post_request(Request request);
-  // For a request that only submits batches. See Environment::defer_submissions.
+  // For a request that only submits batches. See Environment::schedule_interval_end.
   void post_submissions(Request request);
   std::shared_ptr<const Configuration> get_configuration() const;
   std::shared_ptr<const ConfigurationHistory> get_configurations() const;
@@ -46,7 +46,7 @@ class ReplicaHost : private Environment {
  private:
   void submit_job(JobQueue queue, Job job) override;
   void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) override;
-  void defer_submissions(Duration delay) override;
+  void schedule_interval_end(Duration delay, Completion callback) override;
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
                     FormatVersion version) override;
   void defer_message(ReplicaId peer, Bytes message, Duration max_delay) override;

@@ -41,6 +41,12 @@ void TaskLoop::schedule_task(Clock::duration delay, Task task) {
   timers_.emplace(Clock::now() + delay, std::move(task));
 }
 
+void TaskLoop::defer_wakeups(Clock::duration delay, Task task) {
+  const Clock::time_point end_time = Clock::now() + delay;
+  deferral_end_time_.store(end_time, std::memory_order_relaxed);
+  timers_.emplace(end_time, [this, task = std::move(task)]() mutable { append_task(std::move(task)); });
+}
+
 void TaskLoop::run_loop() {
   std::vector<Task> tasks;
   while (wait_for_tasks(tasks)) {

@@ -20,15 +20,15 @@ class TaskLoop {
 
   // Thread-safe. Tasks of one kind run in order.
   void post_task(Task task);
-  // An ordinary task, which does not wake the thread before the time of defer_wakeups.
+  // An ordinary task, which does not wake the thread during the delay of defer_wakeups.
   void post_deferrable_task(Task task);
   void post_urgent_task(Task task);
   void stop_loop();
 
   // Only on the loop's thread, or before it starts. With no delay, `task` follows the queued tasks.
   void schedule_task(Clock::duration delay, Task task);
-  // Only on the loop's thread. Requires a timer at or after `time`.
-  void defer_wakeups(Clock::time_point time) { deferral_end_time_.store(time, std::memory_order_relaxed); }
+  // Only on the loop's thread. After `delay`, `task` follows the tasks that are queued by then.
+  void defer_wakeups(Clock::duration delay, Task task);
   // Only on the loop's thread. An idle thread polls for this long before it sleeps.
   void set_poll_duration(Clock::duration duration) { poll_duration_ = duration; }
   // Returns after stop_loop.

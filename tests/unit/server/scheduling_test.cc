@@ -2,6 +2,7 @@
 
 #include <latch>
 
+#include "runtime/batching_interval.h"
 #include "server/callers.h"
 #include "server/scheduling_delay.h"
 #include "server/task_loop.h"
@@ -104,6 +105,50 @@ TEST(TaskLoopTest, UrgentTasksAndTimersOvertakeBacklog) {
   loop.post_task([&] { order.emplace_back("backlog"); });
   loop.run_loop();
   EXPECT_THAT(order, testing::ElementsAre("urgent", "timer", "backlog", "zero delay"));
+}
+
+TEST(TaskLoopTest, EndOfDeferralFollowsDeferredTasks) {
+  TaskLoop loop;
+  std::vector<std::string> order;
+  loop.defer_wakeups(1ms, [&] {
+    order.emplace_back("end");
+    loop.stop_loop();
+  });
+  loop.post_deferrable_task([&] { order.emplace_back("first"); });
+  loop.post_deferrable_task([&] { order.emplace_back("second"); });
+  std::this_thread::sleep_for(2ms);
+  loop.run_loop();
+  EXPECT_THAT(order, testing::ElementsAre("first", "second", "end"));
+}
+
+TEST(TaskLoopTest, DeferrableTaskWakesLoopAfterDeferral) {
+  TaskLoop loop;
+  std::latch deferral_end(1);
+  loop.defer_wakeups(1ms, [&] { deferral_end.count_down(); });
+  const std::jthread thread([&] { loop.run_loop(); });
+  deferral_end.wait();
+  std::latch task_end(1);
+  loop.post_deferrable_task([&] { task_end.count_down(); });
+  task_end.wait();
+  loop.stop_loop();
+}
+
+TEST(BatchingIntervalTest, GrowsWithBatchRateUpToLimitAndShrinksAgain) {
+  const ReplicaOptions options;
+  BatchingInterval interval(options);
+  const auto apply_load = [&](uint64_t batch_rate, uint64_t entry_rate, Duration scheduling_delay = {}) {
+    for (int tick = 0; tick < 100; ++tick) {
+      interval.count_frame(batch_rate / 100, entry_rate / 100);
+      interval.update_interval(10ms, scheduling_delay);
+    }
+    return interval.get_interval();
+  };
+  EXPECT_EQ(apply_load(1'000, 1'000, /*scheduling_delay=*/5ms), 3ms);
+  EXPECT_EQ(apply_load(51'000, 51'000), 5ms);
+  EXPECT_EQ(apply_load(1'000'000, 1'000'000), 11ms);
+  EXPECT_EQ(apply_load(3'000, 300'000), 3ms);
+  EXPECT_EQ(apply_load(3'000, 300'000, /*scheduling_delay=*/1ms), 8ms);
+  EXPECT_EQ(apply_load(0, 0), 3ms);
 }
 
 TEST(RateLimiterTest, AllowsBurstAndThenSpacesEvents) {
