@@ -75,3 +75,50 @@ The allowance was meant to remove the first second's higher p99. That stayed at 
 | Incompressible | 99,500, which was all that was offered | About 170,000, from an earlier measurement of the network | 59% |
 
 The CPU bounds omit sockets, TLS and wakeups. Both `batched` at 300,000/s and `bank` at 100,000/s had one run in three with a backlog of seconds, whose cause was not isolated.
+
+## Reads and acknowledgements, in 1.3.0
+
+On [three sites](three-sites.md), 5% of reads doubled the packets between replicas, and a third of the rest were bare acknowledgements. The deferral above
+never applied to a follower at `bank` rates: it needed 768 uncommitted entries, and at 50,000/s a follower's 5 ms until the commit hold about 250. A confirmed balance also took up to six
+barriers in sequence: two replicas, then the page of receipts between their answers, and all of that again for the account's earlier read.
+
+| Change | Commit |
+|---|---|
+| From 16 entries per co-signature on, a barrier starts with a co-signature, and a reply waits for the responder's next one. After two mean intervals, both go alone | 41fba19e |
+| A balance, or a status that no receipt will prove, asks two replicas at once. Neither answer ever depended on the other's time | 41fba19e |
+| The page between two balances ends below the commit index, so it is final and needs no barrier. Four reads of one account may run at once | 41fba19e |
+| Both replicas still connect, and the higher ID sends on the lower one's connection, so data carries the acknowledgements | a9bac44c |
+
+The messages and the barrier's steps are unchanged, so the specification is too. A replica of 1.2.0 reads nothing on its own connections, and gets no messages there.
+
+Seven replicas on a quiet host of 32 cores, in three alternating runs. Rates are per replica and second, at 21,000 batched transfers/s with shared blocks and confirmed reads, over loopback:
+
+| | Packets | Of them bare | Wakeups of `transport` | Its cores |
+|---|---|---|---|---|
+| Before, no reads | 4,800 to 5,700 | 1,590 to 1,880 | 3,060 to 3,540 | 0.15 to 0.17 |
+| Before, 5% reads | 11,000 to 11,300 | 3,640 to 3,730 | 5,940 to 6,150 | 0.27 to 0.28 |
+| After, no reads | 4,100 to 4,300 | 520 to 620 | 3,370 to 3,610 | 0.15 to 0.16 |
+| After, 5% reads | 4,300 to 4,400 | 540 to 650 | 3,430 to 3,680 | 0.15 to 0.18 |
+
+The rows without reads show the shared connection alone. The changes to reads alone were measured once, on a saturated host at 14,000/s: 5,700 packets became 4,200, against 4,100 without reads.
+The three changes to the client's reads were not measured separately. `benchmarks/sites.py --one-host` with `bank`, in the same runs, in ms:
+
+| | Reads' p99, site a | Site c | Writes' p50, site a | Writes' p99, site c |
+|---|---|---|---|---|
+| 1,000/s, before | 21 to 23 | 37 | 11.3 to 11.6 | 23 to 28 |
+| 1,000/s, after | 10 to 13 | 15 to 18 | 11.2 to 11.5 | 22 to 26 |
+| 10,000/s, before | 34 to 45 | 45 to 57 | 13.5 to 13.9 | 28 to 31 |
+| 10,000/s, after | 21 | 25 to 29 | 14.0 to 14.5 | 28 to 30 |
+
+Under load, a barrier waits for up to two co-signature intervals, which is why reads at site a take twice as long as at 1,000/s. Writes' p50 rose by 0.4 ms there, and the cause was not isolated.
+
+| Not built | Why |
+|---|---|
+| `TCP_QUICKACK` off | The counts show one acknowledgement per two segments already, and a delayed one covers no more |
+| Only one replica connects | It would save about 200 keepalives a second. But a replica that cannot be reached would send and receive like a healthy one, and `peer_addresses` would matter in one direction only |
+| A barrier asks only the nearest peers | Its messages now cost no packets, and the far peers are its reserve |
+| One task for all messages of a packet | The later ones find the replica thread awake |
+| The replica thread reads the control sockets | It would save a wakeup per packet, but a stall of that thread would stop the keepalives, and so close the connections |
+| Co-signatures in the packets of blocks | Frames would delay votes |
+
+What remains is one packet and one wakeup per co-signature or block and peer, so only the batching interval lowers it further.
