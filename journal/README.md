@@ -113,6 +113,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [seven-machine-latency](seven-machine-latency.md) | The p99 at 200,000/s on seven machines |
 | [single-signature](single-signature.md) | One signature per transfer |
 | [signature-tables](signature-tables.md) | Verifying signatures with a table per key |
+| [transfer-cost](transfer-cost.md) | The cost of one transfer on each replica |
 | [execution-speed](execution-speed.md) | The cost of executing a transfer |
 | [execution-thread](execution-thread.md) | Moving work off the replica thread |
 | [audit-speed](audit-speed.md) | The speed of auditing one directory |
