@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.known_issues import run_disabled_scenario
 from support.programs import run_program
 
 pytestmark = pytest.mark.own_assertion
@@ -18,3 +19,9 @@ def run_unit_test(name):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="~Client limits each chain to 100 requests")
 def test_destructor_runs_every_callback_of_a_long_finite_chain():
     assert run_unit_test("DestructorAnswersEveryRequestOfALongFiniteChain")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lagging origin redirects every member")
+def test_overload_spares_member_that_ignores_redirects():
+    name = "controlled_overload_spares_member_that_ignores_redirects"
+    assert run_disabled_scenario(name, "the small member has waited")
