@@ -1,7 +1,6 @@
 #include "service/open_batches.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "ledger/prefetch.h"
 
@@ -24,21 +23,25 @@ bool is_replay_for(const OpenBatch& open, const Submission& submission) {
          submission.batch->signature_commitment != open.queued.batch->signature_commitment;
 }
 
-// Overlaps the cache misses of a pass over `batches`, which may have null elements. Each was last used a
-// round trip ago.
-void prefetch_open_batches(const auto& batches) {
-  for (const auto& open : batches) {
-    if (open) prefetch_bytes(get_object_bytes(std::span(open.get(), 1)));
-  }
-  for (const auto& open : batches) {
-    if (!open || open->is_finished) continue;
-    prefetch_bytes(get_object_bytes(std::span(open->queued.batch.get(), 1)));
-    prefetch_bytes(get_object_bytes(open->submissions));
-    if (open->execution) prefetch_address(open->execution->results.data());
-  }
-  for (const auto& open : batches) {
-    if (open && !open->submissions.empty()) prefetch_address(open->submissions.front().ticket.get());
-  }
+// Overlaps the cache misses of a pass over some SharedOpenBatch values, which may be null. Each was last used
+// a round trip ago.
+template <typename Iterator>
+void prefetch_open_batches(Iterator begin, Iterator end) {
+  const auto visit_batches = [&](const auto& visit_batch) {
+    for (Iterator entry = begin; entry != end; ++entry) {
+      if (*entry) visit_batch(**entry);
+    }
+  };
+  visit_batches([](const OpenBatch& open) { prefetch_bytes(get_object_bytes(std::span(&open, 1))); });
+  visit_batches([](const OpenBatch& open) {
+    if (open.is_finished) return;
+    prefetch_bytes(get_object_bytes(std::span(open.queued.batch.get(), 1)));
+    prefetch_bytes(get_object_bytes(open.submissions));
+    if (open.execution) prefetch_address(open.execution->results.data());
+  });
+  visit_batches([](const OpenBatch& open) {
+    if (!open.submissions.empty()) prefetch_address(open.submissions.front().ticket.get());
+  });
 }
 
 }  // namespace
@@ -230,7 +233,7 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
   std::vector<SharedOpenBatch> matches(batches.size());
   for (size_t offset = 0; offset < batches.size(); ++offset)
     matches[offset] = find_batch(summary.batches[offset].key);
-  prefetch_open_batches(matches);
+  prefetch_open_batches(matches.begin(), matches.end());
   const std::vector<TransferResult> frame_results = decode_results(frame.results.get_view());
   std::span<const TransferResult> remaining_results = frame_results;
   LogIndex next_index = frame.header.first_index + frame.control_entries.size();
@@ -370,8 +373,7 @@ void OpenBatches::make_progress() {
   const auto is_committed = [commit_index](const SharedOpenBatch& open) {
     return open->execution->frame_last_index <= commit_index;
   };
-  prefetch_open_batches(std::ranges::subrange(executed_batches_.begin(),
-                                              std::ranges::find_if_not(executed_batches_, is_committed)));
+  prefetch_open_batches(executed_batches_.begin(), std::ranges::find_if_not(executed_batches_, is_committed));
   for (; !executed_batches_.empty() && is_committed(executed_batches_.front());
        executed_batches_.pop_front()) {
     if (reported_batch_count_ > 0) --reported_batch_count_;
