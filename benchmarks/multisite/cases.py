@@ -59,6 +59,7 @@ CASES = {
     "T8-lag-1m": Case(fault_start=10, lag=1_000_000),
     "T8-lag-20m": Case(fault_start=10, lag=20_000_000),
     "T9": replace(FAILOVER, traffic="batched", rates=(200_000,), fault="long-tail"),
+    "T12": Case(bench_options=(("feeds", "true"),)),
     "external-fault": Case(duration=30, fault_start=10),
     "external-power-loss": Case(duration=40, fault_start=10, loses_power=True),
 }

@@ -57,6 +57,18 @@ def summarize_site(generators: list[Report]) -> Report:
     return transfers | {"read_p99_ms": reads["p99_ms"], "read_max_ms": reads["max_ms"]}
 
 
+def summarize_feeds(generators_by_site: dict[str, list[Report]]) -> Report:
+    """The latencies are those of the worst creditor's site, from payers at all sites."""
+    sites = {site: merge_latencies(report["feeds"] for report in reports if "feeds" in report)
+             for site, reports in generators_by_site.items()}
+    if not (delivered_count := sum(site["count"] for site in sites.values())):
+        return {}
+    settled_count = sum(report["interbank_count"] for reports in generators_by_site.values()
+                        for report in reports)
+    return {"feed_missing_count": max(settled_count - delivered_count, 0), "feed_sites": sites} | {
+        f"feed_{key}": max(site[key] for site in sites.values()) for key in ("p50_ms", "p99_ms", "max_ms")}
+
+
 def measure_drain(case: Case, timeline: Timeline) -> Report:
     """The backlog is served in the last second whose goodput is well above that before the fault."""
     min_goodput = BACKLOG_GOODPUT_FACTOR * timeline.summarize_range(0, case.fault_start)["goodput"]
@@ -112,6 +124,7 @@ def merge_generator_reports(case: Case, generators: list[Report]) -> Report:
         report |= summarize_fault(case, generators, list(map(Timeline, generators_by_site.values())))
     if (bulk := merge_latencies(generator["bulk"] for generator in generators))["count"]:
         report["bulk_file_max_ms"] = bulk["max_ms"]
+    report |= summarize_feeds(generators_by_site)
     report |= {key: sum(generator[key] for generator in generators) for key in SUMMED_KEYS}
     monitor = next(generator for generator in generators if generator["validator_verdict"] != "none")
     members = {name: merge_latencies([member]) | {"site": generator["site"]}

@@ -15,7 +15,8 @@ MINIMIZED_KEYS = (
     "p50_ms", "p99_ms", "max_ms", "read_p99_ms", "missed_count", "new_term_count", "initial_p99_ms",
     "fault_p99_ms", "recovery_seconds", "other_members_p99_ms", "first_receipt_ms", "caught_up_seconds",
     "voting_seconds", "first_certificate_ms", "bulk_file_max_ms", "echo_p99_ms", "max_stolen_cores",
-    "drained_seconds", "small_member_p99_ms", "limited_generator_count")
+    "drained_seconds", "small_member_p99_ms", "limited_generator_count", "feed_p50_ms", "feed_p99_ms",
+    "feed_missing_count")
 
 
 def summarize_reports(reports: list[Report]) -> Report:

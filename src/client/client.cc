@@ -3,6 +3,7 @@
 #include <future>
 
 #include "client/balance_merger.h"
+#include "client/feeds.h"
 #include "client/payment_commands.h"
 #include "client/reference_resolver.h"
 
@@ -68,6 +69,7 @@ Client::Client(std::shared_ptr<ClientContext> context, std::string name, const S
       connections_(std::make_unique<Connections>(*context_, std::move(name), key,
                                                  validate_options(std::move(options)))),
       reader_(std::make_unique<Reader>(*connections_)),
+      feeds_(std::make_unique<Feeds>(*connections_, *reader_)),
       balance_merger_(std::make_unique<BalanceMerger>(*connections_, *reader_)),
       submitter_(std::make_unique<Submitter>(*connections_, *reader_)),
       resolver_(std::make_unique<ReferenceResolver>(*connections_, *reader_, *submitter_)) {}
@@ -77,6 +79,7 @@ Client::~Client() {
     is_closing_ = true;
     connections_->close_connections();
     submitter_->close_stream();
+    feeds_->close_streams();
     reader_->close_streams();
     submitter_->fail_transfers(Connections::create_closed_error());
   });
@@ -186,7 +189,7 @@ TransferAnswer Client::get_status(StatusQuery query, ReplicaId replica) {
 
 void Client::read_transfers_async(WatchQuery query, Callback<TransferPage> callback) {
   if (!admit_request(callback)) return;
-  reader_->read_transfers(std::move(query), std::move(callback));
+  feeds_->read_transfers(std::move(query), std::move(callback));
 }
 
 TransferPage Client::read_transfers(WatchQuery query) {

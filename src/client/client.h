@@ -16,6 +16,7 @@ namespace lemark {
 
 class BalanceMerger;
 class Connections;
+class Feeds;
 class Reader;
 class ReferenceResolver;
 class Submitter;
@@ -68,6 +69,7 @@ class Client {
   TransferAnswer get_status(StatusQuery query, ReplicaId replica = no_replica);
   // Reads one page of a member's feed. Repeating it with the page's next_cursor gives no gap and no repeat.
   // query.cursor is a FeedCursor. One that a disaster recovery has revoked fails with `invalid_argument`.
+  // With query.is_following and query.wait, two replicas push the new entries as they commit.
   void read_transfers_async(WatchQuery query, Callback<TransferPage> callback);
   TransferPage read_transfers(WatchQuery query);
   // Reads the payload and the member's signature of the committed transfer at `index`. With
@@ -129,6 +131,7 @@ class Client {
   std::shared_ptr<ClientContext> context_;
   std::unique_ptr<Connections> connections_;
   std::unique_ptr<Reader> reader_;
+  std::unique_ptr<Feeds> feeds_;
   std::unique_ptr<BalanceMerger> balance_merger_;
   std::unique_ptr<Submitter> submitter_;
   std::unique_ptr<ReferenceResolver> resolver_;

@@ -210,7 +210,6 @@ void Reader::read_status(StatusQuery query, StatusOptions options, Callback<Tran
 void Reader::read_transfers(WatchQuery query, Callback<TransferPage> callback) {
   // A page without a cursor returns at once, so that a retry on another replica cannot move its start.
   if (!query.cursor) query.wait = {};
-  query.wait = std::min({query.wait, max_watch_wait, connections_.get_options().timeout / 2});
   auto read = std::make_shared<FeedRead>(FeedRead{std::move(query), {}, std::move(callback)});
   read->attempt_timeout += read->query.wait;
   admit_read(std::move(read));

@@ -2,6 +2,10 @@
 
 namespace lemark {
 
+bool is_payload_of(const Receipt& receipt, ByteView payload) {
+  return receipt.get_transfer().fields.payload_digest == compute_sha256({payload});
+}
+
 TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query, WatchAnswer answer,
                                  const CursorCodec& cursor_codec) {
   if (cursor_codec != CursorCodec(*context.get_configurations()))
@@ -12,15 +16,29 @@ TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query
   if (!query.cursor && !answer.ranges.empty())
     throw_error(ErrorCode::invalid_argument, "a page that starts at the end of the feed has entries");
   LogIndex previous_index = cursor_codec.decode_cursor(query.cursor.value_or(0));
+  size_t entry_count = 0;
   for (ReceiptRange& unverified : answer.ranges) {
     const auto range = context.verify_receipts(std::move(unverified));
     for (size_t offset = 0; offset < range->receipts.leaves.size(); ++offset) {
-      const Receipt& receipt = page.receipts.emplace_back(range, offset);
-      if (receipt.get_index() <= previous_index || !is_in_feed(query, receipt.get_leaf())) {
+      const Receipt receipt(range, offset);
+      const Leaf leaf = receipt.get_leaf();
+      const bool is_selected = is_in_feed(query, leaf);
+      // Replicas of release 1.2.0 ignore is_incoming_only.
+      const bool is_surplus =
+          !is_selected && query.is_incoming_only && is_in_feed({.member = query.member}, leaf);
+      if (receipt.get_index() <= previous_index || !(is_selected || is_surplus)) {
         throw_error(ErrorCode::invalid_argument, "entry {} is out of order, or is not in the feed of {}",
                     receipt.get_index(), query.member);
       }
       previous_index = receipt.get_index();
+      const size_t entry_offset = entry_count++;
+      if (!is_selected) continue;
+      page.receipts.push_back(receipt);
+      if (!query.includes_payloads) continue;
+      Bytes& payload = page.payloads.emplace_back();
+      if (entry_offset < answer.payloads.size()) payload = std::move(answer.payloads[entry_offset]);
+      if (!payload.empty() && !is_payload_of(receipt, payload))
+        throw_error(ErrorCode::bad_signature, "the payload of entry {} has another digest", previous_index);
     }
   }
   const LogIndex max_cursor = std::min(answer.commit_index, query.last_index.value_or(answer.commit_index));
@@ -49,15 +67,15 @@ SignedTransfer verify_signed_transfer(ClientContext& context, LogIndex index, Si
 }
 
 void SequenceChecker::check_entry(const Leaf& leaf, FeedCursor cursor) {
-  if (!is_settled_transfer(leaf)) return;
+  if (!is_settled_transfer(leaf) || query_.is_incoming_only) return;
   const auto& [fields, commitment, result] = std::get<TransferBody>(leaf.body);
   check_account(fields.debtor_account, fields.currency, {result.debtor_sequence, cursor});
   check_account(fields.creditor_account, fields.currency, {result.creditor_sequence, cursor});
 }
 
 void SequenceChecker::check_account(std::string_view account, std::string_view currency, Position position) {
-  if (query_.account.empty() ? get_account_owner(account) != query_.member : account != query_.account)
-    return;
+  const bool is_owner = get_account_owner(account) == query_.member || query_.member == all_members;
+  if (query_.account.empty() ? !is_owner : account != query_.account) return;
   Position& previous = positions_[{std::string(account), std::string(currency)}];
   if (previous.sequence != 0 && position.sequence != previous.sequence + 1) {
     throw_error(ErrorCode::corrupt_data,

@@ -15,6 +15,9 @@ struct TransferPage {
   FeedCursor next_cursor = 0;
   bool is_at_end = false;  // No later entry had committed when the query started.
   CursorCodec cursor_codec;
+  // With includes_payloads, that of each receipt, checked against its digest.
+  std::vector<Bytes> payloads;
+  bool is_pushed = false;  // Then it is near the end, although no read barrier has shown that.
 
   // The cursor that resumes the feed after `receipt`, which is one of `receipts`.
   FeedCursor get_cursor(const Receipt& receipt) const {
@@ -22,6 +25,9 @@ struct TransferPage {
   }
 };
 
+bool is_payload_of(const Receipt& receipt, ByteView payload);
+
+// A payload that the replica has left out is empty in the result.
 // Checks every receipt, and that the entries belong to the feed and are in order. Throws an Error.
 // `cursor_codec` is that of the history with which the query was sent.
 TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query, WatchAnswer answer,

@@ -9,7 +9,7 @@
 #include "common/text.h"
 #include "gateway/gateway_call.h"
 #include "gateway/transfer_json.h"
-#include "payload/payload_check.h"
+#include "payload/payload_report.h"
 #include "payments/branch_admissions.h"
 #include "payments/payment_import.h"
 #include "payments/payment_payload.h"
@@ -164,11 +164,11 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
       {"GET", {"v1", "transactions", "*", "payload"}, {"allow_mismatch"}, &GatewayApi::get_payload},
       {"GET",
        {"v1", "incoming-payments"},
-       {"cursor", "limit", "wait", "receipt"},
+       {"cursor", "limit", "wait", "follow", "receipt", "payloads"},
        &GatewayApi::get_incoming_payments},
       {"GET",
        {"v1", "outgoing-payments"},
-       {"cursor", "limit", "wait", "receipt", "events"},
+       {"cursor", "limit", "wait", "follow", "receipt", "events", "payloads"},
        &GatewayApi::get_outgoing_payments},
       {"GET",
        {"v1", "open-payments"},
@@ -474,17 +474,23 @@ void GatewayApi::answer_feed_query(const Call& call,
       .member = client_.get_name(),
       .cursor = cursor == "now" ? std::nullopt : std::optional(parse_decimal("cursor", cursor)),
       .max_count = static_cast<uint32_t>(limit),
-      .wait = call.get_flag("wait") ? max_watch_wait : Duration(),
-      .includes_events = call.get_flag("events")};
-  const auto format_response = [member = query.member, selects_leaf,
+      .wait = call.get_flag("wait") || call.get_flag("follow") ? max_watch_wait : Duration(),
+      .includes_events = call.get_flag("events"),
+      .includes_payloads = call.get_flag("payloads"),
+      .is_following = call.get_flag("follow")};
+  const auto format_response = [member = query.member, selects_leaf, &context = client_.get_context(),
                                 include_receipt = call.get_flag("receipt")](const TransferPage& page) {
     Json payments = Json::array();
     ReceiptFormatter formatter;
-    for (const Receipt& receipt : page.receipts) {
+    for (size_t offset = 0; offset < page.receipts.size(); ++offset) {
+      const Receipt& receipt = page.receipts[offset];
       if (!selects_leaf(member, receipt.get_leaf())) continue;
       payments.push_back(
           describe_answer({TransferStatus::committed, std::nullopt, receipt}, include_receipt, formatter));
       payments.back()["cursor"] = page.get_cursor(receipt);
+      if (page.payloads.empty()) continue;
+      add_payload_report(*context.get_configurations(), *receipt.get_range().configuration,
+                         receipt.get_leaf(), page.payloads[offset], payments.back());
     }
     return make_json_response({{"payments", std::move(payments)},
                                {"next_cursor", page.next_cursor},

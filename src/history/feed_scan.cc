@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "history/payload_index.h"
 
 namespace lemark {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr uint64_t max_decoded_entry_count = 65'536;
 constexpr size_t max_archive_read_count = 8;
 constexpr size_t max_segment_count = 256;
+constexpr size_t max_page_payload_bytes = size_t{2} << 20;
+constexpr size_t max_frame_read_count = 32;
 // A group is four aligned pages, about 1 MB of an index. Its blocks take at most two reads of an archive.
 constexpr unsigned group_level = page_level + 2;
 
@@ -45,7 +48,8 @@ class FeedScanner {
       return segment.find_key_ranges(compute_account_key(scan_.account, scan_.currency), first_index);
     }
     const SearchKey key = compute_member_key(scan_.member);
-    if (segment.has_member_index(key)) return segment.find_key_ranges(key, first_index);
+    if (!scan_.member.empty() && segment.has_member_index(key))
+      return segment.find_key_ranges(key, first_index);
     std::vector<IndexRange> groups;
     for (LogIndex index = first_index; segment.get_range().contains_index(index);
          index = groups.back().last_index + 1) {
@@ -104,10 +108,54 @@ class FeedScanner {
   size_t archive_read_count_ = 0;
 };
 
+// Appends the payloads of the entries of `ranges`. If it reaches a limit, it returns the index of the first
+// entry that it has left out, which is never the first of all.
+std::optional<LogIndex> read_payloads(const History& history, std::span<const ReceiptRange> ranges,
+                                      std::vector<Bytes>& payloads) {
+  std::vector<SharedFrame> frames;
+  PayloadIndex payload_index;
+  LogIndex last_decoded_index = 0;
+  size_t read_count = 0;
+  size_t byte_count = 0;
+  const auto get_last_index = [](const SharedFrame& frame) { return frame->header.get_last_id().index; };
+  for (const ReceiptRange& range : ranges) {
+    for (size_t offset = 0; offset < range.leaves.size(); ++offset) {
+      const LogIndex index = range.first_index + offset;
+      if (byte_count >= max_page_payload_bytes) return index;
+      if (frames.empty() || index > get_last_index(frames.back())) {
+        if (++read_count > max_frame_read_count) return index;
+        frames = history.read_frames(index);
+      }
+      if (index > last_decoded_index) {
+        const SharedFrame& frame = *std::ranges::lower_bound(frames, index, {}, get_last_index);
+        payload_index = {};
+        payload_index.add_batches(decompress_batches(frame->batches));
+        last_decoded_index = get_last_index(frame);
+      }
+      payloads.push_back(to_bytes(payload_index.find_payload(parse_leaf(range.leaves.get_leaf(offset)))));
+      byte_count += payloads.back().size();
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 FeedPage scan_feed(const History& history, const FeedScan& scan) {
-  return FeedScanner(scan).read_page(history);
+  FeedPage page = FeedScanner(scan).read_page(history);
+  if (!scan.includes_payloads) return page;
+  std::vector<Bytes> payloads;
+  if (const auto end_index = read_payloads(history, page.ranges, payloads)) {
+    // A range that is cut needs another proof.
+    FeedScan shorter_scan = scan;
+    shorter_scan.range = {page.ranges.front().first_index, *end_index - 1};
+    page = FeedScanner(shorter_scan).read_page(history);
+    size_t entry_count = 0;
+    for (const ReceiptRange& range : page.ranges) entry_count += range.leaves.size();
+    payloads.resize(entry_count);
+  }
+  page.payloads = std::move(payloads);
+  return page;
 }
 
 }  // namespace lemark

@@ -49,6 +49,7 @@
 #include "service/admission.h"
 #include "service/answer_gate.h"
 #include "service/batch_answers.h"
+#include "service/feed_publisher.h"
 #include "service/forwarding_inbox.h"
 #include "service/ledger_time_monitor.h"
 #include "service/member_reads.h"
@@ -212,6 +213,7 @@ struct ReplicaComponents final {
   Admission admission{runtime,       ledger,       consensus,     leader_monitor, frame_log,        proposer,
                       batch_answers, open_batches, leader_stream, retry_lookup,   reference_checker};
   ForwardingInbox forwarding_inbox{runtime, messenger, admission};
+  FeedPublisher feed_publisher{runtime, consensus, frame_log, receipt_lookup, answer_gate};
   LedgerTimeMonitor ledger_time_monitor{runtime, ledger, ledger_clock, leader_monitor, frame_log};
   SchedulerMonitor scheduler_monitor{runtime, ledger, leader_monitor};
   WorkMonitor work_monitor{runtime, status.work, *this};

@@ -129,6 +129,10 @@ void Replica::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
   components_->runtime.make_progress();
 }
 
+void Replica::add_feed_subscriber(SharedFeedSubscriber subscriber) {
+  components_->feed_publisher.add_subscriber(std::move(subscriber));
+}
+
 void Replica::read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback) {
   callback = components_->answer_gate.guard_callback(query, std::move(callback));
   components_->member_reads.read_signed_transfer(query, std::move(callback));

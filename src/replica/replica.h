@@ -51,6 +51,8 @@ class Replica {
   void read_balance(BalanceQuery query, Callback<BalanceAnswer> callback);
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);
   void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
+  // Its updates pass no read barrier.
+  void add_feed_subscriber(SharedFeedSubscriber subscriber);
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
   void find_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
   void list_open_payments(OpenPaymentsQuery query, Callback<OpenPaymentsAnswer> callback);

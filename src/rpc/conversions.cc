@@ -56,10 +56,13 @@ MerkleProof parse_merkle_proof(std::string_view bytes) {
   return proof;
 }
 
-ReceiptRange parse_range_without_leaves(const v1::ReceiptRange& message) {
+ReceiptRange parse_range_without_leaves(const v1::ReceiptRange& message,
+                                        std::shared_ptr<const CommitCertificate> certificate = nullptr) {
+  if (!certificate)
+    certificate = std::make_shared<const CommitCertificate>(from_proto(message.certificate()));
   return {.first_index = message.first_index(),
           .range_proof = parse_merkle_proof(message.range_proof()),
-          .certificate = std::make_shared<const CommitCertificate>(from_proto(message.certificate()))};
+          .certificate = std::move(certificate)};
 }
 
 v1::SubmitResponse::CompactLeaves encode_compact_leaves(const CompactLeaves& leaves) {
@@ -143,9 +146,10 @@ v1::ReceiptRange to_proto(const ReceiptRange& range) {
   return message;
 }
 
-ReceiptRange from_proto(const v1::ReceiptRange& message) {
+ReceiptRange from_proto(const v1::ReceiptRange& message,
+                        std::shared_ptr<const CommitCertificate> certificate) {
   if (message.leaves().empty()) throw_error(ErrorCode::invalid_argument, "receipt range has no leaves");
-  ReceiptRange range = parse_range_without_leaves(message);
+  ReceiptRange range = parse_range_without_leaves(message, std::move(certificate));
   size_t byte_count = 0;
   for (const std::string& leaf : message.leaves()) byte_count += leaf.size();
   range.leaves.reserve(message.leaves_size(), byte_count);

@@ -18,7 +18,9 @@ EntryId from_proto(const v1::TransactionId& message);
 v1::Certificate to_proto(const CommitCertificate& certificate);
 CommitCertificate from_proto(const v1::Certificate& message);
 v1::ReceiptRange to_proto(const ReceiptRange& range);
-ReceiptRange from_proto(const v1::ReceiptRange& message);
+// `certificate` is for a range that shares one, and so has none in `message`.
+ReceiptRange from_proto(const v1::ReceiptRange& message,
+                        std::shared_ptr<const CommitCertificate> certificate = nullptr);
 
 // The caller sets and reads request_id.
 v1::SubmitResponse to_proto(const SubmitUpdate& update);

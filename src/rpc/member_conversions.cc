@@ -25,6 +25,8 @@ v1::WatchRequest to_proto(const WatchQuery& query) {
   message.set_currency(query.currency);
   message.set_settled_only(query.is_settled_only);
   message.set_include_events(query.includes_events);
+  message.set_incoming_only(query.is_incoming_only);
+  message.set_include_payloads(query.includes_payloads);
   message.set_max_count(query.max_count);
   message.set_wait_ms(
       std::chrono::ceil<std::chrono::milliseconds>(std::min(query.wait, max_watch_wait)).count());
@@ -33,7 +35,7 @@ v1::WatchRequest to_proto(const WatchQuery& query) {
 }
 
 WatchQuery from_proto(const v1::WatchRequest& message) {
-  validate_party_name("member", message.member());
+  if (message.member() != all_members) validate_party_name("member", message.member());
   if (!message.account().empty() || !message.currency().empty()) {
     validate_currency_code(message.currency());
     if (get_account_owner(message.account()) != message.member()) {
@@ -55,12 +57,15 @@ WatchQuery from_proto(const v1::WatchRequest& message) {
                                                 : std::min(message.max_count(), max_page_transfer_count),
           .wait = std::min<Duration>(std::chrono::milliseconds(message.wait_ms()), max_watch_wait),
           .min_commit_index = message.min_commit_index(),
-          .includes_events = message.include_events()};
+          .includes_events = message.include_events(),
+          .is_incoming_only = message.incoming_only(),
+          .includes_payloads = message.include_payloads()};
 }
 
 v1::WatchResponse to_proto(const WatchAnswer& answer) {
   v1::WatchResponse message;
   for (const ReceiptRange& range : answer.ranges) *message.add_receipts() = to_proto(range);
+  for (const Bytes& payload : answer.payloads) message.add_payloads(payload.data(), payload.size());
   message.set_next_cursor(answer.next_cursor);
   message.set_commit_index(answer.commit_index);
   return message;
@@ -69,7 +74,32 @@ v1::WatchResponse to_proto(const WatchAnswer& answer) {
 WatchAnswer from_proto(const v1::WatchResponse& message) {
   WatchAnswer answer{.next_cursor = message.next_cursor(), .commit_index = message.commit_index()};
   for (const v1::ReceiptRange& range : message.receipts()) answer.ranges.push_back(from_proto(range));
+  for (const std::string& payload : message.payloads())
+    answer.payloads.push_back(to_bytes(to_byte_view(payload)));
   return answer;
+}
+
+v1::FollowResponse to_proto(FeedUpdate update) {
+  v1::FollowResponse message;
+  if (!update.page.ranges.empty())
+    *message.mutable_certificate() = to_proto(*update.page.ranges.front().certificate);
+  for (ReceiptRange& range : update.page.ranges) range.certificate.reset();
+  *message.mutable_page() = to_proto(update.page);
+  message.mutable_indexes()->Add(update.indexes.begin(), update.indexes.end());
+  return message;
+}
+
+FeedUpdate from_proto(const v1::FollowResponse& message) {
+  const v1::WatchResponse& page = message.page();
+  FeedUpdate update{{.next_cursor = page.next_cursor(), .commit_index = page.commit_index()},
+                    {message.indexes().begin(), message.indexes().end()}};
+  if (page.receipts().empty()) return update;
+  const auto certificate = std::make_shared<const CommitCertificate>(from_proto(message.certificate()));
+  for (const v1::ReceiptRange& range : page.receipts())
+    update.page.ranges.push_back(from_proto(range, certificate));
+  for (const std::string& payload : page.payloads())
+    update.page.payloads.push_back(to_bytes(to_byte_view(payload)));
+  return update;
 }
 
 v1::GetSignedTransferRequest to_proto(const SignedTransferQuery& query) {

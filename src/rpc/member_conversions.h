@@ -14,6 +14,8 @@ v1::WatchRequest to_proto(const WatchQuery& query);
 WatchQuery from_proto(const v1::WatchRequest& message);
 v1::WatchResponse to_proto(const WatchAnswer& answer);
 WatchAnswer from_proto(const v1::WatchResponse& message);
+v1::FollowResponse to_proto(FeedUpdate update);
+FeedUpdate from_proto(const v1::FollowResponse& message);
 
 v1::GetSignedTransferRequest to_proto(const SignedTransferQuery& query);
 SignedTransferQuery from_proto(const v1::GetSignedTransferRequest& message);

@@ -31,6 +31,7 @@ struct CallerUsage {
   // Of admitted credit, which bounds the CPU time of decompression, hashing and verification.
   http2::RateLimiter work_limiter{quota.limits.max_input_bytes_per_second};
   std::atomic<size_t> stream_count = 0;
+  std::atomic<size_t> feed_stream_count = 0;
   std::atomic<uint8_t> next_stream_number = 0;
   std::atomic<size_t> active_call_count = 0;
   http2::RateLimiter rate_limiter;

@@ -2,6 +2,7 @@
 
 #include "receipt/recovery.h"
 #include "rpc/member_conversions.h"
+#include "server/follow_session.h"
 
 namespace lemark {
 namespace {
@@ -24,7 +25,7 @@ std::optional<Error> find_unchecked_cursor_error(const Replica& replica, LogInde
 }
 
 void require_known_member(const std::string& member, const Configuration& configuration) {
-  if (configuration.find_member(member) == nullptr)
+  if (member != all_members && configuration.find_member(member) == nullptr)
     throw_error(ErrorCode::not_found, "{} is not a member", member);
 }
 
@@ -110,6 +111,9 @@ void handle_check_references(ServiceContext& /*context*/,
 
 void add_member_read_methods(RpcServer& server) {
   server.add_unary_method("/lemark.v1.Ledger/Watch", handle_watch);
+  server.add_method("/lemark.v1.Ledger/Follow", [](RpcServer::Thread& thread, SharedCaller caller) {
+    return std::make_shared<FollowSession>(thread.loop, std::move(caller));
+  });
   server.add_unary_method("/lemark.v1.Ledger/GetSignedTransfer", handle_get_signed_transfer);
   server.add_unary_method("/lemark.v1.Ledger/FindPayments", handle_find_payments, max_search_request_bytes);
   server.add_unary_method("/lemark.v1.Ledger/ListOpenPayments", handle_list_open_payments);

@@ -41,6 +41,7 @@ Bytes serialize_answer(const ReadAnswer& answer) {
 
 Bytes serialize_answer(const WatchAnswer& answer) {
   Bytes bytes = encode_fields(answer.next_cursor, answer.commit_index);
+  for (const Bytes& payload : answer.payloads) ByteWriter(bytes).write_fields(payload);
   for (const ReceiptRange& range : answer.ranges) ByteWriter(bytes).write_fields(serialize_receipts(range));
   return bytes;
 }

@@ -258,6 +258,16 @@ void AnswerGate::send_final_update(Submission submission, SubmitUpdate update,
   });
 }
 
+void AnswerGate::send_feed_updates(std::vector<RoutedUpdate> updates, const ReceiptSummaries& summaries) {
+  const std::optional<Error> error = record_receipts(summaries);
+  for (auto& [subscriber, update] : updates) {
+    if (subscriber->has_ended) continue;
+    if (error) update = *error;
+    if (std::holds_alternative<Error>(update)) subscriber->has_ended = true;
+    subscriber->callback(std::move(update));
+  }
+}
+
 void AnswerGate::record_misencoded_answer() {
   answer_steps_.answer_query({}, /*min_index=*/0, {.matches_ledger = false, .needs_barrier = false});
 }

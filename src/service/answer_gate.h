@@ -7,6 +7,7 @@
 #include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
 #include "service/answer_inspector.h"
+#include "service/feed_routes.h"
 #include "service/submission.h"
 
 namespace lemark {
@@ -78,6 +79,9 @@ class AnswerGate {
   ExpiryToken record_expiry(const TransferFields& fields);
   void send_final_update(Submission submission, SubmitUpdate update,
                          std::span<const ExpiryToken> expiries = {});
+  // All receipts of `updates` have the certificate of `summaries`. They state nothing about freshness, so
+  // they take no answer_query step.
+  void send_feed_updates(std::vector<RoutedUpdate> updates, const ReceiptSummaries& summaries);
   // Takes the illegal answer_query step of a response that decodes to another answer than the checked one.
   void record_misencoded_answer();
 

@@ -24,16 +24,19 @@ LogIndex find_admission_index(const ConfigurationHistory& configurations, std::s
 WatchAnswer read_feed_page(const History& history, const ConfigurationHistory& configurations,
                            const WatchQuery& query, LogIndex commit_index) {
   const LogIndex last_index = std::min(commit_index, query.last_index.value_or(commit_index));
-  const LogIndex cursor =
-      *query.cursor > 0 ? *query.cursor : find_admission_index(configurations, query.member);
-  FeedPage page = scan_feed(history, {.member = query.member,
+  const bool has_all_members = query.member == all_members;
+  const LogIndex cursor = *query.cursor > 0 || has_all_members
+                              ? *query.cursor
+                              : find_admission_index(configurations, query.member);
+  FeedPage page = scan_feed(history, {.member = has_all_members ? std::string_view() : query.member,
                                       .account = query.account,
                                       .currency = query.currency,
                                       .range = {std::min(cursor + 1, last_index), last_index},
                                       .is_match = [&](const Leaf& leaf) { return is_in_feed(query, leaf); },
                                       .max_match_count = query.max_count,
-                                      .max_range_count = max_page_range_count});
-  return {std::move(page.ranges), page.last_index, commit_index};
+                                      .max_range_count = max_page_range_count,
+                                      .includes_payloads = query.includes_payloads});
+  return {std::move(page.ranges), page.last_index, commit_index, std::move(page.payloads)};
 }
 
 }  // namespace
@@ -143,7 +146,7 @@ void MemberReads::advance_watch(Watch watch) {
   }
   const bool is_live = commit_index - *watch.query.cursor <= max_live_lag_entry_count;
   // A member's feed does not wait behind its lookups of old references.
-  history_queries_.run_query<WatchAnswer>(
+  read_frames<WatchAnswer>(
       fmt::format("{} of {} for {}", is_live ? "feed" : "backlog", watch.query.member,
                   watch.query.caller_name),
       commit_index,

@@ -19,7 +19,7 @@ DENIED = grpc.StatusCode.PERMISSION_DENIED
 OUTSIDERS = ["bank03", "operator", "governor1", "validator"]
 # A new call needs a test here, unless it returns no business data.
 TESTED_CALLS = {"Submit", "GetBalance", "GetStatus", "Read", "Watch", "GetSignedTransfer"}
-TESTED_CALLS |= {"CheckReferences", "FindPayments"}
+TESTED_CALLS |= {"CheckReferences", "FindPayments", "Follow", "ListOpenPayments"}
 PUBLIC_CALLS = {"GetConsistencyProof", "GetReplicaStatus", "GetHistory", "SubmitProposal"}
 PUBLIC_CALLS |= {"ExchangeForkReport"}
 OPERATOR_CALLS = re.findall(r"rpc (\w+)\(", (SOURCE_DIRECTORY / "proto/lemark/v1/operator.proto").read_text())
@@ -69,7 +69,10 @@ def test_point_reads_are_denied_whether_or_not_the_key_exists(shared_cluster, se
     answers = client.read_queries(queries)
     assert [answer.failure.code for answer in answers] == [DENIED.value[0]] * len(queries)
     assert client.start_call("GetSignedTransfer", index=secret_id["index"]).code() == DENIED
-    assert client.start_call("Watch", member="bank01", max_count=100).code() == DENIED
+    for member in ("bank01", "*"):
+        assert client.start_call("Watch", member=member, max_count=100).code() == DENIED
+        assert client.open_feed_stream(member=member).code() == DENIED
+    assert client.start_call("ListOpenPayments", member="bank01").code() == DENIED
     payments = [{"identity": bytes(19) + b"\1" + bytes(28)}]
     assert client.start_call("FindPayments", member="bank01", payments=payments).code() == DENIED
 

@@ -70,6 +70,14 @@ class RawClient:
         )
         return method(iter(requests), TIMEOUT_SECONDS)
 
+    def open_feed_stream(self, indexes_only=False, **fields):
+        """Starts a Follow call, and returns the iterator of responses."""
+        method = self.channel.unary_stream(
+            "/lemark.v1.Ledger/Follow", None, ledger_pb2.FollowResponse.FromString
+        )
+        request = ledger_pb2.FollowRequest(feed=ledger_pb2.WatchRequest(**fields), indexes_only=indexes_only)
+        return method(request.SerializeToString(), TIMEOUT_SECONDS)
+
     def read_queries(self, queries):
         """Sends `queries` in one ReadRequest, and returns their answers in the same order."""
         responses = self.open_read_stream([ledger_pb2.ReadRequest(queries=queries)])

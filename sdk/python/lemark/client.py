@@ -22,6 +22,7 @@ from .encoding import encode_integer, parse_decimal
 from .errors import InvalidArgumentError, NotFoundError, UnavailableError
 from .external_signer import CheckedSigner
 from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
+from .feed_subscription import FeedSubscription
 from .identity import CHECKED_CONDITION, UNCHECKED_CONDITION, PaymentIdentity
 from .keys import Signer, is_pkcs11_uri, load_signing_key
 from .leaf import TransactionId
@@ -263,9 +264,12 @@ class Client:
     def get_payload(self, receipt: Receipt, *, allow_mismatch: bool = False) -> bytes:
         """Fetches the payload of a committed transfer, and verifies it and the member's signature.
 
-        Without `allow_mismatch`, the payload must also pass check_payload.
+        Without `allow_mismatch`, the payload must also pass check_payload. A payload that came with its feed
+        needs no call, and the receipt alone proves it.
         """
-        payload = read_payload(self._connections, receipt, self._get_deadline())
+        payload = receipt.feed_payload
+        if payload is None:
+            payload = read_payload(self._connections, receipt, self._get_deadline())
         if not allow_mismatch:
             check_payload(self._connections.verifier, receipt, payload)
         return payload
@@ -285,13 +289,15 @@ class Client:
         wait: bool = False,
         *,
         include_events: bool = False,
+        include_payloads: bool = False,
     ) -> TransferPage:
         """Reads one page of the entries that `member` submitted, and of the settled transfers that credit it.
 
         `member` defaults to this client. The page starts after `cursor`, or after the latest entry if it is
         None. With `wait`, an empty page returns only after a second. Raises RevokedCursorError if a disaster
         recovery discarded entries at or before `cursor`. `include_events` adds the member's commands, and the
-        opening events of its payments.
+        opening events of its payments. With `include_payloads`, get_payload needs no further call. An auditor
+        reads every member's entries with the member "*".
         """
         if cursor is not None and not 0 <= cursor < 1 << 64:
             raise InvalidArgumentError(f"cursor is {cursor}, expected an unsigned 64-bit integer")
@@ -300,6 +306,7 @@ class Client:
             cursor=cursor,
             start_at_end=cursor is None,
             include_events=include_events,
+            include_payloads=include_payloads,
             wait_ms=_WATCH_WAIT_MS if wait and cursor is not None else 0,
         )
         return read_page(self._connections, request, self._get_deadline())
@@ -311,24 +318,37 @@ class Client:
         incoming_only: bool = False,
         *,
         include_events: bool = False,
+        include_payloads: bool = False,
     ) -> Iterator[Receipt]:
         """Yields the entries of read_transfers without end, gap or repeat. `receipt.cursor` resumes it."""
         # A generator would not fix the start before its first next().
         if cursor is None:
             cursor = self.read_transfers(None, member).next_cursor
-        return self._follow_feed(cursor, member or self.name, incoming_only, include_events)
+        feed = ledger_pb2.WatchRequest(
+            member=member or self.name, include_events=include_events, include_payloads=include_payloads
+        )
+        return self._follow_feed(cursor, feed, incoming_only)
 
     def _follow_feed(
-        self, cursor: int, member: str, incoming_only: bool, include_events: bool
+        self, cursor: int, feed: ledger_pb2.WatchRequest, incoming_only: bool
     ) -> Iterator[Receipt]:
-        checker = SequenceChecker(member)
-        while True:
-            page = self.read_transfers(cursor, member, wait=True, include_events=include_events)
-            for receipt in page.receipts:
-                checker.check_entry(receipt)
-                if not incoming_only or is_incoming_payment(member, receipt):
-                    yield receipt
-            cursor = page.next_cursor
+        checker = SequenceChecker(feed.member)
+        subscription = FeedSubscription(self._connections, feed)
+        options = {"include_events": feed.include_events, "include_payloads": feed.include_payloads}
+        page = self.read_transfers(cursor, feed.member, **options)
+        try:
+            while True:
+                for receipt in page.receipts:
+                    checker.check_entry(receipt)
+                    if not incoming_only or is_incoming_payment(feed.member, receipt):
+                        yield receipt
+                self._check_process()
+                cursor = page.next_cursor
+                page = subscription.read_page(cursor) or self.read_transfers(
+                    cursor, feed.member, wait=not subscription.is_idle, **options
+                )
+        finally:
+            subscription.close_streams()
 
     def _get_deadline(self) -> float:
         return time.monotonic() + self._timeout

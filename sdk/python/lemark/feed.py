@@ -1,5 +1,6 @@
 """A member's feed: the entries that it submitted, and the settled transfers that credit it."""
 
+import hashlib
 from dataclasses import dataclass, replace
 
 from .authorization import Authorization, verify_authorization
@@ -13,6 +14,7 @@ from .receipt import Receipt
 from .transfer import Operation
 from .v1 import ledger_pb2
 
+ALL_MEMBERS = "*"  # As the member of an auditor's feed.
 _FULL_PAGE_BYTES = 512 << 10  # Approximately.
 
 
@@ -28,10 +30,10 @@ def _get_owner(account: str) -> str:
 
 
 def is_incoming_payment(member: str, receipt: Receipt) -> bool:
-    return (
-        receipt.is_settled
-        and _get_owner(receipt.transfer.creditor_account) == member != receipt.transfer.member
-    )
+    if not receipt.is_settled:
+        return False
+    creditor = _get_owner(receipt.transfer.creditor_account)
+    return member in (creditor, ALL_MEMBERS) and creditor != receipt.transfer.member
 
 
 class _PageConfirmation:
@@ -69,6 +71,47 @@ class _PageConfirmation:
         return replace(confirmed, is_at_end=is_at_end) if is_as_long or len(pages) > 2 else None
 
 
+def _is_in_feed(request: ledger_pb2.WatchRequest, receipt: Receipt) -> bool:
+    transfer = receipt.leaf.body
+    is_own = isinstance(transfer, ExecutedTransfer) and request.member in (transfer.member, ALL_MEMBERS)
+    is_selected = request.include_events or receipt.leaf.kind != EntryKind.EVENT
+    return (is_own and is_selected) or is_incoming_payment(request.member, receipt)
+
+
+def verify_page(
+    connections: Connections,
+    replica: Replica,
+    request: ledger_pb2.WatchRequest,
+    cursor_index: int,
+    response: ledger_pb2.WatchResponse,
+    codec: CursorCodec,
+) -> TransferPage:
+    """Checks the receipts and payloads, and that the entries belong to the feed and follow `cursor_index`."""
+    receipts = [
+        receipt for message in response.receipts for receipt in connections.verify_range(replica, message)
+    ]
+    if request.start_at_end and receipts:
+        raise VerificationError("a page that starts at the end of the feed has entries")
+    previous_index = cursor_index
+    for receipt in receipts:
+        if receipt.index <= previous_index or not _is_in_feed(request, receipt):
+            raise VerificationError(f"entry {receipt.index} is out of order, or is not in the feed")
+        previous_index = receipt.index
+    for receipt, payload in zip(receipts, response.payloads):
+        if hashlib.sha256(payload).digest() == receipt.transfer.payload_digest:
+            receipt.feed_payload = payload
+        elif payload:
+            raise VerificationError(f"the payload of entry {receipt.index} has another digest")
+    if not previous_index <= response.next_cursor <= response.commit_index:
+        raise UnavailableError(
+            f"next_cursor {response.next_cursor} is outside {previous_index} to {response.commit_index}"
+        )
+    next_cursor = codec.encode_index(response.next_cursor)
+    if codec.decode_cursor(next_cursor) != response.next_cursor:
+        raise UnavailableError(f"next_cursor {response.next_cursor} is no ledger index")
+    return TransferPage(receipts, next_cursor, response.next_cursor == response.commit_index)
+
+
 def read_page(
     connections: Connections,
     request: ledger_pb2.WatchRequest,
@@ -95,33 +138,12 @@ def read_page(
         response = connections.call_replica(
             replica, "Watch", request, ledger_pb2.WatchResponse, timeout, _FULL_PAGE_BYTES
         )
-        receipts = [
-            receipt for message in response.receipts for receipt in connections.verify_range(replica, message)
-        ]
-        if request.start_at_end and receipts:
-            raise VerificationError("a page that starts at the end of the feed has entries")
-        previous_index = request.cursor
-        for receipt in receipts:
-            transfer = receipt.leaf.body
-            is_own = isinstance(transfer, ExecutedTransfer) and transfer.member == request.member
-            is_selected = request.include_events or receipt.leaf.kind != EntryKind.EVENT
-            if receipt.index <= previous_index or not (
-                (is_own and is_selected) or is_incoming_payment(request.member, receipt)
-            ):
-                raise VerificationError(f"entry {receipt.index} is out of order, or is not in the feed")
-            previous_index = receipt.index
-        if not previous_index <= response.next_cursor <= response.commit_index:
-            raise UnavailableError(
-                f"next_cursor {response.next_cursor} is outside {previous_index} to {response.commit_index}"
-            )
+        page = verify_page(connections, replica, request, request.cursor, response, codec)
         if response.commit_index < request.min_commit_index:
             raise UnavailableError(
                 f"commit_index {response.commit_index} is below {request.min_commit_index}"
             )
-        next_cursor = codec.encode_index(response.next_cursor)
-        if codec.decode_cursor(next_cursor) != response.next_cursor:
-            raise UnavailableError(f"next_cursor {response.next_cursor} is no ledger index")
-        return TransferPage(receipts, next_cursor, response.next_cursor == response.commit_index)
+        return page
 
     def confirm_page(
         replica: Replica, page: TransferPage | InvalidArgumentError
@@ -184,7 +206,7 @@ class SequenceChecker:
             (transfer.debtor_account, transfer.debtor_sequence),
             (transfer.creditor_account, transfer.creditor_sequence),
         ):
-            if _get_owner(account) != self._member:
+            if self._member not in (_get_owner(account), ALL_MEMBERS):
                 continue
             previous_sequence, previous_cursor = self._positions.get(
                 (account, transfer.currency), (sequence - 1, 0)

@@ -14,7 +14,9 @@ RECEIPT_HEADER = "c2sp.org/tlog-proof@v1"
 class Receipt:
     """Proves that a ledger entry is committed. A rejected or open payment has one too: check `is_settled`."""
 
-    __slots__ = ("leaf_bytes", "index", "certificate", "_build_proof", "_cursor_codec", "_leaf")
+    __slots__ = (
+        "leaf_bytes", "index", "certificate", "feed_payload", "_build_proof", "_cursor_codec", "_leaf"
+    )
 
     def __init__(
         self,
@@ -28,6 +30,7 @@ class Receipt:
         self.leaf_bytes = leaf_bytes
         self.index = index
         self.certificate = certificate
+        self.feed_payload: bytes | None = None  # For Client.get_payload. Only its digest is verified.
         self._build_proof = build_proof
         self._cursor_codec = cursor_codec
         self._leaf: Leaf | None = None

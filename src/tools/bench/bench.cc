@@ -7,6 +7,7 @@
 
 #include "common/file.h"
 #include "common/named_thread.h"
+#include "tools/bench/feed_monitor.h"
 #include "tools/bench/latency_plot.h"
 #include "tools/bench/report.h"
 #include "tools/bench/stage_monitor.h"
@@ -85,6 +86,7 @@ bool run_bench(const BenchOptions& options) {
   const auto workload = options.workload_path.empty() ? create_synthetic_workload(options, members)
                                                       : load_file_workload(options, members);
   LoadRunner runner(members, options.connection.get_timeout(), measurements);
+  FeedMonitor feeds(options, members, measurements);
   workload->prepare_accounts(runner);
   measurements.duration = workload->get_duration();
   measurements.account_count = workload->get_accounts().size();
@@ -101,6 +103,7 @@ bool run_bench(const BenchOptions& options) {
   measurements.resubmission_count = members.get_resubmission_count() - setup_resubmission_count;
   const Json stages = stage_monitor.summarize_run();
   if (options.is_coordinated) wait_for_coordinator("finished");
+  feeds.finish_feeds();
   const ValidatorSummary validator_summary = validator.summarize_run();
   check_balances(workload->get_accounts(), members, measurements);
 

@@ -112,6 +112,12 @@ void register_bench_commands(CLI::App& app) {
   add_traffic_options(command, *options);
   command.add_option("--workload", options->workload_path, "JSON Lines schedule to replay instead")
       ->check(CLI::ExistingFile);
+  command
+      .add_flag(
+          "--feeds", options->follows_feeds,
+          "Every member follows its incoming payments with their payloads. Reports the latency from the "
+          "scheduled send; several processes need synchronized clocks")
+      ->excludes("--workload");
   add_output_option(command, "--record", options->record_path, "File to save every request and answer to");
   add_output_option(command, "--plot", options->plot_path, "SVG file to plot latency over time to");
   add_validator_option(command, options->validator_address);

@@ -135,6 +135,8 @@ void LoadRunner::handle_receipt(const SentTransfer& sent, const Receipt& receipt
   if (transfer.result.outcome != Outcome::settled) {
     ++measurements_.rejected_count;
   } else if (is_new_receipt(receipt.get_index())) {
+    if (get_account_owner(transfer.fields.creditor_account) != transfer.fields.member)
+      ++measurements_.interbank_count;
     if (sent.debtor != nullptr)
       sent.debtor->apply_settlement(-sent.amount_minor, transfer.result.debtor_sequence);
     if (sent.creditor != nullptr) {

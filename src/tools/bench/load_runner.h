@@ -27,7 +27,11 @@ class LoadRunner {
 
   // For a schedule that may repeat a transfer: accounts change once per index above `initial_index`.
   void ignore_repeated_receipts(LogIndex initial_index) { initial_index_ = initial_index; }
-  void start_clock(TimePoint start_time) { start_time_ = start_time; }
+  void start_clock(TimePoint start_time) {
+    start_time_ = start_time;
+    start_timestamp_ = get_current_timestamp() - get_offset().count();
+  }
+  Timestamp to_timestamp(Duration offset) const { return start_timestamp_ + offset.count(); }
   Duration get_offset() const { return std::chrono::duration_cast<Duration>(Clock::now() - start_time_); }
 
   void send_transfer(Duration offset, ScheduledTransfer transfer);
@@ -61,6 +65,7 @@ class LoadRunner {
   const Duration timeout_;
   Measurements& measurements_;
   TimePoint start_time_;
+  Timestamp start_timestamp_ = 0;
   std::optional<LogIndex> initial_index_;
   alignas(64) std::atomic<size_t> unanswered_bytes_ = 0;
   alignas(64) std::mutex mutex_;

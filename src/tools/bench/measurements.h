@@ -60,6 +60,9 @@ struct Measurements {
   // Transfer latencies, by the part of the schedule in which they were due.
   std::vector<Histogram> intervals = std::vector<Histogram>(interval_count);
   Histogram read_latencies;
+  Histogram feed_latencies;  // Until the creditor has verified the receipt and the payload.
+  std::atomic<uint64_t> interbank_count =
+      0;  // The settled payments to another member, which a feed must have.
   FailureCounter missed_transfers;
   FailureCounter missed_reads;
   FailureCounter wrong_answers;  // Stale reads, and final balances that the receipts do not explain.

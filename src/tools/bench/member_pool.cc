@@ -23,7 +23,8 @@ double estimate_thread_count(const BenchOptions& options, double rate, size_t co
   const double read_rate = rate * options.read_fraction / (1 - options.read_fraction);
   const double batch_rate =
       std::max(rate / static_cast<double>(options.transfers_per_signature), std::min(rate, paced_rate));
-  return rate / max_connection_rate + read_rate / 8000 + batch_rate / 6000;
+  const double feed_rate = options.follows_feeds ? rate : 0;
+  return rate / max_connection_rate + read_rate / 8000 + batch_rate / 6000 + feed_rate / 10'000;
 }
 
 std::vector<ClientThread> start_threads(const BenchOptions& options, double estimated_count) {
@@ -187,6 +188,10 @@ void MemberPool::create_clients(const BenchOptions& options, const std::vector<I
   for (size_t index = members_.size(); index-- > 0;) {
     Member& member = members_[index];
     member.reader = create_client(index, timeout, 1);
+    if (options.follows_feeds) {
+      member.follower = std::make_unique<Client>(member.context, identities[index].name,
+                                                 identities[index].key, ClientOptions{.timeout = timeout});
+    }
     if (has_resubmission) member.status_poller = create_client(index, attempt_timeout, 1);
     if (has_resubmission || options.bulk_transfer_count > 0) {
       member.bulk_writer = create_client(index, timeout, max_batch_transfer_count);

@@ -43,6 +43,8 @@ class MemberPool {
   void read_status(size_t member_index, StatusQuery query, ReplicaId replica,
                    Callback<TransferAnswer> callback);
   void resolve_created_at(size_t member_index, std::string reference, Callback<Timestamp> callback);
+  // Requires options.follows_feeds.
+  Client& get_follower(size_t member_index) { return *members_[member_index].follower; }
   void flush_record();
 
  private:
@@ -55,6 +57,7 @@ class MemberPool {
     std::atomic<size_t> transfer_count = 0;
     // Separate from the writers, so that the busiest member's work spreads over two threads.
     std::unique_ptr<Client> reader;
+    std::unique_ptr<Client> follower;
     std::unique_ptr<Client> bulk_writer;
     std::unique_ptr<Client> status_poller;
     std::unique_ptr<Resubmitter> resubmitter;

@@ -34,6 +34,7 @@ struct BenchOptions {
   bool has_identities = false;
   bool confirms_reads = false;  // Otherwise a wrong answer of any replica shows.
   bool is_ledger_wide = false;
+  bool follows_feeds = false;
   double burst_factor = 1;
   double resubmit_seconds = 0;  // 0 leaves retries to the client library.
   double max_resubmit_ratio = 3;

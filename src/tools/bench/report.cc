@@ -26,6 +26,13 @@ Json list_failures(const BenchOptions& options, const Measurements& measurements
     failures.push_back(
         fmt::format("{} {}; the first: {}", counter->get_count(), label, counter->get_first_description()));
   }
+  // The creditors of a ledger-wide run are also in other processes.
+  if (options.follows_feeds && !options.is_ledger_wide &&
+      measurements.feed_latencies.get_count() < measurements.interbank_count) {
+    failures.push_back(fmt::format("the feeds have {} of {} payments between members",
+                                   measurements.feed_latencies.get_count(),
+                                   measurements.interbank_count.load()));
+  }
   if (validator.verdict == "invalid") failures.push_back("the validator reports: " + validator.detail);
   if (validator.lost_window_count > 0 && !options.allow_partial) {
     failures.push_back(
@@ -98,6 +105,11 @@ void print_breakdown(const Json& report) {
     fmt::print("Bulk       {} transfers, the slowest file in {:.0f} ms\n", bulk.at("count").get<uint64_t>(),
                bulk.at("max_ms").get<double>());
   }
+  if (const Json& feeds = report.at("feeds"); feeds.at("count") != 0) {
+    fmt::print("Feeds      {} payments at their creditors, p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n",
+               feeds.at("count").get<uint64_t>(), feeds.at("p50_ms").get<double>(),
+               feeds.at("p99_ms").get<double>(), feeds.at("max_ms").get<double>());
+  }
   for (const auto& [replica, stages] : report.at("stages").items()) {
     std::vector<std::string> parts;
     for (const auto& [name, stage] : stages.items()) {
@@ -159,6 +171,8 @@ Json build_report(const BenchOptions& options, const MemberPool& members, const 
       {"seconds", describe_periods(options, measurements, seconds)},
       {"reads", describe_latencies(options, measurements.read_latencies)},
       {"bulk", describe_latencies(options, measurements.bulk_latencies)},
+      {"feeds", describe_latencies(options, measurements.feed_latencies)},
+      {"interbank_count", measurements.interbank_count.load()},
       {"stages", stages},
       {"failures", list_failures(options, measurements, validator)}};
 }

@@ -94,8 +94,10 @@ class SyntheticWorkload final : public Workload {
           // A balance is a random walk. This funding is about ten standard deviations of it.
           const double debit_count =
               estimate_transfer_count(account.member_index) * rank_shares[index / rates_.size()];
-          const auto amount_minor =
-              static_cast<uint64_t>(10 + 8 * std::sqrt(debit_count)) * max_transfer_amount_minor;
+          // Payments to other processes do not return to this account.
+          const double drift_count = has_remote_creditors() ? debit_count / 2 : 0;
+          const auto amount_minor = static_cast<uint64_t>(10 + 8 * std::sqrt(debit_count) + drift_count) *
+                                    max_transfer_amount_minor;
           account.apply_settlement(static_cast<int64_t>(amount_minor), 1);
           return TransferRequest{.reference = format_funding_reference(index),
                                  .debtor_account = members_.get_member(account.member_index).name,
@@ -123,6 +125,7 @@ class SyntheticWorkload final : public Workload {
     for (uint64_t number = thread_index; next_seconds; number += sender_count) {
       const double seconds = *next_seconds;
       runner.send_transfer(to_duration(seconds), generate_transfer(generate_reference(number, generator),
+                                                                   runner.to_timestamp(to_duration(seconds)),
                                                                    select_member, generator));
       next_seconds = schedule.take_arrival(generator);
       due_read_count += reads_per_transfer;
@@ -140,6 +143,8 @@ class SyntheticWorkload final : public Workload {
   const AccountList& get_accounts() const override { return accounts_; }
 
  private:
+  bool has_remote_creditors() const { return options_.follows_feeds && options_.is_ledger_wide; }
+
   size_t get_sender_count() const {
     double rate = 0;
     for (const MemberRate& member : rates_)
@@ -169,7 +174,7 @@ class SyntheticWorkload final : public Workload {
           ScheduledTransfer transfer = generate_transfer(
               options_.has_uuid_references ? generate_reference(0, generator)
                                            : fmt::format("{}-{}-{}", run_id_, file_index, row_index),
-              [&] { return member_index; }, generator);
+              runner.to_timestamp(to_duration(seconds)), [&] { return member_index; }, generator);
           transfer.is_bulk = true;
           runner.send_transfer(to_duration(seconds), std::move(transfer));
         }
@@ -227,8 +232,8 @@ class SyntheticWorkload final : public Workload {
   }
 
   template <typename SelectMember>
-  ScheduledTransfer generate_transfer(std::string reference, const SelectMember& select_member,
-                                      RandomGenerator& generator) {
+  ScheduledTransfer generate_transfer(std::string reference, Timestamp send_time,
+                                      const SelectMember& select_member, RandomGenerator& generator) {
     ScheduledTransfer transfer;
     // Both are drawn again, so that every account's expected debits equal its expected credits.
     while (transfer.debtor == transfer.creditor) {
@@ -238,16 +243,25 @@ class SyntheticWorkload final : public Workload {
     transfer.member_index = transfer.debtor->member_index;
     TransferRequest& request = transfer.request;
     request = {.reference = std::move(reference),
-               .created_at = get_current_timestamp(),
+               .created_at = options_.follows_feeds ? send_time : get_current_timestamp(),
                .debtor_account = transfer.debtor->name,
                .creditor_account = transfer.creditor->name,
                .amount_minor = 1 + generator() % max_transfer_amount_minor,
                .currency = currency_.code};
+    const MemberRecord* creditor = &members_.get_member(transfer.creditor->member_index);
+    if (has_remote_creditors()) {
+      const MemberRecord& drawn = members_.get_configuration().members[member_distribution_(generator)];
+      // Of another process's accounts, only the settlement account has a known name.
+      if (!members_.find_member_index(drawn.name)) {
+        creditor = &drawn;
+        request.creditor_account = drawn.name;
+        transfer.creditor = nullptr;
+      }
+    }
     if (options_.has_identities) request.condition.identity = generate_identity(generator);
     request.payload = payloads_.generate_payload(
         request, format_amount(static_cast<int64_t>(request.amount_minor), currency_.minor_digits),
-        members_.get_member(transfer.member_index).bic,
-        members_.get_member(transfer.creditor->member_index).bic, generator);
+        members_.get_member(transfer.member_index).bic, creditor->bic, generator);
     return transfer;
   }
 
@@ -278,6 +292,7 @@ class SyntheticWorkload final : public Workload {
   const uint64_t burst_seed_ = std::random_device{}();
   const std::vector<MemberRate> rates_;
   const ZipfDistribution rank_distribution_;
+  const ZipfDistribution member_distribution_ = create_zipf_distribution(members_.get_population_size());
   AccountList accounts_;
 };
 

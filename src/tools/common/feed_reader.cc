@@ -50,7 +50,7 @@ TransferPage FeedReader::read_page() {
   }
   if (!request.last_index) {
     query_.cursor = page.next_cursor;
-    if (page.is_at_end) return std::move(page);
+    if (page.is_at_end || page.is_pushed) return std::move(page);
     backlog_end_index_ = client_.get_consistency_proof({}).certificate.checkpoint.id.index;
   } else if (end_index < *request.last_index) {
     requests_.push_front(request_page(page.next_cursor, request.last_index));

@@ -10,6 +10,7 @@
 
 #include "client/fork_detector.h"
 #include "common/file.h"
+#include "payload/payload_report.h"
 #include "tools/common/connect.h"
 #include "tools/common/feed_reader.h"
 #include "tools/common/output_option.h"
@@ -33,6 +34,8 @@ struct WatchOptions {
   bool starts_at_end = false;
   bool stops_at_end = false;
   bool is_incoming_only = false;
+  bool has_all_members = false;
+  bool includes_payloads = false;
   bool includes_events = false;
   uint64_t max_count = UINT64_MAX;
   bool use_json = false;
@@ -47,8 +50,10 @@ std::optional<FeedCursor> load_cursor(const WatchOptions& options) {
   return options.starts_at_end ? std::nullopt : std::optional(options.cursor);
 }
 
-void print_entry(const Receipt& receipt, const Leaf& leaf, FeedCursor cursor, ReceiptFormatter& formatter,
-                 bool use_json) {
+void print_entry(const ClientContext& context, const TransferPage& page, size_t offset, const Leaf& leaf,
+                 ReceiptFormatter& formatter, bool use_json) {
+  const Receipt& receipt = page.receipts[offset];
+  const FeedCursor cursor = page.get_cursor(receipt);
   Json report = describe_leaf(*receipt.get_range().configuration, leaf);
   if (!use_json) {
     fmt::print("{}  {}  {}  reference {}\n", cursor, format_timestamp(leaf.ledger_time),
@@ -57,6 +62,9 @@ void print_entry(const Receipt& receipt, const Leaf& leaf, FeedCursor cursor, Re
   }
   report["cursor"] = cursor;
   report["receipt"] = formatter.format_receipt(receipt);
+  if (!page.payloads.empty())
+    add_payload_report(*context.get_configurations(), *receipt.get_range().configuration, leaf,
+                       page.payloads[offset], report);
   fmt::print("{}\n", report.dump());
 }
 
@@ -89,16 +97,20 @@ void check_for_fork(Client& client, const std::string& member,
 }
 
 void run_watch(const WatchOptions& options) {
-  const auto client = options.member.empty() ? connect_member(options.connection, "")
-                                             : connect_client(options.connection, options.member);
+  const auto client = options.member.empty() && !options.has_all_members
+                          ? connect_member(options.connection, "")
+                          : connect_client(options.connection, options.member);
   // A mistyped account would otherwise give an empty feed.
   if (!options.account.empty()) client->get_balance({options.account, options.currency});
-  const WatchQuery query{.member = options.member.empty() ? client->get_name() : options.member,
+  const std::string member = options.member.empty() ? client->get_name() : options.member;
+  const WatchQuery query{.member = options.has_all_members ? std::string(all_members) : member,
                          .cursor = load_cursor(options),
                          .account = options.account,
                          .currency = options.currency,
                          .wait = options.stops_at_end ? Duration() : max_watch_wait,
-                         .includes_events = options.includes_events};
+                         .includes_events = options.includes_events,
+                         .includes_payloads = options.includes_payloads,
+                         .is_following = true};
   FeedReader feed(*client, query);
   std::optional<FeedCursor> saved_cursor = query.cursor;
   SequenceChecker sequence_checker(query);
@@ -106,7 +118,8 @@ void run_watch(const WatchOptions& options) {
   std::shared_ptr<const CommitCertificate> previous_certificate;  // Of the last page with a receipt.
   for (uint64_t printed_count = 0;;) {
     const TransferPage page = feed.read_page();
-    for (const Receipt& receipt : page.receipts) {
+    for (size_t offset = 0; offset < page.receipts.size(); ++offset) {
+      const Receipt& receipt = page.receipts[offset];
       const Leaf leaf = receipt.get_leaf();
       const FeedCursor cursor = page.get_cursor(receipt);
       try {
@@ -116,7 +129,7 @@ void run_watch(const WatchOptions& options) {
         throw;
       }
       if (options.is_incoming_only && !is_incoming_payment(query.member, leaf)) continue;
-      print_entry(receipt, leaf, cursor, formatter, options.use_json);
+      print_entry(client->get_context(), page, offset, leaf, formatter, options.use_json);
       if (++printed_count == options.max_count) return save_cursor(options, cursor);
     }
     if (!page.receipts.empty()) previous_certificate = page.receipts.back().get_range().receipts.certificate;
@@ -133,12 +146,16 @@ void register_watch_commands(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("watch", "Print a member's transfers in ledger order, as they commit");
   add_connection_options(command, options->connection);
-  command.add_option("--member", options->member,
-                     "Member whose transfers to print (default: the owner of the key)");
+  CLI::Option* member = command.add_option("--member", options->member,
+                                           "Member whose transfers to print (default: the owner of the key)");
   CLI::Option* account =
       command.add_option("--account", options->account, "Print only the entries of this account");
   CLI::Option* currency = add_currency_option(command, options->currency)->required(false)->needs(account);
   account->needs(currency);
+  command
+      .add_flag("--all-members", options->has_all_members,
+                "Print every member's transfers, with an auditor's key")
+      ->excludes(member, account);
   command.add_flag("--incoming", options->is_incoming_only, "Print only settled payments from other members");
   command.add_flag("--events", options->includes_events,
                    "Also print when a payment joins the queue, and the commands on it");
@@ -152,8 +169,10 @@ void register_watch_commands(CLI::App& app) {
   command.add_flag("--no-follow", options->stops_at_end, "Exit after the latest committed entry");
   command.add_option("--count", options->max_count, "Exit after this many transfers")
       ->check(CLI::PositiveNumber);
-  command.add_flag("--json", options->use_json,
-                   "Print one JSON object per line, with its cursor and its receipt");
+  CLI::Option* json = command.add_flag("--json", options->use_json,
+                                       "Print one JSON object per line, with its cursor and its receipt");
+  command.add_flag("--payloads", options->includes_payloads, "Add each transfer's verified payload")
+      ->needs(json);
   command.callback([options] { run_watch(*options); });
 }
 

@@ -86,6 +86,24 @@ class FindPaymentsResponse(_message.Message):
     searched_id: TransactionId
     def __init__(self, candidates: _Optional[_Iterable[_Union[FindPaymentsResponse.Candidate, _Mapping]]] = ..., searched_id: _Optional[_Union[TransactionId, _Mapping]] = ..., commit_index: _Optional[int] = ...) -> None: ...
 
+class FollowRequest(_message.Message):
+    __slots__ = ["feed", "indexes_only"]
+    FEED_FIELD_NUMBER: _ClassVar[int]
+    INDEXES_ONLY_FIELD_NUMBER: _ClassVar[int]
+    feed: WatchRequest
+    indexes_only: bool
+    def __init__(self, feed: _Optional[_Union[WatchRequest, _Mapping]] = ..., indexes_only: bool = ...) -> None: ...
+
+class FollowResponse(_message.Message):
+    __slots__ = ["certificate", "indexes", "page"]
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
+    INDEXES_FIELD_NUMBER: _ClassVar[int]
+    PAGE_FIELD_NUMBER: _ClassVar[int]
+    certificate: Certificate
+    indexes: _containers.RepeatedScalarFieldContainer[int]
+    page: WatchResponse
+    def __init__(self, page: _Optional[_Union[WatchResponse, _Mapping]] = ..., certificate: _Optional[_Union[Certificate, _Mapping]] = ..., indexes: _Optional[_Iterable[int]] = ...) -> None: ...
+
 class ForkProof(_message.Message):
     __slots__ = ["consistency_proof", "longer", "prefix_root", "shorter"]
     CONSISTENCY_PROOF_FIELD_NUMBER: _ClassVar[int]
@@ -542,11 +560,13 @@ class TransactionId(_message.Message):
     def __init__(self, term: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
-    __slots__ = ["account", "currency", "cursor", "include_events", "is_cursor_checked", "last_index", "max_count", "member", "min_commit_index", "settled_only", "start_at_end", "wait_ms"]
+    __slots__ = ["account", "currency", "cursor", "include_events", "include_payloads", "incoming_only", "is_cursor_checked", "last_index", "max_count", "member", "min_commit_index", "settled_only", "start_at_end", "wait_ms"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     CURRENCY_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     INCLUDE_EVENTS_FIELD_NUMBER: _ClassVar[int]
+    INCLUDE_PAYLOADS_FIELD_NUMBER: _ClassVar[int]
+    INCOMING_ONLY_FIELD_NUMBER: _ClassVar[int]
     IS_CURSOR_CHECKED_FIELD_NUMBER: _ClassVar[int]
     LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
     MAX_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -559,6 +579,8 @@ class WatchRequest(_message.Message):
     currency: str
     cursor: int
     include_events: bool
+    include_payloads: bool
+    incoming_only: bool
     is_cursor_checked: bool
     last_index: int
     max_count: int
@@ -567,17 +589,19 @@ class WatchRequest(_message.Message):
     settled_only: bool
     start_at_end: bool
     wait_ms: int
-    def __init__(self, member: _Optional[str] = ..., cursor: _Optional[int] = ..., start_at_end: bool = ..., account: _Optional[str] = ..., currency: _Optional[str] = ..., max_count: _Optional[int] = ..., wait_ms: _Optional[int] = ..., min_commit_index: _Optional[int] = ..., settled_only: bool = ..., last_index: _Optional[int] = ..., is_cursor_checked: bool = ..., include_events: bool = ...) -> None: ...
+    def __init__(self, member: _Optional[str] = ..., cursor: _Optional[int] = ..., start_at_end: bool = ..., account: _Optional[str] = ..., currency: _Optional[str] = ..., max_count: _Optional[int] = ..., wait_ms: _Optional[int] = ..., min_commit_index: _Optional[int] = ..., settled_only: bool = ..., last_index: _Optional[int] = ..., is_cursor_checked: bool = ..., include_events: bool = ..., incoming_only: bool = ..., include_payloads: bool = ...) -> None: ...
 
 class WatchResponse(_message.Message):
-    __slots__ = ["commit_index", "next_cursor", "receipts"]
+    __slots__ = ["commit_index", "next_cursor", "payloads", "receipts"]
     COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    PAYLOADS_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     commit_index: int
     next_cursor: int
+    payloads: _containers.RepeatedScalarFieldContainer[bytes]
     receipts: _containers.RepeatedCompositeFieldContainer[ReceiptRange]
-    def __init__(self, receipts: _Optional[_Iterable[_Union[ReceiptRange, _Mapping]]] = ..., next_cursor: _Optional[int] = ..., commit_index: _Optional[int] = ...) -> None: ...
+    def __init__(self, receipts: _Optional[_Iterable[_Union[ReceiptRange, _Mapping]]] = ..., next_cursor: _Optional[int] = ..., commit_index: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class PaymentState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []
