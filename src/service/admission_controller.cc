@@ -153,6 +153,13 @@ bool AdmissionController::has_capacity(const Account& account, Duration now) {
          std::cmp_less(account.waiting_count_, queue_limit_);
 }
 
+// Only admissions and departures update is_overloaded_, and both may have ended.
+bool AdmissionController::is_overloaded(Duration now) const {
+  if (!is_overloaded_) return false;
+  const std::scoped_lock lock(mutex_);
+  return now < std::max(period_.start_time, denial_time_) + min_overload_duration;
+}
+
 bool AdmissionController::admits_member(const Account& account, Duration now) {
   if (!is_overloaded_) return true;
   const std::scoped_lock lock(mutex_);

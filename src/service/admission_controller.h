@@ -73,7 +73,7 @@ class AdmissionController {
     const int64_t interval_number_;
   };
 
-  bool is_overloaded() const { return is_overloaded_; }
+  bool is_overloaded(Duration now) const;
   // False if the member's streams must pause.
   bool admits_member(const Account& account, Duration now);
   // The member's waiting batches, over an equal part of the queue's limit.

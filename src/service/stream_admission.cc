@@ -35,7 +35,7 @@ StreamAdmission::Decision StreamAdmission::decide_request(Request& request, Dura
   if (now >= turn_start_time_ + max_turn_duration) reservations_.clear();
   const bool has_waited = request.arrival_time < turn_start_time_;
   const bool is_in_turn = has_waited || !reservations_.empty();
-  if (!controller_.is_overloaded()) oldest_fraction_ = 1;
+  if (oldest_fraction_ < 1 && !controller_.is_overloaded(now)) oldest_fraction_ = 1;
   const bool is_selective = has_waited || oldest_fraction_ < 1;
   if (!is_in_turn && !is_selective && !refused_range_) return Decision::admitted;
 

@@ -89,7 +89,7 @@ TEST_F(AdmissionControllerTest, BoundsTheWaitAtFullRateAndEndsWithTheOverload) {
   EXPECT_GE(controller_.get_queue_delay(now_), AdmissionController::target_delay);
   discard_input();
   simulate_load(700ms, {2, 2}, 10);
-  EXPECT_FALSE(controller_.is_overloaded());
+  EXPECT_FALSE(controller_.is_overloaded(now_));
   members_[0].pause_count = 0;
   simulate_load(100ms, {50, 0}, 10);
   EXPECT_EQ(members_[0].pause_count, 0);
@@ -136,7 +136,9 @@ TEST_F(AdmissionControllerTest, BlockedMemberAndUnusedReservationsKeepNoOtherMem
 TEST_F(AdmissionControllerTest, IdleTimeEndsTheLimit) {
   simulate_load(2s, {30, 0}, 10);
   members_[0].tickets.clear();
+  EXPECT_TRUE(controller_.is_overloaded(now_));
   now_ += 2s;
+  EXPECT_FALSE(controller_.is_overloaded(now_));
   EXPECT_EQ(controller_.get_queue_delay(now_), Duration());
   for (int count = 0; count < 10'000; ++count) {
     ASSERT_TRUE(controller_.admits_member(members_[0].account, now_));

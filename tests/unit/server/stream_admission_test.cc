@@ -80,6 +80,7 @@ TEST_F(StreamAdmissionTest, RequestWithoutPositionIsRefusedAfterALongPauseOrBehi
 TEST_F(StreamAdmissionTest, AdmitsOlderRequestsFirst) {
   std::array<int, 3> admitted_counts{};
   for (int turn = 0; turn < 40; ++turn) {
+    ASSERT_FALSE(controller_.select_account({}, now_));  // Keeps the origin overloaded.
     while (tickets_.size() > 50) tickets_.pop_front();
     pause_time_ = now_;
     start_turn(100ms);
