@@ -330,7 +330,12 @@ bool Connection::write_socket() {
   if (output.empty()) return true;
   const ssize_t size = send(descriptor_, output.data(), output.size(), MSG_NOSIGNAL);
   if (size < 0 && errno != EAGAIN && errno != EINTR) close_connection(std::generic_category().message(errno));
-  if (size > 0) output.erase(output.begin(), output.begin() + size);
+  if (size > 0) {
+    output.erase(output.begin(), output.begin() + size);
+    // The next message may then carry the ACK of the answer. Linux reverts this after each delayed ACK.
+    const int is_quick = 0;
+    setsockopt(descriptor_, IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof is_quick);
+  }
   // The allocator gives the next connection this buffer, while it is still in the CPU's cache.
   if (output.empty()) output = Bytes();
   return output.empty();
