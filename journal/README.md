@@ -79,6 +79,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [payload-check](payload-check.md) | The reader compares a payload with its transfer |
 | [client-origins](client-origins.md) | How a client selects a replica |
 | [client-streams](client-streams.md) | How the libraries send checked transfers, and keep their signed order |
+| [paused-streams](paused-streams.md) | An overloaded origin pauses streams instead of refusing requests |
 | [client-flow-control](client-flow-control.md) | The clients' window, gradual moves, open read attempts and the cost of the load generator |
 | [client-batching](client-batching.md) | When the client library sends a batch |
 | [python-client](python-client.md) | The Python client and the browser verifier |

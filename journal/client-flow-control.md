@@ -55,7 +55,7 @@ Wrong guesses: that not ordering those batches would suffice, and that the timeo
 **The goal of 90% is missed, at 30 to 60%.** The generator still sends 390,000 requests a second, and the RPC threads use 4.6 of the 12 cores, against 3.4 with congestion control. A faster answer only makes it resend sooner.
 The final code had one pair of runs, with three replicas on three contended cores that can complete 11,500/s. At 2,000/s and a surge of 22,000/s, it kept 3,200/s, against 1,200 before.
 On one contended core for three replicas, where those threads take 60% of the CPU, the checks gain much less: 100 to 500/s, against 1,500 to 2,700/s with congestion control. No profile was taken.
-Not tried: to stop reading a stream that ignores its retry delay.
+[paused-streams](paused-streams.md) continues this.
 
 ## Origins
 
