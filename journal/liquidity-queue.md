@@ -33,6 +33,19 @@ Found on the way:
 | Instructions in `execute_frame`, for 153,600 plain transfers (`frame_benchmark` under callgrind, one run, no open payment) | 476.55 M | 476.68 M |
 | The same with preparation, leaves and commit | 4,981 M | 4,986 M |
 
+`ledger_benchmark`, one run of 200 frames with 25 plain transfers and a checkpoint each, on a loaded machine:
+
+| Queued payments | Median | p99 |
+|---|---|---|
+| 0 | 30 us | 98 us |
+| 100,000 | 51 us | 498 us |
+| 100,000, and a netting pass in the frame (one frame a second) | 494 us | 4.0 ms |
+
+Three real replicas took 160,000 gridlocked payments from three files, and lost their leader. Netting settled 96,349 in about 100 s, and the other 63,651 expired within 3 s.
+The reports added up to the balances. The latency of other transfers beside such a queue was not measured.
+
+600 further seeds of `lemark-sim --queues` and 3,000 generated histories passed. The generated histories found each of six bugs that were planted in the scheduler and in netting.
+
 ## Wrong guesses
 
 - The audit discards payloads before its model runs. A command's body is its payload, so the first audit of a real cluster with a cancel failed.
@@ -42,4 +55,5 @@ Found on the way:
 
 - The results of a frame have one outcome value left. Stage 2 needs a wider encoding.
 - Two replicas must confirm a list of open payments. Under heavy churn they can disagree until the timeout.
+- Netting settles at most 1,024 payments a second, in one currency. A pass that settles nothing sees the same candidates again, so a cycle behind them waits for funds or an amendment.
 - Holds need entries between requests, or the same trick as a cancel.

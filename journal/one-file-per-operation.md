@@ -59,6 +59,8 @@ A resident table has no committed view for reads, no iteration, and no hook for 
 
 ## Not built: events, and entries that execution appends
 
+The [liquidity queue](liquidity-queue.md) has since added them.
+
 They could not be tested end to end without the feature. A payment ends in exactly one transfer leaf, so the entry of a payment that waits must be an event. The origin and both libraries
 take every answer for a transfer leaf, and what they should return instead is the API of open payments. For that work:
 
