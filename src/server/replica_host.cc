@@ -81,7 +81,6 @@ TransportHandlers ReplicaHost::create_transport_handlers() {
 void ReplicaHost::start_replica() {
   replica_ = std::make_unique<Replica>(config_.replica, static_cast<Environment&>(*this));
   publish_configurations();
-  loop_.set_poll_duration(config_.poll_duration);
   replica_thread_ = start_named_thread("replica", ThreadClass::relay,
                                        [this] { run_or_exit([this] { loop_.run_loop(); }); });
 }

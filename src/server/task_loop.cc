@@ -1,6 +1,5 @@
 #include "server/task_loop.h"
 
-#include <thread>
 #include <utility>
 
 namespace lemark {
@@ -8,7 +7,6 @@ namespace lemark {
 void TaskLoop::append_task(Task task) {
   const std::scoped_lock lock(mutex_);
   tasks_.push_back(std::move(task));
-  has_task_ = true;
 }
 
 void TaskLoop::post_task(Task task) {
@@ -59,20 +57,13 @@ void TaskLoop::run_loop() {
   }
 }
 
-void TaskLoop::poll_tasks(Clock::time_point deadline) const {
-  deadline = std::min(deadline, Clock::now() + poll_duration_);
-  while (!has_task_ && !has_urgent_task_ && Clock::now() < deadline) std::this_thread::yield();
-}
-
 bool TaskLoop::wait_for_tasks(std::vector<Task>& tasks) {
   const auto deadline = timers_.empty() ? Clock::time_point::max() : timers_.begin()->first;
-  poll_tasks(deadline);
   std::unique_lock lock(mutex_);
   if (Clock::now() < deadline)
     task_condition_.wait_until(lock, deadline,
-                               [this] { return is_stopping_ || has_urgent_task_ || has_task_; });
+                               [this] { return is_stopping_ || has_urgent_task_ || !tasks_.empty(); });
   tasks.swap(tasks_);
-  has_task_ = false;
   return !is_stopping_;
 }
 

@@ -29,14 +29,11 @@ class TaskLoop {
   void schedule_task(Clock::duration delay, Task task);
   // Only on the loop's thread. After `delay`, `task` follows the tasks that are queued by then.
   void defer_wakeups(Clock::duration delay, Task task);
-  // Only on the loop's thread. An idle thread polls for this long before it sleeps.
-  void set_poll_duration(Clock::duration duration) { poll_duration_ = duration; }
   // Returns after stop_loop.
   void run_loop();
 
  private:
   void append_task(Task task);
-  void poll_tasks(Clock::time_point deadline) const;
   bool wait_for_tasks(std::vector<Task>& tasks);
   void run_urgent_tasks();
   void run_due_timers();
@@ -46,9 +43,7 @@ class TaskLoop {
   std::condition_variable task_condition_;
   std::vector<Task> tasks_;
   std::vector<Task> urgent_tasks_;
-  Clock::duration poll_duration_{};
   std::atomic<Clock::time_point> deferral_end_time_{};
-  std::atomic<bool> has_task_ = false;
   std::atomic<bool> has_urgent_task_ = false;
   bool is_stopping_ = false;
 };
