@@ -9,6 +9,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 |---|---|
 | [replicated-execution](replicated-execution.md) | Why every replica executes every transfer |
 | [origins](origins.md) | Taking writes on every replica |
+| [one-batching-interval](one-batching-interval.md) | How often groups, blocks and checkpoints close, and which handoffs were worth removing |
 | [shared-blocks](shared-blocks.md) | Spreading batches from their origins, to relieve the leader's uplink |
 | [overload](overload.md) | Goodput and latency beyond capacity |
 | [flow-control](flow-control.md) | Replays in a stream, and admission by queueing delay |

@@ -7,8 +7,8 @@ constexpr size_t group_target_bytes = size_t{256} << 10;
 static_assert(group_target_bytes + max_batch_bytes <= max_frame_batch_bytes,
               "decompress_batches must accept a group");
 // Each group costs the leader a message and a job, and nothing commits before the next checkpoint. A shared
-// group costs that on every voter and is stored as it is, so there is one per checkpoint.
-constexpr int groups_per_checkpoint = 3;
+// group costs that on every voter and is stored as it is, so there is one per batching interval.
+constexpr int groups_per_interval = 3;
 
 }  // namespace
 
@@ -87,8 +87,8 @@ void GroupSender::make_progress() {
   for (; !closed_groups_.empty() && closed_groups_.front()->is_compressed; closed_groups_.pop_front())
     send_group(*closed_groups_.front());
   if (batches_.empty()) return;
-  const Duration close_time = last_close_time_ + runtime_.batching_interval.get_interval() /
-                                                     (is_sharing() ? 1 : groups_per_checkpoint);
+  const Duration close_time =
+      last_close_time_ + runtime_.batching_interval.get_interval() / (is_sharing() ? 1 : groups_per_interval);
   if (leader_ == runtime_.get_self() || timer_.has_reached(close_time)) return close_group();
   timer_.schedule_end(close_time);
 }

@@ -235,11 +235,19 @@ static bool remove_batches_after_variants(std::span<QueuedGroup> groups, const B
   return has_removed;
 }
 
+static bool has_lookup_index(const QueuedGroup& group) {
+  return std::ranges::any_of(group.lookup_indexes, [](const auto& index) { return index.has_value(); });
+}
+
 bool Proposer::drop_stale_batches(PendingFrame& frame) {
   bool has_dropped = false;
-  std::span<const RecordKey> identity_keys = frame.preparation.lookup.value().identity_keys;
-  for (QueuedGroup& group : frame.groups) has_dropped |= group.remove_stale_batches(ledger_, &identity_keys);
-  if (!has_dropped) has_dropped = remove_batches_after_variants(frame.groups, *frame.preparation.lookup);
+  // Reading the batches costs a cache miss for each.
+  if (std::ranges::any_of(frame.groups, has_lookup_index)) {
+    std::span<const RecordKey> identity_keys = frame.preparation.lookup.value().identity_keys;
+    for (QueuedGroup& group : frame.groups)
+      has_dropped |= group.remove_stale_batches(ledger_, &identity_keys);
+    if (!has_dropped) has_dropped = remove_batches_after_variants(frame.groups, *frame.preparation.lookup);
+  }
   std::erase_if(frame.groups, [](const QueuedGroup& group) { return group.batches.empty(); });
   return has_dropped;
 }
@@ -302,7 +310,10 @@ void Proposer::make_progress() {
     pending_frames_.pop_front();
     pending_transfer_count_ -= frame->transfer_count;
     pending_bytes_ -= frame->byte_count;
-    if (!frame->groups.empty()) append_pending_frame(*frame);
+    if (frame->groups.empty()) continue;
+    // The job that encodes the frame then frees its groups.
+    runtime_.defer_release(frame);
+    append_pending_frame(*frame);
   }
   while (should_close_frame()) close_frame();
 

@@ -99,7 +99,6 @@ void ReplicaHost::post_submissions(Request request) {
 }
 
 void ReplicaHost::schedule_interval_end(Duration delay, Completion callback) {
-  if (!config_.defers_submissions) return loop_.schedule_task(delay, std::move(callback));
   loop_.defer_wakeups(delay, std::move(callback));
 }
 

@@ -142,7 +142,6 @@ void read_process_options(TomlReader& file, ServerConfig& config) {
                                                 std::clamp<uint64_t>(core_count / 2, 2, 8));
   read_integer(file, "transport_thread_count", 1, max_thread_count, config.transport.thread_count);
   read_milliseconds(file, "peer_timeout_ms", 80, config.transport.peer_timeout, 60'000);
-  config.defers_submissions = file.get_boolean("defer_submissions", true);
   config.check_steps = file.get_boolean("check_steps", config.check_steps);
   config.sync_trace_before_send = file.get_boolean("sync_trace_before_send", config.sync_trace_before_send);
   read_integer(file, "trace_retention_bytes", 0, max_size, config.trace_retention_bytes);

@@ -42,7 +42,6 @@ struct ServerConfig {
 
   size_t rpc_thread_count = 0;
   size_t worker_thread_count = 0;
-  bool defers_submissions = true;
   std::string log_level = "info";
   bool use_json_log = true;
 
