@@ -83,6 +83,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [paused-streams](paused-streams.md) | An overloaded origin pauses streams instead of refusing requests |
 | [client-flow-control](client-flow-control.md) | The clients' window, gradual moves, open read attempts and the cost of the load generator |
 | [client-batching](client-batching.md) | When the client library sends a batch |
+| [request-cost](request-cost.md) | CPU time and packets of one request, a reconnect storm, and why TLS records and signing stay with libraries |
 | [python-client](python-client.md) | The Python client and the browser verifier |
 | [reference-identity](reference-identity.md) | Retries, reuse and the status of a reference |
 | [reference-check](reference-check.md) | Paying once at any age, without a lookup or an archive |

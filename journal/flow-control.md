@@ -95,7 +95,7 @@ A sleep is itself a wakeup. At this rate, the old one usually ended before any r
 ### A reconnect storm
 
 Two generators opened connections to three replicas as fast as they could, which was 7,300 in 17 s, beside 1,000/s on established ones. The median latency of those went from 6 and 8 ms to about 11 and 15.
-With the storm's handshakes at a low priority, it went from 6 and 5 ms to about 11 and 7. A storm of 20,000 was not reached.
+With the storm's handshakes at a low priority, it went from 6 and 5 ms to about 11 and 7. [A later run](request-cost.md#a-reconnect-storm) reached 20,000.
 
 ## Changed tests
 
