@@ -37,7 +37,8 @@ std::vector<RoutedUpdate> FeedRoutes::route_entries(std::span<const std::shared_
                                                     RecentReceipts& receipts) const {
   std::map<size_t, RoutedEntries> routed;  // By offset in subscribers_.
   const auto add_entry = [&](const auto& offsets, const Leaf& leaf) {
-    for (const auto& [member, offset] : std::ranges::subrange(offsets.first, offsets.second)) {
+    for (auto route = offsets.first; route != offsets.second; ++route) {
+      const size_t offset = route->second;
       const FeedSubscriber& subscriber = *subscribers_[offset];
       if (!is_in_feed(subscriber.query, leaf)) continue;
       auto& [update, byte_count] = routed[offset];

@@ -74,6 +74,22 @@ def test_streams_of_one_party_are_limited(cluster):
     assert client.open_feed_stream(member="bank02").code() == grpc.StatusCode.RESOURCE_EXHAUSTED
 
 
+def test_unread_stream_ends_and_delays_no_payment(cluster):
+    client = RawClient(cluster, "r0", "bank02")
+    stream = client.open_feed_stream(member="bank02", include_payloads=True)
+    next(stream)
+    payer, numbers = cluster.connect_client("bank01"), count()
+
+    def submit_and_check():
+        # Each commit fits in one response.
+        payer.submit_transfers(create_large_transfers(f"large{next(numbers)}-", 30))
+        return cluster.get_metric("r0", "lemark_request_errors_total", code="overloaded") > 0
+
+    wait_until(submit_and_check, "r0 has ended the stream")
+    with pytest.raises(grpc.RpcError, match="unread bytes"):
+        list(stream)
+
+
 def test_every_interface_has_each_payload_once_while_each_replica_fails(cluster, tmp_path):
     names = cluster.get_replica_names()
     payer, creditor = cluster.connect_client("bank01"), cluster.connect_client("bank02")
