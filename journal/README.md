@@ -95,6 +95,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [stateless-payment-tools](stateless-payment-tools.md) | Resends without markers or a database, and what that loses |
 | [payment-fields-and-resends](payment-fields-and-resends.md) | Which ISO 20022 fields are honoured, and what counts as a resend |
 | [member-feeds](member-feeds.md) | Feeds and statements |
+| [push-feeds](push-feeds.md) | Pushed feeds |
 | [state-across-recovery](state-across-recovery.md) | Cursors and receipts from before a disaster recovery |
 | [receipt-formats](receipt-formats.md) | Hashing and encoding of transfers |
 | [proof-confidentiality](proof-confidentiality.md) | Hiding other payments from the holder of a proof |

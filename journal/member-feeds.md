@@ -12,7 +12,7 @@ slow. A statement must be provably complete.
 | A server-streaming RPC, pushed at commit | Not built. It needs a buffer and flow control per consumer, work on the replica thread per commit, and a second path for catching up from history |
 | Unary pages, held up to 1 s when empty | Chosen. No state between pages, one path for new and old entries, and the client's existing failover. HTTP needs pages anyway |
 
-The cost is one round trip and one read barrier per page of up to 2,048 entries, and up to one tick of delay. Without the
+Release 1.3.0 [adds a stream](push-feeds.md) for new entries. The cost of pages is one round trip and one read barrier per page of up to 2,048 entries, and up to one tick of delay. Without the
 barrier, an isolated replica would return empty pages forever.
 
 The cursor is the ledger index. A sequence number would need one cursor per account, and a member can have thousands.
