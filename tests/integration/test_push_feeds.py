@@ -14,6 +14,7 @@ from support.governance import apply_change, generate_party_key
 from support.payments import create_large_transfers, create_transfers
 from support.programs import wait_until
 from support.raw_client import RawClient
+from support.recovery import back_up_replica, recover_ledger
 
 
 def count_streams(cluster, name):
@@ -136,6 +137,32 @@ def test_every_interface_has_each_payload_once_while_each_replica_fails(cluster,
         check_payments()
     # Neither one response of a stream nor one page holds these 6 MB.
     check_payments(create_large_transfers("large", 100))
+
+
+def test_pushed_entry_that_a_disaster_recovery_has_revoked_is_not_delivered(cluster, tmp_path):
+    payer, gateway = cluster.connect_client("bank01"), Gateway(cluster, "bank02", tmp_path / "token")
+    python_feed = cluster.connect_client("bank02").watch_transfers()
+    kept, numbers = [], count()
+
+    def read_references(cursor):
+        page = gateway.send_request("GET", f"/v1/incoming-payments?follow=true&cursor={cursor}")[1]
+        return [payment["reference"] for payment in page.get("payments", [])]
+
+    def submit_and_check_streams():
+        kept.append(payer.submit_transfers(create_transfers(f"kept{next(numbers)}-", 1))[0].receipt)
+        assert next(python_feed).index == kept[-1].index
+        read_references(kept[-1].index - 1)
+        return sum(count_streams(cluster, name) for name in cluster.get_replica_names()) >= 4
+
+    wait_until(submit_and_check_streams, "both feeds have two streams")
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept[-1].index)
+    payer.submit_transfers(create_transfers("lost", 1))
+    wait_until(lambda: read_references(kept[-1].index) == ["lost0"], "the gateway has the entry")
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    cluster.connect_client("bank01").submit_transfers(create_transfers("new", 1))
+    assert next(python_feed).transfer.reference == "new0"
+    assert wait_until(lambda: read_references(kept[-1].index), "the gateway has a page") == ["new0"]
 
 
 def test_bench_measures_every_payment_at_its_creditor(cluster):
