@@ -51,6 +51,16 @@ The reports added up to the balances. The latency of other transfers beside such
 - The audit discards payloads before its model runs. A command's body is its payload, so the first audit of a real cluster with a cancel failed.
 - The first instruction count showed +0.04%. It had collected only compression, parsing and signatures, and no execution.
 
+## Readers that overlooked the wait
+
+An independent test found three.
+
+| Problem | Fix | Not chosen |
+|---|---|---|
+| `import-payments` read no events, so the UETR of an open payment paid twice | It imports the opening event, and skips the final leaf | |
+| A rerun after a recovery paid a cancelled row whose opening was lost | `submit` withholds a row whose revoked receipt is cancelled or open, until it is confirmed | Using up the reference protects other hosts too, but cannot be undone for a row that was only open |
+| A BIC changed while a payment waited, and its message became a mismatch | The verdict is `incomplete` if a configuration since `created_at` agrees. So is that of a transfer that never waited and is dated before the change | The opening's index in the final leaf gives an exact verdict, but changes the leaf of a settled transfer |
+
 ## Open
 
 - The results of a frame have one outcome value left. Stage 2 needs a wider encoding.

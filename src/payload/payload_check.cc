@@ -171,8 +171,17 @@ PayloadCheck check_payload(const EntryConfigurations& configurations,
   const Transfer transfer{
       fields.operation,        fields.reference,    fields.created_at, fields.debtor_account,
       fields.creditor_account, fields.amount_minor, fields.currency,   payload};
-  if (const Configuration* configuration = configurations.find_configuration(index, certifying_configuration))
-    return check_payload(*configuration, transfer);
+  if (const Configuration* configuration =
+          configurations.find_configuration(index, certifying_configuration)) {
+    PayloadCheck check = check_payload(*configuration, transfer);
+    const auto may_match = [&](const Configuration* opening) {
+      return opening == nullptr || check_payload(*opening, transfer).mismatch.empty();
+    };
+    if (check.mismatch.empty() ||
+        std::ranges::none_of(configurations.list_opening_configurations(*configuration, fields.created_at),
+                             may_match))
+      return check;
+  }
   // A currency never changes, but the BICs of another configuration can name other members.
   PayloadCheck check = compare_payload(certifying_configuration, /*members=*/{}, transfer);
   check.has_compared_agents = false;

@@ -29,6 +29,21 @@ bool check_identity_support(Client& client) {
       status.format_version);
 }
 
+// Removes each final leaf whose opening event has been read, so that a payment is imported once, under the
+// entry that its reference finds. `open_payments` has the signature commitments and references of those
+// events.
+void remove_final_leaves(TransferPage& page, std::set<std::pair<Digest, std::string>>& open_payments) {
+  std::vector<Receipt> first_entries;
+  for (const Receipt& receipt : page.receipts) {
+    const TransferBody body = receipt.get_transfer();
+    const std::pair key{body.signature_commitment, std::string(body.fields.reference)};
+    if (open_payments.erase(key) > 0) continue;
+    if (is_opening_event(receipt.get_leaf())) open_payments.insert(key);
+    first_entries.push_back(receipt);
+  }
+  page.receipts = std::move(first_entries);
+}
+
 // Returns the member's entries of `page` that may be ISO 20022 payments without a marker or an import.
 // `marked_payload_keys` has the records of the markers so far whose payments have not followed yet.
 std::vector<LogIndex> list_unrecorded_entries(Client& client, const TransferPage& page,
@@ -160,11 +175,13 @@ ImportProgress import_payments(Client& client, LogIndex first_index,
   ImportProgress progress{.next_index = std::max<LogIndex>(first_index, 1)};
   WatchQuery query{
       .member = client.get_name(),
-      .cursor =
-          CursorCodec(*client.get_context().get_configurations()).encode_index(progress.next_index - 1)};
+      .cursor = CursorCodec(*client.get_context().get_configurations()).encode_index(progress.next_index - 1),
+      .includes_events = true};
+  std::set<std::pair<Digest, std::string>> open_payments;
   absl::flat_hash_set<int64_t> marked_payload_keys;
   for (bool is_at_end = false; !is_at_end;) {
-    const TransferPage page = client.read_transfers(query);
+    TransferPage page = client.read_transfers(query);
+    remove_final_leaves(page, open_payments);
     std::vector<TransferRequest> records;
     read_signed_transfers(client, list_unrecorded_entries(client, page, marked_payload_keys),
                           [&](const SignedTransfer& transfer) {

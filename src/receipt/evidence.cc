@@ -40,11 +40,20 @@ std::string format_evidence(const ConfigurationHistory& history, std::string_vie
     text += formatter.format_lines(history, configuration->number);
   // The payload is compared under the entry's configuration. The next one shows when that has ended.
   const Configuration& certifying = history.get_certifying_configuration(receipt.certificate.checkpoint);
-  const Configuration* executing =
-      EntryConfigurations(history).find_configuration(parse_leaf(receipt.leaf).id.index, certifying);
+  const EntryConfigurations configurations(history);
+  const Leaf leaf = parse_leaf(receipt.leaf);
+  const Configuration* executing = configurations.find_configuration(leaf.id.index, certifying);
   if (executing != nullptr && executing->number < number) {
     text += formatter.format_lines(history, executing->number);
     text += formatter.format_lines(history, executing->number + 1);
+  }
+  if (executing != nullptr && !payload.empty()) {
+    const Timestamp created_at = std::get<TransferBody>(leaf.body).fields.created_at;
+    for (const Configuration* opening : configurations.list_opening_configurations(*executing, created_at)) {
+      if (opening == nullptr) continue;
+      text += formatter.format_lines(history, opening->number);
+      text += formatter.format_lines(history, opening->number + 1);
+    }
   }
   if (link) {
     const Checkpoint linked = verify_signed_note(history, to_string_view(link->signed_note)).checkpoint;

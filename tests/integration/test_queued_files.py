@@ -10,7 +10,7 @@ import pytest
 
 from lemark import Priority, Transfer, Verifier
 from support.governance import apply_change
-from support.messages import admit_member
+from support.messages import admit_member, read_entries
 from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics, wait_for_window_to_pass
 from support.queued_payments import (
     QUEUED_AMOUNT,
@@ -19,6 +19,7 @@ from support.queued_payments import (
     get_balance_minor,
     wait_until_ended,
 )
+from support.recovery import back_up_replica, recover_ledger
 
 QUEUE = ("--mode", "queue")
 STATUS_CODES = {"open": "PDNG", "settled": "ACSC", "rejected": "RJCT"}
@@ -188,3 +189,54 @@ def test_row_keeps_its_creditor_if_a_branch_is_admitted_while_it_waits(cluster, 
     fund_member(cluster, "bank01", "bank03")
     wait_until_ended(cluster.connect_client("bank01"), "a")
     assert submit_file(cluster, tmp_path / "file", text, *QUEUE) == (0, ["ACSC"])
+
+
+def test_import_reserves_the_uetr_of_a_queued_payment_once(cluster, tmp_path):
+    client = cluster.connect_client("bank01")
+    messages = [add_uetr(format_message(cluster, {name: QUEUED_AMOUNT}), uuid.uuid4()) for name in "ab"]
+    for reference, message in zip(("open", "ended"), messages):
+        payment = Transfer(
+            reference, "bank01", "bank02", QUEUED_AMOUNT_MINOR, "EUR", payload=message.encode(), mode="queue"
+        )
+        assert client.submit_transfer(payment).is_open
+    assert client.cancel_payment("ended").is_cancelled
+    wait_until_ended(client, "ended")
+    for _ in range(2):
+        cluster.run_command("import-payments", "--member", "bank01")
+    references = [receipt.transfer.reference for receipt in read_entries(client)]
+    assert sum(reference.startswith("lemark-message/import/") for reference in references) == 2
+    for message in messages:
+        assert submit_file(cluster, tmp_path / "file", message.replace("M1", "M2"), *QUEUE) == (3, ["AM05"])
+    assert [payment.reference for payment in client.list_open_payments().payments] == ["open"]
+
+
+def test_rerun_after_a_recovery_withholds_what_may_have_been_cancelled(cluster, tmp_path):
+    client, path = cluster.connect_client("bank01"), tmp_path / "file"
+    text = format_rows(cluster, dict.fromkeys(("kept", "known", "unknown"), QUEUED_AMOUNT) | {"paid": "1"})
+    assert submit_file(cluster, path, "".join(text.splitlines(True)[:2]), *QUEUE) == (4, ["PDNG"])
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", client.get_status("kept").receipt.index)
+    assert submit_file(cluster, path, text, *QUEUE) == (4, ["PDNG", "PDNG", "PDNG", "ACSC"])
+    for reference in ("kept", "known"):
+        assert client.cancel_payment(reference).is_cancelled
+        wait_until_ended(client, reference)
+    assert submit_file(cluster, path, text, *QUEUE) == (4, ["DS02", "DS02", "PDNG", "ACSC"])
+    assert client.cancel_payment("unknown").is_cancelled
+    message, uetr = format_message(cluster, {"T1": QUEUED_AMOUNT}), str(uuid.uuid4())
+    messages = {tmp_path / "original": add_uetr(message, uetr)}
+    messages[tmp_path / "resend"] = add_uetr(message, uuid.uuid4())
+    for item in messages.items():
+        assert submit_file(cluster, *item, *QUEUE) == (4, ["PDNG"])
+    assert client.cancel_payment(uetr).is_cancelled
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    for payer in ("bank03", "bank04"):
+        fund_member(cluster, "bank01", payer)
+
+    for options in (QUEUE, QUEUE, ()):
+        assert submit_file(cluster, path, text, *options) == (4, ["PDNG", "DS02", "AM05", "ACSC"])
+        for item in messages.items():
+            assert submit_file(cluster, *item, *options) == (3, ["AM05"])
+    assert get_balance_minor(cluster, "bank02") == 100
+    for options in (("--confirm-new", "unknown"), ()):
+        assert submit_file(cluster, path, text, *QUEUE, *options) == (4, ["PDNG", "DS02", "ACSC", "ACSC"])
+    assert get_balance_minor(cluster, "bank02") == 100 + QUEUED_AMOUNT_MINOR

@@ -1,6 +1,7 @@
 """Every interface that hands over or verifies a payment message reports one that contradicts its transfer."""
 
 import shutil
+from datetime import timedelta
 
 import pytest
 
@@ -8,8 +9,10 @@ import lemark
 from interop.verifiers import get_browser_verdicts, get_cpp_verdicts, get_python_verdict
 from support.gateway import Gateway
 from support.governance import apply_change
-from support.messages import MessageSender, format_message, generate_uetr
+from support.messages import MessageSender, admit_member, format_message, generate_uetr
+from support.payments import get_current_time
 from support.programs import run_lemark, run_lemark_json
+from support.queued_payments import QUEUED_AMOUNT, QUEUED_AMOUNT_MINOR, fund_member, wait_until_ended
 
 
 def format_agent(name, bic):
@@ -66,9 +69,11 @@ def payments(shared_cluster):
     bics = {"bank01": "AAAADEFF001", "bank02": "BBBBFRPP", "bank03": "AAAADEFF"}
     apply_change(shared_cluster, *(f"--bic={name}={bic}" for name, bic in bics.items()))
     client, payments = shared_cluster.connect_client("bank01"), {}
+    # A transfer with an earlier created_at can have been queued under the former BICs.
+    options = {"created_at": get_current_time() + timedelta(seconds=5)}
     for name, text in TEXTS.items():
         payload = text.format(**bics).encode()
-        transfer = lemark.Transfer(name, "bank01", "bank02", 1050, "EUR", payload=payload)
+        transfer = lemark.Transfer(name, "bank01", "bank02", 1050, "EUR", payload=payload, **options)
         payments[name] = client.submit_transfer(transfer).receipt, payload
     return payments
 
@@ -205,3 +210,40 @@ def test_verdicts_use_the_bics_at_the_time_of_the_transfer(cluster, browser, tmp
     options = ("--account", "bank02", "--currency", "EUR", "--output", tmp_path / "statement")
     result = cluster.run_command("statement", "export", *options, "--camt053", tmp_path / "camt.xml")
     assert "contradicts" not in result.stderr
+
+
+def test_admission_while_a_payment_waits_makes_no_mismatch(cluster, browser, tmp_path):
+    admit_member(cluster, tmp_path, "primary", "ABCDDEFF")
+    sender, client = MessageSender(cluster, tmp_path), cluster.connect_client("bank01")
+    sender.bics["bank02"] = "ABCDDEFF500"
+    transaction = sender.format_transaction(generate_uetr(), "T1", amount=QUEUED_AMOUNT)
+    payload, creditors = format_message("M", [transaction]).encode(), ("primary", "bank02")
+    # The payload contradicts the second payment under every configuration that its created_at allows.
+    options = {"payload": payload, "mode": "queue", "created_at": get_current_time() + timedelta(seconds=5)}
+    for name in creditors:
+        payment = lemark.Transfer(name, "bank01", name, QUEUED_AMOUNT_MINOR, "EUR", **options)
+        assert client.submit_transfer(payment).is_open
+    admit_member(cluster, tmp_path, "branch", "ABCDDEFF500")
+    apply_change(cluster, "--debit-cap", "bank02:EUR=1")
+    fund_member(cluster, "bank01", "bank03")
+    assert client.get_payload(wait_until_ended(client, "primary").receipt) == payload
+    assert client.cancel_payment("bank02").is_cancelled
+    with pytest.raises(lemark.PayloadMismatchError):
+        client.get_payload(wait_until_ended(client, "bank02").receipt)
+
+    genesis_path = shutil.copy(cluster.genesis_path, tmp_path / "copy.toml")
+    paths = [tmp_path / name for name in creditors]
+    for path in paths:
+        options = ("--member", "bank01", "--reference", path.name, "--output", path)
+        cluster.run_command("evidence", "export", *options)
+    for verdicts in (
+        get_cpp_verdicts(genesis_path, paths, None),
+        [get_python_verdict(genesis_path, path, None) for path in paths],
+        get_browser_verdicts(browser, [(genesis_path, path) for path in paths]),
+    ):
+        assert list(verdicts) == ["settled", "invalid"]
+    report = run_lemark_json("evidence", "verify", paths[0], "--genesis", genesis_path)
+    assert report["payload_check"] == "incomplete"
+    options = ("--account", "primary", "--currency", "EUR", "--output", tmp_path / "statement")
+    cluster.run_command("statement", "export", *options, "--camt053", tmp_path / "camt.xml")
+    assert "<Ustrd>Invoice" in (tmp_path / "camt.xml").read_text()

@@ -71,11 +71,20 @@ def _compare_agent(members: _Members, account: str, agent_names: list[str], root
             return
 
 
+def _describe_agent_mismatch(members: _Members, transfer: ExecutedTransfer, root: Element) -> str:
+    try:
+        _compare_agent(members, transfer.debtor_account, _DEBTOR_AGENTS, root)
+        _compare_agent(members, transfer.creditor_account, _CREDITOR_AGENTS, root)
+    except ValueError as error:
+        return str(error)
+    return ""
+
+
 def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
     """Returns True for a pacs.008 or pacs.009 that agrees with the transfer, and False for any other content.
 
     Raises PayloadMismatchError for a payment message that differs, is malformed or has several transactions.
-    Also returns False if all but the agents agree, and `verifier` lacks the BICs of the entry's time.
+    Also returns False if all but the agents agree, and `verifier` cannot tell which BICs apply.
     The caller has verified `payload` against the receipt's payload digest.
     """
     ascii_text = payload.replace(b"\0", b"")  # ASCII characters in UTF-16.
@@ -90,9 +99,14 @@ def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
         root = ElementTree.fromstring(payload)
         _find_only_element(root, ".//CdtTrfTxInf")
         _compare_amount(configuration or receipt.certificate.configuration, transfer, root)
-        _compare_agent(members, transfer.debtor_account, _DEBTOR_AGENTS, root)
-        _compare_agent(members, transfer.creditor_account, _CREDITOR_AGENTS, root)
-        return configuration is not None
+        if not (reason := _describe_agent_mismatch(members, transfer, root)):
+            return configuration is not None
+        # A final leaf does not show that its payment has waited in the queue.
+        if configuration and not all(
+            _describe_agent_mismatch(opening.members if opening else (), transfer, root)
+            for opening in verifier.list_opening_configurations(configuration, transfer.created_at)
+        ):
+            return False
     except (ElementTree.ParseError, LookupError):
         reason = "it is not one well-formed XML document"
     except ValueError as error:

@@ -3,6 +3,7 @@
 import re
 from bisect import bisect_right
 from dataclasses import replace
+from datetime import datetime, timedelta
 from pathlib import Path
 
 from .certificate import Certificate, Checkpoint, read_checkpoint, read_signatures, require_origin
@@ -28,6 +29,8 @@ _HISTORY_HEADER = "lemark/history/v1\n"
 RECOVERY_HEADER = "lemark/recovery/v1"
 _LINK_START = re.compile(f"^(?=(?:{re.escape(RECEIPT_HEADER)}|{RECOVERY_HEADER})$)", re.MULTILINE)
 MAX_RECEIPT_SIZE = 16 << 20
+_QUEUE_RULES_VERSION = 2
+_MAX_CLOCK_SKEW = timedelta(seconds=5)  # By which created_at can be ahead of the ledger time.
 
 
 class Verifier:
@@ -85,6 +88,17 @@ class Verifier:
         configuration = self._proposals[offset].configuration
         is_certifying = configuration.number >= receipt.certificate.configuration.number
         return configuration if is_certifying or self.find_configuration(configuration.number + 1) else None
+
+    def list_opening_configurations(
+        self, executing: Configuration, created_at: datetime
+    ) -> list[Configuration | None]:
+        """Returns those before `executing` under which a queued payment can have opened. None is omitted."""
+        return [
+            self.find_configuration(proposal.configuration.number - 1)
+            for proposal in self._proposals[1 : self._count_through(executing.number)]
+            if proposal.configuration.rules_version >= _QUEUE_RULES_VERSION
+            and (proposal.start_time is None or proposal.start_time >= created_at - _MAX_CLOCK_SKEW)
+        ]
 
     def is_created_by_recovery(self, number: int) -> bool:
         proposal = self._proposals[self._count_through(number) - 1]
@@ -179,8 +193,9 @@ class Verifier:
         proposal = verify_proposal(self.configurations, signed_proposal, is_base_exact)
         if is_recovery != (proposal.resume_checkpoint is not None):
             raise VerificationError("a link has a resume checkpoint exactly if it is a recovery link")
-        resumed = proposal.resume_checkpoint
-        return replace(proposal, start_index=resumed.tree_size - 1 if resumed else receipt.index)
+        if resumed := proposal.resume_checkpoint:
+            return replace(proposal, start_index=resumed.tree_size - 1)
+        return replace(proposal, start_index=receipt.index, start_time=receipt.leaf.ledger_time)
 
     def _insert_proposal(self, proposal: Proposal) -> None:
         if proposal.is_drill and not self._proposals[0].configuration.expects_drill:

@@ -76,7 +76,7 @@ void print_evidence_report(const EvidenceOptions& options, const Json& report) {
   if (report.contains("payload_mismatch"))
     fmt::print("  {:<16}{}\n", "MISMATCH", report["payload_mismatch"].get<std::string>());
   if (report["payload_check"] == "incomplete") {
-    fmt::print("  {:<16}the payload's agents, since the file omits the BICs of that time; pass --history\n",
+    fmt::print("  {:<16}the payload's agents, since the file does not show which BICs apply; try --history\n",
                "NOT COMPARED");
   }
   if (report.contains("consistent_tree_size")) {

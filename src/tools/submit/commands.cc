@@ -143,7 +143,8 @@ void print_submission_summary(const SubmissionSummary& summary, double elapsed_s
                summary.replayed_count);
   if (summary.resumed_count > 0) fmt::print("{} were answered in an earlier run\n", summary.resumed_count);
   if (summary.revoked_count > 0)
-    fmt::print("{} were revoked by a disaster recovery, and sent again\n", summary.revoked_count);
+    fmt::print("{} were revoked by a disaster recovery, and sent again unless they may have been cancelled\n",
+               summary.revoked_count);
   for (const std::string& failure : summary.first_failures) fmt::print("  {}\n", failure);
   fmt::print("Report:   {}\n", summary.report_path.string());
   if (summary.receipt_directory.empty()) {
@@ -247,7 +248,7 @@ void register_submit_command(CLI::App& app) {
             for (const std::string& list : lists)
               add_confirmed_references(list, submission.confirmed_references);
           },
-          "Pay these ISO 20022 transactions, which got AM05 but are separate payments")
+          "Pay these transfers, whose reports ask for this confirmation")
       ->type_name("REFERENCE,...")
       ->allow_extra_args(false);
   command.add_flag("--check", options->is_check_only, "Check FILE and print its totals, without sending");

@@ -18,6 +18,7 @@
 #include "tools/submit/ordered_submitter.h"
 #include "tools/submit/own_entries.h"
 #include "tools/submit/receipt_journal.h"
+#include "tools/submit/withheld_payments.h"
 
 namespace lemark {
 namespace {
@@ -133,9 +134,11 @@ size_t withdraw_revoked_receipts(ReceiptJournal& journal, const std::filesystem:
                                  std::filesystem::copy_options::overwrite_existing);
     }
     const auto& transfer = std::get<TransferBody>(leaf.body);
-    fmt::print(stderr,
-               "warning: a disaster recovery revoked transaction {}, reference {}; sending it again\n",
-               format_transaction_id(leaf.id), quote_text(transfer.fields.reference));
+    fmt::print(stderr, "warning: a disaster recovery revoked transaction {}, reference {}; {}\n",
+               format_transaction_id(leaf.id), quote_text(transfer.fields.reference),
+               may_be_cancelled(leaf)
+                   ? "if you have cancelled it and it is open again, cancel it before `lemark payment resume`"
+                   : "sending it again");
     for (const char* directory : {"receipts", "previous/receipts"})
       std::filesystem::remove(path.parent_path() / directory / format_receipt_file_name(transfer));
   });
@@ -230,7 +233,8 @@ std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const Payment
 // `own_entries` are those of this run's previous pass, which stay no replays, and then those of this pass.
 size_t send_instructions(InstructionSpool& spool, ReceiptJournal& saved_journal, ReceiptJournal& new_journal,
                          Client& client, const ConfirmedReferences& confirmed_references,
-                         ResultWriter& results, OwnEntries& own_entries) {
+                         const WithheldPayments& withheld_payments, ResultWriter& results,
+                         OwnEntries& own_entries) {
   const OwnEntries previous_entries = std::exchange(own_entries, {});
   size_t answer_count = 0;
   OrderedSubmitter submitter(
@@ -256,7 +260,9 @@ size_t send_instructions(InstructionSpool& spool, ReceiptJournal& saved_journal,
     PaymentInstruction instruction = spool.read_instruction();
     std::optional<Receipt> receipt = take_saved_receipt(saved_journal, instruction);
     if (receipt && !previous_entries.contains_entry(index, receipt->get_leaf().id)) ++resumed_count;
-    submitter.submit_instruction(std::move(instruction), std::move(receipt));
+    submitter.submit_instruction(std::move(instruction),
+                                 receipt ? InstructionAnswer{.receipt = std::move(receipt), .is_replay = true}
+                                         : withheld_payments.find_answer(index));
   }
   submitter.wait_for_answers();
   if (!is_replaced) new_journal.replace_journal(saved_journal);
@@ -288,6 +294,7 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
     std::filesystem::create_directories(summary.receipt_directory);
   }
   ReceiptJournal journal(summary.journal_path, ReceiptJournal::Access::read_write, client.get_context());
+  const WithheldPayments withheld_payments(summary.journal_path, spool, client, options.confirmed_references);
   summary.revoked_count =
       withdraw_from_other_journals(summary.journal_path, client.get_context(), spool, client.get_name());
   summary.revoked_count += withdraw_revoked_receipts(journal, summary.journal_path);
@@ -297,8 +304,9 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
   std::filesystem::remove(partial_path);
   ReceiptJournal new_journal(partial_path, ReceiptJournal::Access::read_write, client.get_context());
   try {
-    summary.resumed_count = send_instructions(spool, journal, new_journal, client,
-                                              options.confirmed_references, results, own_entries);
+    summary.resumed_count =
+        send_instructions(spool, journal, new_journal, client, options.confirmed_references,
+                          withheld_payments, results, own_entries);
   } catch (const Error& error) {
     new_journal.sync_journal();
     std::filesystem::remove(partial_path);

@@ -37,8 +37,8 @@ void OrderedSubmitter::post_task(const std::weak_ptr<SharedState>& weak_state, s
 }
 
 void OrderedSubmitter::submit_instruction(PaymentInstruction instruction,
-                                          std::optional<Receipt> saved_receipt) {
-  saved_receipts_.push_back(std::move(saved_receipt));
+                                          std::optional<InstructionAnswer> known_answer) {
+  known_answers_.push_back(std::move(known_answer));
   unsent_bytes_ += instruction.transfer.payload.size() + submission_overhead_bytes;
   unsent_instructions_.push_back(std::move(instruction));
   if (unsent_bytes_ >= chunk_bytes) submit_chunk();
@@ -64,7 +64,7 @@ void OrderedSubmitter::submit_chunk() {
     chunks_.push_back(chunk);
     in_flight_bytes_ += chunk->byte_count;
   }
-  std::vector<std::optional<Receipt>> saved_receipts = std::exchange(saved_receipts_, {});
+  std::vector<std::optional<InstructionAnswer>> known_answers = std::exchange(known_answers_, {});
   for (size_t index = 0; index < count; ++index) {
     auto callback = [chunk, index](Result<InstructionAnswer> result) {
       chunk->results[index] = std::move(result);
@@ -72,8 +72,8 @@ void OrderedSubmitter::submit_chunk() {
       const std::lock_guard lock(chunk->state->mutex);
       chunk->state->changed.notify_all();
     };
-    if (saved_receipts[index]) {
-      callback(InstructionAnswer{.receipt = std::move(saved_receipts[index]), .is_replay = true});
+    if (std::optional<InstructionAnswer>& known_answer = known_answers[index]) {
+      callback(std::move(*known_answer));
     } else {
       submitter_.submit_instruction({chunk, &chunk->instructions[index]}, std::move(callback));
     }

@@ -19,8 +19,8 @@ class OrderedSubmitter {
   OrderedSubmitter(Client& client, ConfirmedReferences confirmed_references, AnswerHandler handler);
 
   // The instruction waits until it fills a chunk, or until wait_for_answers.
-  // One with a `saved_receipt` is not sent, and gets that as a replay.
-  void submit_instruction(PaymentInstruction instruction, std::optional<Receipt> saved_receipt);
+  // One with a `known_answer` is not sent, and gets that.
+  void submit_instruction(PaymentInstruction instruction, std::optional<InstructionAnswer> known_answer);
   void wait_for_answers();
 
  private:
@@ -39,7 +39,7 @@ class OrderedSubmitter {
 
   AnswerHandler handler_;
   std::vector<PaymentInstruction> unsent_instructions_;
-  std::vector<std::optional<Receipt>> saved_receipts_;  // Of unsent_instructions_.
+  std::vector<std::optional<InstructionAnswer>> known_answers_;  // Of unsent_instructions_.
   size_t unsent_bytes_ = 0;
 
   std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();  // Its mutex guards the next three.

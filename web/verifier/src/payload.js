@@ -63,8 +63,18 @@ function compareAgent(members, account, agentNames, transaction) {
   }
 }
 
+function findAgentMismatch(members, fields, transaction) {
+  try {
+    compareAgent(members, fields.debtorAccount, debtorAgents, transaction);
+    compareAgent(members, fields.creditorAccount, creditorAgents, transaction);
+    return null;
+  } catch (error) {
+    return error;
+  }
+}
+
 // Throws if `payload` is a payment message that contradicts the transfer of `receipt`.
-// Returns "match", "unchecked", or "incomplete" if `verifier` lacks the configuration that has the agents' BICs.
+// Returns "match", "unchecked", or "incomplete" if `verifier` cannot tell which BICs apply.
 export function checkPayload(verifier, receipt, payload) {
   const [configuration, fields] = [verifier.findEntryConfiguration(receipt), receipt.leaf.body.fields];
   // A currency never changes, but the BICs of another configuration can name other members.
@@ -79,9 +89,13 @@ export function checkPayload(verifier, receipt, payload) {
       throw new Error("it is not one well-formed XML document in UTF-8");
     const transaction = findOnlyElement(document.documentElement, "CdtTrfTxInf");
     compareAmount(configuration ?? receipt.configuration, fields, transaction);
-    compareAgent(members, fields.debtorAccount, debtorAgents, transaction);
-    compareAgent(members, fields.creditorAccount, creditorAgents, transaction);
-    return configuration ? "match" : "incomplete";
+    const mismatch = findAgentMismatch(members, fields, transaction);
+    if (!mismatch) return configuration ? "match" : "incomplete";
+    // A final leaf does not show that its payment has waited in the queue.
+    const openings = configuration ? verifier.listOpeningConfigurations(configuration, fields.createdAt) : [];
+    if (openings.every((opening) => findAgentMismatch(opening?.members ?? [], fields, transaction)))
+      throw mismatch;
+    return "incomplete";
   } catch (error) {
     throw new Error(
       `the signatures are authentic, but the payment message contradicts its transfer: ${error.message}`,

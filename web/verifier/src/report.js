@@ -121,7 +121,7 @@ function createEvidenceSection({ leaf, payload, payloadVerdict, linkedCheckpoint
         ? [
             [
               "Not compared",
-              "The payload's agents, since the file omits the BICs of that time. Add the history file.",
+              "The payload's agents, since the file does not show which BICs apply. The history file may.",
             ],
           ]
         : []),
