@@ -49,6 +49,9 @@ The reports added up to the balances. The latency of other transfers beside such
 ## Wrong guesses
 
 - The audit discards payloads before its model runs. A command's body is its payload, so the first audit of a real cluster with a cancel failed.
+- A checked transfer's key stops only later checked ones. So a plain transfer could reuse the reference of an open payment after the duplicate window, and hide it from `cancel`. Options now also store the key that stops those.
+- Commands need only the digest, but the tools took it from the opening event, which a lost range can hold. They now fall back to the list of open payments, apart from the gateway.
+- A pause held back AC06, although a suspended member can neither cancel nor resume.
 - The first instruction count showed +0.04%. It had collected only compression, parsing and signatures, and no execution.
 
 ## Readers that overlooked the wait
@@ -66,4 +69,5 @@ An independent test found three.
 - The results of a frame have one outcome value left. Stage 2 needs a wider encoding.
 - Two replicas must confirm a list of open payments. Under heavy churn they can disagree until the timeout.
 - Netting settles at most 1,024 payments a second, in one currency. A pass that settles nothing sees the same candidates again, so a cycle behind them waits for funds or an amendment.
+- The execution model does not check that no unchecked transfer reuses the reference of one with options after the window.
 - Holds need entries between requests, or the same trick as a cancel.

@@ -28,4 +28,12 @@ inline Error create_other_content_error(const Receipt& original) {
                   original.get_transfer().fields.reference, format_transaction_id(original.get_leaf().id))};
 }
 
+constexpr std::string_view reused_reference_text = "was already used before the duplicate window";
+
+// True if an entry from before the duplicate window has used the refused transfer's reference for good.
+inline bool is_reused_reference_error(const Error& error) {
+  return error.get_code() == ErrorCode::invalid_argument &&
+         std::string_view(error.what()).find(reused_reference_text) != std::string_view::npos;
+}
+
 }  // namespace lemark

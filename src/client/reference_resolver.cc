@@ -12,10 +12,10 @@ Error create_reused_reference_error(const Leaf& leaf, bool is_permanent) {
   return {
       ErrorCode::invalid_argument,
       fmt::format(
-          "reference {} was already used before the duplicate window, by the {} transaction {}, so this "
+          "reference {} {}, by the {} transaction {}, so this "
           "transfer moved no money. To get that transfer's receipt, repeat the request with created_at {}. "
           "To make a new payment, use a new reference{}",
-          quote_text(original.fields.reference),
+          quote_text(original.fields.reference), reused_reference_text,
           is_opening_event(leaf)                        ? "open"
           : original.result.outcome == Outcome::settled ? "settled"
                                                         : "rejected",

@@ -177,7 +177,9 @@ bool QueueModel::try_take_step(Run& run, const Member& member) {
     end_payment(run, first, first.is_cancelled ? Outcome::cancelled : Outcome::insufficient_funds);
     return true;
   }
-  if (member.pause_id != 0) return false;
+  if (const Payment& any = *member.by_end.begin()->second;
+      member.pause_id != 0 && !run.read_account(any.debtor, any.currency).is_blocked)
+    return false;
   const Payment* selected = nullptr;
   for (const auto& [account, queue] : member.queues) {
     const Payment& head = *queue.begin()->second;

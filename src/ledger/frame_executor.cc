@@ -261,7 +261,10 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
     return append_transfer(make_duplicate_result(0));
   if (input_.ledger_time > transfer.deadline) return append_transfer({Outcome::deadline_passed});
   frame_state_->set_entry({get_next_index(), input_.ledger_time});
-  if (transfer.has_options) return append_transfer(get_scheduler().enter_payment(transfer));
+  if (transfer.has_options) {
+    get_guard().forbid_reuse(keys, *transfer.item, get_next_index());
+    return append_transfer(get_scheduler().enter_payment(transfer));
+  }
   return append_transfer(execute_operation(*frame_state_, transfer.fields));
 }
 

@@ -121,6 +121,11 @@ void PaymentGuard::record_entry(const TransferKeys& keys, const BatchItem& item,
   tables_.store_key(KeySet::names, to_permanent_key(keys.reference_key), index);
 }
 
+void PaymentGuard::forbid_reuse(const TransferKeys& keys, const BatchItem& item, LogIndex index) {
+  if (!is_uuid(item.fields.reference))
+    tables_.store_key(KeySet::flags, to_permanent_key(keys.reference_key), index);
+}
+
 void PaymentGuard::record_hold(const BatchItem& item, LogIndex index) {
   const PermanentKey key = to_hold_key(compute_permanent_reference_key(
       item.fields.member, parse_held_reference(normalize_reference(item.fields.reference))));

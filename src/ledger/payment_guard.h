@@ -28,6 +28,9 @@ class PaymentGuard {
   bool is_search_required(const TransferKeys& keys, const TransferCondition& condition, LogIndex index) const;
 
   void record_entry(const TransferKeys& keys, const BatchItem& item, LogIndex index, bool is_duplicate);
+  // Makes the reference permanent for unchecked transfers too, since a payment can outlast the duplicate
+  // window.
+  void forbid_reuse(const TransferKeys& keys, const BatchItem& item, LogIndex index);
   // Call it once if the frame has an entry.
   void record_frame();
 

@@ -86,8 +86,14 @@ bool PaymentScheduler::try_take_step(std::string_view member) {
     end_payment(*payment, {payment->cancelled_flag != 0 ? Outcome::cancelled : Outcome::insufficient_funds});
     return true;
   }
-  if (!payments_.has_marked_head(member) || is_paused(member)) return false;
+  if (!payments_.has_marked_head(member)) return false;
+  const bool is_member_paused = is_paused(member);
   while (const OpenPayment* head = payments_.take_marked_head(member)) {
+    // A suspended member can neither cancel nor resume, so its payments are rejected despite a pause.
+    if (is_member_paused && !is_blocked(head->debtor_id)) {
+      payments_.mark_account(head->debtor_id);
+      return false;
+    }
     const ExecutionResult result = try_settle_payment(*head);
     if (result.outcome == Outcome::insufficient_funds) continue;
     end_payment(*head, result);

@@ -52,8 +52,8 @@ void answer_refused_row(Client& client, const std::shared_ptr<const PaymentInstr
     callback(create_other_content_answer(*answer->receipt));
   };
   if (is_permanent) return client.find_first_use_async(row->transfer.reference, std::move(handle_status));
-  // A row in queue mode needs a reference that no entry of any age has.
-  if (row->transfer.condition.options && !is_denied)
+  // A row in queue mode needs a reference that no entry of any age has, and no later row can use it.
+  if ((row->transfer.condition.options && !is_denied) || is_reused_reference_error(error))
     return client.find_original_async(row->transfer.reference, std::move(handle_status));
   const ReferenceKey key{client.get_name(), row->transfer.reference, row->transfer.created_at};
   client.get_status_async({.key = key, .include_receipt = true}, std::move(handle_status));

@@ -14,7 +14,7 @@ from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .answer_future import AnswerFuture
-from .answers import Answer, Balance
+from .answers import Answer, Balance, Status
 from .balance import BalanceReader
 from .configuration import Configuration
 from .connections import Connections
@@ -27,7 +27,9 @@ from .identity import CHECKED_CONDITION, UNCHECKED_CONDITION, PaymentIdentity
 from .keys import Signer, is_pkcs11_uri, load_signing_key
 from .leaf import TransactionId
 from .open_payments import (
+    OpenPayment,
     OpenPaymentList,
+    compute_payment_digest,
     create_command,
     create_payment_command,
     encode_amendment,
@@ -221,11 +223,16 @@ class Client:
 
     def cancel_payment(self, reference: str, created_at: datetime | None = None) -> Answer:
         """Returns the status of the payment, which may have settled first: check `is_cancelled`."""
-        answer, receipt = self._look_up_payment(reference, created_at)
-        if not answer.is_open:
+        answer, payment = self._look_up_payment(reference, created_at)
+        if answer is not None and not answer.is_open:
             return answer
-        self._submit_command(create_payment_command(Operation.CANCEL_PAYMENT, receipt))
-        return read_payment_status(self._connections, receipt, self._get_deadline())
+        command = create_payment_command(Operation.CANCEL_PAYMENT, payment)
+        if isinstance(payment, OpenPayment):
+            cursor = self.read_transfers(None).next_cursor
+            self._submit_command(command)
+            return self._wait_for_final_entry(payment, cursor)
+        self._submit_command(command)
+        return read_payment_status(self._connections, payment, self._get_deadline())
 
     def amend_payment(
         self,
@@ -237,8 +244,8 @@ class Client:
     ) -> Receipt:
         """Returns the receipt of the command: check `is_applied`."""
         amendment = encode_amendment(priority, expires_at)
-        _, receipt = self._look_up_payment(reference, created_at)
-        return self._submit_command(create_payment_command(Operation.AMEND_PAYMENT, receipt, amendment))
+        _, payment = self._look_up_payment(reference, created_at)
+        return self._submit_command(create_payment_command(Operation.AMEND_PAYMENT, payment, amendment))
 
     def resume_payments(self, pause_id: int) -> Receipt:
         """Ends the pause that list_open_payments has reported. Check `is_applied` of the receipt."""
@@ -247,13 +254,36 @@ class Client:
         currency, payload = self.configuration.currencies[0].code, encode_integer(pause_id, 8)
         return self._submit_command(create_command(Operation.RESUME_PAYMENTS, self.name, currency, payload))
 
-    def _look_up_payment(self, reference: str, created_at: datetime | None) -> tuple[Answer, Receipt]:
-        answer = self.get_status(reference, created_at)
-        if answer.receipt is None:
-            raise NotFoundError(
+    def _look_up_payment(
+        self, reference: str, created_at: datetime | None
+    ) -> tuple[Answer | None, Receipt | OpenPayment]:
+        """If the history has lost the opening event, only the list of open payments has the payment."""
+        error: Exception
+        try:
+            answer = self.get_status(reference, created_at)
+            if answer.receipt is not None:
+                return answer, answer.receipt
+            error = NotFoundError(
                 f"reference {reference!r} has no committed payment: its status is {answer.status.name}"
             )
-        return answer, answer.receipt
+        except UnavailableError as status_error:
+            error = status_error
+        for payment in self.list_open_payments().payments:
+            if payment.reference == reference and created_at in (None, payment.created_at):
+                return None, payment
+        raise error
+
+    def _wait_for_final_entry(self, payment: OpenPayment, cursor: int) -> Answer:
+        digest, deadline = compute_payment_digest(payment), self._get_deadline()
+        while time.monotonic() < deadline:
+            page = self.read_transfers(cursor)
+            for receipt in page.receipts:
+                if compute_payment_digest(receipt) == digest:
+                    return Answer(Status.COMMITTED, receipt)
+            if page.next_cursor == cursor:
+                time.sleep(0.02)
+            cursor = page.next_cursor
+        raise UnavailableError(f"the feed has no final entry of the payment {payment.reference!r}")
 
     def _submit_command(self, command: Transfer) -> Receipt:
         receipt = self.submit_transfer(command).receipt

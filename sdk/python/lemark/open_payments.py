@@ -12,7 +12,7 @@ from .leaf import BODY_OFFSET, OUTCOME_OFFSET
 from .queue_options import PaymentState, Priority, parse_option
 from .reader import read_with_confirmation
 from .receipt import Receipt
-from .transfer import Operation, Transfer, compute_transfer_digest
+from .transfer import Operation, Transfer, compute_transfer_digest, encode_transfer
 from .v1.ledger_pb2 import ListOpenPaymentsRequest, ListOpenPaymentsResponse
 
 _FULL_PAGE_BYTES = 160 << 10  # Approximately.
@@ -31,6 +31,7 @@ class OpenPayment:
     priority: Priority
     position: int  # Within its account and priority, the lowest is first.
     expires_at: datetime
+    payload_digest: bytes
 
 
 @dataclass(frozen=True)
@@ -65,6 +66,7 @@ def _decode_payment(message: ListOpenPaymentsResponse.Payment) -> OpenPayment:
             Priority(message.priority),
             message.position,
             _decode_time(message.expires_at),
+            message.payload_digest,
         )
     except (ValueError, InvalidArgumentError) as error:
         raise VerificationError(f"the open payment at index {message.index} is malformed: {error}") from None
@@ -119,11 +121,25 @@ def create_command(operation: Operation, account: str, currency: str, payload: b
     return Transfer(secrets.token_hex(16), account, "", 0, currency, now, payload, operation)
 
 
-def create_payment_command(operation: Operation, payment: Receipt, arguments: bytes = b"") -> Transfer:
-    """`payment` is the opening event or the final entry of the command's target."""
-    digest = compute_transfer_digest(payment.leaf_bytes[BODY_OFFSET : OUTCOME_OFFSET - DIGEST_SIZE])
-    fields = payment.transfer
-    return create_command(operation, fields.debtor_account, fields.currency, digest + arguments)
+def create_payment_command(
+    operation: Operation, payment: Receipt | OpenPayment, arguments: bytes = b""
+) -> Transfer:
+    """`payment` is the command's target. A receipt is that of its opening event or of its final entry."""
+    payload = compute_payment_digest(payment) + arguments
+    if isinstance(payment, Receipt):
+        return create_command(operation, payment.transfer.debtor_account, payment.transfer.currency, payload)
+    return create_command(operation, payment.debtor_account, payment.currency, payload)
+
+
+def compute_payment_digest(payment: Receipt | OpenPayment) -> bytes:
+    if isinstance(payment, Receipt):
+        return compute_transfer_digest(payment.leaf_bytes[BODY_OFFSET : OUTCOME_OFFSET - DIGEST_SIZE])
+    debtor = payment.debtor_account
+    transfer = Transfer(
+        payment.reference, debtor, payment.creditor_account, payment.amount_minor, payment.currency
+    )
+    _, fields = encode_transfer(debtor.partition("/")[0], transfer, payment.created_at)
+    return compute_transfer_digest(fields[:-DIGEST_SIZE] + payment.payload_digest)
 
 
 def encode_amendment(priority: Priority | str | None, expires_at: datetime | None) -> bytes:

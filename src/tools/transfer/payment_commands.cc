@@ -3,7 +3,9 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
+#include "api/reference.h"
 #include "client/payment_commands.h"
+#include "payments/resend_status.h"
 #include "tools/common/connect.h"
 #include "tools/common/output_option.h"
 #include "tools/common/table.h"
@@ -40,16 +42,35 @@ void run_list_command(const PaymentCommandOptions& options) {
         "A disaster recovery has paused these payments. Check them, and run `lemark payment resume`.\n");
 }
 
-// Returns the answer for the payment of --reference, which has a receipt.
-TransferAnswer look_up_payment(Client& client, const PaymentCommandOptions& options) {
+std::optional<ListedPayment> find_listed_payment(Client& client, const ReferenceKey& key) {
+  OpenPaymentsAnswer page{.has_more = true};
+  for (OpenPaymentsQuery query; page.has_more;) {
+    page = client.list_open_payments(query);
+    for (const ListedPayment& payment : page.payments) {
+      if (is_same_reference(payment.reference, key.reference) &&
+          key.created_at.value_or(payment.created_at) == payment.created_at)
+        return payment;
+      query.after_index = payment.index;
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns the answer for the payment of --reference, which has a receipt. If the history has lost the opening
+// event, only the list of open payments has the payment.
+std::variant<TransferAnswer, ListedPayment> look_up_payment(Client& client,
+                                                            const PaymentCommandOptions& options) {
   ReferenceKey key{client.get_name(), options.reference};
   if (!options.created_at.empty()) key.created_at = parse_timestamp(options.created_at);
-  TransferAnswer answer = client.get_status({.key = key, .include_receipt = true});
-  if (!answer.receipt) {
-    throw_error(ErrorCode::not_found, "{} has no committed payment with the reference {}: its status is {}",
-                key.member, quote_text(key.reference), format_status(answer.status));
-  }
-  return answer;
+  const StatusQuery query{.key = key, .include_receipt = true};
+  const Result<TransferAnswer> result =
+      capture_error([&] { return resolve_resend_status(client, query, client.get_status(query)); });
+  const auto* answer = std::get_if<TransferAnswer>(&result);
+  if (answer != nullptr && answer->receipt) return *answer;
+  if (std::optional<ListedPayment> payment = find_listed_payment(client, key)) return *std::move(payment);
+  if (answer == nullptr) throw Error(std::get<Error>(result));
+  throw_error(ErrorCode::not_found, "{} has no committed payment with the reference {}: its status is {}",
+              key.member, quote_text(key.reference), format_status(answer->status));
 }
 
 Receipt submit_command(Client& client, const TransferRequest& command) {
@@ -68,13 +89,15 @@ void print_command_receipt(const Receipt& receipt, const PaymentCommandOptions& 
 // The report is that of the payment, since only its final leaf says whether the cancellation came in time.
 void run_cancel_command(const PaymentCommandOptions& options) {
   const auto client = connect_member(options.connection, options.member);
-  TransferAnswer answer = look_up_payment(*client, options);
+  const auto payment = look_up_payment(*client, options);
+  if (const auto* listed = std::get_if<ListedPayment>(&payment))
+    return print_command_receipt(submit_command(*client, create_cancel_request(listed->get_fields())),
+                                 options);
+  TransferAnswer answer = std::get<TransferAnswer>(payment);
   if (answer.is_open()) {
     const Receipt opening = answer.receipt.value();
-    const TransferFields fields = opening.get_transfer().fields;
-    submit_command(*client, create_cancel_request(fields));
-    const StatusQuery query{.key = ReferenceKey{client->get_name(), options.reference, fields.created_at},
-                            .include_receipt = true};
+    submit_command(*client, create_cancel_request(opening.get_transfer().fields));
+    const StatusQuery query = create_payment_query(opening);
     const auto deadline = std::chrono::steady_clock::now() + client->get_timeout();
     while ((answer = client->get_status(query)).is_open() && std::chrono::steady_clock::now() < deadline)
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
@@ -94,10 +117,12 @@ void run_amend_command(const PaymentCommandOptions& options) {
   if (!options.priority.empty()) priority = parse_priority(options.priority);
   if (!options.expires_at.empty()) expires_at = parse_timestamp(options.expires_at);
   const auto client = connect_member(options.connection, options.member);
-  const Receipt payment = look_up_payment(*client, options).receipt.value();
-  print_command_receipt(
-      submit_command(*client, create_amend_request(payment.get_transfer().fields, priority, expires_at)),
-      options);
+  const auto payment = look_up_payment(*client, options);
+  const auto* listed = std::get_if<ListedPayment>(&payment);
+  const TransferFields fields = listed != nullptr
+                                    ? listed->get_fields()
+                                    : std::get<TransferAnswer>(payment).receipt.value().get_transfer().fields;
+  print_command_receipt(submit_command(*client, create_amend_request(fields, priority, expires_at)), options);
 }
 
 void run_resume_command(const PaymentCommandOptions& options) {
