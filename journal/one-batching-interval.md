@@ -17,7 +17,23 @@ In a follower's profile on one host at 8,000/s, the thread spent 21% on sends, 1
 | A follower verifies the leader's own block of a compact frame on several threads, as it already did for whole frames | 064f1179 |
 | The pool frees a frame's groups, and the leader reads no batch to find stale lookups if none has a lookup | After bbd73aea |
 
-The last two rows were not measured alone. The functions of the last were 1.5% of the leader's replica thread at 70,000/s.
+## Measured
+
+Commit bbd73aea with `benchmarks/sites.py --one-host`: seven replicas on an otherwise idle host of 32 virtual cores, 20,000 `bank` transfers/s with reads, 100,000 accounts.
+Three alternating runs of 6 s, with settings that turned each change off. Cores are the sum over seven replicas, and times are ms of the worst site.
+In the first run, the host's cores often waited for other tenants.
+
+| Variant | Cores of `replica` | With `pool`, `transport`, `rpc`, `log` and `signer` | A follower's peer packets/s | p50 | p99 |
+|---|---|---|---|---|---|
+| A fixed 3 ms | 3.05, 3.36, 3.35 | 11.4, 12.0, 12.1 | 2,270 to 2,330 | 41, 27, 25 | 102, 45, 43 |
+| The growing interval, here about 3.75 ms | 2.91, 3.08, 2.91 | 11.3, 11.5, 10.9 | 1,930 to 1,980 | 37, 29, 25 | 73, 64, 33 |
+| **That, with deferred wakeups** | 2.82, 2.80, 2.73 | 11.0, 10.7, 10.3 | 1,890 to 1,980 | 36, 26, 24 | 88, 40, 34 |
+| That, with about 7 ms, the interval of 100,000/s | 2.24, 2.20, 2.15 | 9.2, 8.8, 8.5 | 1,310 to 1,320 | 31, 29, 28 | 49, 39, 37 |
+
+By the medians, the interval saves 0.11 cores per replica at this rate, and the deferral 0.09. The interval of 7 ms saves 0.46 against 3 ms with the deferral included, and
+costs about 3 ms of p50. The differences in p99 are within the noise. Rates above 20,000/s, low rates and `batched` were not compared in this way; below 6,250 batches/s the interval is unchanged.
+
+The design's last two rows were not measured alone. The functions of the last were 1.5% of the leader's replica thread at 70,000/s.
 
 ## Built and removed
 
