@@ -33,6 +33,8 @@ In the first run, the host's cores often waited for other tenants.
 By the medians, the interval saves 0.11 cores per replica at this rate, and the deferral 0.09. The interval of 7 ms saves 0.46 against 3 ms with the deferral included, and
 costs about 3 ms of p50. The differences in p99 are within the noise. Rates above 20,000/s, low rates and `batched` were not compared in this way; below 6,250 batches/s the interval is unchanged.
 
+On three sites, a steeper growth of 1 ms per 10,000 batches/s gained nothing in one comparison, so the default stayed.
+
 The design's last two rows were not measured alone. The functions of the last were 1.5% of the leader's replica thread at 70,000/s.
 
 ## Built and removed
