@@ -156,6 +156,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [changed-tests](changed-tests.md) | Independent checks of the tests that fixes have changed |
 | [changed-tests-of-version-4](changed-tests-of-version-4.md) | An independent review of the fault tests that changed since release 1.2.0 |
 | [changed-tests-of-flow-control](changed-tests-of-flow-control.md) | An independent review of later changes of tests, and of the removed known issues |
+| [changed-tests-of-the-data-path](changed-tests-of-the-data-path.md) | An independent review of the tests that changed with paused streams and the liquidity queue, and of the AVX2 field multiplication |
 | [earlier-bug-scripts](earlier-bug-scripts.md) | Which reproductions of earlier bugs pass, and why the others end in their setup |
 | [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 | [fast-ci](fast-ci.md) | A shorter CI |
