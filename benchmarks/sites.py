@@ -10,6 +10,7 @@ import signal
 import sys
 import tempfile
 import textwrap
+from dataclasses import replace
 from pathlib import Path
 
 from harness.common import BIN_DIRECTORY
@@ -17,6 +18,9 @@ from multisite.cases import CASES, PARAMETER_PARSERS, parse_cases
 from multisite.layout import Layout, parse_hosts
 from multisite.one_host import create_layout, run_on_one_host
 from multisite.series import run_series
+
+# A configuration has at most 4,096 currencies and parties.
+MAX_MEMBER_COUNT = 4000
 
 
 def parse_path(text: str) -> Path:
@@ -57,7 +61,7 @@ def create_parser() -> argparse.ArgumentParser:
                help="has etcd-load and libslow_sync.so (default: this build)")
     add_option("--profile", action="store_true",
                help="write a perf report of each host's fifth to eighth second of load to --output")
-    add_option("--members", type=int, default=40, help="members in all (default: 40)")
+    add_option("--members", type=int, default=40, help="members in all, unless a case sets it (default: 40)")
     add_option("--generators", type=int, default=4, help="load processes per member host (default: 4)")
     add_option("--echo-duration", type=float, default=5, help="seconds of echo after each run (default: 5)")
     add_option("--directory", type=parse_path, default=tempfile.gettempdir(),
@@ -80,8 +84,6 @@ def parse_layout(options: argparse.Namespace) -> Layout:
 
 
 def check_options(options: argparse.Namespace, layout: Layout) -> None:
-    if not len(layout.member_hosts) <= options.members <= 99:
-        raise ValueError(f"--members is {options.members}, expected {len(layout.member_hosts)} to 99")
     if options.runs < 1 or options.generators < 1 or options.echo_duration < 0.1:
         raise ValueError("--runs and --generators must be at least 1, and --echo-duration at least 0.1")
     for name, directory in options.builds.items():
@@ -91,6 +93,9 @@ def check_options(options: argparse.Namespace, layout: Layout) -> None:
         if build not in options.builds:
             raise ValueError(f"--set names the build '{build}', expected one of {', '.join(options.builds)}")
     for case in options.cases:
+        if not len(layout.member_hosts) <= case.members <= MAX_MEMBER_COUNT:
+            raise ValueError(f"{case.label}: members is {case.members}, "
+                             f"expected {len(layout.member_hosts)} to {MAX_MEMBER_COUNT}")
         if case.leader not in ("", *(host.name for host in layout.replica_hosts)):
             raise ValueError(f"{case.label}: leader '{case.leader}' is not a replica")
         if case.lost_site not in ("", *(host.site for host in layout.replica_hosts)):
@@ -102,7 +107,8 @@ def main() -> None:
     options = parser.parse_args()
     try:
         layout = parse_layout(options)
-        options.cases = [case for text in options.cases for case in parse_cases(text, options.parameters)]
+        options.cases = [replace(case, members=case.members or options.members)
+                         for text in options.cases for case in parse_cases(text, options.parameters)]
         builds = [split_argument(text, "=") for text in options.builds]
         options.builds = {name: parse_path(directory) for name, directory in builds}
         options.settings = [split_argument(text, ":") for text in options.settings]

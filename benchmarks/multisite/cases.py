@@ -13,6 +13,7 @@ class Case:
     traffic: str = "bank"
     rates: tuple[int, ...] = (25_000,)
     duration: int = 60
+    members: int = 0  # If not 0, it replaces --members.
     leader: str = ""  # The replica that gets the leadership before the load. By default nobody places it.
     lost_site: str = ""  # Its replicas are down throughout the load.
     lag: int = 0  # A follower misses this many transfers before the load, and returns at fault_start.
@@ -60,6 +61,8 @@ CASES = {
     "T8-lag-20m": Case(fault_start=10, lag=20_000_000),
     "T9": replace(FAILOVER, traffic="batched", rates=(200_000,), fault="long-tail"),
     "T12": Case(bench_options=(("feeds", "true"),)),
+    "T13-members": Case(members=2000),
+    "T13-accounts": Case(bench_options=(("accounts", "10000000"),)),
     "external-fault": Case(duration=30, fault_start=10),
     "external-power-loss": Case(duration=40, fault_start=10, loses_power=True),
 }
@@ -78,7 +81,7 @@ def parse_counts(text: str) -> tuple[int, ...]:
 PARAMETER_PARSERS: dict[str, Callable[[str], Any]] = {
     "traffic": str, "leader": str, "lost-site": str, "rate": parse_counts, "etcd-concurrency": parse_counts,
     "duration": parse_count, "lag": parse_count, "fill-rate": parse_count, "capacity": parse_count,
-    "fault-start": parse_count, "fault-duration": parse_count,
+    "fault-start": parse_count, "fault-duration": parse_count, "members": parse_count,
 }
 
 

@@ -21,7 +21,7 @@ def create_keys(run: Run) -> dict[str, str]:
     for name in ("keys", "public"):
         (run.directory / name).mkdir()
     parties = [["operator", f"operator-{host.name}"]]
-    parties += [["member", format_member_name(number), f"--bic=BANKXX00{number:03}"]
+    parties += [["member", format_member_name(number, run.point.case.members), f"--bic=BANKXX0{number:04}"]
                 for number in list_local_members(run)]
     if host == run.layout.coordinator:
         parties += [["governor", "governor"], ["validator", "validator"]]

@@ -16,7 +16,7 @@ def list_local_members(run: Run) -> list[int]:
     hosts = run.layout.member_hosts
     if run.host not in hosts:
         return []
-    return partition_members(range(1, run.options.members + 1), len(hosts))[hosts.index(run.host)]
+    return partition_members(range(1, run.point.case.members + 1), len(hosts))[hosts.index(run.host)]
 
 
 def build_load_options(run: Run) -> Report:
@@ -51,7 +51,8 @@ class Generators:
             name = f"{run.host.name}-{label}{index}"
             self._processes[name] = run.start_process(
                 name, *command, *(monitor_options if 1 in numbers else []),
-                "--members", *map(format_member_name, numbers), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+                "--members", *(format_member_name(number, run.point.case.members) for number in numbers),
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     def wait_for_state(self, state: str) -> None:
         for name, process in self._processes.items():

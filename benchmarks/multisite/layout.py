@@ -77,5 +77,6 @@ def partition_members(numbers: Sequence[int], group_count: int) -> list[list[int
     return groups
 
 
-def format_member_name(number: int) -> str:
-    return f"bank{number:02}"
+def format_member_name(number: int, member_count: int) -> str:
+    """The names sort like the numbers, so the configuration lists the busiest member first."""
+    return f"bank{number:0{max(2, len(str(member_count)))}}"

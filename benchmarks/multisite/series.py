@@ -66,7 +66,7 @@ def run_points(options: argparse.Namespace, layout: Layout, host: Host, results:
     exchange = Exchange(layout, host, -1)
     position = exchange.get_previous_position()
     if position is None:
-        if len(set(exchange.share_value("arguments", repr((layout, points, options.members))).values())) != 1:
+        if len(set(exchange.share_value("arguments", repr((layout, points))).values())) != 1:
             raise SystemExit("the hosts were started with different arguments")
     elif host not in layout.replica_hosts or position[1] not in LOAD_BARRIERS:
         raise SystemExit("only a replica host can be started again, and only during the load")

@@ -200,8 +200,9 @@ void MemberPool::create_clients(const BenchOptions& options, const std::vector<I
 }
 
 void MemberPool::start_resubmitters(const BenchOptions& options) {
-  // Leaves a slow member enough for the transfers that open its connections.
-  constexpr double min_resubmission_rate = 100;
+  // Leaves a slow member enough for the transfers that open its connections. The sum over all members is
+  // bounded, or thousands of them would exceed max_resubmit_ratio many times over.
+  const double min_resubmission_rate = std::min(100.0, 4000 / static_cast<double>(population_size_));
   for (Member& member : members_) {
     const double rate = member.rate.base_rate + member.rate.surge_rate;
     member.resubmitter = std::make_unique<Resubmitter>(

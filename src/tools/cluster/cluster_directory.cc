@@ -163,7 +163,7 @@ void ClusterDirectory::create_parties(const ClusterLayout& layout, Configuration
   for (size_t number = 1; number <= layout.member_count; ++number) {
     const PartyRecord party = create_party(fmt::format("bank{:02}", number));
     MemberRecord& member = genesis.members.emplace_back(
-        MemberRecord{party.name, fmt::format("BANKXX00{:03}", number), party.public_key});
+        MemberRecord{party.name, fmt::format("BANKXX0{:04}", number), party.public_key});
     for (const CurrencyRecord& currency : genesis.currencies) {
       member.debit_caps.push_back({currency.code, settlement_cap_minor});
     }
