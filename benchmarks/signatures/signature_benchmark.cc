@@ -77,7 +77,7 @@ void measure_keys(benchmark::State& state, bool is_known) {
   std::vector<SignatureCheck> checks;
   for (const Sample& sample : workload.samples) {
     checks.push_back({&workload.keys[sample.key_index].get_public_key(), sample.message, &sample.signature});
-    if (is_known) register_known_key(*checks.back().public_key);
+    if (is_known) register_known_key(*checks.back().public_key, KeyUsage::long_term);
   }
   for (int round = 0; is_known && round < 10; ++round) check_signatures(checks);
   run_groups(state, checks, check_signatures);
@@ -92,7 +92,7 @@ BENCHMARK_CAPTURE(measure_backend, scalar, ed25519::Backend::scalar)->ArgsProduc
 BENCHMARK_CAPTURE(measure_backend, avx2, ed25519::Backend::avx2)->ArgsProduct({{1, 47, 256}, {1, 4, 32}});
 BENCHMARK_CAPTURE(measure_backend, ifma, ed25519::Backend::ifma)->ArgsProduct({{1, 47, 256}, {1, 4, 32}});
 BENCHMARK_CAPTURE(measure_keys, unknown, false)->Args({40, 32});
-BENCHMARK_CAPTURE(measure_keys, known, true)->ArgsProduct({{47, 5000}, {32}});
+BENCHMARK_CAPTURE(measure_keys, known, true)->ArgsProduct({{47, 2000, 5000}, {32}});
 BENCHMARK(measure_table_construction);
 
 }  // namespace

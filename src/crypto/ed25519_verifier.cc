@@ -56,10 +56,9 @@ struct TableLayout {
   }
 };
 
-using KeyLayout = TableLayout<8>;
+template <TableSize size>
+using KeyLayout = TableLayout<size == TableSize::large ? 8 : 4>;
 using BaseLayout = TableLayout<11>;
-constexpr size_t terms_per_signature = KeyLayout::row_count + BaseLayout::row_count;
-static_assert(terms_per_signature % max_lane_count == 0);
 
 // Returns nullopt if S breaks rule 2.
 std::optional<PaddedScalar> parse_response(const Signature& signature) {
@@ -95,28 +94,45 @@ auto get_sum_function([[maybe_unused]] Backend backend) {
   return sum_terms;
 }
 
-// There are 1 to max_sum_count checks.
-void check_group(std::span<TableCheck> checks, Backend backend) {
+const HugePageVector<TableEntry>& get_base_entries() {
   // Never freed, because other threads may verify while the process exits.
-  static const auto& base_entries = *new std::vector(BaseLayout::build_entries(get_base_point()));
-  const size_t count = checks.size();
+  static const auto& entries = *new std::vector(BaseLayout::build_entries(get_base_point()));
+  return entries;
+}
+
+// For each check whose table has `size`, writes its address to `summed_checks` and S B - h A to `sums`.
+// Returns their number.
+template <TableSize size>
+size_t compute_sums(std::span<TableCheck> checks, Backend backend, TableCheck** summed_checks, Point* sums) {
+  constexpr size_t terms_per_signature = KeyLayout<size>::row_count + BaseLayout::row_count;
+  static_assert(terms_per_signature % max_lane_count == 0);
   Term terms[max_sum_count * terms_per_signature];
-  for (size_t index = 0; index < count; ++index) {
-    TableCheck& check = checks[index];
+  size_t count = 0;
+  for (TableCheck& check : checks) {
+    if (check.table->size != size) continue;
     const std::optional<PaddedScalar> response = parse_response(*check.signature);
     check.is_valid = response.has_value();
-    Term* base_terms = &terms[index * terms_per_signature];
-    BaseLayout::select_terms(base_entries.data(), response.value_or(PaddedScalar{}), false, base_terms);
-    KeyLayout::select_terms(check.table->entries.data(), compute_challenge(check), true,
-                            base_terms + BaseLayout::row_count);
+    Term* base_terms = &terms[count * terms_per_signature];
+    BaseLayout::select_terms(get_base_entries().data(), response.value_or(PaddedScalar{}), false, base_terms);
+    KeyLayout<size>::select_terms(check.table->entries.data(), compute_challenge(check), true,
+                                  base_terms + BaseLayout::row_count);
+    summed_checks[count++] = &check;
   }
+  if (count > 0) get_sum_function(backend)({terms, count * terms_per_signature}, {sums, count});
+  return count;
+}
 
+// There are 1 to max_sum_count checks. They share one inversion.
+void check_group(std::span<TableCheck> checks, Backend backend) {
+  TableCheck* summed_checks[max_sum_count];
   Point sums[max_sum_count];
-  get_sum_function(backend)({terms, count * terms_per_signature}, {sums, count});
+  size_t count = compute_sums<TableSize::large>(checks, backend, summed_checks, sums);
+  if (count < checks.size())
+    count += compute_sums<TableSize::small>(checks, backend, summed_checks + count, sums + count);
   AffinePoint points[max_sum_count];
   convert_to_affine({sums, count}, {points, count});
   for (size_t index = 0; index < count; ++index) {
-    TableCheck& check = checks[index];
+    TableCheck& check = *summed_checks[index];
     check.is_valid =
         check.is_valid && !has_small_order(points[index]) &&
         std::memcmp(encode_point(points[index]).data(), check.signature->data(), sizeof(Words)) == 0;
@@ -125,10 +141,13 @@ void check_group(std::span<TableCheck> checks, Backend backend) {
 
 }  // namespace
 
-std::shared_ptr<const KeyTable> build_key_table(const PublicKey& public_key) {
+std::shared_ptr<const KeyTable> build_key_table(const PublicKey& public_key, TableSize size) {
   const std::optional<Point> point = decode_point(std::bit_cast<Words>(public_key));
   if (!point || has_small_order({point->x, point->y})) return nullptr;
-  return std::make_shared<KeyTable>(KeyTable{public_key, KeyLayout::build_entries(*point)});
+  return std::make_shared<KeyTable>(KeyTable{public_key, size,
+                                             size == TableSize::large
+                                                 ? KeyLayout<TableSize::large>::build_entries(*point)
+                                                 : KeyLayout<TableSize::small>::build_entries(*point)});
 }
 
 Backend detect_backend() {

@@ -13,14 +13,19 @@
 
 namespace lemark::ed25519 {
 
+// A large table has 396 KB and needs 56 additions per signature. A small one has 55 KB and needs 88.
+enum class TableSize : uint8_t { large, small };
+
 // The multiples of a public key. Immutable.
 struct KeyTable {
   PublicKey public_key;
+  TableSize size = TableSize::large;
   HugePageVector<TableEntry> entries;
 };
 
 // Returns null if `public_key` breaks rule 1.
-std::shared_ptr<const KeyTable> build_key_table(const PublicKey& public_key);
+std::shared_ptr<const KeyTable> build_key_table(const PublicKey& public_key,
+                                                TableSize size = TableSize::large);
 
 // A CPU that supports a backend also supports the earlier ones.
 enum class Backend { scalar, avx2, ifma };

@@ -24,31 +24,32 @@ bool KeyTableCache::admit_entry(Entry& entry) {
   return true;
 }
 
-std::vector<KeyTableCache::SharedTable> KeyTableCache::find_tables(std::span<const SignatureCheck> checks) {
-  std::vector<SharedTable> tables(checks.size());
-  std::vector<std::pair<const PublicKey*, Entry*>> due_entries;
+void KeyTableCache::find_tables(std::span<const SignatureCheck> checks, std::span<SharedTable> tables) {
+  if (std::ranges::count(tables, nullptr) == 0) return;
+  std::vector<std::pair<PublicKey, Entry*>> due_entries;
   std::unique_lock lock(mutex_);
   for (size_t index = 0; index < checks.size(); ++index) {
+    if (tables[index]) continue;
     const auto found = entries_.find(std::bit_cast<ed25519::Words>(*checks[index].public_key));
     if (found == entries_.end()) continue;
     Entry& entry = found->second;
     tables[index] = entry.table;
     if (++entry.use_count % uses_per_admission == 0 && !entry.is_admitted && admit_entry(entry)) {
-      due_entries.emplace_back(checks[index].public_key, &entry);
+      due_entries.emplace_back(*checks[index].public_key, &entry);
     }
     if (++total_use_count_ % uses_per_decay == 0) {
       for (auto& [public_key, decayed] : entries_) decayed.use_count /= 2;
     }
   }
   lock.unlock();
-  for (const auto& [public_key, entry] : due_entries) {
-    run_task_([this, public_key = *public_key, entry = entry] {
-      SharedTable table = ed25519::build_key_table(public_key);
+  if (due_entries.empty()) return;
+  run_task_([this, due_entries = std::move(due_entries)] {
+    for (const auto& [public_key, entry] : due_entries) {
+      SharedTable table = ed25519::build_key_table(public_key, table_size_);
       const std::scoped_lock table_lock(mutex_);
       if (entry->is_admitted) entry->table = std::move(table);
-    });
-  }
-  return tables;
+    }
+  });
 }
 
 }  // namespace lemark

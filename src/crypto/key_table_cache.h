@@ -22,15 +22,17 @@ class KeyTableCache {
 
   using Task = std::function<void()>;
 
-  // `run_task` builds each table, and may do so on another thread while the cache lives.
+  // `run_task` builds the tables that one call makes due, and may do so on another thread while the cache
+  // lives.
   explicit KeyTableCache(
-      size_t max_table_count, std::function<void(const Task&)> run_task = [](const Task& task) { task(); })
-      : max_table_count_(max_table_count), run_task_(std::move(run_task)) {}
+      size_t max_table_count, ed25519::TableSize table_size = ed25519::TableSize::large,
+      std::function<void(const Task&)> run_task = [](const Task& task) { task(); })
+      : max_table_count_(max_table_count), table_size_(table_size), run_task_(std::move(run_task)) {}
 
   void register_key(const PublicKey& public_key, KeyUsage usage = KeyUsage::unknown);
-  // Counts a use of each check's key, and returns its table or null. Builds the tables that became due,
-  // without blocking other callers.
-  std::vector<SharedTable> find_tables(std::span<const SignatureCheck> checks);
+  // For each null element of `tables`, counts a use of that check's key, and sets the element if the key has
+  // a table. Builds the tables that became due, without blocking other callers.
+  void find_tables(std::span<const SignatureCheck> checks, std::span<SharedTable> tables);
 
  private:
   struct Entry {
@@ -42,6 +44,7 @@ class KeyTableCache {
   bool admit_entry(Entry& entry);
 
   const size_t max_table_count_;
+  const ed25519::TableSize table_size_;
   const std::function<void(const Task&)> run_task_;
   std::mutex mutex_;
   std::map<ed25519::Words, Entry> entries_;  // By public key. Never erased.

@@ -6,28 +6,33 @@
 namespace lemark {
 namespace {
 
-// A table has 396 KB, so the tables take at most 101 MB.
-constexpr size_t max_table_count = 256;
+// The most used keys get large tables, at most 51 MB. The others get small ones, at most 226 MB.
+constexpr size_t max_large_table_count = 128;
+constexpr size_t max_small_table_count = 4096;
 
-// A table takes 2 ms, and those of all voters become due at the same certificate.
+// A large table takes 2 ms, and those of all voters become due at the same certificate.
 void run_in_background(const KeyTableCache::Task& task) {
   start_named_thread("key-table", ThreadClass::background, task).detach();
 }
 
-KeyTableCache& get_table_cache() {
+// In the order of lookup.
+const std::array<KeyTableCache*, 2>& get_table_caches() {
   // Never freed, because other threads may verify while the process exits.
-  static auto& cache = *new KeyTableCache(max_table_count, run_in_background);
-  return cache;
+  static const std::array caches = {
+      new KeyTableCache(max_large_table_count, ed25519::TableSize::large, run_in_background),
+      new KeyTableCache(max_small_table_count, ed25519::TableSize::small, run_in_background)};
+  return caches;
 }
 
 }  // namespace
 
 void register_known_key(const PublicKey& public_key, KeyUsage usage) {
-  get_table_cache().register_key(public_key, usage);
+  for (KeyTableCache* cache : get_table_caches()) cache->register_key(public_key, usage);
 }
 
 void check_signatures(std::span<SignatureCheck> checks) {
-  const std::vector<KeyTableCache::SharedTable> tables = get_table_cache().find_tables(checks);
+  std::vector<KeyTableCache::SharedTable> tables(checks.size());
+  for (KeyTableCache* cache : get_table_caches()) cache->find_tables(checks, tables);
   std::vector<ed25519::TableCheck> table_checks;
   table_checks.reserve(checks.size());
   for (size_t index = 0; index < checks.size(); ++index) {

@@ -15,8 +15,10 @@ PublicKey make_public_key(uint8_t seed) { return SigningKey({seed}).get_public_k
 bool use_key(KeyTableCache& cache, uint8_t seed, size_t use_count) {
   const PublicKey public_key = make_public_key(seed);
   const SignatureCheck check{&public_key};
-  cache.find_tables(std::vector(use_count - 1, check));
-  const KeyTableCache::SharedTable table = cache.find_tables({&check, 1}).front();
+  std::vector<KeyTableCache::SharedTable> earlier_tables(use_count - 1);
+  cache.find_tables(std::vector(use_count - 1, check), earlier_tables);
+  KeyTableCache::SharedTable table;
+  cache.find_tables({&check, 1}, {&table, 1});
   EXPECT_TRUE(!table || table->public_key == public_key);
   return table != nullptr;
 }
@@ -56,6 +58,19 @@ TEST(KeyTableCacheTest, EvictsRetiredKey) {
     for (int round = 0; round < 32; ++round) use_key(cache, seed, KeyTableCache::uses_per_decay / 16);
     EXPECT_TRUE(use_key(cache, seed, 1));
   }
+  EXPECT_FALSE(use_key(cache, 1, 1));
+}
+
+TEST(KeyTableCacheTest, BuildsSmallTableOnlyForKeyWithoutLargeOne) {
+  KeyTableCache cache(2, ed25519::TableSize::small);
+  const std::array keys = {make_public_key(1), make_public_key(2)};
+  for (const PublicKey& key : keys) cache.register_key(key, KeyUsage::long_term);
+  const std::array<SignatureCheck, 2> checks = {{{keys.data()}, {&keys[1]}}};
+  std::array<KeyTableCache::SharedTable, 2> tables = {ed25519::build_key_table(keys[0]), nullptr};
+  for (int round = 0; round < 2; ++round) cache.find_tables(checks, tables);
+  ASSERT_NE(tables[1], nullptr);
+  EXPECT_EQ(tables[0]->size, ed25519::TableSize::large);
+  EXPECT_EQ(tables[1]->size, ed25519::TableSize::small);
   EXPECT_FALSE(use_key(cache, 1, 1));
 }
 

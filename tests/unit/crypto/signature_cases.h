@@ -117,19 +117,37 @@ inline std::vector<bool> get_libsodium_verdicts(std::span<const SignatureCase> c
   return verdicts;
 }
 
-// Checks all cases in one call. A key that gets no table verifies nothing.
+// Checks all cases in one call, each with a table of both sizes. A key that gets no table verifies nothing.
 inline std::vector<bool> get_table_verdicts(std::span<const SignatureCase> cases, ed25519::Backend backend) {
-  std::map<PublicKey, std::shared_ptr<const ed25519::KeyTable>> tables;
+  std::map<PublicKey, std::array<std::shared_ptr<const ed25519::KeyTable>, 2>> tables;
   std::vector<ed25519::TableCheck> checks;
   for (const auto& [public_key, message, signature] : cases) {
-    if (!tables.contains(public_key)) tables[public_key] = ed25519::build_key_table(public_key);
-    if (tables[public_key]) checks.push_back({tables[public_key].get(), message, &signature});
+    if (!tables.contains(public_key)) {
+      tables[public_key] = {ed25519::build_key_table(public_key, ed25519::TableSize::large),
+                            ed25519::build_key_table(public_key, ed25519::TableSize::small)};
+    }
+    for (const auto& table : tables[public_key]) {
+      if (table) checks.push_back({table.get(), message, &signature});
+    }
   }
+  // Groups of one size are checked too, since their number of sums differs from that of a mixed group.
+  std::vector<ed25519::TableCheck> sorted_checks = checks;
+  std::ranges::stable_sort(sorted_checks, {}, [](const auto& check) { return check.table->size; });
   ed25519::check_with_tables(checks, backend);
+  ed25519::check_with_tables(sorted_checks, backend);
+  const size_t pair_count = checks.size() / 2;
   std::vector<bool> verdicts;
-  auto check = checks.begin();
-  for (const SignatureCase& checked : cases)
-    verdicts.push_back(tables[checked.public_key] && (check++)->is_valid);
+  size_t index = 0;
+  for (const SignatureCase& checked : cases) {
+    verdicts.push_back(false);
+    if (!tables[checked.public_key][0]) continue;
+    const bool is_valid = checks[2 * index].is_valid;
+    LEMARK_CHECK(checks[2 * index + 1].is_valid == is_valid && sorted_checks[index].is_valid == is_valid &&
+                     sorted_checks[pair_count + index].is_valid == is_valid,
+                 "the verdict of case {} depends on the table size or the group", verdicts.size() - 1);
+    verdicts.back() = is_valid;
+    ++index;
+  }
   return verdicts;
 }
 
