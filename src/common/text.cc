@@ -37,18 +37,14 @@ std::string to_base64(ByteView bytes) {
   return absl::Base64Escape({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
+// It is not constant-time, so `text` must not be a secret key.
 Bytes parse_base64(std::string_view text) {
-  if (text.empty()) return {};
-  Bytes bytes(text.size());
-  size_t size = 0;
-  // libsodium 1.0.18 decodes bytes above 0x7f as '/', so they are excluded first.
-  if (!is_printable_ascii(text) ||
-      sodium_base642bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr, &size, nullptr,
-                        sodium_base64_VARIANT_ORIGINAL) != 0) {
+  std::string decoded;
+  // Abseil also accepts white space, missing padding and nonzero unused bits.
+  if (!absl::Base64Unescape({text.data(), text.size()}, &decoded) || absl::Base64Escape(decoded) != text) {
     throw_error(ErrorCode::invalid_argument, "{} is not base64", quote_text(text));
   }
-  bytes.resize(size);
-  return bytes;
+  return to_bytes(to_byte_view(decoded));
 }
 
 uint64_t parse_decimal(std::string_view field_name, std::string_view text) {

@@ -13,7 +13,7 @@ namespace lemark {
 namespace {
 
 constexpr std::string_view history_header = "lemark/history/v1";
-constexpr size_t min_thread_link_count = 16;
+constexpr size_t min_thread_link_count = 8;
 constexpr size_t max_group_link_count = 256;
 constexpr size_t max_history_bytes = size_t{4} << 30;
 // A pipe or a device can be endless, and would exhaust the memory before that limit.
@@ -74,19 +74,25 @@ std::vector<std::optional<ConfigurationHistory>> verify_steps(std::span<const st
   std::vector<std::optional<ConfigurationHistory>> steps(links.size());
   const size_t thread_count =
       std::min<size_t>(links.size() / min_thread_link_count, std::thread::hardware_concurrency());
-  const auto verify_share = [&](size_t first_index) {
-    for (size_t index = first_index; index < links.size(); index += thread_count) {
+  const auto verify_share = [&](size_t first_index, size_t end_index) {
+    for (size_t index = first_index; index < end_index; ++index) {
       describe_failure([&] {
-        ConfigurationHistory step(parse_link_configuration(links[index - 1]));
+        ConfigurationHistory step(index > first_index && steps[index - 1]
+                                      ? steps[index - 1]->get_latest()
+                                      : parse_link_configuration(links[index - 1]));
         std::ranges::for_each(step.get_latest().replicas, validate_replica_record);
         step.append_link(links[index]);
         steps[index] = std::move(step);
       });
     }
   };
+  const auto get_first_index = [&](size_t share_index) {
+    return 1 + (links.size() - 1) * share_index / thread_count;
+  };
   std::vector<std::future<void>> shares(thread_count);
   for (size_t index = 0; index < thread_count; ++index)
-    shares[index] = std::async(std::launch::async, verify_share, index + 1);
+    shares[index] =
+        std::async(std::launch::async, verify_share, get_first_index(index), get_first_index(index + 1));
   for (std::future<void>& share : shares) share.get();
   return steps;
 }
