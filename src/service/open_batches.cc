@@ -194,6 +194,7 @@ void OpenBatches::charge_wasted_bytes(const OpenBatch& open, size_t byte_count) 
   usage.repayment_time = std::max(usage.repayment_time, now) +
                          Duration(byte_count * std::max<size_t>(indebted_member_count_, 1) *
                                   waste_allowance_interval.count() / runtime_.options.max_uncommitted_bytes);
+  indebted_member_count_ = std::max<size_t>(indebted_member_count_, 1);
 }
 
 // The caller holds a reference count of `open`.
@@ -364,6 +365,8 @@ void OpenBatches::handle_tick() {
        .ledger_bytes = ledger_bytes_,
        .demand_bytes = totals_.waiting_bytes - totals_.sent_bytes + count_window_bytes(),
        .has_several_members = now < other_member_deadline_});
+  // Only charge_wasted_bytes adds a debt, so a tick normally visits no member.
+  if (indebted_member_count_ == 0) return;
   indebted_member_count_ = std::ranges::count_if(
       usages_, [&](const auto& entry) { return entry.second.repayment_time > now + max_waste_debt / 2; });
 }
