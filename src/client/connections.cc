@@ -8,11 +8,11 @@ namespace {
 
 constexpr Duration configuration_refresh_interval = std::chrono::milliseconds(100);
 constexpr Duration poll_timeout = std::chrono::seconds(1);
-constexpr Duration poll_check_interval = std::chrono::milliseconds(10);
 // A program that ends sooner makes one TLS handshake, and not one per voter.
 constexpr Duration first_poll_delay = std::chrono::milliseconds(30);
 // A half-open connection closes within three intervals.
-constexpr Duration keepalive_interval = std::chrono::seconds(1);
+constexpr Duration min_keepalive_interval = std::chrono::seconds(1);
+constexpr Duration max_keepalive_interval = std::chrono::seconds(10);
 
 constexpr size_t max_shared_stream_count = 64;
 
@@ -21,6 +21,13 @@ std::weak_ptr<http2::ClientConnection>& get_shared_slot(const PublicKey& own_key
                                                         const PublicKey& replica_key) {
   thread_local std::map<std::pair<PublicKey, PublicKey>, std::weak_ptr<http2::ClientConnection>> connections;
   return connections[{own_key, replica_key}];
+}
+
+// Each member has an idle connection to most voters, so pings grow with the members as polls do.
+Duration compute_keepalive_interval(const Configuration& configuration) {
+  PollShare share;
+  share.set_member_count(configuration.members.size());
+  return std::min(share.scale_interval(min_keepalive_interval), max_keepalive_interval);
 }
 
 bool is_shareable(const std::shared_ptr<http2::ClientConnection>& connection) {
@@ -82,12 +89,12 @@ const std::shared_ptr<http2::ClientConnection>& Connections::get_connection(Repl
   if (signing_thread_) tls_context_ = signing_thread_->get_tls_context();
   if (!tls_context_) tls_context_ = get_tls_context(key_);
   replica_key = record->public_key;
-  connection = http2::ClientConnection::open_connection(executor_.get_loop(),
-                                                        {.address = record->client_address,
-                                                         .server_key = record->public_key,
-                                                         .tls_context = tls_context_,
-                                                         .keepalive_interval = keepalive_interval,
-                                                         .handshake_loop = &get_handshake_loop()});
+  connection = http2::ClientConnection::open_connection(
+      executor_.get_loop(), {.address = record->client_address,
+                             .server_key = record->public_key,
+                             .tls_context = tls_context_,
+                             .keepalive_interval = compute_keepalive_interval(*configuration),
+                             .handshake_loop = &get_handshake_loop()});
   if (auto& slot = get_shared_slot(key_.get_public_key(), replica_key); !is_shareable(slot.lock()))
     slot = connection;
   return connection;
@@ -190,7 +197,7 @@ void Connections::poll_replicas() {
     });
   }
   exchange_fork_reports(now);
-  executor_.schedule_task(now + poll_check_interval, [this] { poll_replicas(); });
+  executor_.schedule_task(now + tracker.get_poll_check_interval(), [this] { poll_replicas(); });
 }
 
 void Connections::exchange_fork_reports(TimePoint now) {

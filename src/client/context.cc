@@ -5,6 +5,7 @@
 #include "client/replica_tracker.h"
 #include "common/atomic.h"
 #include "common/file.h"
+#include "common/text.h"
 #include "http2/event_loop.h"
 
 namespace lemark {
@@ -13,7 +14,7 @@ namespace {
 constexpr Duration configuration_reload_interval = std::chrono::milliseconds(10);
 constexpr Duration history_retry_interval = std::chrono::seconds(1);
 constexpr Duration poll_interval_per_connection = std::chrono::microseconds(32);
-constexpr size_t max_cached_history_bytes = size_t{4} << 30;
+constexpr size_t max_history_file_bytes = size_t{4} << 30;
 
 std::vector<ReplicaSet> group_voters_by_site(const Configuration& configuration) {
   std::map<std::string_view, ReplicaSet> voters_by_site;
@@ -40,6 +41,22 @@ bool has_new_recovery(const ConfigurationHistory& history, const ConfigurationHi
   return false;
 }
 
+// The history in the file at `path`. The leading links that equal those of `known` are not verified again.
+ConfigurationHistory reload_history_file(const ConfigurationHistory& known,
+                                         const std::filesystem::path& path) {
+  const std::string text = normalize_text_file(read_text_file(path, max_history_file_bytes));
+  std::string_view links = std::string_view(text).substr(text.find('\n') + 1);
+  uint64_t number = 0;
+  while (known.find_configuration(number + 1) != nullptr && links.starts_with(known.get_link(number + 1)))
+    links.remove_prefix(known.get_link(++number).size());
+  ConfigurationHistory history = known.copy_prefix(number);
+  // Only the parser checks that the file is that of a drill.
+  if (history.is_drill() != known.get_genesis().expects_drill)
+    return parse_configuration_history(known.get_genesis(), text);
+  history.append_file_text(text);
+  return history;
+}
+
 std::vector<ClientThread> start_client_threads(size_t thread_count) {
   std::vector<ClientThread> threads;
   while (threads.size() < thread_count) threads.push_back(start_client_thread());
@@ -63,6 +80,7 @@ ClientContext::ClientContext(ConfigurationHistory history, std::vector<ClientThr
       tracker_(std::make_unique<ReplicaTracker>(group_voters_by_site(view_.history->get_latest()))),
       threads_(std::move(threads)) {
   if (threads_.empty()) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
+  tracker_->set_member_count(view_.history->get_latest().members.size());
 }
 
 ClientContext::~ClientContext() = default;
@@ -91,7 +109,7 @@ void ClientContext::cache_configurations(std::filesystem::path path) {
   const std::lock_guard lock(configurations_mutex_);
   cache_path_ = std::move(path);
   ConfigurationHistory history = *view_.history;
-  describe_failure([&] { history.append_file_text(read_text_file(cache_path_, max_cached_history_bytes)); });
+  describe_failure([&] { history.append_file_text(read_text_file(cache_path_, max_history_file_bytes)); });
   // Governors may have replaced a cached recovery with another.
   uint64_t number = view_.history->get_latest().number;
   while (number < history.get_latest().number && history.find_resume_checkpoint(number) == nullptr) ++number;
@@ -105,6 +123,7 @@ void ClientContext::adopt_configurations(ConfigurationHistory history) {
     view_.fork_detector = std::make_shared<ForkDetector>();
   }
   tracker_->set_sites(group_voters_by_site(history.get_latest()));
+  tracker_->set_member_count(history.get_latest().members.size());
   view_.history = std::make_shared<const ConfigurationHistory>(std::move(history));
 }
 
@@ -124,7 +143,7 @@ void ClientContext::reload_configurations() {
   const std::pair version{std::filesystem::last_write_time(history_path_, error),
                           std::filesystem::file_size(history_path_, error)};
   if (error || version == history_file_version_) return;
-  auto result = capture_error([&] { return load_history_file(view_.history->get_genesis(), history_path_); });
+  auto result = capture_error([&] { return reload_history_file(*view_.history, history_path_); });
   auto* history = std::get_if<ConfigurationHistory>(&result);
   if (history == nullptr) {  // The file may be incomplete, or not yet readable.
     next_reload_time_ = now + history_retry_interval;

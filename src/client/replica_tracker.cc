@@ -12,6 +12,12 @@ constexpr Duration max_requested_poll_interval = 100ms;
 // While a replica answers, but may be slow.
 constexpr Duration suspicion_poll_interval = 45ms;
 constexpr Duration max_poll_interval = 500ms;
+// Whatever its PollShare, a client that waits or suspects a replica polls at least this often.
+constexpr Duration max_urgent_poll_interval = 1s;
+// A member with a reduced PollShare requests no polls for a wait of up to this long, as in a burst.
+constexpr Duration max_ignored_wait = 200ms;
+constexpr Duration min_poll_check_interval = 10ms;
+constexpr Duration max_poll_check_interval = 100ms;
 // An overload keeps some client waiting at all times. So for this long after a refusal, polls have the
 // longest interval that a client can request.
 constexpr Duration refusal_lifetime = 2s;
@@ -62,6 +68,11 @@ void ReplicaTracker::set_sites(std::vector<ReplicaSet> sites) {
   for (const ReplicaSet site : sites_) voters_ |= site;
   health_.set_voters(voters_);
   poll_round_count_ = 0;
+}
+
+void ReplicaTracker::set_member_count(size_t member_count) {
+  const std::lock_guard lock(mutex_);
+  poll_share_.set_member_count(member_count);
 }
 
 ReplicaSet ReplicaTracker::get_voters() const {
@@ -124,15 +135,31 @@ void ReplicaTracker::request_polls(Clock::duration wait_duration) {
   const Duration interval = std::clamp(std::chrono::ceil<Duration>(wait_duration / poll_interval_divisor),
                                        min_poll_interval, max_requested_poll_interval);
   const std::lock_guard lock(mutex_);
+  if (wait_duration <
+      std::min(poll_share_.scale_interval(min_poll_interval) - min_poll_interval, max_ignored_wait))
+    return;
   requested_poll_interval_ = std::min(requested_poll_interval_, interval);
+}
+
+Duration ReplicaTracker::get_poll_check_interval() const {
+  const std::lock_guard lock(mutex_);
+  return std::min(poll_share_.scale_interval(min_poll_check_interval), max_poll_check_interval);
+}
+
+Duration ReplicaTracker::scale_urgent_interval(Duration interval) const {
+  return std::min(poll_share_.scale_interval(interval), max_urgent_poll_interval);
 }
 
 std::vector<ReplicaId> ReplicaTracker::start_polls(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  const Duration interval = poll_round_count_ < initial_poll_round_count ? min_poll_interval
-                            : health_.has_suspected_replica(now)         ? suspicion_poll_interval
-                                                                         : max_poll_interval;
-  if (now - last_poll_time_ < std::min(interval, requested_poll_interval_)) return {};
+  poll_share_.advance_time(now);
+  const Duration own_interval = poll_round_count_ < initial_poll_round_count ? min_poll_interval
+                                : health_.has_suspected_replica(now)         ? suspicion_poll_interval
+                                                                             : max_poll_interval;
+  const Duration interval = std::min(own_interval, requested_poll_interval_);
+  if (now - last_poll_time_ <
+      (interval < max_poll_interval ? scale_urgent_interval(interval) : poll_share_.scale_interval(interval)))
+    return {};
   if (now < overload_expiry_time_ && now - last_poll_time_ < max_requested_poll_interval) return {};
   last_poll_time_ = now;
   requested_poll_interval_ = Duration::max();
@@ -182,7 +209,9 @@ void ReplicaTracker::update_leader(TimePoint now) {
   if (!contains_majority(best->reporters, voters_)) return;
   majority_term_ = best->min_term;
   confirmed_leader_ = static_cast<ReplicaId>(best - supports.begin());
-  confirmation_expiry_time_ = now + report_lifetime;
+  // It must last until the next round of a waiting client, which a reduced PollShare postpones.
+  confirmation_expiry_time_ = now + report_lifetime + scale_urgent_interval(max_requested_poll_interval) -
+                              max_requested_poll_interval;
 }
 
 void ReplicaTracker::record_receipt(ReplicaId replica, Duration latency, TimePoint now) {
@@ -191,6 +220,7 @@ void ReplicaTracker::record_receipt(ReplicaId replica, Duration latency, TimePoi
   const int divisor = now - state.receipt_time < latency_lifetime ? 8 : 1;
   state.smoothed_latency += (std::min(latency, max_latency_sample) - state.smoothed_latency) / divisor;
   state.receipt_time = now;
+  poll_share_.record_receipt();
 }
 
 TimePoint ReplicaTracker::get_receipt_time(ReplicaId replica) const {

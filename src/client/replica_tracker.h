@@ -8,6 +8,7 @@
 
 #include "api/requests.h"
 #include "client/backoff.h"
+#include "client/poll_share.h"
 #include "client/replica_health.h"
 
 namespace lemark {
@@ -20,6 +21,8 @@ class ReplicaTracker {
   explicit ReplicaTracker(std::vector<ReplicaSet> sites);
 
   void set_sites(std::vector<ReplicaSet> sites);
+  // As in PollShare.
+  void set_member_count(size_t member_count);
   ReplicaSet get_voters() const;
   // Consecutive values spread clients evenly over the nearest replicas.
   uint64_t take_spread_index() { return next_spread_index_++; }
@@ -41,6 +44,8 @@ class ReplicaTracker {
   // Requests an early round of polls for a client that has waited for `wait_duration`. The rate falls as that
   // grows, so that waiting clients do not add to an overload.
   void request_polls(Clock::duration wait_duration);
+  // How soon the poller must call start_polls again.
+  Duration get_poll_check_interval() const;
   // Returns the replicas whose status the caller must request now, and report to finish_poll.
   std::vector<ReplicaId> start_polls(TimePoint now);
   // `status` is null if the request failed.
@@ -102,6 +107,7 @@ class ReplicaTracker {
   };
 
   void update_leader(TimePoint now);
+  Duration scale_urgent_interval(Duration interval) const;
   Duration compute_answer_timeout(TimePoint now) const;
   ReplicaId select_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas, TimePoint now);
   ReplicaId select_next_replica(ReplicaSet excluded_replicas, TimePoint now);
@@ -115,6 +121,7 @@ class ReplicaTracker {
   ReplicaSet voters_ = 0;
   ReplicaSet near_voters_ = 0;
   ReplicaHealth health_;
+  PollShare poll_share_;
   std::array<ReplicaState, max_replica_count> replicas_;
   Term majority_term_ = 0;
   ReplicaId confirmed_leader_ = no_replica;

@@ -85,6 +85,31 @@ TEST_F(ReplicaTrackerTest, ReplicaThatReportsItselfUnhealthyIsNoOrigin) {
   EXPECT_THAT(list_origins(), ElementsAre(1, 1, 1, 1));
 }
 
+TEST_F(ReplicaTrackerTest, PollsFollowTheMembersShareOfALargeLedger) {
+  // For 60 s, with `receipt_count` receipts per 10 ms.
+  const auto count_rounds = [this](size_t member_count, int receipt_count, Duration wait_duration = {}) {
+    tracker_.set_member_count(member_count);
+    int round_count = 0;
+    for (const TimePoint end_time = now_ + 60s; now_ < end_time; now_ += 10ms) {
+      for (int index = 0; index < receipt_count; ++index) tracker_.record_receipt(0, 10ms, now_);
+      if (wait_duration > 0ms) tracker_.request_polls(wait_duration);
+      const std::vector<ReplicaId> replicas = tracker_.start_polls(now_);
+      round_count += replicas.empty() ? 0 : 1;
+      const ReplicaStatus status{.term = 1, .leader = 4};
+      for (const ReplicaId replica : replicas) tracker_.finish_poll(replica, &status, now_);
+    }
+    return round_count;
+  };
+  EXPECT_EQ(count_rounds(50, 0, 40ms), 3000);
+  EXPECT_EQ(count_rounds(50, 0), 120);
+  EXPECT_NEAR(count_rounds(2000, 0), 3, 1);
+  EXPECT_NEAR(count_rounds(2000, 0, 40ms), 3, 1);
+  EXPECT_NEAR(count_rounds(2000, 0, 200ms), 60, 1);
+  EXPECT_NEAR(count_rounds(4000, 0, 5s), 60, 1);
+  EXPECT_GT(count_rounds(2000, 30), 110);
+  EXPECT_EQ(count_rounds(2000, 30, 40ms), 3000);
+}
+
 TEST_F(ReplicaTrackerTest, ClientsShareOnePollPerReplica) {
   EXPECT_EQ(tracker_.start_polls(now_).size(), 5);
   tracker_.finish_poll(2, nullptr, now_);
