@@ -34,7 +34,13 @@ std::string read_passphrase_file(const std::filesystem::path& path, std::string_
   std::string text = read_text_file(path, max_passphrase_bytes);
   warn_if_world_readable(path, description);
   if (text.starts_with(byte_order_mark)) text.erase(0, byte_order_mark.size());
-  return text.substr(0, text.find_first_of("\r\n"));
+  text = text.substr(0, text.find_first_of("\r\n"));
+  // OpenSSL's decryption and some tokens take a C string, which would end there.
+  if (text.find('\0') != std::string::npos) {
+    throw_error(ErrorCode::invalid_argument, "the {} in {} has a zero byte; expected UTF-8 text", description,
+                path.string());
+  }
+  return text;
 }
 
 std::string prompt_for_passphrase(std::string_view description, PassphraseUse use) {

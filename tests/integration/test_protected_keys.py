@@ -202,6 +202,9 @@ def test_encrypted_file_takes_its_passphrase_from_a_file_or_the_terminal(cluster
     keygen = ("keygen", "member", "--name", "bank01", "--key", key_path, "--output", public_path, "--encrypt")
     exit_code, output = run_on_terminal([BIN_DIRECTORY / "lemark", *keygen], ["pass phrase", "typing error"])
     assert exit_code != 0 and not key_path.exists() and not public_path.exists(), output
+    utf16_path = write_secret(tmp_path / "utf16", "pass phrase".encode("utf-16"))
+    assert "zero byte" in run_lemark(*keygen, "--passphrase-file", utf16_path, check=False).stderr
+    assert not key_path.exists()
     exit_code, output = run_on_terminal([BIN_DIRECTORY / "lemark", *keygen], ["pass phrase"] * 2)
     assert exit_code == 0 and "pass phrase" not in output, output
     assert key_path.read_text().startswith("-----BEGIN ENCRYPTED PRIVATE KEY-----")
@@ -214,6 +217,8 @@ def test_encrypted_file_takes_its_passphrase_from_a_file_or_the_terminal(cluster
     assert "is wrong" in run_lemark(*balance, "--passphrase-file", wrong_path, check=False).stderr
     with pytest.raises(lemark.InvalidArgumentError, match="is wrong"):
         lemark.load_signing_key(key_path, wrong_path)
+    with pytest.raises(lemark.InvalidArgumentError, match="zero byte"):
+        lemark.load_signing_key(key_path, utf16_path)
     script = f"import lemark; print(type(lemark.load_signing_key({str(key_path)!r})))"
     assert "Ed25519PrivateKey" in run_on_terminal([sys.executable, "-c", script], ["pass phrase"])[1]
 

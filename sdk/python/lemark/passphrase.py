@@ -39,4 +39,6 @@ def read_passphrase(path: str | Path | None, description: str) -> bytes:
     lines = content.removeprefix(b"\xef\xbb\xbf").splitlines()
     if not lines or not lines[0]:
         raise InvalidArgumentError(f"the {description} is empty")
+    if b"\0" in lines[0]:
+        raise InvalidArgumentError(f"the {description} in {path} has a zero byte; expected UTF-8 text")
     return lines[0]
