@@ -86,15 +86,8 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
 
   void check_header(beast::error_code error) {
     if (error) return refuse_unreadable_request(error);
-    if (is_public_request()) {
-      scopes_ = TokenScopes().set(static_cast<size_t>(TokenScope::metrics));
-      return handle_request({});
-    }
-    scopes_ = find_token_scopes();
-    if (scopes_.none()) {
-      return refuse_request(HttpStatus::unauthorized,
-                            "the header \"Authorization: Bearer TOKEN\" is missing or wrong");
-    }
+    if (is_public_request()) return call_handler(TokenScopes().set(static_cast<size_t>(TokenScope::metrics)));
+    if (find_token_scopes().none()) return refuse_token();
     has_presented_token_ = has_presented_token_ || context_.connections.authenticate_connection(id_);
     if (!has_presented_token_)
       return refuse_request(HttpStatus::too_many_requests, "the gateway is at its limit of connections");
@@ -128,8 +121,14 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     beast::http::async_read(stream_, buffer_, *parser_, bind_step(&HttpSession::handle_request));
   }
 
+  // The token file can have changed while the body was arriving.
   void handle_request(beast::error_code error) {
     if (error) return refuse_unreadable_request(error);
+    const TokenScopes scopes = find_token_scopes();
+    scopes.none() ? refuse_token() : call_handler(scopes);
+  }
+
+  void call_handler(TokenScopes scopes) {
     auto& message = parser_->get();
     const beast::string_view content_type = message[beast::http::field::content_type];
     std::string media_type =
@@ -144,7 +143,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     };
     run_or_report_error([&] {
       context_.handler({get_routed_method(), std::string(message.target()), std::move(media_type),
-                        std::move(message.body()), scopes_},
+                        std::move(message.body()), scopes},
                        respond);
     });
   }
@@ -178,6 +177,11 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     } else if (error != end_of_stream && error.category() == end_of_stream.category()) {
       refuse_request(HttpStatus::bad_request, "malformed HTTP request: " + error.message());
     }
+  }
+
+  void refuse_token() {
+    refuse_request(HttpStatus::unauthorized,
+                   "the header \"Authorization: Bearer TOKEN\" is missing or wrong");
   }
 
   void refuse_request(HttpStatus status, std::string_view message) {
@@ -228,7 +232,6 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
   HttpSessionContext& context_;
   ConnectionTable::ConnectionId id_;
   bool has_presented_token_ = false;
-  TokenScopes scopes_;  // Of the current request.
   size_t reserved_bytes_ = 0;
   RequestBuffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;

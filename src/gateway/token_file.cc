@@ -30,14 +30,14 @@ TokenScopes parse_scopes(const std::string& text) {
   return scopes;
 }
 
-void add_token(TokenList& list, const std::string& line, bool is_only_token) {
+void add_token(TokenList& list, const std::string& line, bool is_first_token) {
   const std::string token = line.substr(0, line.find_first_of(" \t"));
   if (token.size() < min_token_bytes || !is_printable_ascii(token))
     throw_error(ErrorCode::invalid_argument, "a token must have at least {} ASCII characters",
                 min_token_bytes);
   const TokenScopes scopes =
-      is_only_token && token == line ? TokenScopes().set() : parse_scopes(line.substr(token.size()));
-  if (scopes.none()) throw_error(ErrorCode::invalid_argument, "each of several tokens needs its scopes");
+      is_first_token && token == line ? TokenScopes().set() : parse_scopes(line.substr(token.size()));
+  if (scopes.none()) throw_error(ErrorCode::invalid_argument, "each token after the first needs its scopes");
   const Digest digest = compute_sha256({to_byte_view(token)});
   if (std::ranges::count(list.tokens, digest, &std::pair<Digest, TokenScopes>::first) > 0)
     throw_error(ErrorCode::invalid_argument, "an earlier line has the same token");
@@ -54,11 +54,12 @@ TokenList parse_token_list(std::string_view text) {
     absl::StripAsciiWhitespace(&line);
     if (line.starts_with('#')) line.clear();
   }
-  const bool is_only_token = std::ranges::count_if(lines, std::not_fn(&std::string::empty)) == 1;
+  const auto first_token = std::ranges::find_if_not(lines, &std::string::empty);
   TokenList list;
   for (size_t index = 0; index < lines.size(); ++index) {
     if (lines[index].empty()) continue;
-    const std::string failure = describe_failure([&] { add_token(list, lines[index], is_only_token); });
+    const bool is_first_token = lines.begin() + static_cast<ptrdiff_t>(index) == first_token;
+    const std::string failure = describe_failure([&] { add_token(list, lines[index], is_first_token); });
     if (!failure.empty() && list.failure.empty())
       list.failure = fmt::format("line {}: {}", index + 1, failure);
   }

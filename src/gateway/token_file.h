@@ -14,7 +14,7 @@ struct TokenList {
   std::string failure;                                 // Of the first invalid line, which grants nothing.
 };
 
-// Each line is a token and its scopes, or a comment. A file's only token needs no scopes, and then has all.
+// Each line is a token and its scopes, or a comment. A file's first token needs no scopes, and then has all.
 TokenList parse_token_list(std::string_view text);
 
 // The gateway's bearer tokens, which follow their file. A token that the file no longer grants stops working

@@ -1,5 +1,7 @@
 """The gateway's bearer tokens: their scopes, and changes of their file while it runs."""
 
+import json
+
 import pytest
 
 from support.gateway import Gateway
@@ -48,7 +50,7 @@ def test_rotation_needs_no_restart_and_no_defect_of_the_file_keeps_a_token(share
         wait_until(lambda: read_balance(token) == status, f"the status is {status}")
 
     assert get_statuses(gateway, gateway.token) == [200] * 3
-    write_tokens(path, f"{gateway.token} read,submit\n{SUCCESSOR} read,submit\n")
+    write_tokens(path, f"{path.read_text()}{SUCCESSOR} read,submit\n")
     wait_for_status(SUCCESSOR, 200)
     assert read_balance(gateway.token) == 200
     write_tokens(path, f"#{gateway.token} read,submit\n{SUCCESSOR} read\n{READER} raed\n")
@@ -62,10 +64,27 @@ def test_rotation_needs_no_restart_and_no_defect_of_the_file_keeps_a_token(share
     wait_for_status(SUCCESSOR, 401)
 
 
+@pytest.mark.parametrize("text, status", [(f"{READER} read", 401), (f"{READER} read\n{PAYER} read", 403)])
+def test_token_that_is_revoked_before_the_body_arrives_cannot_pay(shared_cluster, tmp_path, text, status):
+    write_tokens(tmp_path / "token", PAYER)
+    gateway = Gateway(shared_cluster, "bank01", tmp_path / "token")
+    body = json.dumps(TRANSFER).encode()
+    headers = {"Authorization": f"Bearer {PAYER}", "Content-Type": "application/json"}
+    connection = gateway.open_connection()
+    connection.request(
+        "POST", "/v1/transfers", headers=headers | {"Content-Length": len(body), "Expect": "100-continue"}
+    )
+    assert connection.sock.recv(4096).startswith(b"HTTP/1.1 100")
+    write_tokens(tmp_path / "token", text)
+    wait_until(lambda: get_statuses(gateway, READER)[0] == 200, "the gateway has reloaded the file")
+    connection.send(body)
+    assert connection.getresponse().status == status
+
+
 @pytest.mark.parametrize(
     "text, message",
     [
-        (f"{READER} read\n{PAYER}\n", "line 2: each of several tokens needs its scopes"),
+        (f"{READER} read\n{PAYER}\n", "line 2: each token after the first needs its scopes"),
         (f"{READER} {PAYER}\n", "line 1: a scope is not one of read, submit, metrics"),
         (f"{READER} read\n{READER} submit\n", "line 2: an earlier line has the same token"),
         ("short read\n", "at least 16"),
