@@ -60,6 +60,21 @@ The search uses the signed ranges, not the abandoned ones, which differ between 
 A lost hold used to fail the search of its whole round, after the timeout. The error is now final once two replicas give it, and the resolver bisects the round to find the transactions that need the entry.
 Their AM05 has no hold of its own, since a hold must name a readable original.
 
+### Keys that an upgrade never had
+
+An independent tester (a model) paid twice on an upgraded ledger. The refusal above follows a search, but execution asked for one only if it knew the message key or a flag key, and those of a lost range were never imported.
+
+**Invariant.** On an upgraded ledger, the absence of a key admits an identity only if it is dated after every entry that an import may have missed. The reconciliation stores that time, and `import-payments` refuses to run between a loss and its reconciliation.
+The tester suggested `lost_key_time`. It misses a loss between the key import and `import-payments`, which alone reads plain payments.
+
+The tester also paid a listed reference again, as a CSV row after the duplicate window. An entry makes its reference permanent only for checked transfers, and a used reference gets no further entry.
+
+| Option | Result |
+|---|---|
+| Every reference's key stops every reuse | Programs of 1.2.0 may reuse a reference after the window |
+| One hold per reference | A hold's name leaves 42 of a reference's 64 bytes |
+| **An entry whose payload lists held references** | Chosen |
+
 ## Intact entries
 
 An entry has a receipt only with the hashes of all subtrees before it, and a certificate after it. So the entries from a hole to the next stored frontier, and those from the last certificate to a hole, have none under any design:

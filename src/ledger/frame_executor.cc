@@ -291,7 +291,8 @@ std::optional<Disposition> FrameExecutor::admit_transfer(const PreparedTransfer&
   if (changes_.end.key_import.lacks_keys() && !is_duplicate &&
       guard.lacks_reconciliation(keys, *transfer.item))
     return Disposition::unreconciled;
-  if (changes_.end.key_import.is_upgraded() && guard.lacks_import(keys, transfer.item->condition))
+  if (changes_.end.key_import.is_upgraded() && (guard.lacks_import(keys, transfer.item->condition) ||
+                                                guard.may_repeat_lost_payment(keys, *transfer.item)))
     return Disposition::search_required;
   // Before the order, so that the search need not wait for another attempt.
   if (guard.is_search_required(keys, transfer.item->condition, get_next_index()))
@@ -302,6 +303,7 @@ std::optional<Disposition> FrameExecutor::admit_transfer(const PreparedTransfer&
   }
   ordered_batch_ = transfer.batch;
   guard.record_entry(keys, *transfer.item, get_next_index(), is_duplicate);
+  if (keys.completes_reconciliation) guard.record_reconciliation(keys, input_.ledger_time);
   return std::nullopt;
 }
 

@@ -17,7 +17,8 @@ struct ImportCompletion {
 struct Reconciliation {
   static constexpr TableNumber table_number = 7;
 
-  uint64_t key = 0;  // Of the member.
+  uint64_t key = 0;             // Of the member.
+  uint64_t max_created_at = 0;  // No entry of a lost range has a later one.
 };
 
 // The last netting pass. Its table has at most one record.

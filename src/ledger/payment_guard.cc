@@ -4,6 +4,7 @@
 #include "ledger/payment_guard.h"
 
 #include "api/reference.h"
+#include "ledger/ledger_time.h"
 #include "ledger/message_marker.h"
 #include "ledger/payment_hold.h"
 
@@ -55,6 +56,12 @@ bool PaymentGuard::lacks_import(const TransferKeys& keys, const TransferConditio
 bool PaymentGuard::lacks_reconciliation(const TransferKeys& keys, const BatchItem& item) const {
   return keys.is_permanent && item.fields.operation == Operation::transfer &&
          tables_.resident.get_table<Reconciliation>().find_record(keys.member_key.high) == nullptr;
+}
+
+bool PaymentGuard::may_repeat_lost_payment(const TransferKeys& keys, const BatchItem& item) const {
+  if (!keys.has_identity() || keys.has_searched_id) return false;
+  const auto* record = tables_.resident.get_table<Reconciliation>().find_record(keys.member_key.high);
+  return record != nullptr && item.fields.created_at <= record->max_created_at;
 }
 
 bool PaymentGuard::is_marker_refused(const TransferKeys& keys) const {
@@ -114,8 +121,7 @@ void PaymentGuard::record_entry(const TransferKeys& keys, const BatchItem& item,
     tables_.store_key(KeySet::flags, *keys.unknown_message_flag_key, index);
   if (keys.is_marker && !is_duplicate) record_marker(keys, item, index);
   if (keys.is_hold) record_hold(item, index);
-  if (keys.completes_reconciliation)
-    tables_.resident.get_table<Reconciliation>().store_record({keys.member_key.high});
+  if (keys.is_reference_list) record_reference_list(item, index);
   if (keys.completes_import)
     tables_.resident.get_table<ImportCompletion>().store_record({keys.member_key.high});
   tables_.store_key(KeySet::names, to_permanent_key(keys.reference_key), index);
@@ -131,6 +137,21 @@ void PaymentGuard::record_hold(const BatchItem& item, LogIndex index) {
       item.fields.member, parse_held_reference(normalize_reference(item.fields.reference))));
   tables_.store_key(KeySet::flags, key, index);
   horizon_.record_use(key.high, 0, index);
+}
+
+void PaymentGuard::record_reference_list(const BatchItem& item, LogIndex index) {
+  for (std::string_view text = to_string_view(item.payload); !text.empty();) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    if (line.empty() || line.size() > max_reference_bytes) continue;
+    const PermanentKey key = compute_permanent_reference_key(item.fields.member, line);
+    tables_.store_key(KeySet::flags, to_hold_key(key), index);
+  }
+}
+
+void PaymentGuard::record_reconciliation(const TransferKeys& keys, Timestamp ledger_time) {
+  tables_.resident.get_table<Reconciliation>().store_record(
+      {keys.member_key.high, ledger_time + max_clock_skew.count()});
 }
 
 void PaymentGuard::record_identity(const TransferKeys& keys, LogIndex index, bool is_duplicate) {

@@ -24,6 +24,9 @@ class PaymentGuard {
   // True for a payment that only the absence of its key shows to be new, unless its member has supplied the
   // references of the lost ranges.
   bool lacks_reconciliation(const TransferKeys& keys, const BatchItem& item) const;
+  // True for an unsearched payment whose original can be in a lost range. On an upgraded ledger, no import
+  // has stored the message keys and flag keys of such a range, so their absence proves nothing.
+  bool may_repeat_lost_payment(const TransferKeys& keys, const BatchItem& item) const;
   // `index` is the one that the transfer's entry would have.
   bool is_search_required(const TransferKeys& keys, const TransferCondition& condition, LogIndex index) const;
 
@@ -31,6 +34,7 @@ class PaymentGuard {
   // Makes the reference permanent for unchecked transfers too, since a payment can outlast the duplicate
   // window.
   void forbid_reuse(const TransferKeys& keys, const BatchItem& item, LogIndex index);
+  void record_reconciliation(const TransferKeys& keys, Timestamp ledger_time);
   // Call it once if the frame has an entry.
   void record_frame();
 
@@ -45,6 +49,7 @@ class PaymentGuard {
   void record_identity(const TransferKeys& keys, LogIndex index, bool is_duplicate);
   void record_marker(const TransferKeys& keys, const BatchItem& item, LogIndex index);
   void record_hold(const BatchItem& item, LogIndex index);
+  void record_reference_list(const BatchItem& item, LogIndex index);
 
   LedgerTables& tables_;
   MatchingHorizon horizon_ = tables_.get_matching_horizon();

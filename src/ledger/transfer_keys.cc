@@ -59,6 +59,7 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
         keys.reference_key = compute_identity_key(batch->member, reference);
       }
       keys.is_hold = !parse_held_reference(reference).empty();
+      keys.is_reference_list = reference.starts_with(reference_list_prefix);
       keys.completes_import = reference == import_completion_reference;
       keys.completes_reconciliation = reference.starts_with(reconciliation_reference_prefix);
       keys.is_marker = is_marker(item.fields.operation, reference);

@@ -25,6 +25,7 @@ struct TransferKeys {
   bool is_permanent = false;  // The reference is a UUID, or the transfer is checked.
   bool is_marker = false;
   bool is_hold = false;
+  bool is_reference_list = false;
   bool completes_import = false;
   bool completes_reconciliation = false;
 

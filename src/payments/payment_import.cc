@@ -144,6 +144,33 @@ TransferRequest create_reference_record(const Client& client, std::string_view r
       .condition = {.is_checked = true}};
 }
 
+// An entry under a reference stops only checked transfers and UUIDs for good. A hold stops all others.
+std::vector<TransferRequest> create_reference_lists(const Client& client,
+                                                    std::span<const std::string> references) {
+  std::vector<TransferRequest> lists;
+  for (const std::string& reference : references) {
+    if (is_uuid(reference)) continue;
+    if (lists.empty() || lists.back().payload.size() + reference.size() >= max_payload_bytes)
+      lists.push_back(create_reference_record(client, {}));
+    lists.back().payload += reference + "\n";
+  }
+  for (TransferRequest& list : lists) {
+    const Digest digest = compute_sha256({to_byte_view(list.payload)});
+    list.reference =
+        fmt::format("{}{:02x}", reference_list_prefix, fmt::join(std::span(digest).first<16>(), ""));
+  }
+  return lists;
+}
+
+// The import cannot read a lost range. Only a reconciliation makes execution require searches instead.
+void check_reconciliation(Client& client) {
+  const std::optional<HistoryLoss> loss = find_history_loss(client);
+  if (!loss || find_first_uses(client, {loss->format_reconciliation_reference()}).front()) return;
+  throw_error(ErrorCode::invalid_argument,
+              "a disaster recovery has lost entries through index {}; first run `lemark reconcile` for {}",
+              loss->last_index, client.get_name());
+}
+
 void submit_import_records(Client& client, std::vector<TransferRequest> records) {
   for (TransferRequest& record : records) record.created_at = get_current_timestamp();
   for (const Result<TransferAnswer>& result : client.submit_transfers(records)) {
@@ -170,8 +197,8 @@ bool has_completed_import(Client& client) try {
 ImportProgress import_payments(Client& client, LogIndex first_index,
                                const std::function<void(const ImportProgress&)>& report_progress) {
   client.refresh_configuration();
-  check_identity_support(client);
   const uint64_t recovery_salt = get_recovery_salt(client);
+  if (check_identity_support(client)) check_reconciliation(client);
   ImportProgress progress{.next_index = std::max<LogIndex>(first_index, 1)};
   WatchQuery query{
       .member = client.get_name(),
@@ -215,10 +242,15 @@ void reconcile_lost_ranges(Client& client, std::span<const std::string> referenc
   if (client.get_format_status().format_version < format_version_4)
     throw_error(ErrorCode::unavailable, "a reconciliation needs format version 4, which is not active yet");
   for (size_t offset = 0; offset < references.size(); offset += max_record_count) {
+    std::vector<std::string> normalized;
+    std::ranges::transform(references.subspan(offset, std::min(max_record_count, references.size() - offset)),
+                           std::back_inserter(normalized), normalize_reference);
     std::vector<TransferRequest> records;
-    for (const std::string& reference :
-         references.subspan(offset, std::min(max_record_count, references.size() - offset)))
-      records.push_back(create_reference_record(client, normalize_reference(reference)));
+    for (const std::string& reference : normalized)
+      records.push_back(create_reference_record(client, reference));
+    // After the records, which would otherwise be rejected as uses of held references.
+    submit_import_records(client, std::move(records));
+    records = create_reference_lists(client, normalized);
     submit_import_records(client, std::move(records));
   }
   // A disaster recovery can have revoked the records so far.

@@ -7,11 +7,13 @@ from functools import partial
 
 import pytest
 
+from lemark import Transfer
 from support.governance import run_transfer
 from support.history import get_history_metric, submit_history, wait_until_evicted
 from support.lost_segment import (
     NAMES,
     list_old_frames,
+    reconcile_member,
     reconcile_without_references,
     recover_without_segment,
     start_archived_ledger,
@@ -120,6 +122,23 @@ def test_lost_reference_is_not_unknown(start_cluster, archives, tmp_path):
     result = cluster.run_command("status", *arguments, check=False)
     assert result.returncode != 0 and "unknown" not in result.stdout, result.stdout
     run_transfer(cluster, "bank01", "bank02", check=True)
+    assert_listed_references_never_pay(cluster)
+
+
+def assert_listed_references_never_pay(cluster):
+    path = cluster.directory / "table.csv"
+    for text in ("INV,3", "INV;3", "INV\t3", '"INV', "a" * 65):
+        path.write_text(f"valid\n{text}\n")
+        result = cluster.run_command("reconcile", "--member", "bank01", "--references", path, check=False)
+        assert "line 2 is not one reference" in result.stderr, text
+    # A lost entry, a readable entry, and unused references that need more than one list.
+    references = ["old1-2-0", "old1-0-0", "INV,3", "INV;3", *(f"{number:064}" for number in range(1000))]
+    reconcile_member(cluster, "bank01", [f'"{reference}"' for reference in references])
+    wait_for_window_to_pass(cluster)
+    client = cluster.connect_client("bank01")
+    for reference in (*references[:5], references[-1], "old2-0-0"):
+        answer = client.submit_transfer(Transfer(reference, "bank01", "bank02", 1, "EUR", get_current_time()))
+        assert answer.is_settled == (reference not in references), reference
 
 
 @pytest.mark.parametrize("keeps_catalog", [True, False])

@@ -26,6 +26,7 @@ from support.key_import import (
     wait_for_version_4,
 )
 from support.lost_segment import reconcile_member, reconcile_without_references
+from support.messages import MessageSender, format_message, generate_uetr, list_codes
 from support.payments import get_current_time, wait_for_window_to_pass
 from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster
 from support.programs import wait_until
@@ -213,3 +214,26 @@ def test_uuid_whose_key_is_lost_pays_only_if_the_reconciliation_omits_it(cluster
     assert resend_payment(cluster, payment) == (False, 0)
     run_transfer(cluster, *new_payment, check=True)
     assert "lemark reconcile" in run_transfer(cluster, "bank02", "bank01", "--reference", uuid.uuid4()).stderr
+
+
+def test_lost_plain_payment_does_not_pay_under_a_new_uetr(tmp_path, archives):
+    with start_archived_release_cluster(tmp_path / "cluster", archives, window_seconds=3600) as cluster:
+        sender = MessageSender(PreviousReleaseCluster(cluster.directory), tmp_path)
+        created_at, uetr = get_current_time(), generate_uetr()
+
+        def format_payment(reference):
+            transaction = sender.format_transaction(reference, "TX-1", amount="500")
+            return format_message("MSG-1", [transaction], created_at=created_at)
+
+        client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
+        payload = format_payment(uetr).encode()
+        batch = client.sign_transfer(uetr, amount_minor=50000, payload=payload, format_version=2)
+        client.submit_batches(batch)
+        assert sender.get_paid_minor() == 50000
+        recover_without_first_segment(cluster, archives, "*")
+        import_command = ("import-payments", "--member", "bank01", "--from-index", 200)
+        assert "lemark reconcile" in cluster.run_command(*import_command, check=False).stderr
+        reconcile_member(cluster, "bank01", [uetr])
+        cluster.run_command(*import_command)
+        statuses = MessageSender(cluster, tmp_path).send_text(format_payment(generate_uetr()))
+        assert list_codes(statuses) == ["AM05"]

@@ -1,13 +1,13 @@
 #include "tools/submit/reconcile_command.h"
 
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
-
 #include <CLI/CLI.hpp>
+#include <sstream>
 
 #include "api/reference.h"
 #include "common/sort_unique.h"
+#include "common/text.h"
 #include "io/file_system.h"
+#include "payments/csv_parser.h"
 #include "payments/payment_import.h"
 #include "tools/common/connect.h"
 
@@ -20,25 +20,39 @@ struct ReconcileOptions {
   std::filesystem::path references_path;
 };
 
-// A line that differs from its reference would leave that one payable, so a table or a quotation is refused.
-std::vector<std::string> read_reference_lines(const std::filesystem::path& path) {
-  const Bytes content = read_file(get_posix_file_system(), path);
-  std::string text(to_string_view(content));
-  text = std::string(absl::StripPrefix(text, "\xEF\xBB\xBF"));
+std::vector<std::string> parse_single_column(const std::string& text, char delimiter,
+                                             const std::filesystem::path& path) {
+  const auto refuse_line = [&](uint64_t line_number) {
+    throw_error(
+        ErrorCode::invalid_argument,
+        "{}: line {} is not one reference of at most {} printable ASCII characters; quote a reference "
+        "with a comma, a semicolon or a quotation mark as in CSV",
+        path.string(), line_number, max_reference_bytes);
+  };
+  std::istringstream input(text);
+  TextChunkReader reader(input);
+  CsvParser parser(delimiter, 1);
   std::vector<std::string> references;
-  for (const std::string& line : std::vector<std::string>(absl::StrSplit(text, absl::ByAnyChar("\r\n")))) {
-    std::string reference = normalize_reference(line);
-    if (reference.empty()) continue;
-    const auto is_control = [](unsigned char character) { return character < ' '; };
-    if (std::ranges::any_of(reference, is_control) || reference.find_first_of(",;\"") != std::string::npos) {
-      throw_error(
-          ErrorCode::invalid_argument,
-          "{}: reference {} has a comma, a semicolon, a quotation mark or a control character; expected "
-          "UTF-8 with one reference per line",
-          path.string(), references.size() + 1);
+  for (bool is_at_end = false; !is_at_end;) {
+    const std::string chunk = reader.read_chunk();
+    is_at_end = chunk.empty();
+    for (const CsvRow& row : parser.parse_chunk(chunk)) {
+      std::string reference = normalize_reference(row.fields.front());
+      if (row.fields.size() > 1 || reference.size() > max_reference_bytes || !is_printable_ascii(reference))
+        refuse_line(row.line_number);
+      if (!reference.empty()) references.push_back(std::move(reference));
     }
-    references.push_back(std::move(reference));
+    if (parser.has_failed()) refuse_line(parser.get_line_number());
   }
+  return references;
+}
+
+// A table's row is not its reference, which would stay payable. So the file must have one column with either
+// delimiter.
+std::vector<std::string> read_reference_lines(const std::filesystem::path& path) {
+  const std::string text(to_string_view(read_file(get_posix_file_system(), path)));
+  parse_single_column(text, ';', path);
+  std::vector<std::string> references = parse_single_column(text, ',', path);
   sort_unique(references);
   return references;
 }
@@ -61,7 +75,7 @@ void register_reconcile_command(CLI::App& app) {
   command.add_option("--member", options->member, "Member whose key signs; required with --directory");
   command
       .add_option("--references", options->references_path,
-                  "File with the member's references of the lost ranges, one per line")
+                  "CSV file with one column: the member's references of the lost ranges")
       ->required()
       ->check(CLI::ExistingFile);
   command.footer(

@@ -106,6 +106,21 @@ TEST_F(KeyImportTest, PermanentReferenceWaitsForItsMemberToReplaceLostKeys) {
   EXPECT_EQ(execute_transfer(checked), Disposition::appended);
 }
 
+TEST_F(KeyImportTest, IdentityDatedBeforeTheReconciliationNeedsASearch) {
+  execute_old_frame({{.reference = imported_uuid}});
+  execute_import(sign_import(content_));
+  for (const char* reference : {"lemark-message/reconciled/1", "lemark-message/import"})
+    ASSERT_EQ(execute_transfer(make_account_operation(Operation::open_account, reference, "bank01")),
+              Disposition::appended);
+  const PaymentIdentity identity{1, 1, false, false, {{FingerprintKind::values, 77}}};
+  TestTransfer payment{.reference = "resend",
+                       .created_at = test_time + max_clock_skew.count(),
+                       .condition = {.is_checked = true, .identity = identity}};
+  EXPECT_EQ(execute_transfer(payment), Disposition::search_required);
+  ++payment.created_at;
+  EXPECT_EQ(execute_transfer(payment), Disposition::appended);
+}
+
 TEST_F(KeyImportTest, BatchOfVersion4WaitsForTheLastImport) {
   execute_old_frame({{.reference = "first"}});
   const KeyImportContent first = std::exchange(content_, {content_.last_index + 1});
