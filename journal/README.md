@@ -46,6 +46,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [confirmed-time](confirmed-time.md) | Final answers under clock steps and resets |
 | [ledger-time-by-vote](ledger-time-by-vote.md) | One rule for ledger time, deadlines while it lags, and confirmed time across a recovery |
 | [reconfiguration](reconfiguration.md) | Changing the voters, and the configuration history |
+| [many-members](many-members.md) | Polls, signature tables and the history file with 2,000 members |
 | [governance-over-years](governance-over-years.md) | Small evidence, links outside the manifest, and reused replica IDs |
 | [tls-identity](tls-identity.md) | TLS identity without a CA |
 | [name-resolution](name-resolution.md) | Peer names and idle connections |

@@ -83,6 +83,10 @@ def measure_host_usage(run: Run) -> Report:
     cores = {f"{name}_cores": round((total - initial_cpu_seconds[name]) / elapsed_seconds, 1)
              for name, total in read_cpu_seconds().items()}
     thread_cores = measure_thread_cores(initial_thread_seconds, elapsed_seconds)
+    if not run.point.case.fault_start:
+        # Listing tens of thousands of sockets competes with the load. They stay open until the next barrier.
+        run.sleep_until(seconds + 0.5)
+        elapsed_seconds = seconds
     byte_rates: dict[str, float] = defaultdict(float)
     packet_rates: Counter[str] = Counter()
     counts = read_socket_counts(run.host.address) - initial_counts
