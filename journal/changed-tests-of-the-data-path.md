@@ -1,7 +1,7 @@
 # Review of the tests that changed with the data path
 
 A model reviewed the changes of existing tests in 32137919..5f2917ec, from reading alone. It wrote none of them, and built and ran no test.
-`tests/fault` is unchanged, and no seed count fell. The remedies are proposals.
+`tests/fault` is unchanged, and no seed count fell. The remedies are proposals, and [some are applied](#applied-remedies).
 
 ## Weaker
 
@@ -17,6 +17,20 @@ Worst first.
 | `LedgerModel` exempts final leaves from P7 | The exemption covers every later leaf of a reference that has opened, except a duplicate. `QueueClient` counts the final leaves only of its own payments | Also require `earlier_entries.size() == 1` |
 | Unknown values are 255 or 99: `leaf_has_unknown_kind`, `leaf_has_unknown_outcome`, `BatchTest.EnforcesLimits` and `test_unsupported_rules_version_is_refused` | They were the first invalid values, so an off-by-one limit now passes. For kinds and outcomes, only C++ keeps the boundary | Use the maximum plus one |
 | Requests of the `controlled_*` scenarios have a fixed network delay | Order within a stream needs no constant delay. The author also calls `controlled_overload_spares_small_member` [marginal](paused-streams.md#the-design), and it has two seeds | Draw the delay, keep each stream's order, and add seeds |
+
+## Applied remedies
+
+Another model applied these afterwards.
+
+| Remedy | Result |
+|---|---|
+| The `payments` fixture | Restored. A final leaf always has a salt, so the three verifiers are exact again for a leaf without one, and for BICs of rules version 1. A transfer in a batch of several has a salt too, so a sender can still get `incomplete`. That is a known issue with an expected failure. An exact rule needs a mark that no plain leaf has |
+| Expired resends | `test_expired_resend_of_a_paid_original_stays_expired_on_every_host`. With `--date` the status is `unknown`, since `expired` needs a `created_at` |
+| P7 in `LedgerModel` | It requires exactly one earlier entry |
+| Unknown values | The maximum plus one, also in `test_unimplemented_rules_version_is_not_activated` |
+| `__FAST_MATH__` | It is an `#error` |
+
+Not applied: the three that concern paused streams (`require_normal_service`, `BoundsTheWaitAtFullRateAndEndsWithTheOverload` and the fixed network delay), and the comparison with the scalar product.
 
 ## Documented changes of behaviour
 

@@ -62,7 +62,7 @@ An independent test found three.
 |---|---|---|
 | `import-payments` read no events, so the UETR of an open payment paid twice | It imports the opening event, and skips the final leaf | |
 | A rerun after a recovery paid a cancelled row whose opening was lost | `submit` withholds a row whose revoked receipt is cancelled or open, until it is confirmed | Using up the reference protects other hosts too, but cannot be undone for a row that was only open |
-| A BIC changed while a payment waited, and its message became a mismatch | The verdict is `incomplete` if a configuration since `created_at` agrees. So is that of a transfer that never waited and is dated before the change | The opening's index in the final leaf gives an exact verdict, but changes the leaf of a settled transfer |
+| A BIC changed while a payment waited, and its message became a mismatch | The verdict is `incomplete` if a configuration since `created_at` agrees. Only a salted leaf can be a final one, so a transfer in a batch of its own keeps the exact verdict. One in a larger batch that is dated before the change does not | The opening's index in the final leaf gives an exact verdict, but changes the leaf of a settled transfer |
 
 ## Open
 

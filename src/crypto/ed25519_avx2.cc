@@ -3,6 +3,10 @@
 
 #include "crypto/ed25519_lanes.h"
 
+#ifdef __FAST_MATH__
+#error "The field multiplication requires exact IEEE 754 arithmetic. Compile without -ffast-math and -Ofast."
+#endif
+
 namespace lemark::ed25519 {
 
 // A limb must fit the 52 bits of a double's fraction, and the product of two must be below 2^103.

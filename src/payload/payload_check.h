@@ -29,9 +29,8 @@ PayloadCheck check_payload(const Configuration& configuration, const Transfer& t
 // of `certifying_configuration`.
 PayloadCheck check_payload(const ConfigurationHistory& history, const Configuration& certifying_configuration,
                            const Leaf& leaf, ByteView payload);
-// The same for one of many transfers, which has `fields` and the entry `index`.
+// The same for one of many transfers.
 PayloadCheck check_payload(const EntryConfigurations& configurations,
-                           const Configuration& certifying_configuration, LogIndex index,
-                           const TransferFields& fields, ByteView payload);
+                           const Configuration& certifying_configuration, const Leaf& leaf, ByteView payload);
 
 }  // namespace lemark

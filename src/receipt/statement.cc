@@ -153,8 +153,9 @@ void StatementVerifier::verify_range_line(ByteView encoded, const CommitCertific
   std::ranges::transform(range.leaves, std::back_inserter(leaf_hashes), hash_leaf);
   verify_range(leaf_hashes, range.first_index, certificate.checkpoint.get_tree_size(), range.range_proof,
                certificate.checkpoint.root);
-  for (const ByteView leaf : range.leaves) {
-    advance_position(parse_certified_leaf(leaf));
+  for (const ByteView encoded_leaf : range.leaves) {
+    const Leaf leaf = parse_certified_leaf(encoded_leaf);
+    advance_position(leaf);
     handler(position_);
     // The leaves after a closing transfer only complete the proof.
     if (position_.id.index == closing_.id.index) return;
@@ -177,7 +178,8 @@ void StatementVerifier::advance_position(const Leaf& leaf) {
   }
   position_ = {leaf.id,      leaf.ledger_time,
                body->fields, is_credit,
-               sequence,     apply_transfer_amount(position_.balance_minor, closing_.account, body->fields)};
+               sequence,     apply_transfer_amount(position_.balance_minor, closing_.account, body->fields),
+               &leaf};
 }
 
 }  // namespace lemark

@@ -53,7 +53,8 @@ struct StatementEntry {
   TransferFields fields;
   bool is_credit = false;
   uint64_t sequence = 0;
-  int64_t balance_minor = 0;  // After the transfer.
+  int64_t balance_minor = 0;   // After the transfer.
+  const Leaf* leaf = nullptr;  // Valid during the call of the EntryHandler.
 };
 
 // Verifies a statement file offline, in bounded memory. Methods throw an Error that says what is wrong.

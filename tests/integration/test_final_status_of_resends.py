@@ -101,6 +101,30 @@ def test_expired_transfer_whose_reference_is_the_transaction_id_of_a_resend(star
     assert statuses == ["expired"] * 2
 
 
+@pytest.mark.parametrize("has_uetr", [True, False], ids=["changed_uetr", "lost_uetr"])
+@pytest.mark.parametrize("has_expired_attempts", [False, True])
+def test_expired_resend_of_a_paid_original_stays_expired_on_every_host(
+    start_cluster, tmp_path, has_expired_attempts, has_uetr
+):
+    cluster = start_cluster(replicas=1)
+    sender, hosts = MessageSender(cluster, tmp_path), (cluster, create_other_host(cluster))
+    uetr, resend_uetr, time = generate_uetr(), generate_uetr() * has_uetr, get_current_time()
+    attempt_time, resend_time = time - timedelta(days=30), time - timedelta(days=20)
+    if has_expired_attempts:
+        for attempt_uetr in (uetr, resend_uetr):
+            assert send_payment(sender, attempt_uetr, attempt_time).code == "DT01"
+    assert send_payment(sender, uetr, time).code == "ACSC"
+    for host in hosts:
+        assert send_payment(MessageSender(host, tmp_path), resend_uetr, resend_time).code == "AM05"
+    reference = resend_uetr or "RENT"
+    for host in hosts:
+        assert {read_status(host, reference, value) for value in (attempt_time, resend_time)} == {"expired"}
+        # The status `expired` requires --created-at.
+        options = ("--member", "bank01", "--reference", reference, "--date", resend_time.date())
+        assert host.run_json("status", *options)["status"] == "unknown"
+    assert sender.get_paid_minor() == 100
+
+
 def test_resend_with_an_old_time_stays_refused_after_its_transaction_id_is_reused(cluster, tmp_path):
     sender, old_time = MessageSender(cluster, tmp_path), get_current_time() - timedelta(days=30)
     sender.send_text(format_message("M", [sender.format_transaction("", "RENT")]))

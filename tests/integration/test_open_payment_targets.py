@@ -1,19 +1,13 @@
 """Open payments that outlast the duplicate window, their opening event or their member's admission."""
 
-from support.governance import apply_change, run_transfer
-from support.history import get_history_metric, submit_history
-from support.lost_segment import NAMES, list_old_frames, reconcile_member, start_archived_ledger
+from support.governance import apply_change
+from support.lost_openings import recover_without_opening_events
+from support.lost_segment import reconcile_member
 from support.messages import MessageSender, format_message, generate_uetr
 from support.payments import CSV_HEADER, get_current_time, wait_for_window_to_pass
 from support.programs import wait_until
-from support.queued_payments import QUEUED_AMOUNT, get_balance_minor
+from support.queued_payments import QUEUED_AMOUNT, get_balance_minor, queue_payment
 from support.recovery import back_up_replica, recover_ledger
-from support.unarchived_gap import recover_without_health_check
-
-
-def queue_payment(cluster, reference, *options, debtor="bank01", creditor="bank02"):
-    options = ("--mode", "queue", "--reference", reference, *options)
-    assert run_transfer(cluster, debtor, creditor, *options, amount=QUEUED_AMOUNT).returncode == 4
 
 
 def test_redated_row_does_not_pay_beside_its_open_original(start_cluster, tmp_path):
@@ -58,22 +52,7 @@ def test_suspension_rejects_paused_payments(cluster, tmp_path):
 
 
 def test_payment_whose_opening_event_is_lost_can_be_changed(start_cluster, archives):
-    def start_with_payments(*options, **keywords):
-        cluster = start_cluster(*options, **keywords)
-        submit_history(cluster.connect_client("bank01"), "first", batch_count=2)
-        for reference in ("command", "library"):
-            queue_payment(cluster, reference, debtor="bank03", creditor="bank04")
-        return cluster
-
-    cluster = start_archived_ledger(start_with_payments, archives)
-    prefix = list_old_frames(archives[0])[0].name[:20]
-    for archive in archives:
-        for path in archive.glob(f"0*/{prefix}-*"):
-            path.unlink()
-    recover_without_health_check(cluster, cluster.directory / "data/r0", NAMES, *archives)
-    cluster.wait_until_healthy(*NAMES)
-    for name in NAMES:
-        wait_until(lambda: get_history_metric(cluster, name, "lost_entries") > 0, f"{name} skips the range")
+    cluster = recover_without_opening_events(start_cluster, archives, ["command", "library"])
     target = ("--member", "bank03", "--reference", "command", "--timeout", 3)
     assert cluster.run_command("status", *target, check=False).returncode == 1
 

@@ -244,8 +244,8 @@ def list_format_vectors():
         "leaf_names_other_index": encode_transfer_leaf(index=6),
         "leaf_names_later_term": encode_transfer_leaf(term=TERM + 1),
         "leaf_has_other_tag": leaf.replace(b"/v1", b"/v2"),
-        "leaf_has_unknown_kind": encode_leaf(255, bytes(4)),
-        "leaf_has_unknown_outcome": encode_transfer_leaf(outcome=255),
+        "leaf_has_unknown_kind": encode_leaf(max(EntryKind) + 1, bytes(4)),
+        "leaf_has_unknown_outcome": encode_transfer_leaf(outcome=max(Outcome) + 1),
         "leaf_has_trailing_byte": leaf + b"\x00",
         "leaf_is_truncated": leaf[:-1],
     }

@@ -9,8 +9,10 @@ import lemark
 from interop.verifiers import get_browser_verdicts, get_cpp_verdicts, get_python_verdict
 from support.gateway import Gateway
 from support.governance import apply_change
+from support.ledger_stages import finish_upgrade
 from support.messages import MessageSender, admit_member, format_message, generate_uetr
 from support.payments import get_current_time
+from support.previous_release import restart_processes, start_release_cluster
 from support.programs import run_lemark, run_lemark_json
 from support.queued_payments import QUEUED_AMOUNT, QUEUED_AMOUNT_MINOR, fund_member, wait_until_ended
 
@@ -69,11 +71,9 @@ def payments(shared_cluster):
     bics = {"bank01": "AAAADEFF001", "bank02": "BBBBFRPP", "bank03": "AAAADEFF"}
     apply_change(shared_cluster, *(f"--bic={name}={bic}" for name, bic in bics.items()))
     client, payments = shared_cluster.connect_client("bank01"), {}
-    # A transfer with an earlier created_at can have been queued under the former BICs.
-    options = {"created_at": get_current_time() + timedelta(seconds=5)}
     for name, text in TEXTS.items():
         payload = text.format(**bics).encode()
-        transfer = lemark.Transfer(name, "bank01", "bank02", 1050, "EUR", payload=payload, **options)
+        transfer = lemark.Transfer(name, "bank01", "bank02", 1050, "EUR", payload=payload)
         payments[name] = client.submit_transfer(transfer).receipt, payload
     return payments
 
@@ -247,3 +247,29 @@ def test_admission_while_a_payment_waits_makes_no_mismatch(cluster, browser, tmp
     options = ("--account", "primary", "--currency", "EUR", "--output", tmp_path / "statement")
     cluster.run_command("statement", "export", *options, "--camt053", tmp_path / "camt.xml")
     assert "<Ustrd>Invoice" in (tmp_path / "camt.xml").read_text()
+
+
+def test_bics_of_rules_version_1_excuse_no_wrong_agent_in_a_batch(browser, tmp_path):
+    with start_release_cluster(tmp_path / "cluster") as cluster:
+        restart_processes(cluster, "r1", "r2")
+        finish_upgrade(cluster, "upgraded")
+        created_at, paths = get_current_time(), []
+        for rules_version, bic in ((1, "AAAADEFF"), (2, "BBBBFRPP")):
+            apply_change(cluster, "--rules-version", rules_version, f"--bic=bank01={bic}")
+            payload = MESSAGE.format(bank01=bic, bank02=bic).encode()
+            paths += [tmp_path / f"{rules_version}{suffix}" for suffix in "ab"]
+            answers = cluster.connect_client("bank01").submit_transfers(
+                lemark.Transfer(path.name, "bank01", "bank02", 1050, "EUR", created_at, payload)
+                for path in paths[-2:]
+            )
+            assert all(any(answer.receipt.leaf_bytes[-8:]) for answer in answers), "a leaf has no salt"
+        for path in paths:
+            options = ("--member", "bank01", "--reference", path.name, "--output", path)
+            assert cluster.run_json("evidence", "export", *options)["payload_check"] == "mismatch"
+    genesis_path = shutil.copy(cluster.genesis_path, tmp_path / "copy.toml")
+    for verdicts in (
+        get_cpp_verdicts(genesis_path, paths, None),
+        [get_python_verdict(genesis_path, path, None) for path in paths],
+        get_browser_verdicts(browser, [(genesis_path, path) for path in paths]),
+    ):
+        assert list(verdicts) == ["invalid"] * len(paths)

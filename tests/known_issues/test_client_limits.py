@@ -21,6 +21,11 @@ def test_destructor_runs_every_callback_of_a_long_finite_chain():
     assert run_unit_test("DestructorAnswersEveryRequestOfALongFiniteChain")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="~Client joins the signing thread")
+def test_destructor_returns_while_an_external_signer_hangs():
+    assert run_unit_test("DestructorReturnsWhileTheSignerHangs")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lagging origin redirects every member")
 def test_overload_spares_member_that_ignores_redirects():
     name = "controlled_overload_spares_member_that_ignores_redirects"

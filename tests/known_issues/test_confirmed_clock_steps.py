@@ -5,6 +5,7 @@ import time
 import pytest
 
 from support.clock_steps import restart_with_fake_clock
+from support.fake_clock import FakeClock
 from support.governance import run_transfer
 
 
@@ -21,4 +22,16 @@ def test_payments_continue_after_a_majority_of_an_idle_ledger_restarts_with_slow
         clock.start_replica(cluster, name)
     cluster.wait_until_healthy()
     cluster.run_command("replica", "transfer-leadership", "--to", "r0")
+    assert run_transfer(cluster, "bank01", "bank02", "--timeout", 3).returncode == 0
+
+
+@pytest.mark.own_assertion
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first frame takes the time of the clocks")
+def test_ledger_that_is_created_with_wrong_clocks_settles_after_their_correction(start_cluster, tmp_path):
+    clock = FakeClock(tmp_path / "clock_offset", "+10d")
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in clock.environment.items():
+            patch.setenv(name, value)
+        cluster = start_cluster(replicas=1)
+    clock.set_offset("+0")
     assert run_transfer(cluster, "bank01", "bank02", "--timeout", 3).returncode == 0

@@ -52,7 +52,8 @@ void LedgerModel::apply_transfer(const Leaf& leaf, const TransferBody& body) {
   const TransferFields& fields = body.fields;
   const LogIndex index = leaf.id.index;
   const std::span<const LogIndex> earlier_entries = find_entries(fields.member, fields.reference);
-  const bool is_final_leaf = !earlier_entries.empty() && is_opening_event(leaves_[earlier_entries.front()]) &&
+  const bool is_final_leaf = earlier_entries.size() == 1 &&
+                             is_opening_event(leaves_[earlier_entries.front()]) &&
                              body.result.outcome != Outcome::duplicate;
   require_condition(is_final_leaf || !is_outside_window(fields.created_at, index),
                     "P7: index {} executes a transfer that is older than the duplicate window", index);

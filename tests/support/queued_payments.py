@@ -3,12 +3,18 @@
 import uuid
 
 from lemark import Transfer
+from support.governance import run_transfer
 from support.programs import wait_until
 
 DEBIT_CAP_MINOR = 10**12
 # It needs one credit of DEBIT_CAP_MINOR.
 QUEUED_AMOUNT_MINOR = 2 * DEBIT_CAP_MINOR
 QUEUED_AMOUNT = "20000000000.00"
+
+
+def queue_payment(cluster, reference, *options, debtor="bank01", creditor="bank02"):
+    options = ("--mode", "queue", "--reference", reference, *options)
+    assert run_transfer(cluster, debtor, creditor, *options, amount=QUEUED_AMOUNT).returncode == 4
 
 
 def fund_member(cluster, member, payer):

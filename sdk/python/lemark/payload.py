@@ -8,7 +8,7 @@ from xml.etree.ElementTree import Element
 
 from .configuration import Configuration, Member
 from .errors import PayloadMismatchError
-from .leaf import ExecutedTransfer
+from .leaf import EntryKind, ExecutedTransfer, Outcome
 from .receipt import Receipt
 from .verifier import Verifier
 
@@ -80,6 +80,12 @@ def _describe_agent_mismatch(members: _Members, transfer: ExecutedTransfer, root
     return ""
 
 
+def _may_be_final_leaf(receipt: Receipt) -> bool:
+    """The final leaf of a queued payment always has a salt in `detail`, which are its last 8 bytes."""
+    is_transfer = receipt.leaf.kind == EntryKind.TRANSFER
+    return is_transfer and receipt.transfer.outcome != Outcome.DUPLICATE and any(receipt.leaf_bytes[-8:])
+
+
 def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
     """Returns True for a pacs.008 or pacs.009 that agrees with the transfer, and False for any other content.
 
@@ -101,12 +107,10 @@ def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
         _compare_amount(configuration or receipt.certificate.configuration, transfer, root)
         if not (reason := _describe_agent_mismatch(members, transfer, root)):
             return configuration is not None
-        # A final leaf does not show that its payment has waited in the queue.
-        if configuration and not all(
-            _describe_agent_mismatch(opening.members if opening else (), transfer, root)
-            for opening in verifier.list_opening_configurations(configuration, transfer.created_at)
-        ):
-            return False
+        if configuration and _may_be_final_leaf(receipt):
+            for opening in verifier.list_opening_configurations(configuration, transfer.created_at):
+                if not _describe_agent_mismatch(opening.members if opening else (), transfer, root):
+                    return False
     except (ElementTree.ParseError, LookupError):
         reason = "it is not one well-formed XML document"
     except ValueError as error:

@@ -93,11 +93,14 @@ class Verifier:
         self, executing: Configuration, created_at: datetime
     ) -> list[Configuration | None]:
         """Returns those before `executing` under which a queued payment can have opened. None is omitted."""
-        return [
+        openings = (
             self.find_configuration(proposal.configuration.number - 1)
             for proposal in self._proposals[1 : self._count_through(executing.number)]
             if proposal.configuration.rules_version >= _QUEUE_RULES_VERSION
             and (proposal.start_time is None or proposal.start_time >= created_at - _MAX_CLOCK_SKEW)
+        )
+        return [
+            opening for opening in openings if not opening or opening.rules_version >= _QUEUE_RULES_VERSION
         ]
 
     def is_created_by_recovery(self, number: int) -> bool:

@@ -142,8 +142,8 @@ void StatementReports::write_entry(const StatementEntry& entry) {
       throw_error(ErrorCode::unavailable, "a disaster recovery has replaced transaction {}; export again",
                   format_transaction_id(entry.id));
     }
-    const PayloadCheck check = check_payload(entry_configurations_, configuration_, entry.id.index,
-                                             entry.fields, to_byte_view(payload));
+    const PayloadCheck check =
+        check_payload(entry_configurations_, configuration_, *entry.leaf, to_byte_view(payload));
     if (!check.mismatch.empty()) {
       fmt::print(stderr, "warning: the camt.053 omits the details of transaction {}, because {}\n",
                  format_transaction_id(entry.id), check.mismatch);

@@ -140,5 +140,15 @@ TEST_F(ExternalKeyTest, DestructorFailsTheTransferThatIsBeingSigned) {
   signer_->set_mode(working);
 }
 
+TEST_F(ExternalKeyTest, DISABLED_DestructorReturnsWhileTheSignerHangs) {
+  auto client = create_client();
+  signer_->set_mode(blocked);
+  auto answer = start_transfer(*client, make_transfer("a"));
+  signer_->wait_for_call();
+  const std::future<void> destruction = std::async(std::launch::async, [&] { client.reset(); });
+  EXPECT_EQ(destruction.wait_for(2s), std::future_status::ready) << "known issue";
+  signer_->set_mode(working);
+}
+
 }  // namespace
 }  // namespace lemark

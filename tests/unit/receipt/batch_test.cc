@@ -143,7 +143,7 @@ TEST(BatchTest, EnforcesLimits) {
       {{.currency = "eur"}, "currency"},
       {{.payload = std::string(max_payload_bytes + 1, 'p')}, "payload"},
       {{.operation = Operation::open_account}, "empty creditor_account"},
-      {{.operation = Operation{255}}, "unknown operation"},
+      {{.operation = Operation{static_cast<uint8_t>(Operation::resume_payments) + 1}}, "unknown operation"},
   };
   for (const auto& test_case : cases) {
     EXPECT_ERROR(make_test_batch("bank01", {test_case.first}), invalid_argument, test_case.second);

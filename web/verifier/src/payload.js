@@ -1,6 +1,6 @@
 // Compares an ISO 20022 payload with its transfer, as docs/formats.md defines. Replicas parse no XML.
 
-import { formatAmount } from "./report.js";
+import { duplicateOutcome, formatAmount } from "./report.js";
 
 // An entity could hide the message's name.
 const messagePattern = /[<:](FIToFICstmrCdtTrf|FICdtTrf|FinInstnCdtTrf)|<!ENTITY/;
@@ -73,6 +73,10 @@ function findAgentMismatch(members, fields, transaction) {
   }
 }
 
+// The final leaf of a queued payment always has a salt in `detail`.
+const mayBeFinalLeaf = ({ kind, body }) =>
+  kind === "transfer" && body.outcome !== duplicateOutcome && body.detail !== 0n;
+
 // Throws if `payload` is a payment message that contradicts the transfer of `receipt`.
 // Returns "match", "unchecked", or "incomplete" if `verifier` cannot tell which BICs apply.
 export function checkPayload(verifier, receipt, payload) {
@@ -91,8 +95,10 @@ export function checkPayload(verifier, receipt, payload) {
     compareAmount(configuration ?? receipt.configuration, fields, transaction);
     const mismatch = findAgentMismatch(members, fields, transaction);
     if (!mismatch) return configuration ? "match" : "incomplete";
-    // A final leaf does not show that its payment has waited in the queue.
-    const openings = configuration ? verifier.listOpeningConfigurations(configuration, fields.createdAt) : [];
+    const openings =
+      configuration && mayBeFinalLeaf(receipt.leaf)
+        ? verifier.listOpeningConfigurations(configuration, fields.createdAt)
+        : [];
     if (openings.every((opening) => findAgentMismatch(opening?.members ?? [], fields, transaction)))
       throw mismatch;
     return "incomplete";

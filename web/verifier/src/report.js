@@ -4,7 +4,7 @@ import { toHex } from "./encoding.js";
 import { hasTransferBody, operations, queuedOutcome, rejectionReasons } from "./leaf.js";
 import { appendVisibleBytes, appendVisibleText } from "./visible_text.js";
 
-const duplicateOutcome = 4;
+export const duplicateOutcome = 4;
 
 export function createElement(tagName, className, ...children) {
   const element = document.createElement(tagName);

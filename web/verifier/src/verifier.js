@@ -128,7 +128,8 @@ export class Verifier {
       .slice(1, this.#countThrough(executing.number))
       .filter(({ configuration }) => configuration.rulesVersion >= queueRulesVersion)
       .filter(({ entryTime }) => entryTime === undefined || entryTime >= createdAt - maxClockSkewMicroseconds)
-      .map(({ configuration }) => this.findConfiguration(configuration.number - 1n));
+      .map(({ configuration }) => this.findConfiguration(configuration.number - 1n))
+      .filter((opening) => !opening || opening.rulesVersion >= queueRulesVersion);
   }
 
   isCreatedByRecovery(number) {
