@@ -5,8 +5,6 @@
 #include <sys/epoll.h>
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "http2/session_callbacks.h"
 
 namespace lemark::http2 {
@@ -16,7 +14,6 @@ namespace {
 constexpr size_t read_bytes = size_t{64} << 10;
 constexpr size_t write_bytes = size_t{48} << 10;
 constexpr size_t tls_record_bytes = size_t{16} << 10;
-constexpr auto paused_read_interval = std::chrono::milliseconds(50);
 // No gRPC client causes this cost with one read.
 constexpr size_t max_read_cost_bytes = size_t{64} << 20;
 
@@ -192,28 +189,7 @@ void Connection::read_socket() {
   const ByteView input = std::span(ciphertext).first(std::max<ssize_t>(size, 0));
   if (!is_established_) return start_handshake_step(input);
   tls_.set_input(input);
-  const auto are_streams_delayed = [this] {
-    return !streams_.empty() &&
-           std::ranges::all_of(streams_, [](const auto& entry) { return entry.second->delays_connection_; });
-  };
-  const bool was_delayed = are_streams_delayed();
   process_input();
-  if (was_delayed && input.size() < read_bytes && are_streams_delayed()) start_read_delay();
-}
-
-void Connection::start_read_delay() {
-  if (read_delay_timer_) return;
-  read_delay_timer_ =
-      loop_->schedule_task(Clock::now() + paused_read_interval, [weak_self = weak_from_this()] {
-        if (const auto self = weak_self.lock()) self->end_read_delay();
-      });
-  update_events();
-}
-
-void Connection::end_read_delay() {
-  if (!read_delay_timer_) return;
-  loop_->cancel_task(*std::exchange(read_delay_timer_, std::nullopt));
-  update_events();
 }
 
 void Connection::start_handshake_step(ByteView input) {
@@ -346,7 +322,7 @@ void Connection::update_events() {
   if (is_closed()) return;
   const bool is_blocked = !tls_.get_output().empty();
   uint32_t events = is_blocked ? uint32_t{EPOLLOUT} : 0;
-  if (!is_throttled_ && !read_delay_timer_ && !(is_blocked && quota_)) events |= EPOLLIN;
+  if (!is_throttled_ && !(is_blocked && quota_)) events |= EPOLLIN;
   if (std::exchange(events_, events) != events) loop_->set_socket_events(descriptor_, events);
 }
 

@@ -109,9 +109,6 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
   void process_input();
   void report_upload_progress(bool is_input_incomplete);
   void throttle_input();
-  // See Stream::pause_input.
-  void start_read_delay();
-  void end_read_delay();
   void request_flush();
   void flush_output();
   // Returns whether the socket took all ciphertext.
@@ -138,7 +135,6 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
   bool is_established_ = false;
   bool is_flush_requested_ = false;
   bool is_throttled_ = false;
-  std::optional<EventLoop::TimerId> read_delay_timer_;
 };
 
 }  // namespace lemark::http2

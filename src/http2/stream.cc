@@ -56,15 +56,8 @@ void Stream::fail_stream(Status status) {
   cancel_stream(std::move(status));
 }
 
-void Stream::pause_input(bool delays_connection) {
-  is_paused_ = true;
-  if (std::exchange(delays_connection_, delays_connection) && !delays_connection && is_open())
-    connection_->end_read_delay();
-}
-
 void Stream::resume_input() {
   if (!std::exchange(is_paused_, false) || !is_open()) return;
-  if (std::exchange(delays_connection_, false)) connection_->end_read_delay();
   loop_->defer_task([self = shared_from_this()] {
     self->deliver_input();
     if (self->is_open() && self->quota_) self->connection_->throttle_input();
@@ -123,14 +116,11 @@ size_t Stream::deliver_messages(ByteView bytes) {
       fail_stream({StatusCode::resource_exhausted,
                    fmt::format("the message has {} bytes, and the limit is {}", length, max_message_bytes_)});
     } else if (bytes.size() - offset - message_prefix_bytes >= length) {
-      const uint64_t end_offset = delivered_bytes_ + message_prefix_bytes + length;
-      while (!paused_ranges_.empty() && paused_ranges_.front().end_offset < end_offset)
-        paused_ranges_.pop_front();
-      run_handler([&] { handle_message_length(length); });
-      if (is_paused_ && !received_status_) break;
       connection_->input_cost_bytes_ += message_cost_bytes;
       connection_->next_upload_report_time_.reset();
-      delivered_bytes_ = end_offset;
+      delivered_bytes_ += message_prefix_bytes + length;
+      while (!paused_ranges_.empty() && paused_ranges_.front().end_offset < delivered_bytes_)
+        paused_ranges_.pop_front();
       run_handler([&] { handle_message(bytes.subspan(offset + message_prefix_bytes, length)); });
       offset += message_prefix_bytes + length;
     } else {

@@ -39,9 +39,8 @@ class Stream : public std::enable_shared_from_this<Stream> {
   void cancel_stream(Status status = {StatusCode::cancelled, "the call was cancelled"});
 
   // While the input is paused, the peer can send at most one flow-control window. A client gets the remaining
-  // messages once the status has arrived. While all streams of a connection have `delays_connection`, its
-  // socket is read only every 50 ms, which saves a system call per message.
-  void pause_input(bool delays_connection = false);
+  // messages once the status has arrived.
+  void pause_input() { is_paused_ = true; }
   void resume_input();
   // Drops all further input.
   void discard_input() { is_input_discarded_ = true; }
@@ -52,11 +51,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   EventLoop& get_loop() const { return *loop_; }
 
  protected:
-  // An Error from one of the next four ends the call with its status.
+  // An Error from one of the next three ends the call with its status.
   // On a server, precedes the other handlers.
   virtual void handle_start() {}
-  // A message of `size` bytes is complete. After pause_input, it is not delivered yet, and this runs again.
-  virtual void handle_message_length(size_t /*size*/) {}
   // `message` is valid until the handler returns.
   virtual void handle_message(ByteView message) = 0;
   // On a server: the client has ended its output, and every message is handled.
@@ -115,7 +112,6 @@ class Stream : public std::enable_shared_from_this<Stream> {
   uint64_t delivered_bytes_ = 0;
   std::list<PausedRange> paused_ranges_;
   bool is_paused_ = false;
-  bool delays_connection_ = false;
   bool is_input_discarded_ = false;
   bool is_input_end_pending_ = false;
 

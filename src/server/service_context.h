@@ -31,11 +31,7 @@ struct ServiceContext {
   ReadScheduler read_scheduler{
       {.get_time = &std::chrono::steady_clock::now,
        .schedule_task = std::bind_front(&ReplicaHost::schedule_callback, &host),
-       .has_write_backlog =
-           [this] {
-             return admission_controller.is_overloaded(to_monotonic_time(std::chrono::steady_clock::now())) ||
-                    host.get_replica().has_write_backlog();
-           }},
+       .has_write_backlog = [this] { return host.get_replica().has_write_backlog(); }},
       config.replica.read_timeout};
   // Gets each status before a client does, so that the monitoring pages never show an older one.
   std::function<void(const ReplicaStatus&)> record_status;

@@ -32,6 +32,7 @@ struct SubmitJob {
   size_t waiting_bytes = 0;   // The charge while it is queued.
   size_t admitted_bytes = 0;  // The credit that it holds.
   std::optional<AdmissionController::Ticket> ticket;
+  std::optional<Duration> retry_delay;  // Set if the AdmissionController has refused the request.
   SharedBatch batch;
   bool is_probe = false;
   bool is_checked = false;

@@ -16,8 +16,6 @@ constexpr size_t max_worker_job_count = 8;
 constexpr size_t transfer_work_bytes = 1024;
 // Another thread may return a member's credit.
 constexpr auto credit_poll_interval = std::chrono::milliseconds(1);
-// Per iteration, like the time for reading sockets.
-constexpr auto max_resumption_duration = std::chrono::milliseconds(1);
 
 size_t get_uncompressed_bytes(const v1::SubmitRequest& request) {
   return std::min<size_t>(request.uncompressed_size(), max_batch_bytes);
@@ -52,22 +50,6 @@ bool SubmitQueue::try_add_job(const SharedSubmitJob& job) {
 
 void SubmitQueue::finish_job(const SubmitJob& job) {
   context_.submit_credits.release_credit(job.caller->usage->submit_account, job.admitted_bytes);
-}
-
-void SubmitQueue::add_paused_stream(const AdmissionController::Account& account,
-                                    std::function<void()> resume_stream) {
-  paused_streams_.add_stream(account, std::move(resume_stream));
-  if (!std::exchange(is_resumption_scheduled_, true)) resume_streams(http2::TimePoint());
-}
-
-void SubmitQueue::resume_streams(http2::TimePoint deadline) {
-  const http2::TimePoint now = http2::Clock::now();
-  if (now < deadline && paused_streams_.try_resume_stream(to_monotonic_time(now)))
-    return loop_.defer_task([this, deadline] { resume_streams(deadline); });
-  is_resumption_scheduled_ = !paused_streams_.empty();
-  if (!is_resumption_scheduled_) return;
-  loop_.schedule_task(now < deadline ? now + PausedStreams::poll_interval : now,
-                      [this] { resume_streams(http2::Clock::now() + max_resumption_duration); });
 }
 
 void SubmitQueue::admit_jobs() {

@@ -4,7 +4,6 @@
 
 #include "server/service_loop.h"
 #include "server/submit_job.h"
-#include "service/paused_streams.h"
 
 namespace lemark {
 
@@ -18,8 +17,6 @@ class SubmitQueue {
   bool try_add_job(const SharedSubmitJob& job);
   // Returns the credit of a job that was added, and now has its final update.
   void finish_job(const SubmitJob& job);
-  // See PausedStreams. `resume_stream` may defer the reading to a task.
-  void add_paused_stream(const AdmissionController::Account& account, std::function<void()> resume_stream);
 
  private:
   struct MemberQueue {
@@ -28,8 +25,6 @@ class SubmitQueue {
     size_t worker_job_count = 0;
   };
 
-  // Resumes one stream after another, until `deadline`.
-  void resume_streams(http2::TimePoint deadline);
   void admit_jobs();
   // Returns false if the first job of `queue` must wait.
   bool try_admit_job(MemberQueue& queue, http2::TimePoint now);
@@ -46,8 +41,6 @@ class SubmitQueue {
   size_t iteration_bytes_ = 0;
   bool is_admission_deferred_ = false;
   http2::EventLoop::TimerId retry_timer_;
-  PausedStreams paused_streams_{context_.admission_controller};
-  bool is_resumption_scheduled_ = false;
 };
 
 }  // namespace lemark

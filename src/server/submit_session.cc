@@ -4,7 +4,6 @@
 #include "rpc/compact_receipts.h"
 #include "rpc/conversions.h"
 #include "server/response_check.h"
-#include "service/refusals.h"
 
 namespace lemark {
 namespace {
@@ -20,15 +19,16 @@ constexpr size_t receipt_response_bytes = 2048;
 constexpr size_t replayed_transfer_work_bytes = 8192;
 // This charge to the member's input rate permits about 60,000 refusals per second.
 constexpr size_t refusal_input_bytes = size_t{16} << 10;
-constexpr std::chrono::milliseconds overload_retry_delay(100);
-// The AdmissionController counts batches, so only the credits limit larger ones.
-constexpr size_t max_counted_bytes = size_t{20} << 10;
-// Less than the key and the signature of any batch. A client leaves a replica that does not answer its probe.
-constexpr size_t max_probe_bytes = 64;
+// For a refusal that the AdmissionController has not decided.
+constexpr Duration default_retry_delay = std::chrono::milliseconds(100);
+// A refusal wastes the upload, so a larger batch only waits.
+constexpr size_t max_refusable_bytes = size_t{20} << 10;
 // Release 1.2.0 promised a member with so few streams that no batch is refused, and so overtaken, under
 // overload.
 constexpr size_t max_ordered_stream_count = 8;
 constexpr auto min_expiry_interval = std::chrono::milliseconds(10);
+// A batch that leaves a backlog just before its timeout would be executed, but answered too late.
+constexpr Duration max_answer_margin = std::chrono::milliseconds(250);
 constexpr uint32_t updates_per_stage_sample = 61;
 
 uint32_t to_saturated_microseconds(Duration duration) {
@@ -86,20 +86,13 @@ v1::SubmitResponse encode_response(const SubmitJob& job, SubmitUpdate& update) {
                              encode_certificate(certificates[index]));
   }
   response.set_request_id(job.request.request_id());
-  if (response.error().code() == v1::SubmitError::OVERLOADED)
-    response.mutable_error()->set_retry_delay_ms(overload_retry_delay.count());
+  if (response.error().code() == v1::SubmitError::OVERLOADED) {
+    response.mutable_error()->set_retry_delay_ms(
+        std::chrono::ceil<std::chrono::milliseconds>(job.retry_delay.value_or(default_retry_delay)).count());
+  }
   if (update.is_final && job.ticket)
     response.set_queue_delay_us(to_saturated_microseconds(job.ticket->get_queue_delay()));
   return response;
-}
-
-// A client without age_ms has still signed a created_at, which precedes the payload of an uncompressed batch.
-Duration estimate_request_age(const v1::SubmitRequest& request) {
-  const Duration stated_age = std::chrono::milliseconds(request.age_ms());
-  const auto created_at =
-      request.uncompressed_size() == 0 ? peek_created_at(to_byte_view(request.batch())) : std::nullopt;
-  const Timestamp now = get_current_timestamp();
-  return std::max(stated_age, Duration(now - std::min(now, created_at.value_or(now))));
 }
 
 // Omits the batch, which a request that only awaits its refusal need not keep.
@@ -128,20 +121,6 @@ void SubmitSession::handle_start() {
   }
   // A new stream counts as a call, or reopening the stream would avoid the delay after a refusal.
   charge_calls(1);
-}
-
-void SubmitSession::handle_message_length(size_t size) {
-  const http2::TimePoint now = get_loop().get_input_time();
-  if (size <= max_probe_bytes ||
-      !admission_.try_pause_stream(to_monotonic_time(get_arrival_time(http2::TimePoint::max())),
-                                   to_monotonic_time(now)))
-    return;
-  context_.metrics.count_event("stream_paused_for_overload");
-  queue_.add_paused_stream(usage_.admission_account, [self = share_as<SubmitSession>()] {
-    self->admission_.start_turn(to_monotonic_time(http2::Clock::now()));
-    self->advance_stream();
-  });
-  advance_stream();
 }
 
 void SubmitSession::handle_message(ByteView message) {
@@ -198,47 +177,36 @@ void SubmitSession::accept_request(ParsedSubmitRequest& parsed, const Result<Sha
   job->caller = std::get<SharedCaller>(caller);
   if (const bool is_draining = context_.is_draining; is_draining || job->is_probe)
     return answer_probe(job, is_draining);
-  admit_job(job, now);
-}
-
-void SubmitSession::admit_job(const SharedSubmitJob& job, http2::TimePoint now) {
-  const v1::SubmitRequest& request = job->request;
-  const bool is_counted = request.batch().size() + request.uncompressed_size() <= max_counted_bytes;
-  std::optional<BatchPosition> batch;
-  StreamAdmission::Request summary{
-      .arrival_time = to_monotonic_time(get_arrival_time(now)),
-      .is_refusable = request.has_age_ms() || usage_.stream_count > max_ordered_stream_count,
-      .find_position =
-          [&request, &batch] {
-            if (!batch && request.has_age_ms() && request.uncompressed_size() == 0)
-              batch = peek_batch_position(to_byte_view(request.batch()));
-            return batch ? std::optional(batch->position) : std::nullopt;
-          },
-      .get_age = [&request] { return estimate_request_age(request); }};
-  const bool has_timeout = request.timeout_ms() > 0;
-  summary.deadline = StreamAdmission::compute_deadline(
-      summary.arrival_time,
-      has_timeout ? std::optional<Duration>(std::chrono::milliseconds(request.timeout_ms())) : std::nullopt);
-  const StreamAdmission::Decision decision = admission_.decide_request(summary, to_monotonic_time(now));
-  if (decision == StreamAdmission::Decision::out_of_order) {
+  const Duration timeout = std::chrono::milliseconds(job->request.timeout_ms());
+  const bool has_timeout = timeout > Duration::zero();
+  if (has_timeout) job->deadline = get_arrival_time(now) + timeout - std::min(timeout / 4, max_answer_margin);
+  if (auto refusal = admission_.find_order_refusal(job->request, to_monotonic_time(now))) {
     context_.metrics.count_event("request_refused_out_of_order");
     usage_.quota.input_limiter.reserve_events(refusal_input_bytes, now);
     if (!has_timeout) charge_calls(1);
-    return add_response(*job, create_out_of_order_refusal(batch.value().transfer_count));
+    return add_response(*job, std::move(*refusal));
   }
-  if (decision == StreamAdmission::Decision::overloaded || !queue_.try_add_job(job)) {
-    admission_.record_refusal(summary);
+  if (!try_admit_job(*job, now) || !queue_.try_add_job(job)) {
+    admission_.record_refusal(job->request);
     static const Error overload_error(ErrorCode::overloaded, "too many of the member's batches are waiting");
     // In a throttled stream, every later request would age until just before its timeout.
     if (has_timeout) return add_response(*job, {.error = overload_error, .is_final = true});
     return refuse_job(*job, overload_error);
   }
-  job->ticket.emplace(context_.admission_controller, is_counted ? &usage_.admission_account : nullptr,
-                      to_monotonic_time(job->arrival_time), to_monotonic_time(now));
+  admission_.record_admission(job->request);
   waiting_bytes_ += job->waiting_bytes;
-  if (!has_timeout) return;
-  job->deadline = http2::TimePoint(summary.deadline);
-  schedule_expiry(job->deadline);
+  if (has_timeout) schedule_expiry(job->deadline);
+}
+
+bool SubmitSession::try_admit_job(SubmitJob& job, http2::TimePoint now) {
+  const v1::SubmitRequest& request = job.request;
+  const bool is_refusable = (request.has_age_ms() || usage_.stream_count > max_ordered_stream_count) &&
+                            request.batch().size() + request.uncompressed_size() <= max_refusable_bytes;
+  job.retry_delay = admission_.find_retry_delay(request, is_refusable, to_monotonic_time(now));
+  if (job.retry_delay) return false;
+  job.ticket.emplace(context_.admission_controller, is_refusable ? &usage_.admission_account : nullptr,
+                     to_monotonic_time(job.arrival_time));
+  return true;
 }
 
 // A draining replica redirects a batch in the same way.
@@ -401,7 +369,6 @@ void SubmitSession::send_responses() {
 
 void SubmitSession::advance_stream() {
   if (end_status_ && open_jobs_.empty() && !response_) return finish_output(*end_status_);
-  if (admission_.is_paused()) return pause_input(/*delays_connection=*/get_unsent_bytes() == 0);
   if (end_status_ || throttle_timer_ || waiting_bytes_ >= max_stream_waiting_bytes ||
       get_unsent_bytes() > max_unsent_bytes)
     return pause_input();

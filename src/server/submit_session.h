@@ -3,8 +3,8 @@
 #include "server/denial_check.h"
 #include "server/request_parsing.h"
 #include "server/server_call.h"
+#include "server/stream_admission.h"
 #include "server/submit_queue.h"
-#include "service/stream_admission.h"
 
 namespace lemark {
 
@@ -15,7 +15,6 @@ class SubmitSession final : public ServerCall, public SubmitJobOwner {
 
  private:
   void handle_start() override;
-  void handle_message_length(size_t size) override;
   void handle_message(ByteView message) override;
   void handle_input_end() override;
   void handle_output_drained() override { advance_stream(); }
@@ -24,8 +23,8 @@ class SubmitSession final : public ServerCall, public SubmitJobOwner {
   void handle_checked_job(SubmitJob& job, const std::optional<Error>& error) override;
 
   void accept_request(ParsedSubmitRequest& parsed, const Result<SharedCaller>& caller, http2::TimePoint now);
-  // Queues `job`, or refuses it.
-  void admit_job(const SharedSubmitJob& job, http2::TimePoint now);
+  // Gives `job` its ticket, or else its retry_delay.
+  bool try_admit_job(SubmitJob& job, http2::TimePoint now);
   void answer_probe(const SharedSubmitJob& job, bool is_draining);
   // Counts toward the member's call rate, and pauses the input while that is exceeded.
   void charge_calls(size_t call_count);

@@ -2,43 +2,52 @@
 
 #include <array>
 #include <atomic>
-#include <limits>
+#include <functional>
 #include <mutex>
 #include <optional>
-#include <span>
 
 #include "common/types.h"
 
 namespace lemark {
 
-// Decides which client streams an origin reads. A refusal costs a quarter of a payment and causes another
-// request, so an overloaded origin does not refuse the excess: it pauses the streams of the members that are
-// above their share, and resumes one whenever its queue is short. Shares are max-min fair, by virtual time.
+// Decides, before a request is parsed, whether an origin refuses it. A queue that outlasts the members'
+// timers only collects their retries, so once batches keep waiting for longer than target_delay, the queue is
+// limited to what the origin sends in that time. The waiting members get equal parts of it.
 //
-// It measures only the wait from a request's admission until its batch leaves for the leader. So a slow disk
-// or a distant quorum pauses nothing, and neither does a stall, or a backlog that is already shrinking.
+// It measures only the wait from a request's arrival until its batch leaves for the leader. So a slow disk or
+// a distant quorum sets no limit, and neither does a stall, or a backlog that is already shrinking.
 //
 // Thread-safe. Times are those of Environment::get_monotonic_time.
 class AdmissionController {
  public:
-  // The origin is overloaded once batches keep waiting for longer.
   static constexpr Duration target_delay = std::chrono::milliseconds(50);
   static constexpr Duration interval = std::chrono::milliseconds(100);
-  static constexpr double min_virtual_time = std::numeric_limits<double>::lowest();
+  static constexpr size_t min_member_limit = 2;
+  static constexpr Duration min_retry_delay = std::chrono::milliseconds(20);
+  static constexpr Duration max_retry_delay = std::chrono::seconds(1);
 
   // One member's part of the queue.
   class Account {
     friend class AdmissionController;
 
+    // Adjusts admitted_fraction_ so that the queue exceeds the limit half of the time. Returns true if `age`
+    // is in that fraction.
+    bool rank_request(Duration age, bool exceeds_limit, Duration now);
+
     size_t waiting_count_ = 0;
-    double virtual_time_ = min_virtual_time;  // Each admission during an overload adds 1.
+    // While there is a limit, only this fraction of its requests is admitted: the oldest.
+    double admitted_fraction_ = 1;
+    Duration request_time_{};
+    Duration retry_time_{};  // Of its latest refusal.
+    std::array<Duration, 64> recent_ages_{};
+    size_t request_count_ = 0;
   };
 
-  // One request's entry in the queue. It leaves the queue at most once.
+  // One request's place in the queue. It leaves the queue at most once.
   class Ticket {
    public:
-    // Without `account`, the request does not count toward the queue's length.
-    Ticket(AdmissionController& controller, Account* account, Duration arrival_time, Duration now);
+    // Without `account`, the request cannot be refused, and does not count toward the limit.
+    Ticket(AdmissionController& controller, Account* account, Duration arrival_time);
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket() { leave_queue(); }
@@ -47,39 +56,22 @@ class AdmissionController {
     void record_departure(Duration now);
     // The batch needs no ordering, or was refused.
     void leave_queue();
-    // Since the arrival, so it includes a pause of the stream. Zero unless record_departure has ended the
-    // wait.
+    // Zero unless record_departure has ended the wait.
     Duration get_queue_delay() const { return queue_delay_; }
 
    private:
     AdmissionController& controller_;
     Account* const account_;
     const Duration arrival_time_;
-    const int64_t interval_number_;
     std::atomic<bool> is_waiting_ = true;
     std::atomic<Duration> queue_delay_{};
   };
 
-  // Counts toward the queue's length, for a request that its client is about to send again.
-  class Reservation {
-   public:
-    Reservation(AdmissionController& controller, Duration now);
-    Reservation(const Reservation&) = delete;
-    Reservation& operator=(const Reservation&) = delete;
-    ~Reservation();
-
-   private:
-    AdmissionController& controller_;
-    const int64_t interval_number_;
-  };
-
-  bool is_overloaded(Duration now) const;
-  // False if the member's streams must pause.
-  bool admits_member(const Account& account, Duration now);
-  // The member's waiting batches, over an equal part of the queue's limit.
-  double get_queue_ratio(const Account& account) const;
-  // `accounts` have paused streams. Returns the index of the one that may resume a stream now.
-  std::optional<size_t> select_account(std::span<const Account* const> accounts, Duration now);
+  // Returns the time after which the client should retry, or nothing if the request is admitted. `get_age`
+  // returns the time since its transfers were first submitted. A member's oldest requests are admitted first,
+  // up to twice its limit.
+  std::optional<Duration> find_retry_delay(Account& account, const std::function<Duration()>& get_age,
+                                           Duration now);
   // The recent mean of Ticket::get_queue_delay.
   Duration get_queue_delay(Duration now) const;
 
@@ -89,39 +81,21 @@ class AdmissionController {
     Duration start_time{};
     size_t initial_waiting_count = 0;
     size_t departure_count = 0;
+    bool has_refusal = false;
   };
 
-  struct IntervalCounts {
-    int64_t ticket_count = 0;  // Of those that were created in the interval, and still wait.
-    int64_t reservation_count = 0;
-    int64_t old_departure_count = 0;  // Of tickets that were no longer recent.
-  };
-
-  size_t compute_member_limit() const;
-  bool has_share(const Account& account) const;
-  bool has_capacity(const Account& account, Duration now);
-  // Returns nullptr if the interval is no longer recent.
-  IntervalCounts* find_counts(int64_t interval_number);
   void add_waiting_batch(Account& account, Duration now);
-  void remove_waiting_batch(Account& account, int64_t interval_number);
-  void count_departure(Account& account, int64_t interval_number);
+  void remove_waiting_batch(Account& account);
   void record_delay(Duration delay, bool is_counted, Duration now);
   void finish_period(Duration now);
 
   mutable std::mutex mutex_;
-  size_t waiting_count_ = 0;                     // The sum over all accounts.
-  size_t waiting_member_count_ = 0;              // The accounts whose count is not 0.
-  std::array<IntervalCounts, 2> recent_counts_;  // Of the latest interval and the one before.
-  int64_t interval_number_ = 0;
+  size_t waiting_count_ = 0;         // The sum over all accounts.
+  size_t waiting_member_count_ = 0;  // The accounts whose count is not 0.
   Period period_;
   int standing_period_count_ = 0;  // Consecutive periods with a long queue that did not shrink.
-  std::atomic<bool> is_overloaded_ = false;
-  Duration denial_time_ = Duration::min();  // When select_account last selected none.
+  bool is_limiting_ = false;
   double departures_per_second_ = 0;
-  int64_t queue_limit_ = 0;
-  // What a member with an excess has been admitted. A member with less is within its share.
-  double virtual_time_ = 0;
-  size_t paused_member_count_ = 1;  // At the latest call of select_account.
   Duration mean_delay_{};
   Duration departure_time_{};  // Of the latest batch.
 };

@@ -2,7 +2,6 @@
 
 import pytest
 
-from support.known_issues import run_disabled_scenario
 from support.programs import run_program
 
 pytestmark = pytest.mark.own_assertion
@@ -24,9 +23,3 @@ def test_destructor_runs_every_callback_of_a_long_finite_chain():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="~Client joins the signing thread")
 def test_destructor_returns_while_an_external_signer_hangs():
     assert run_unit_test("DestructorReturnsWhileTheSignerHangs")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lagging origin redirects every member")
-def test_overload_spares_member_that_ignores_redirects():
-    name = "controlled_overload_spares_member_that_ignores_redirects"
-    assert run_disabled_scenario(name, "the small member has waited")

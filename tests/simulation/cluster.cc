@@ -109,10 +109,12 @@ void SimulatedCluster::send_request(ReplicaId replica, std::function<void(Replic
                           [this, replica, call = std::move(call)] { get_host(replica).post_call(call); });
 }
 
-SubmitCallback SimulatedCluster::add_update_checks(ReplicaId replica, const SharedBatch& batch,
-                                                   SubmitCallback callback) {
+void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback,
+                                    bool may_forward, std::optional<LogIndex> lookup_index,
+                                    const std::shared_ptr<const std::atomic<bool>>& is_cancelled,
+                                    const std::vector<ReferenceCheck>& reference_checks) {
   checker_.record_condition(batch);
-  return [=, this, callback = std::move(callback)](SubmitUpdate update) {
+  const SubmitCallback handle_update = [=, this, callback = std::move(callback)](SubmitUpdate update) {
     context_.log_line("r{} answers the batch of {}: {} pending, {} receipt runs, {} expired, error: {}",
                       replica, batch->items.front().fields.reference, update.pending.size(),
                       update.receipts.size(), update.expired_offsets.size(),
@@ -123,26 +125,13 @@ SubmitCallback SimulatedCluster::add_update_checks(ReplicaId replica, const Shar
     signature_check_count = replica_check_count;
     callback(std::move(update));
   };
-}
-
-void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback,
-                                    bool may_forward, std::optional<LogIndex> lookup_index,
-                                    const std::shared_ptr<const std::atomic<bool>>& is_cancelled,
-                                    const std::vector<ReferenceCheck>& reference_checks) {
-  const Submission submission{batch,
-                              add_update_checks(replica, batch, std::move(callback)),
-                              may_forward,
-                              lookup_index,
-                              /*omits_pending=*/false,
-                              is_cancelled,
+  const Submission submission{batch,           handle_update,           may_forward,
+                              lookup_index,    /*omits_pending=*/false, is_cancelled,
                               reference_checks};
-  send_request(replica, [submission](Replica& target) { target.submit_batch(submission); });
-}
-
-void SimulatedCluster::submit_to_stream(ReplicaId replica, StreamRequest request) {
-  request.callback = add_update_checks(replica, request.batch, std::move(request.callback));
-  context_.schedule_event(network_.get_conditions().max_latency,
-                          [=, this] { get_host(replica).post_stream_request(request); });
+  if (!has_admission_control_)
+    return send_request(replica, [submission](Replica& target) { target.submit_batch(submission); });
+  context_.schedule_event(context_.get_random().draw_duration(0us, network_.get_conditions().max_latency),
+                          [=, this] { get_host(replica).post_submission(submission); });
 }
 
 void SimulatedCluster::check_references(ReplicaId replica, const std::string& member,

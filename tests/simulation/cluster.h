@@ -86,8 +86,8 @@ class SimulatedCluster final : private HostObserver {
                     bool may_forward = false, std::optional<LogIndex> lookup_index = {},
                     const std::shared_ptr<const std::atomic<bool>>& is_cancelled = {},
                     const std::vector<ReferenceCheck>& reference_checks = {});
-  // Passes the replica's admission control. The requests of one stream arrive in order.
-  void submit_to_stream(ReplicaId replica, StreamRequest request);
+  // From now on, submit_batch uses SimulatedHost::post_submission.
+  void enable_admission_control() { has_admission_control_ = true; }
   void check_references(ReplicaId replica, const std::string& member, const ReferenceQuery& query,
                         Callback<ReferenceAnswer> callback);
   void read_balance(ReplicaId replica, const BalanceQuery& query, Callback<BalanceAnswer> callback);
@@ -101,8 +101,6 @@ class SimulatedCluster final : private HostObserver {
   void set_event_observer(EventObserver observer) { event_observer_ = std::move(observer); }
 
  private:
-  // Returns `callback`, preceded by the checks of each update.
-  SubmitCallback add_update_checks(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback);
   void handle_sent_message(ReplicaId sender, ReplicaId receiver, Channel channel, SharedBytes bytes) override;
   PartialMessage get_partial_message(ReplicaId sender, ReplicaId receiver, Channel channel) const override {
     return network_.get_partial_message(sender, receiver, channel);
@@ -134,6 +132,7 @@ class SimulatedCluster final : private HostObserver {
   PromiseChecker checker_;
   TraceMonitor trace_monitor_;
   EventObserver event_observer_;
+  bool has_admission_control_ = false;
   std::map<Term, ReplicaId> leaders_;
   std::map<Term, ReplicaId> led_terms_;
   std::array<SimulatedFileSystem, 2> archive_disks_{SimulatedFileSystem(1), SimulatedFileSystem(2)};

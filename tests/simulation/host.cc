@@ -23,11 +23,11 @@ constexpr size_t backup_ring_bytes = 24 << 10;
 // The members after `replica` hold its jobs and callbacks, so they are destroyed first.
 struct SimulatedHost::Process {
   CheckedTraceSink trace_sink;
-  std::unique_ptr<SimulatedRpcThread> rpc_thread;  // The replica holds its tickets.
   std::unique_ptr<Replica> replica;
   JobQueues queues;
   std::list<Completion> scheduled_tasks;
   std::vector<Completion> deferred_tasks;  // Tasks that became due during a pause.
+  SimulatedProcessor rpc_thread;
   SimulatedProcessor replica_thread;
   std::map<JobQueue, SimulatedProcessor> workers;
   bool is_paused = false;
@@ -146,28 +146,28 @@ void SimulatedHost::post_call(std::function<void(Replica&)> call) {
   }
 }
 
-void SimulatedHost::post_stream_request(StreamRequest request) {
+void SimulatedHost::post_submission(Submission submission) {
   if (!is_running()) return;
-  if (!process_->rpc_thread) {
-    process_->rpc_thread = std::make_unique<SimulatedRpcThread>(
-        SimulatedRpcThread::Dependencies{
-            .get_time = [this] { return get_monotonic_time(); },
-            .get_wall_time = [this] { return get_wall_time(); },
-            .schedule_task = [this](Duration delay,
-                                    Completion task) { schedule_callback(delay, std::move(task)); },
-            .increment_counter = [this](std::string_view name) { increment_counter(name); },
-            .submit_batch =
-                [this](const Submission& submission) {
-                  post_call([submission](Replica& replica) { replica.submit_batch(submission); });
-                }},
-        costs_.value());
-  }
-  process_->rpc_thread->receive_request(std::move(request));
-}
-
-Duration SimulatedHost::get_queue_delay() {
-  return process_->rpc_thread ? process_->rpc_thread->get_controller().get_queue_delay(get_monotonic_time())
-                              : Duration();
+  const auto run_on_rpc_thread = [this](Duration cost, Completion task) {
+    schedule_callback(process_->rpc_thread.add_operation(context_.get_time(), cost), std::move(task));
+  };
+  auto admit_request = [=, this, submission = std::move(submission),
+                        arrival_time = get_monotonic_time()]() mutable {
+    AdmissionController::Account& account = admission_accounts_[std::string(submission.batch->member)];
+    const Duration age(get_wall_time() - submission.batch->items.front().fields.created_at);
+    if (admission_controller_.find_retry_delay(
+            account, [age] { return age; }, get_monotonic_time())) {
+      context_.increment_counter("request_refused_for_overload");
+      return submission.callback(
+          {.error = Error(ErrorCode::overloaded, "the queue is full"), .is_final = true});
+    }
+    submission.ticket =
+        std::make_shared<AdmissionController::Ticket>(admission_controller_, &account, arrival_time);
+    run_on_rpc_thread(costs_.value().request_check, [this, submission = std::move(submission)] {
+      post_call([submission](Replica& replica) { replica.submit_batch(submission); });
+    });
+  };
+  run_on_rpc_thread(costs_.value().request_read, std::move(admit_request));
 }
 
 void SimulatedHost::mark_damaged() {

@@ -3,7 +3,6 @@
 #include "replica/replica.h"
 #include "simulation/job_queues.h"
 #include "simulation/operation_costs.h"
-#include "simulation/rpc_thread.h"
 #include "testing/simulated_file_system.h"
 
 namespace lemark::simulation {
@@ -66,9 +65,9 @@ class SimulatedHost final : private Environment, private TraceSink {
   JobQueues& get_queues();
   // Runs `call` on the replica thread, unless the process is down or ends first.
   void post_call(std::function<void(Replica&)> call);
-  // Passes `request` through the SimulatedRpcThread. Requires operation costs.
-  void post_stream_request(StreamRequest request);
-  Duration get_queue_delay();
+  // Passes `submission` through the AdmissionController, as the RPC thread does. Requires operation costs.
+  void post_submission(Submission submission);
+  Duration get_queue_delay() { return admission_controller_.get_queue_delay(get_monotonic_time()); }
 
   const ReplicaOptions& get_options() const { return options_; }
   // Takes effect at the next start.
@@ -182,6 +181,9 @@ class SimulatedHost final : private Environment, private TraceSink {
   std::array<uint64_t, 256> step_counts_{};
   uint64_t process_number_ = 0;
   uint64_t failure_count_at_start_ = 0;
+  // The tickets in the process refer to these.
+  AdmissionController admission_controller_;
+  std::map<std::string, AdmissionController::Account> admission_accounts_;
   std::unique_ptr<Process> process_;
 };
 

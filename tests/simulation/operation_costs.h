@@ -11,7 +11,7 @@ struct OperationCosts {
   Duration call{};             // A client's request or a peer's message, on the replica thread.
   Duration signature_check{};  // In a job of the pool.
   Duration history_job{};
-  // On the SimulatedRpcThread: every request, and in addition an admitted one.
+  // On the RPC thread, for SimulatedHost::post_submission: every request, and in addition an admitted one.
   Duration request_read{};
   Duration request_check{};
 };

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "simulation/cluster.h"
-#include "testing/test_batch.h"
 
 namespace lemark::simulation {
 
@@ -11,9 +10,6 @@ struct ResubmissionOptions {
   std::optional<Duration> attempt_timeout;  // An attempt is cancelled after this time.
   size_t payload_bytes = 0;
   bool changes_origin = false;  // Each resubmission goes to a random replica.
-  // If not 0, the attempts rotate through this many streams, each with a signed order. Requires
-  // attempt_timeout and admission control.
-  size_t ordered_stream_count = 0;
 };
 
 // A member that ignores back pressure. It creates transfers at a set rate, resubmits each on a timer without
@@ -34,25 +30,7 @@ class ResubmittingClient : public std::enable_shared_from_this<ResubmittingClien
   // From now on, NOT_LEADER moves the client and that transfer to the replica that it names, as the API says.
   void follow_redirects() { follows_redirects_ = true; }
 
-  // From now on, its requests pass the origins' admission control.
-  void enable_admission_control() { has_admission_control_ = true; }
-
  private:
-  // Like the libraries, it sends its open attempts again, at new positions, once one of them has failed.
-  struct OrderedStream {
-    struct Attempt {
-      size_t number = 0;
-      Duration deadline{};
-    };
-
-    uint64_t last_sequence = 0;
-    std::map<uint64_t, Attempt> attempts;  // By their sequences.
-  };
-
-  void send_ordered_attempt(uint8_t stream_number, size_t number, Duration deadline);
-  void handle_ordered_update(uint8_t stream_number, uint64_t sequence, const SubmitUpdate& update);
-  void record_receipt(size_t number);
-  TestTransfer create_test_transfer(size_t number, Timestamp created_at) const;
   void create_transfer();
   ReplicaId select_origin(bool is_resubmission);
   void submit_transfer(size_t number, bool is_resubmission);
@@ -68,9 +46,6 @@ class ResubmittingClient : public std::enable_shared_from_this<ResubmittingClien
   bool is_creating_ = false;
   size_t transfer_count_ = 0;
   bool follows_redirects_ = false;
-  bool has_admission_control_ = false;
-  std::vector<OrderedStream> ordered_streams_{options_.ordered_stream_count};
-  size_t attempt_count_ = 0;
   Duration max_latency_{};
   size_t max_displacement_ = 0;
   std::map<size_t, SharedBatch> unresolved_batches_;  // By the number of their only transfer.

@@ -26,7 +26,7 @@ constexpr int64_t max_steady_backlog = base_rate / 5;
 class Workload {
  public:
   explicit Workload(Script& script, std::optional<Duration> attempt_timeout = {},
-                    std::optional<bool> changes_origin = {}, size_t ordered_stream_count = 0)
+                    std::optional<bool> changes_origin = {})
       : script_(script) {
     script.start_cluster(replica_count);
     for (const ReplicaId replica : list_replica_ids(script.get_cluster().get_replicas()))
@@ -34,8 +34,7 @@ class Workload {
     const ResubmissionOptions options{
         .attempt_timeout = attempt_timeout,
         .payload_bytes = payload_bytes,
-        .changes_origin = changes_origin.value_or(script.get_options().seed % 2 == 0),
-        .ordered_stream_count = ordered_stream_count};
+        .changes_origin = changes_origin.value_or(script.get_options().seed % 2 == 0)};
     for (size_t index = 0; index < member_count; ++index)
       clients_.push_back(std::make_shared<ResubmittingClient>(script.get_cluster(), index, options));
     offer_load(base_rate, 500ms);
@@ -89,7 +88,7 @@ class Workload {
     offer_load(3 * peak_rate, duration / 2);
     const int64_t goodput = (count_receipts() - initial_count) * Duration(2s) / duration;
     require_condition(goodput >= peak_rate * 9 / 10, "the goodput is {} a second", goodput);
-    LEMARK_REQUIRE(script_.get_counter("stream_paused_for_overload") > 0);
+    LEMARK_REQUIRE(script_.get_counter("request_refused_for_overload") > 0);
     for (ReplicaId origin = 0; origin < member_count; ++origin) {
       const Duration delay = script_.get_host(origin).get_queue_delay();
       require_condition(delay < 750ms, "batches wait for {} ms at r{}", delay / 1ms, origin);
@@ -98,12 +97,12 @@ class Workload {
     LEMARK_REQUIRE(script_.get_status(0).term == term);
   }
 
-  // After `settling_time`, no stream is paused, and at most the transfers of `max_latency` are unanswered.
+  // After `settling_time`, nothing is refused, and at most the transfers of `max_latency` are unanswered.
   void require_normal_service(int64_t rate, Duration settling_time, Duration max_latency = 200ms) {
     offer_load(rate, settling_time);
-    const uint64_t pause_count = script_.get_counter("stream_paused_for_overload");
+    const uint64_t refusal_count = script_.get_counter("request_refused_for_overload");
     offer_load(rate, 1s);
-    LEMARK_REQUIRE(script_.get_counter("stream_paused_for_overload") == pause_count);
+    LEMARK_REQUIRE(script_.get_counter("request_refused_for_overload") == refusal_count);
     require_condition(count_backlog() <= rate * max_latency / 1s, "{} transfers are unanswered",
                       count_backlog());
   }
@@ -114,10 +113,6 @@ class Workload {
       require_condition(client->get_max_displacement() < client->get_receipt_count() * 9 / 20,
                         "{} newer transfers have passed one", client->get_max_displacement());
     }
-  }
-
-  void enable_admission_control() {
-    for (const auto& client : clients_) client->enable_admission_control();
   }
 
   ResubmittingClient& get_small_member() { return *clients_.back(); }
@@ -209,10 +204,10 @@ LEMARK_SCENARIO(backlog_drains_after_outage, 2) {
   workload.finish_transfers();
 }
 
-// In these, requests pass the AdmissionController, and the clients never slow down.
+// In these, requests pass the AdmissionController, and the clients ignore its retry delay.
 LEMARK_SCENARIO(controlled_surge_keeps_goodput_and_starves_no_transfer, 2) {
   Workload workload(script);
-  workload.enable_admission_control();
+  script.get_cluster().enable_admission_control();
   workload.require_controlled_surge(2s);
   // Several origins serve one member independently.
   if (script.get_options().seed % 2 == 1) workload.require_fair_order();
@@ -222,32 +217,15 @@ LEMARK_SCENARIO(controlled_surge_keeps_goodput_and_starves_no_transfer, 2) {
 
 LEMARK_SCENARIO(controlled_overload_spares_small_member, 2) {
   Workload workload(script);
-  workload.enable_admission_control();
+  script.get_cluster().enable_admission_control();
   workload.require_service_under_overload(2s, peak_rate / replica_count / member_count / 2);
   workload.require_drain();
   workload.finish_transfers();
 }
 
-// The small member ignores NOT_LEADER, and the others' resubmissions reach its origin.
-LEMARK_SCENARIO(DISABLED_controlled_overload_spares_member_that_ignores_redirects, 1) {
-  Workload workload(script, std::nullopt, /*changes_origin=*/true);
-  workload.enable_admission_control();
-  workload.require_service_under_overload(6s, peak_rate / replica_count / member_count / 2);
-  workload.require_drain();
-  workload.finish_transfers();
-}
-
-// As `lemark bench --congestion-control false`. Each refusal invalidates the signed successors.
-LEMARK_SCENARIO(controlled_surge_keeps_goodput_of_ordered_streams, 1) {
-  Workload workload(script, 1200ms, /*changes_origin=*/false, /*ordered_stream_count=*/64);
-  workload.require_controlled_surge(4s);
-  workload.require_normal_service(base_rate, 1s);
-  workload.finish_transfers();
-}
-
 LEMARK_SCENARIO(controlled_backlog_drains_after_outage, 2) {
   Workload workload(script);
-  workload.enable_admission_control();
+  script.get_cluster().enable_admission_control();
   script.crash_replicas(make_set({0, 3, 4}));
   workload.offer_load(base_rate, 7s);
   script.start_processes(all_replicas);
@@ -260,10 +238,10 @@ LEMARK_SCENARIO(controlled_backlog_drains_after_outage, 2) {
 LEMARK_SCENARIO(slow_disks_cause_no_refusal, 2) {
   constexpr Duration sync_delay = 150ms;
   Workload workload(script);
-  workload.enable_admission_control();
+  script.get_cluster().enable_admission_control();
   workload.set_sync_delay(sync_delay);
   workload.require_normal_service(peak_rate / 2, 1s, /*max_latency=*/6 * sync_delay);
-  LEMARK_REQUIRE(script.get_counter("stream_paused_for_overload") == 0);
+  LEMARK_REQUIRE(script.get_counter("request_refused_for_overload") == 0);
   workload.set_sync_delay({});
   workload.require_normal_service(base_rate, 500ms);
   workload.finish_transfers();

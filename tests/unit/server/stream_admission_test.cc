@@ -1,4 +1,4 @@
-#include "service/stream_admission.h"
+#include "server/stream_admission.h"
 
 #include <gtest/gtest.h>
 
@@ -13,136 +13,93 @@ namespace {
 
 using namespace std::chrono_literals;
 
-using enum StreamAdmission::Decision;
+v1::SubmitRequest create_positioned_request(const StreamPosition& position) {
+  const SharedBatch batch =
+      make_stream_batch("bank01", {{.reference = "first"}, {.reference = "second"}}, position);
+  v1::SubmitRequest request;
+  request.set_age_ms(0);
+  request.set_batch(std::string(to_string_view(batch->encoded.get_view())));
+  return request;
+}
 
-// The origin is overloaded, and `stream_` has been paused at `pause_time_`.
+// The controller refuses one request of `stream_`. The queue is then emptied, so the controller itself would
+// admit every later request.
 class StreamAdmissionTest : public testing::Test {
  protected:
   void SetUp() override {
+    request_.set_age_ms(0);
+    std::deque<AdmissionController::Ticket> tickets;
     for (const Duration end_time = now_ + 1s; now_ < end_time; now_ += 1ms) {
-      for (int count = 0; count < 2; ++count) tickets_.emplace_back(controller_, &account_, now_, now_);
-      tickets_.front().record_departure(now_);
-      tickets_.pop_front();
+      for (int count = 0; count < 2; ++count) tickets.emplace_back(controller_, &account_, now_);
+      tickets.front().record_departure(now_);
+      tickets.pop_front();
     }
-    pause_time_ = now_;
-    ASSERT_TRUE(stream_.try_pause_stream(now_, now_));
+    retry_delay_ = stream_.find_retry_delay(request_, /*is_refusable=*/true, now_).value_or(Duration());
+    ASSERT_GE(retry_delay_, AdmissionController::min_retry_delay);
   }
 
-  void start_turn(Duration pause_duration) {
-    now_ += pause_duration;
-    stream_.start_turn(now_);
-  }
-
-  // Requires that the stream is not paused for the request's message.
-  StreamAdmission::Decision send_request(const std::optional<StreamPosition>& position, Duration arrival_time,
-                                         std::optional<Duration> timeout = 10s) {
-    EXPECT_FALSE(stream_.try_pause_stream(arrival_time, now_));
-    request_.arrival_time = arrival_time;
-    request_.deadline = StreamAdmission::compute_deadline(arrival_time, timeout);
-    request_.find_position = [position] { return position; };
-    return stream_.decide_request(request_, now_);
-  }
-
-  StreamAdmission::Decision send_waiting_request(const std::optional<StreamPosition>& position,
-                                                 std::optional<Duration> timeout = 10s) {
-    return send_request(position, pause_time_, timeout);
+  bool is_refused_out_of_order(const StreamPosition& position) {
+    return stream_.find_order_refusal(create_positioned_request(position), now_ + retry_delay_).has_value();
   }
 
   AdmissionController controller_;
   AdmissionController::Account account_;
-  std::deque<AdmissionController::Ticket> tickets_;
   StreamAdmission stream_{controller_, account_};
-  Duration age_{};
-  StreamAdmission::Request request_{.get_age = [this] { return age_; }};
+  v1::SubmitRequest request_;
   Duration now_ = 1h;
-  Duration pause_time_{};
+  Duration retry_delay_{};
 };
 
-TEST_F(StreamAdmissionTest, TurnAdmitsEverythingThatHasArrivedBeforeIt) {
-  start_turn(100ms);
-  for (uint64_t sequence = 1; sequence <= 1000; ++sequence)
-    ASSERT_EQ(send_waiting_request({{1, sequence, true}}), admitted);
-  EXPECT_TRUE(stream_.try_pause_stream(now_ + 1ms, now_ + 1ms));
+TEST_F(StreamAdmissionTest, RefusesLaterRequestsUntilTheRetryDelayEnds) {
+  const Duration retry_time = now_ + retry_delay_;
+  EXPECT_EQ(stream_.find_retry_delay(request_, /*is_refusable=*/true, now_), retry_delay_);
+  EXPECT_EQ(stream_.find_retry_delay(request_, /*is_refusable=*/false, retry_time - 5ms), 5ms);
+  EXPECT_EQ(stream_.find_retry_delay(request_, /*is_refusable=*/true, retry_time - 1us), 1us);
+  EXPECT_EQ(stream_.find_retry_delay(request_, /*is_refusable=*/true, retry_time), std::nullopt);
 }
 
-TEST_F(StreamAdmissionTest, RequestWithoutPositionIsRefusedAfterALongPauseOrBehindAFullQueue) {
-  start_turn(StreamAdmission::max_pause_duration);
-  EXPECT_EQ(send_waiting_request({}), overloaded);
-  request_.is_refusable = false;
-  EXPECT_EQ(send_waiting_request({}, std::nullopt), admitted);
-  request_.is_refusable = true;
-  tickets_.clear();
-  EXPECT_EQ(send_waiting_request({}, std::nullopt), overloaded);
-  EXPECT_EQ(send_request({}, pause_time_ + 1ms, std::nullopt), admitted);
-  EXPECT_EQ(send_waiting_request({}), admitted);
+TEST_F(StreamAdmissionTest, RetryDelayDoesNotApplyWithoutAge) {
+  request_.clear_age_ms();
+  EXPECT_EQ(stream_.find_retry_delay(request_, /*is_refusable=*/true, now_), std::nullopt);
 }
 
-TEST_F(StreamAdmissionTest, AdmitsOlderRequestsFirst) {
-  std::array<int, 3> admitted_counts{};
-  for (int turn = 0; turn < 40; ++turn) {
-    ASSERT_FALSE(controller_.select_account({}, now_));  // Keeps the origin overloaded.
-    while (tickets_.size() > 50) tickets_.pop_front();
-    pause_time_ = now_;
-    start_turn(100ms);
-    if (turn == 20) admitted_counts = {};
-    for (int count = 0; count < 400; ++count) {
-      age_ = 1s * (count % 3 + 1);
-      if (send_request({}, pause_time_ + 250us * count) != admitted) continue;
-      tickets_.emplace_back(controller_, &account_, now_, now_);
-      ++admitted_counts[count % 3];
-    }
-  }
-  EXPECT_LT(admitted_counts[0] + admitted_counts[1], 300);
-  EXPECT_GT(admitted_counts[2], 1500);
+TEST_F(StreamAdmissionTest, RetryDelayDoesNotApplyToAnotherStream) {
+  StreamAdmission other_stream(controller_, account_);
+  EXPECT_EQ(other_stream.find_retry_delay(request_, /*is_refusable=*/true, now_), std::nullopt);
 }
 
-TEST_F(StreamAdmissionTest, SuccessorsOfARefusedBatchAreOutOfOrder) {
-  start_turn(100ms);
-  EXPECT_EQ(send_waiting_request({{1, 5, true}}, 50ms), overloaded);
-  EXPECT_EQ(send_waiting_request({{1, 6, true}}), out_of_order);
-  EXPECT_EQ(send_waiting_request({{1, 7, true}}), out_of_order);
-  EXPECT_EQ(send_waiting_request({{1, 8, false}}), admitted);
-  EXPECT_EQ(send_waiting_request({{1, 9, true}}), admitted);
-  EXPECT_EQ(send_waiting_request({{1, 10, true}}, 50ms), overloaded);
-  EXPECT_EQ(send_waiting_request({{2, 11, true}}), admitted);
+TEST_F(StreamAdmissionTest, SuccessorsOfARefusedBatchAreOutOfOrderAfterTheRetryDelay) {
+  stream_.record_refusal(create_positioned_request({1, 5, true}));
+  const v1::SubmitRequest successor = create_positioned_request({1, 6, true});
+  EXPECT_FALSE(stream_.find_order_refusal(successor, now_ + retry_delay_ - 1us));
+  const SubmitUpdate refusal =
+      stream_.find_order_refusal(successor, now_ + retry_delay_).value_or(SubmitUpdate());
+  EXPECT_TRUE(refusal.is_final);
+  ASSERT_EQ(refusal.skipped_transfers.size(), 2);
+  EXPECT_EQ(refusal.skipped_transfers[1].offset, 1);
+  EXPECT_EQ(refusal.skipped_transfers[1].reason, SkipReason::out_of_order);
+  EXPECT_TRUE(is_refused_out_of_order({1, 7, true}));
+  EXPECT_FALSE(is_refused_out_of_order({1, 8, false}));
+  EXPECT_FALSE(is_refused_out_of_order({1, 9, true}));
+  EXPECT_FALSE(is_refused_out_of_order({2, 6, true}));
 }
 
 TEST_F(StreamAdmissionTest, RefusedBatchesAreAdmittedWhenResentInOrder) {
-  start_turn(100ms);
   for (const uint64_t sequence : {5, 6, 7})
-    ASSERT_NE(send_waiting_request({{1, sequence, true}}, 50ms), admitted);
+    stream_.record_refusal(create_positioned_request({1, sequence, true}));
   for (const uint64_t sequence : {5, 6, 7}) {
-    EXPECT_EQ(send_waiting_request({{1, 8, true}}), out_of_order);
-    EXPECT_EQ(send_request({{1, sequence, true}}, now_), admitted);
+    EXPECT_TRUE(is_refused_out_of_order({1, 8, true}));
+    EXPECT_FALSE(is_refused_out_of_order({1, sequence, true}));
+    stream_.record_admission(create_positioned_request({1, sequence, true}));
   }
-  EXPECT_EQ(send_waiting_request({{1, 8, true}}), admitted);
+  EXPECT_FALSE(is_refused_out_of_order({1, 8, true}));
 }
 
-TEST_F(StreamAdmissionTest, AdmissionWithoutPositionClearsTheRefusals) {
-  tickets_.clear();
-  start_turn(100ms);
-  EXPECT_EQ(send_waiting_request({{1, 5, true}}, 50ms), overloaded);
-  EXPECT_EQ(send_waiting_request({}), admitted);
-  EXPECT_EQ(send_waiting_request({{1, 6, true}}), admitted);
-}
-
-TEST_F(StreamAdmissionTest, TurnLastsUntilTheSuccessorsAreSignedAgainAndExtendsTheirTimeouts) {
-  start_turn(100ms);
-  EXPECT_EQ(send_waiting_request({{1, 5, true}}, 50ms), overloaded);
-  for (const uint64_t sequence : {6, 7}) ASSERT_EQ(send_waiting_request({{1, sequence, true}}), out_of_order);
-  now_ += 20ms;
-  EXPECT_EQ(send_request({{1, 8, false}}, now_, 1ms), admitted);
-  EXPECT_EQ(request_.deadline, now_ + StreamAdmission::min_turn_timeout);
-  EXPECT_EQ(send_request({{1, 9, true}}, now_), admitted);
-  EXPECT_TRUE(stream_.try_pause_stream(now_, now_));
-}
-
-TEST_F(StreamAdmissionTest, UnusedReservationsEndWithTheTurn) {
-  start_turn(100ms);
-  EXPECT_EQ(send_waiting_request({{1, 5, true}}, 50ms), overloaded);
-  EXPECT_EQ(send_waiting_request({{1, 6, true}}), out_of_order);
-  now_ += StreamAdmission::max_turn_duration;
-  EXPECT_TRUE(stream_.try_pause_stream(now_, now_));
+TEST_F(StreamAdmissionTest, AdmissionOfACompressedBatchClearsTheRefusals) {
+  stream_.record_refusal(create_positioned_request({1, 5, true}));
+  request_.set_uncompressed_size(1000);
+  stream_.record_admission(request_);
+  EXPECT_FALSE(is_refused_out_of_order({1, 6, true}));
 }
 
 TEST_F(StreamAdmissionTest, PredecessorsAreCheckedOnlyAfterARetryableRefusal) {
@@ -153,17 +110,16 @@ TEST_F(StreamAdmissionTest, PredecessorsAreCheckedOnlyAfterARetryableRefusal) {
        {create_refusal({ErrorCode::overloaded, "full"}),
         create_refusal({ErrorCode::unavailable, "cancelled"}), create_out_of_order_refusal(1)}) {
     stream_.record_update(update, now_);
-    EXPECT_TRUE(stream_.checks_predecessors(now_ + 1s));
-    now_ += 2s;
+    EXPECT_TRUE(stream_.checks_predecessors(now_ + AdmissionController::max_retry_delay));
+    now_ += 2 * AdmissionController::max_retry_delay;
     EXPECT_FALSE(stream_.checks_predecessors(now_));
   }
 }
 
 TEST(BatchPositionTest, TruncatedBatchHasNoPositionOrTheSignedOne) {
   const StreamPosition position{1, 5, true};
-  const SharedBatch signed_batch =
-      make_stream_batch("bank01", {{.reference = "first"}, {.reference = "second"}}, position);
-  const ByteView batch = signed_batch->encoded.get_view();
+  const v1::SubmitRequest request = create_positioned_request(position);
+  const ByteView batch = to_byte_view(request.batch());
   EXPECT_TRUE(peek_batch_position(batch));
   EXPECT_FALSE(peek_batch_position(batch.first(batch.size() / 2)));
   for (size_t size = 0; size <= batch.size(); ++size)
