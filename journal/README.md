@@ -81,7 +81,8 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [payload-check](payload-check.md) | The reader compares a payload with its transfer |
 | [client-origins](client-origins.md) | How a client selects a replica |
 | [client-streams](client-streams.md) | How the libraries send checked transfers, and keep their signed order |
-| [paused-streams](paused-streams.md) | An overloaded origin pauses streams instead of refusing requests |
+| [paused-streams](paused-streams.md) | Pausing streams instead of refusing requests, which failed |
+| [three-sites](three-sites.md) | What limits real payments on separate machines |
 | [client-flow-control](client-flow-control.md) | The clients' window, gradual moves, open read attempts and the cost of the load generator |
 | [client-batching](client-batching.md) | When the client library sends a batch |
 | [request-cost](request-cost.md) | CPU time and packets of one request, a reconnect storm, and why TLS records and signing stay with libraries |

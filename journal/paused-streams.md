@@ -1,6 +1,6 @@
 # Pausing streams instead of refusing requests
 
-It replaces the refusals and retry delays of [flow-control](flow-control.md#one-controller). **T7 is still missed.**
+**Removed:** commit e2ae8b46 has this design, which [collapsed on three sites](three-sites.md#overload). Origins [refuse](flow-control.md#one-controller) again, and the tests below are restored.
 
 **Problem.** Clients that never slow down got [30 to 60% of the capacity](client-flow-control.md#a-collapse-that-remains). In the first profile, 30,000 transfers/s caused 432,000 requests/s for 13,000 receipts.
 The RPC threads used 2.0 of the 3 cores, at 4.6 us per request, and no function stood out. So the count of requests was the cause, and not their cost.

@@ -37,3 +37,39 @@ The first three have 15 s and 1,000,000 accounts, and the others 10 s and 100,00
 - The network's tunnel is one thread, which is at 0.85 cores from 25,000/s on. It queues by packets, so packets cost latency.
 - Reads are 5% of the requests, and cause half of the packets between replicas.
 - Bursts of the largest member reach the capacity of about 70,000/s at a mean of 50,000/s, which makes that row's tail.
+
+## The origin's window
+
+The later runs had machines from which other tenants took up to 5 of 8 cores, and the amount changed within a minute. So only alternating runs compare, and only large differences count.
+
+At 90,000/s the ledger collapsed while no thread was above 0.8 cores. An origin kept in flight what it commits in its round trips plus 25 ms, about 42 ms in all, but ordering and commit took over 50.
+So the window fell to its floor of 1 MiB, batches waited at the origin, admission refused them, and the banks' resubmissions sustained the backlog. One host had never shown it, because its origins stay below that floor.
+
+| `bank` at 90,000/s for 10 s | Receipts/s | p99, ms | Resubmissions |
+|---|---|---|---|
+| 25 ms | 69,300; 80,200 | 11,403; 8,847 | 1,615,000; 1,019,000 |
+| **75 ms** | 76,400; 86,800 | 9,306; 348 | 1,054,000; 12,000 |
+| 75 ms, in a later build | 82,600; 88,700 | 3,359; 215 | 516,000; 2,000 |
+
+The cost is a longer queue beyond the origins during an overload, which small members share. `BacklogUsesCapacityWithBoundedLatency` states that bound, and now allows 95 ms instead of 45.
+
+| Also tried, in single runs at 60,000 and 90,000/s | Result |
+|---|---|
+| An interval of 9 to 12 ms instead of 5 to 7 | A follower's host needs 0.6 cores less at 60,000/s. No gain in latency or capacity was visible |
+| Four `rpc` threads instead of two | No gain |
+| Polling for 200 us on the replica thread | 0.2 cores more, and no gain |
+
+I had suspected TCP's retransmission timeout, since many p99s were near 200 ms. No host had more than 15 timeouts, most had exactly 14, and 250 ms is a bucket of that histogram.
+
+## Overload
+
+[Pausing streams](paused-streams.md) had looked better than refusing on one host. On three sites it collapsed, so it was removed. Two alternating pairs, with the window of 75 ms and a timeout of 5 s:
+
+| Receipts/s from 1 s after the trigger | Refusals | Pauses |
+|---|---|---|
+| 165,000/s offered for 6 s | 94,900; 78,900 | 25,100; 48,400, falling to 3,000 |
+| The leader's site is paused at 40,000/s | 40,100; 42,300 | 40,600; 12,100, falling to 1,200 |
+
+The build with pauses was 15 minutes of commits later, and also had push feeds, which no client used. With pauses, requests waited 400 ms to be read while cores were idle, which is beyond the banks' timer of 300 ms. So each admitted request already had a copy.
+
+Refusals keep the goodput, but not the waits. In the surges, 107,000 and 237,000 transfers timed out, and the smallest members' p99 was 1.1 and 4.3 s. In the second run without a site, 9,000 timed out.
