@@ -48,10 +48,13 @@ So the window fell to its floor of 1 MiB, batches waited at the origin, admissio
 | `bank` at 90,000/s for 10 s | Receipts/s | p99, ms | Resubmissions |
 |---|---|---|---|
 | 25 ms | 69,300; 80,200 | 11,403; 8,847 | 1,615,000; 1,019,000 |
-| **75 ms** | 76,400; 86,800 | 9,306; 348 | 1,054,000; 12,000 |
+| 75 ms | 76,400; 86,800 | 9,306; 348 | 1,054,000; 12,000 |
 | 75 ms, in a later build | 82,600; 88,700 | 3,359; 215 | 516,000; 2,000 |
 
-The cost is a longer queue beyond the origins during an overload, which small members share. `BacklogUsesCapacityWithBoundedLatency` states that bound, and now allows 95 ms instead of 45.
+**50 ms was chosen.** With 75, `controlled_surge_keeps_goodput_and_starves_no_transfer` fails with one of its two seeds, because one origin's batches wait 1.2 s.
+That weakness exists with every value: the scenario fails in 3 of 40 seeds with 25 ms, in 2 of 40 with 50, and in 2 of 12 with 75. Its cause is not found.
+
+The cost is a longer queue beyond the origins during an overload, which small members share. `BacklogUsesCapacityWithBoundedLatency` states that bound, and now allows 70 ms instead of 45.
 
 | Also tried, in single runs at 60,000 and 90,000/s | Result |
 |---|---|

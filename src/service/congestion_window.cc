@@ -11,10 +11,10 @@ using Seconds = std::chrono::duration<double>;
 constexpr Seconds min_rate_smoothing_time{0.04};
 constexpr Seconds demand_smoothing_time{0.2};
 constexpr Seconds floor_recovery_time{4};
-constexpr Seconds min_queueing_delay{0.075};
+constexpr Seconds min_queueing_delay{0.05};
 constexpr Seconds max_queueing_delay{0.1};
 // Above this rate the delay grows in proportion, because every stage then works on larger frames.
-constexpr double max_low_delay_bytes_per_second = 150e6;
+constexpr double max_low_delay_bytes_per_second = 300e6;
 
 }  // namespace
 

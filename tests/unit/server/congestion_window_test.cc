@@ -41,7 +41,7 @@ TEST_F(CongestionWindowTest, BacklogUsesCapacityWithBoundedLatency) {
   simulate_load({100, 20ms}, 1000);
   for (int count = 0; count < 20; ++count) simulate_load({100, 20ms}, backlog_bytes);
   EXPECT_EQ(megabytes_per_second_, 100);
-  EXPECT_LE(latency_, 20ms + 75ms);
+  EXPECT_LE(latency_, 20ms + 50ms);
 }
 
 TEST_F(CongestionWindowTest, ReopensAfterLatencyRisesDuringBacklog) {
