@@ -72,3 +72,8 @@ The same model read a8e85227, and found no wrong product. A Python model of the 
 | Compiler flags | There is no separate multiplication to contract. The build sets no `-ffast-math`, but does not refuse it either: add an `#error` for `__FAST_MATH__` |
 | CPU test | It requires AVX2 and FMA, as the target attribute does |
 | Tests | They reach the operator only through points. Add a comparison with the scalar product for limbs of 0 and `limb_unit` - 1 |
+
+## After the removal of paused streams
+
+[Their removal](three-sites.md#overload) restored the earlier admission tests and `controlled_*` scenarios, so the rows about those no longer apply.
+`BacklogUsesCapacityWithBoundedLatency` follows the [origin's larger window](three-sites.md#the-origins-window), with 70 ms instead of 45.

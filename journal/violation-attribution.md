@@ -33,3 +33,9 @@ lost message. A build whose replicas start at random times and ignore their peer
 - A citation of a wholly lost process used to be charged to the sender if its queue filled up first. It now counts as lost if the sender has
   a lost tail and no other event can be judged. That is a guess: if the process is only unread, the receiver's event is replayed too early.
 - When two steps conflict in an assertion of the history, the one that is replayed second is charged.
+
+## A commit that a replica's own co-signature completes
+
+Such a commit cited no message. If a peer's trace lacked the co-signature that it counted, the validator charged the counting replica too, although that was correct.
+`test_a_trace_that_is_dropped_before_a_restart_is_never_valid` showed it in 7 of 48 parallel runs, whenever a follower synced before the leader. The commit now cites the latest peer's co-signature, and 48 of 48 runs passed.
+No test forces that order.

@@ -79,6 +79,7 @@ void Certifier::add_cosignature(const Checkpoint& checkpoint, const ReplicaSigna
   const ReplicaSet signer = to_replica_set(signature.replica);
   if ((set.signers & signer) == 0) set.signatures.push_back(signature);
   set.signers |= signer;
+  if (cause.sender != no_replica) set.peer_cause = cause;
   set.unconfirmed_signers =
       is_unconfirmed ? set.unconfirmed_signers | signer : set.unconfirmed_signers & ~signer;
   if (!consensus_.can_advance_commit(checkpoint, set.signers)) return;
@@ -89,7 +90,7 @@ void Certifier::add_cosignature(const Checkpoint& checkpoint, const ReplicaSigna
   const auto certificate =
       std::make_shared<const CommitCertificate>(CommitCertificate{checkpoint, std::move(set.signatures)});
   signer_.check_freshness(*certificate, set.signers, cause);
-  log_.commit_checkpoint(certificate, set.signers, cause);
+  log_.commit_checkpoint(certificate, set.signers, Cause(set.peer_cause));
 }
 
 void Certifier::learn_certificate(const CommitCertificate& certificate, const Cause& cause) {

@@ -78,6 +78,9 @@ class Certifier : public Component {
     std::vector<ReplicaSignature> signatures;
     ReplicaSet signers = 0;
     ReplicaSet unconfirmed_signers = 0;
+    // The latest peer's co-signature. The commit cites it even if this replica's own completes the set, so
+    // that the validator charges a signer whose trace lacks its co-signature, and not this replica.
+    Cause peer_cause;
   };
 
   struct ReceivedCosignature {
