@@ -54,3 +54,10 @@ The parts were not measured one by one. On a host that gave the whole cluster ab
 - The replica checks the receipts of one subscriber per commit before sending, not all as for other answers, and does not check a stream for omissions. Clients check both.
 - Catching up with payloads decodes every frame that has one of the member's entries. Many members that are far behind at once each pay for the whole ledger's frames; this was not measured.
 - A replica of 1.2.0 sends no payloads, and a queued payment's is in an earlier frame. Those take one `GetSignedTransfer` each.
+
+## Defects that a tester found
+
+- One payload in a lost range failed its whole page forever. The entry now arrives marked. Its leaf does not name the opening event, so a client cannot prove the loss:
+  it requires the same error from two replicas, and a signed lost range that starts at or before the entry.
+- Python restarted its 0.3 s confirmation timeout in each call, so a source that delivered slowly was kept, 10.7 s behind. The timeout now runs from the arrival of the oldest
+  unconfirmed index. It counts only the time blocked on the streams, or a reader's pause would exclude a healthy replica.

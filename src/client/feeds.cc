@@ -1,9 +1,23 @@
 #include "client/feeds.h"
 
+#include "api/lost_entries.h"
+#include "client/feed_payload.h"
+#include "receipt/recovery.h"
+
 namespace lemark {
 namespace {
 
 constexpr size_t max_payload_read_count = 32;
+
+// The leaf at `index` does not name its opening event. So a loss needs both the same `error` from two
+// replicas, which Reader ensures, and an earlier lost range that governors have signed.
+bool is_payload_lost(const ConfigurationHistory& history, LogIndex index, const Error& error) {
+  const auto has_earlier_lost_range = [index](const Recovery& recovery) {
+    return !recovery.lost_ranges.empty() && recovery.lost_ranges.front().first_index <= index;
+  };
+  return is_lost_entries_error(error) &&
+         std::ranges::any_of(list_recoveries(history), has_earlier_lost_range);
+}
 
 }  // namespace
 
@@ -51,17 +65,20 @@ void Feeds::fetch_payloads(const std::shared_ptr<PayloadFetch>& fetch) {
   while (fetch->callback && fetch->next_offset < page.receipts.size() &&
          fetch->open_read_count < max_payload_read_count) {
     const size_t offset = fetch->next_offset++;
-    if (!page.payloads[offset].empty() || is_payload_of(page.receipts[offset], {})) continue;
+    if (find_payload(page, offset)) continue;
     ++fetch->open_read_count;
     const auto add_payload = [this, fetch, offset](Result<SignedTransfer> result) {
       if (!fetch->callback) return;
-      auto* transfer = std::get_if<SignedTransfer>(&result);
-      if (transfer == nullptr) return std::exchange(fetch->callback, nullptr)(std::get<Error>(result));
-      if (!is_payload_of(fetch->page.receipts[offset], transfer->payload)) {
+      const Receipt& receipt = fetch->page.receipts[offset];
+      if (const auto* error = std::get_if<Error>(&result)) {
+        if (!is_payload_lost(*connections_.get_context().get_configurations(), receipt.get_index(), *error))
+          return std::exchange(fetch->callback, nullptr)(*error);
+      } else if (Bytes& payload = std::get<SignedTransfer>(result).payload; is_payload_of(receipt, payload)) {
+        fetch->page.payloads[offset] = std::move(payload);
+      } else {
         return std::exchange(fetch->callback, nullptr)(
             Error(ErrorCode::unavailable, "a disaster recovery has revoked an entry of the page"));
       }
-      fetch->page.payloads[offset] = std::move(transfer->payload);
       --fetch->open_read_count;
       fetch_payloads(fetch);
     };

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "api/reference.h"
+#include "client/feed_payload.h"
 #include "common/text.h"
 #include "gateway/gateway_call.h"
 #include "gateway/transfer_json.h"
@@ -490,7 +491,7 @@ void GatewayApi::answer_feed_query(const Call& call,
       payments.back()["cursor"] = page.get_cursor(receipt);
       if (page.payloads.empty()) continue;
       add_payload_report(*context.get_configurations(), *receipt.get_range().configuration,
-                         receipt.get_leaf(), page.payloads[offset], payments.back());
+                         receipt.get_leaf(), find_payload(page, offset), payments.back());
     }
     return make_json_response({{"payments", std::move(payments)},
                                {"next_cursor", page.next_cursor},

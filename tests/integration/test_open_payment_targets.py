@@ -1,10 +1,16 @@
 """Open payments that outlast the duplicate window, their opening event or their member's admission."""
 
+import json
+
+import pytest
+
+from lemark import PayloadLostError
+from support.gateway import Gateway
 from support.governance import apply_change
 from support.lost_openings import recover_without_opening_events
 from support.lost_segment import reconcile_member
 from support.messages import MessageSender, format_message, generate_uetr
-from support.payments import CSV_HEADER, get_current_time, wait_for_window_to_pass
+from support.payments import CSV_HEADER, create_transfers, get_current_time, wait_for_window_to_pass
 from support.programs import wait_until
 from support.queued_payments import QUEUED_AMOUNT, get_balance_minor, queue_payment
 from support.recovery import back_up_replica, recover_ledger
@@ -51,14 +57,40 @@ def test_suspension_rejects_paused_payments(cluster, tmp_path):
     wait_until(lambda: "AC06" in cluster.run_command("status", *target, check=False).stdout, "the rejection")
 
 
-def test_payment_whose_opening_event_is_lost_can_be_changed(start_cluster, archives):
-    cluster = recover_without_opening_events(start_cluster, archives, ["command", "library"])
+def list_payloads(entries):
+    return [(entry["reference"], entry.get("payload_lost"), entry.get("payload_base64")) for entry in entries]
+
+
+def check_feeds_mark_lost_payloads(cluster, cursor, token_path):
+    """The feed of bank03 after `cursor` has the cancelled payments "command" and "library"."""
+    payer, client = cluster.connect_client("bank04"), cluster.connect_client("bank03")
+    payer.submit_transfers(create_transfers("later", 1, "bank04", "bank03", payload=b"x"))
+    options = ("--member", "bank03", "--cursor", cursor, "--no-follow", "--json", "--payloads")
+    entries = list(map(json.loads, cluster.run_command("watch", *options).stdout.splitlines()))
+    expected = [("command", True, None), ("library", True, None), ("later0", None, "eA==")]
+    assert list_payloads(entries) == expected
+    path = f"/v1/outgoing-payments?payloads=true&cursor={cursor}"
+    page = Gateway(cluster, "bank03", token_path).send_request("GET", path)[1]
+    assert list_payloads(page["payments"]) == expected[:2]
+    receipts = client.watch_transfers(cursor, include_payloads=True)
+    for _ in range(2):
+        with pytest.raises(PayloadLostError):
+            client.get_payload(next(receipts))
+    assert client.get_payload(next(receipts)) == b"x"
+
+
+def test_payment_whose_opening_event_is_lost_can_be_changed(start_cluster, archives, tmp_path):
+    (tmp_path / "payload").write_text("invoice")
+    payload_options = ("--payload-file", tmp_path / "payload")
+    cluster = recover_without_opening_events(start_cluster, archives, ["command", "library"], payload_options)
     target = ("--member", "bank03", "--reference", "command", "--timeout", 3)
     assert cluster.run_command("status", *target, check=False).returncode == 1
 
     cluster.run_command("payment", "amend", *target, "--priority", "high")
     reconcile_member(cluster, "bank03", ["command", "library"])
-    assert "APPLIED: cancel_payment" in cluster.run_command("payment", "cancel", *target).stdout
     client = cluster.connect_client("bank03", timeout=3)
+    cursor = client.read_transfers(None).next_cursor
+    assert "APPLIED: cancel_payment" in cluster.run_command("payment", "cancel", *target).stdout
     assert client.cancel_payment("library").is_cancelled
     assert client.list_open_payments().payments == []
+    check_feeds_mark_lost_payloads(cluster, cursor, tmp_path / "token")

@@ -168,3 +168,8 @@ def test_pushed_entry_that_a_disaster_recovery_has_revoked_is_not_delivered(clus
 def test_bench_measures_every_payment_at_its_creditor(cluster):
     report = cluster.run_json("bench", "--feeds", "--rate", 200, "--duration", 1, "--accounts", 40)
     assert report["feeds"]["count"] == report["interbank_count"] > 0
+
+
+def test_watch_of_all_members_names_the_missing_option(cluster):
+    result = cluster.run_command("watch", "--all-members", check=False)
+    assert result.returncode != 0 and "--all-members with --directory requires --as" in result.stderr

@@ -7,14 +7,14 @@ from support.queued_payments import queue_payment
 from support.unarchived_gap import recover_without_health_check
 
 
-def recover_without_opening_events(start_cluster, archives, references):
+def recover_without_opening_events(start_cluster, archives, references, payment_options=()):
     """Returns a cluster in which bank03 has an open payment for each of `references`."""
 
     def start_with_payments(*options, **keywords):
         cluster = start_cluster(*options, **keywords)
         submit_history(cluster.connect_client("bank01"), "first", batch_count=2)
         for reference in references:
-            queue_payment(cluster, reference, debtor="bank03", creditor="bank04")
+            queue_payment(cluster, reference, *payment_options, debtor="bank03", creditor="bank04")
         return cluster
 
     cluster = start_archived_ledger(start_with_payments, archives)

@@ -295,7 +295,7 @@ class Client:
         """Fetches the payload of a committed transfer, and verifies it and the member's signature.
 
         Without `allow_mismatch`, the payload must also pass check_payload. A payload that came with its feed
-        needs no call, and the receipt alone proves it.
+        needs no call, and the receipt alone proves it. Raises PayloadLostError for one in a lost range.
         """
         payload = receipt.feed_payload
         if payload is None:

@@ -57,3 +57,7 @@ class NotFoundError(LemarkError):
 
 class UnavailableError(LemarkError):
     """The request timed out. A submitted transfer may still commit: submit it again unchanged."""
+
+
+class PayloadLostError(UnavailableError):
+    """The payload is in a lost range of a disaster recovery, so a retry fails too. The receipt is valid."""

@@ -29,7 +29,7 @@ class _Stream:
     def __init__(self, replica: Replica, call: Any, responses: "Queue[tuple[_Stream, Any]]") -> None:
         self.replica = replica
         self.end_index = -1  # The next_cursor of its latest response.
-        self.indexes: deque[int] = deque()  # Of its unconfirmed entries.
+        self.indexes: deque[tuple[int, float]] = deque()  # Unconfirmed, with the pair's wait time then.
         self._call = call
         self._responses = responses
         self._is_cancelled = False
@@ -74,6 +74,8 @@ class _StreamPair:
         self._responses: Queue[tuple[_Stream, Any]] = Queue(_MAX_QUEUED_RESPONSE_COUNT)
         self._receipts: deque[Receipt] = deque()  # Those of the source's indexes.
         self._start_index = 0
+        # The total time blocked on the streams. It excludes the reader's pauses, which no replica causes.
+        self._wait_seconds = 0.0
         self._excluded = excluded
 
     def open_streams(self) -> None:
@@ -104,8 +106,10 @@ class _StreamPair:
             end_index = self._get_end_index()
             if end_index > cursor_index:
                 return TransferPage(receipts, self.codec.encode_index(end_index), False)
-            if any(stream.indexes for stream in self.streams):
-                deadline = min(deadline, time.monotonic() + _CONFIRMATION_SECONDS)
+            for stream in self.streams:
+                if stream.indexes:
+                    unconfirmed_seconds = self._wait_seconds - stream.indexes[0][1]
+                    deadline = min(deadline, time.monotonic() + _CONFIRMATION_SECONDS - unconfirmed_seconds)
             if time.monotonic() > deadline or not self._receive_response(deadline - time.monotonic()):
                 if end_index < cursor_index or any(stream.indexes for stream in self.streams):
                     raise self._create_timeout_error()
@@ -121,10 +125,12 @@ class _StreamPair:
         return UnavailableError(f"the stream of {self.suspect.name} is behind")
 
     def _receive_response(self, timeout: float) -> bool:
+        start_time = time.monotonic()
         try:
             stream, response = self._responses.get(timeout=max(timeout, 0))
         except Empty:
             return False
+        self._wait_seconds += time.monotonic() - start_time
         self.suspect = stream.replica
         if response is None or response.page.next_cursor < stream.end_index:
             raise UnavailableError(f"the stream of {stream.replica.name} has ended or gone back")
@@ -137,9 +143,9 @@ class _StreamPair:
                 self._connections, stream.replica, self._feed, stream.end_index, response.page, self.codec
             )
             self._receipts.extend(page.receipts)
-            stream.indexes.extend(receipt.index for receipt in page.receipts)
+            stream.indexes.extend((receipt.index, self._wait_seconds) for receipt in page.receipts)
         else:
-            stream.indexes.extend(response.indexes)
+            stream.indexes.extend((index, self._wait_seconds) for index in response.indexes)
         stream.end_index = response.page.next_cursor
         return True
 
@@ -149,8 +155,8 @@ class _StreamPair:
         confirmed_indexes = []
         for stream in self.streams:
             indexes = []
-            while stream.indexes and stream.indexes[0] <= end_index:
-                indexes.append(stream.indexes.popleft())
+            while stream.indexes and stream.indexes[0][0] <= end_index:
+                indexes.append(stream.indexes.popleft()[0])
             confirmed_indexes.append([index for index in indexes if index > cursor_index])
         if confirmed_indexes[0] != confirmed_indexes[-1]:
             raise UnavailableError(f"two replicas have pushed different entries after index {cursor_index}")

@@ -8,6 +8,7 @@
 #include <system_error>
 #include <thread>
 
+#include "client/feed_payload.h"
 #include "client/fork_detector.h"
 #include "common/file.h"
 #include "payload/payload_report.h"
@@ -64,7 +65,7 @@ void print_entry(const ClientContext& context, const TransferPage& page, size_t 
   report["receipt"] = formatter.format_receipt(receipt);
   if (!page.payloads.empty())
     add_payload_report(*context.get_configurations(), *receipt.get_range().configuration, leaf,
-                       page.payloads[offset], report);
+                       find_payload(page, offset), report);
   fmt::print("{}\n", report.dump());
 }
 
@@ -97,6 +98,9 @@ void check_for_fork(Client& client, const std::string& member,
 }
 
 void run_watch(const WatchOptions& options) {
+  if (options.has_all_members && options.connection.party.empty() && options.connection.config_path.empty())
+    throw_error(ErrorCode::invalid_argument,
+                "--all-members with --directory requires --as with an auditor's name");
   const auto client = options.member.empty() && !options.has_all_members
                           ? connect_member(options.connection, "")
                           : connect_client(options.connection, options.member);

@@ -98,6 +98,14 @@ class MockCluster::Service {
       response.set_commit_index(get_commit_index());
       stream.send_proto(response);
       stream.finish_output();
+    } else if (path.ends_with("/Watch") && behavior.lost_payload_index) {
+      stream.send_proto(to_proto(WatchAnswer{.ranges = {cluster_.build_receipt(*behavior.lost_payload_index)},
+                                             .next_cursor = get_commit_index(),
+                                             .commit_index = get_commit_index()}));
+      stream.finish_output();
+    } else if (path.ends_with("/GetSignedTransfer") && behavior.lost_payload_index) {
+      stream.finish_output(
+          {http2::StatusCode::unavailable, "entries 1 to 1 were lost in a disaster recovery"});
     } else if (path.ends_with("/FindPayments")) {
       stream.send_proto(
           to_proto(behavior.find_payments(from_proto(http2::parse_proto<v1::FindPaymentsRequest>(encoded)))));

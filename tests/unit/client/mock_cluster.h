@@ -26,6 +26,8 @@ struct MockBehavior {
   std::function<void(v1::ReadResponse&)> edit_read_response;
   std::function<PaymentAnswer(const PaymentQuery&)> find_payments;
   std::function<void()> on_watch;  // If set, it precedes an empty page at the end of the feed.
+  // If set, each page has only this entry, and the replica reports its payload as lost.
+  std::optional<LogIndex> lost_payload_index;
 };
 
 struct MockLog {

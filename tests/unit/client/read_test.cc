@@ -195,6 +195,16 @@ TEST_F(ReadTest, FailedComparisonIsFollowedByTwoNewBalances) {
   EXPECT_GT(client_->get_balance({"bank01", "EUR"}).sequence, 2);
 }
 
+TEST_F(ReadTest, PayloadIsNotLostWithoutASignedRange) {
+  TransferRequest transfer = make_transfer("invoice");
+  transfer.payload = "text";
+  const LogIndex index = client_->submit_transfer(transfer).id.value().index;
+  for (ReplicaId replica = 0; replica < replica_count; ++replica)
+    cluster_.set_behavior(replica, {.lost_payload_index = index});
+  EXPECT_ERROR(client_->read_transfers({.member = "bank01", .cursor = 0, .includes_payloads = true}),
+               unavailable, "were lost in a disaster recovery");
+}
+
 TEST_F(ReadTest, SelectedReplicaIsTheOnlyOneAsked) {
   cluster_.stop_replica(1);
   const auto client = cluster_.create_client({.timeout = std::chrono::milliseconds(100)});
