@@ -59,5 +59,7 @@ The parts were not measured one by one. On a host that gave the whole cluster ab
 
 - One payload in a lost range failed its whole page forever. The entry now arrives marked. Its leaf does not name the opening event, so a client cannot prove the loss:
   it requires the same error from two replicas, and a signed lost range that starts at or before the entry.
+  The regular test showed a second cause: if the segment's index is lost too, the search for the opening event finds the final leaf, and the replica reported a temporary error.
+  It now reports the loss, unless it still has another gap before the entry.
 - Python restarted its 0.3 s confirmation timeout in each call, so a source that delivered slowly was kept, 10.7 s behind. The timeout now runs from the arrival of the oldest
   unconfirmed index. It counts only the time blocked on the streams, or a reader's pause would exclude a healthy replica.

@@ -161,11 +161,19 @@ StoredTransfer History::read_transfer(LogIndex index) const {
   if (index < next_index || index - next_index >= frame->scheduled_entries.size())
     throw_error(ErrorCode::not_found, "entry {} is not a transfer", index);
   const auto body = decode_value<TransferBody>(frame->scheduled_entries[index - next_index].get_view());
+  const auto has_earlier_gap = [&] {
+    const std::vector<IndexRange> gaps = get_missing_ranges();
+    return !gaps.empty() && gaps.front().first_index < index;
+  };
+  const bool had_earlier_gap = has_earlier_gap();  // A backfill can close it during the search.
   const auto opening = find_reference(create_payment_search(body.fields, /*is_final_leaf=*/false));
-  if (!opening || opening->first_index >= index)
-    throw_error(ErrorCode::unavailable, "the opening event of entry {} is not in this replica's history",
-                index);
-  return read_transfer(opening->first_index);
+  if (opening && opening->first_index < index) return read_transfer(opening->first_index);
+  // The search skips gaps and abandoned ranges, and then finds the final leaf.
+  const auto lost_range = get_lost_ranges().find_abandoned_range({1, index});
+  if (lost_range && !had_earlier_gap && !has_earlier_gap())
+    throw_lost_entries_error(lost_range->first_index, lost_range->last_index);
+  throw_error(ErrorCode::unavailable, "the opening event of entry {} is not in this replica's history",
+              index);
 }
 
 std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& search,
