@@ -25,3 +25,8 @@ A client keeps a proof only in memory. One that runs for under a second reports 
 
 Three tests in `test_bad_replica.py` and the one in `test_diagram_mark.py` waited for ten forged certificates, which no longer arise. They now wait for `fork_detected`, and their load may end unanswered.
 The audit test no longer waits for an election after the fork. The recovery test removes the proofs, so that one side can reach a later snapshot. Their checks of the audit, the diagram and the recovery are unchanged.
+
+## A client whose own report stops the replicas
+
+`watch` failed once in a full test run: it timed out after 60 s with "no majority confirmed". If the replicas stop before its first read on the other side, no answer reaches the check of certificates,
+so the client held the proof and never reported it. A read that fails now ends with that proof. The test has a second case in which the replicas have already stopped.

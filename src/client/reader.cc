@@ -453,6 +453,9 @@ template <typename ReadType>
 void Reader::retry_read(std::shared_ptr<ReadType> read, const Error& error) {
   if (connections_.is_closed()) return finish_read(*read, Connections::create_closed_error());
   const TimePoint retry_time = Clock::now() + read->backoff.take_delay();
+  // The replicas stop at a fork, and their errors need not name it.
+  if (const auto proof = connections_.get_context().get_fork_proof())
+    return finish_read(*read, Error(ErrorCode::unavailable, describe_fork(*proof)));
   if (retry_time >= read->deadline) {
     if (error.get_code() == ErrorCode::overloaded) overload_end_time_ = retry_time + overload_duration;
     return finish_read(*read, create_timeout_error(connections_.get_options().timeout, error.what()));

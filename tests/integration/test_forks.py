@@ -77,15 +77,21 @@ def test_cpp_client_that_has_seen_the_other_side_stops_the_replicas(cluster, tmp
     wait_until(has_reported_fork, "r2 has the proof")
 
 
-def test_watch_that_moves_to_the_other_side_reports_the_fork(cluster):
+@pytest.mark.parametrize("are_replicas_stopped", [False, True])
+def test_watch_that_moves_to_the_other_side_reports_the_fork(cluster, are_replicas_stopped):
     watch = cluster.start_command("watch", "--member", "bank02", "--timeout", 60)
 
     def pause_watch():
         next(line for line in watch.stdout if "receipted-0-39" in line)
         watch.send_signal(signal.SIGSTOP)
+        if are_replicas_stopped:  # A later frame holds the certificate, so that r1 keeps it.
+            run_transfer(cluster, "bank01", "bank03", check=True)
 
     roll_back_after_transfers(cluster, False, includes_memory=True, before_kill=pause_watch)
     submit_history(cluster.connect_client("bank01"), "other side", batch_count=2)
+    if are_replicas_stopped:
+        cluster.start_replica("r1")
+        wait_until(lambda: all(has_fork_proof(cluster, name) for name in NAMES), "all have the proof")
     watch.send_signal(signal.SIGCONT)
     _, error = watch.communicate()
     assert watch.returncode != 0 and "fork" in error and "omitted" not in error, error
