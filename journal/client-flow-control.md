@@ -23,7 +23,7 @@ Together, that gave 700 refused batches and 2,400 receipts a second in the same 
 
 ## A collapse that remains
 
-On a quiet host, `bank` survives a surge with the library's congestion control, and [collapses without it](../docs/performance.md#version-130). The generator was then saturated too.
+On a quiet host, `bank` survives a surge with the library's congestion control, and [collapses without it](release-figures.md#an-early-build-of-130-on-one-host). The generator was then saturated too.
 One run on a loaded host counted 4,460 answered batches a second, of which 3,430 were `batch_sent_in_vain`, and 1,030 receipts.
 
 **The replicas collapse, also without a saturated generator.** With three replicas on one core, 800/s and a surge of 6,000/s, the generator reported no limit, and goodput fell below 100/s. Of 1,203 batches answered a second without an error, 1,029 were sent in vain.

@@ -306,3 +306,28 @@ The goal for the cost is 5%. These are shares of the replicas' `perf` samples in
 | 219,000 events/s | 0.27% | 0.50% | 0.88% |
 
 [journal/lost-trace-tails.md](lost-trace-tails.md) has the cost of `sync_trace_before_send`.
+
+## An early build of 1.3.0 on one host
+
+Release 1.2.0 and commit 87321c8 ran `lemark bench --traffic bank --rate 25000 --duration 60` alternately, three times each, on one virtual host of 32 cores with seven replicas and the validator.
+In 1.3.0, that traffic has UUIDs, identities and confirmed reads. In 1.2.0 it has none of them. All balances and traces were correct.
+Other tenants took several cores in the first pair of runs, which are the worst. The generator was a limit in that run of 1.3.0 and in every run of 1.2.0, whose latencies are therefore too high.
+
+| Figure | 1.3.0 | 1.2.0, without UUIDs |
+|---|---|---|
+| Transfers per second | 25,118 (25,055) | 25,100 (23,173) |
+| p50, ms | 14.3 (49) | 23.0 (3,801); 13.4 at best |
+| p99, ms | 30 (135) | 132 (5,964); 36 at best |
+| Missed transfers, of 1.5 million | 0 (0) | 0 (0) |
+| Resubmissions | 0 (0) | 0 (641) |
+| Cores of the seven replicas; the goal is at most 1.1 times as many | **17.1 (17.3)** | 15.2 (16.3) |
+| Cores of the load generator | **4.4 (4.5)**, or 175 µs per transfer | 5.6 (6.1) |
+
+With the replicas on 12 of those cores, 5,000 `bank` transfers/s had a surge to 40,000/s for 5 s, in three runs of each kind:
+
+| Clients | Receipts per second while the backlog lasts | Missed, of 300,000 | Longest wait | p99 of the smallest members |
+|---|---|---|---|---|
+| With congestion control | 20,000 (12,000) | 0 (0) | 11 (23) s | **0.9 (3.4) s** |
+| Without it | **3,000 (2,000)**, until it has timed out | **135,000 (152,000)** | The timeout of 30 s | **9 (16) s** |
+
+Since then, origins do not order the successors of refused batches. In one shorter run, that raised the rate without congestion control [from 1,800 to 11,500/s](client-flow-control.md#a-collapse-that-remains).

@@ -76,3 +76,28 @@ I had suspected TCP's retransmission timeout, since many p99s were near 200 ms. 
 The build with pauses was 15 minutes of commits later, and also had push feeds, which no client used. With pauses, requests waited 400 ms to be read while cores were idle, which is beyond the banks' timer of 300 ms. So each admitted request already had a copy.
 
 Refusals keep the goodput, but not the waits. In the surges, 107,000 and 237,000 transfers timed out, and the smallest members' p99 was 1.1 and 4.3 s. In the second run without a site, 9,000 timed out.
+
+## The result
+
+[docs/performance.md](../docs/performance.md#version-130) has the runs beside 1.2.0 and etcd. The machines were the least contended 13 of 22. One member host then kept losing 4 cores, so it was removed and the series began again.
+Before that, 25,000, 50,000 and 75,000/s had p99s of 119, 729 and 338 ms, without a miss. Commit 467c7203 alternated with the result, in three runs each:
+
+| Median (worst) | 467c7203 | e4f32f4b |
+|---|---|---|
+| Receipts/s of 75,000, for 20 s | 62,500 (52,700) | 66,400 (65,000) |
+| Missed in those runs | 92,000 (185,000) | 36,000 (42,000) |
+| p99 at 25,000/s, for 10 s with 100,000 accounts | 74 (261) | 57 (78) |
+| Reads' p99 in those runs | 135 (344) | 54 (87) |
+| Cores per replica | 2.26 (2.29) | 1.87 (1.97) |
+| A follower's packets/s to its peers | 10,900 (11,300) | 3,800 (4,000) |
+| Cores of the load generators | 6.5 (6.8) | 5.2 (5.5) |
+
+The answers to the questions:
+
+1. **The limit** is 65,000 to 85,000/s on these machines, and no thread is saturated at it: `replica` and the tunnel are near 0.8 cores. A stall or a burst that delays transfers beyond the banks' timer of 300 ms brings 2,000,000 resubmissions in 20 s, each with a status poll, and the largest member's backlog then lasts.
+   So the capacity under resubmission decides the p99, well below the peak. [Pausing](#overload) made that worse. The next step is to make a resubmission and its poll cheaper than a payment, on both ends.
+2. **One host did not predict it.** It missed the window's limit, and preferred the design that collapsed.
+3. **No rate meets 50 ms** in the median. Two runs at 25,000/s, with about one stolen core, had 43 and 44.
+4. **Failovers and overload miss their targets,** most of all when the quorum needs a starved machine.
+
+Not measured: runs of 60 s or 10 minutes, T2 and T3 on the final code, T6, T8, T9, T11, T14 and T15. In single runs of `batched` at 200,000/s, before and after the changes, the p99 was 729 and 4,882 ms, and reads waited for 10 s. The later build still paused streams.
