@@ -6,7 +6,6 @@
 #include "crypto/random_text.h"
 
 namespace lemark {
-namespace {
 
 TransferRequest create_command(Operation operation, std::string_view account, std::string_view currency,
                                const Bytes& payload) {
@@ -17,8 +16,6 @@ TransferRequest create_command(Operation operation, std::string_view account, st
           .currency = std::string(currency),
           .payload = std::string(to_string_view(payload))};
 }
-
-}  // namespace
 
 StatusQuery create_payment_query(const Receipt& opening) {
   const TransferFields fields = opening.get_transfer().fields;

@@ -15,12 +15,15 @@ struct PreparationBasis {
 };
 
 struct PreparedBatch {
-  bool is_authorized = false;
+  const MemberRecord* member = nullptr;  // That of find_batch_member.
+  bool is_delegated = false;             // Its key is not the configuration key of `member`.
   // As in SignedBatch.
   bool has_conditions = false;
   std::optional<Timestamp> check_time;
   std::optional<StreamPosition> stream;
-  const Digest* signature_commitment = nullptr;
+  const SignedBatch* signed_batch = nullptr;
+  // Of its only request, if that has a valid receipt of a settled transfer.
+  std::unique_ptr<const OriginalPayment> original;
 };
 
 struct PreparedTransfer {
@@ -31,7 +34,8 @@ struct PreparedTransfer {
   const PreparedBatch* batch = nullptr;
   bool is_checked = false;
   bool has_options = false;
-  LogIndex duplicate_of = 0;  // 0 if its condition has none.
+  bool needs_key_guard = false;  // Its batch is delegated, or it has an approval.
+  LogIndex duplicate_of = 0;     // 0 if its condition has none.
   Timestamp deadline = UINT64_MAX;
 };
 
@@ -41,7 +45,8 @@ struct PreparedTransfers {
   PreparationBasis basis;
   std::vector<PreparedBatch> batches;
   std::vector<PreparedTransfer> transfers;
-  std::vector<char> texts;  // The strings of `transfers` point into it.
+  std::vector<char> texts;                    // The strings of `transfers` point into it.
+  std::vector<const BatchItem*> key_changes;  // The requests with the role administer.
   FrameSummary summary;
 };
 using SharedPreparedTransfers = std::shared_ptr<const PreparedTransfers>;

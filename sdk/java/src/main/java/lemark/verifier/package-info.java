@@ -1,0 +1,2 @@
+/** Verifies receipts and configuration histories offline. It uses only the JDK. */
+package lemark.verifier;

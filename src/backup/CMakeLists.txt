@@ -1,0 +1,1 @@
+lemark_add_library(backup lemark_audit lemark_startup)

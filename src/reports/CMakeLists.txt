@@ -1,0 +1,1 @@
+lemark_add_library(reports lemark_payments lemark_client lemark_presentation)

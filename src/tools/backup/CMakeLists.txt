@@ -1,0 +1,1 @@
+lemark_add_commands(backup lemark_backup lemark_tools_cluster)

@@ -1,0 +1,1 @@
+lemark_add_commands(keys lemark_payments lemark_tools_transfer lemark_tools_submit)
