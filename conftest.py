@@ -1,14 +1,7 @@
 import pytest
 
 pytest.register_assert_rewrite("support")
-pytest_plugins = [
-    "support.browser",
-    "support.fixtures",
-    "support.java",
-    "support.postgres",
-    "support.s3_mock",
-    "support.temporary_files",
-]
+pytest_plugins = ["support.browser", "support.fixtures", "support.s3_mock", "support.temporary_files"]
 
 LONG_TEST_DIRECTORIES = {"fault", "known_issues", "upgrade"}
 

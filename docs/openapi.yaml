@@ -24,7 +24,6 @@ paths:
           in: query
           description: The comma-separated references of ISO 20022 transactions that got AM05 but are separate payments
           schema: {type: string}
-        - {name: approval, in: query, description: The token that approves exactly the body's transfers, schema: {type: string}}
         - {name: mode, in: query, description: Like the next two only for a payment file, schema: {enum: [immediate, queue]}}
         - $ref: "#/components/parameters/priority"
         - $ref: "#/components/parameters/expiresAt"
@@ -37,7 +36,7 @@ paths:
                 - $ref: "#/components/schemas/Transfer"
                 - {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Transfer"}}
           application/xml:
-            schema: {type: string, description: "pacs.008, pacs.009, pacs.004, camt.056 or camt.029"}
+            schema: {type: string, description: pacs.008 or pacs.009}
           text/csv:
             schema: {type: string, description: The CSV format of `lemark submit`}
       responses:
@@ -177,101 +176,6 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Balance"}
         default: {$ref: "#/components/responses/Error"}
-    post:
-      operationId: recordBalance
-      summary: Record a balance, at which a statement can start or end. It needs the scopes submit and read
-      parameters:
-        - &currency {name: currency, in: path, required: true, schema: {type: string}}
-        - &account {name: account, in: query, description: Defaults to the settlement account, schema: {type: string}}
-        - $ref: "#/components/parameters/receipt"
-      responses:
-        "200":
-          description: The entry, which has `balance_minor` unless it is rejected. A repeated request records another
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/Answer"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/accounts:
-    get:
-      operationId: listAccounts
-      summary: Read one page of the member's accounts, in the order of their creation
-      parameters:
-        - {name: position, in: query, description: The previous page's `next_position`, schema: {type: integer, default: 0}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1024, default: 1000}}
-        - {name: balances, in: query, description: Reads each balance separately, schema: {type: boolean, default: false}}
-        - $ref: "#/components/parameters/minCommitIndex"
-      responses:
-        "200":
-          description: A page. The last one can be empty
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [accounts, next_position, has_more]
-                additionalProperties: false
-                properties:
-                  accounts:
-                    type: array
-                    items: {oneOf: [{$ref: "#/components/schemas/Account"}, {$ref: "#/components/schemas/Balance"}]}
-                  next_position: {type: integer}
-                  has_more: {type: boolean}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/statements/{currency}:
-    get:
-      operationId: getStatement
-      summary: Read every settled transfer of an account between two balances, up to 100,000
-      parameters:
-        - *currency
-        - *account
-        - {name: opening, in: query, description: The transaction ID of a recorded balance, schema: {type: string}}
-        - {name: closing, in: query, description: The same. Defaults to the account's latest entry, schema: {type: string}}
-        - {name: from, in: query, description: "A UTC date or a time, instead of `opening`", schema: {type: string}}
-        - {name: to, in: query, description: The same instead of `closing`. It is inclusive, schema: {type: string}}
-        - {name: format, in: query, schema: {enum: [json, camt053, proof], default: json}}
-      responses:
-        "200":
-          description: The verified statement. Without `closing`, an account with no entry after its opening gets 404
-          headers:
-            Lemark-Ends-Before-Period: {description: Transfers up to `to` may follow the closing balance, schema: {type: boolean}}
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/Statement"}
-            application/xml:
-              schema: {type: string, description: camt.053.001.08}
-            text/plain:
-              schema: {type: string, description: The file that `lemark statement verify` reads}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/history:
-    get:
-      operationId: getHistory
-      summary: Download the current configuration history. It needs the scope read or submit
-      responses:
-        "200":
-          description: The file that `lemark history export` writes
-          content:
-            text/plain:
-              schema: {type: string}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/incoming-payments/{payer}:
-    get:
-      operationId: findIncomingPayment
-      summary: Find a settled payment to the member by its payer and its UETR or other reference
-      parameters:
-        - {name: payer, in: path, required: true, schema: {type: string, examples: [bank01]}}
-        - $ref: "#/components/parameters/referenceQuery"
-        - $ref: "#/components/parameters/createdAt"
-        - $ref: "#/components/parameters/minCommitIndex"
-        - $ref: "#/components/parameters/receipt"
-        - $ref: "#/components/parameters/payloads"
-      responses:
-        "200":
-          description: >-
-            The payment. One that is unknown, open, rejected or to another member gets 404 with the code payment_not_found.
-            Without created_at, a reference that is no UUID gets 409 with created_at_required instead, since an earlier use may have settled
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/Answer"}
-        default: {$ref: "#/components/responses/Error"}
   /v1/incoming-payments:
     get:
       operationId: listIncomingPayments
@@ -288,19 +192,11 @@ paths:
           in: query
           description: Holds the request for up to a second while the member has no new entry. `cursor=now` returns at once
           schema: {type: boolean, default: false}
-        - &follow {name: follow, in: query, description: "Like `wait`, with entries that replicas push", schema: {type: boolean, default: false}}
-        - {name: format, in: query, schema: {enum: [json, camt054], default: json}}
         - $ref: "#/components/parameters/receipt"
-        - $ref: "#/components/parameters/payloads"
       responses: &page
         "200":
           description: A page, which can be empty even if `is_at_end` is false
-          headers:
-            Lemark-Next-Cursor: {description: With camt054, schema: {type: integer, format: int64}}
-            Lemark-Is-At-End: {description: With camt054, schema: {type: boolean}}
           content:
-            application/xml:
-              schema: {type: string, description: camt.054.001.08 of incoming payments}
             application/json:
               schema:
                 type: object
@@ -319,34 +215,12 @@ paths:
         - *cursor
         - *limit
         - *wait
-        - *follow
-        - $ref: "#/components/parameters/payloads"
         - $ref: "#/components/parameters/receipt"
         - name: events
           in: query
           description: Adds the opening events of its payments, and its commands
           schema: {type: boolean, default: false}
       responses: *page
-  /v1/keys:
-    get:
-      operationId: listKeys
-      summary: Read up to 1,024 of the member's delegated keys, in index order
-      parameters:
-        - {name: after_index, in: query, description: That of the previous page's last key, schema: {type: integer}}
-        - $ref: "#/components/parameters/minCommitIndex"
-      responses:
-        "200":
-          description: A page
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [keys, has_more]
-                additionalProperties: false
-                properties:
-                  keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
-                  has_more: {type: boolean}
-        default: {$ref: "#/components/responses/Error"}
   /v1/open-payments:
     get:
       operationId: listOpenPayments
@@ -410,57 +284,6 @@ paths:
         - {name: pause_id, in: query, required: true, description: From the list that you have checked, schema: {type: string}}
         - $ref: "#/components/parameters/receipt"
       responses: *command
-  /v1/returns:
-    post:
-      operationId: returnPayment
-      summary: Pay a received payment back. Repeating the request is a replay. Without such a settled payment, the status is 404
-      parameters:
-        - &payer {name: payer, in: query, required: true, description: The member that has sent the payment, schema: {type: string}}
-        - $ref: "#/components/parameters/referenceQuery"
-        - $ref: "#/components/parameters/createdAt"
-        - {name: amount, in: query, description: The default is the whole payment, schema: {type: string}}
-        - {name: return_reference, in: query, description: "The default is fixed for each payment, so a further return needs it", schema: {type: string}}
-        - &reason {name: reason, in: query, description: An ISO 20022 code, schema: {type: string, pattern: "^[A-Z0-9]{4}$"}}
-        - {name: approval, in: query, description: The token of `lemark approve return`, schema: {type: string}}
-        - $ref: "#/components/parameters/receipt"
-      responses:
-        "200":
-          description: The return, which has settled or is rejected
-          content: *answer
-        default: {$ref: "#/components/responses/Error"}
-  /v1/recalls:
-    post:
-      operationId: recallPayment
-      summary: Ask the payee to return a settled payment. If it is already returned, the status is 409
-      parameters:
-        - $ref: "#/components/parameters/referenceQuery"
-        - $ref: "#/components/parameters/createdAt"
-        - *reason
-        - $ref: "#/components/parameters/receipt"
-      responses: *command
-  /v1/recalls/refuse:
-    post:
-      operationId: refuseRecall
-      summary: Tell the payer that its payment is not returned
-      parameters:
-        - *payer
-        - $ref: "#/components/parameters/referenceQuery"
-        - $ref: "#/components/parameters/createdAt"
-        - *reason
-        - $ref: "#/components/parameters/receipt"
-      responses: *command
-  /v1/incoming-recalls:
-    get:
-      operationId: listIncomingRecalls
-      summary: Read one page of the recalls and answers that other members have sent, in ledger order
-      parameters:
-        - *cursor
-        - *limit
-        - *wait
-        - *follow
-        - $ref: "#/components/parameters/payloads"
-        - $ref: "#/components/parameters/receipt"
-      responses: *page
   /healthz:
     get:
       operationId: getHealth
@@ -513,11 +336,6 @@ components:
       in: query
       description: Adds the receipt to each committed JSON answer
       schema: {type: boolean, default: false}
-    payloads:
-      name: payloads
-      in: query
-      description: Adds `payload_base64`, `payload_mismatch` or `payload_lost` to each payment
-      schema: {type: boolean, default: false}
   responses:
     Error:
       description: >-
@@ -531,33 +349,6 @@ components:
   schemas:
     Priority: {enum: [urgent, high, normal]}
     PaymentState: {enum: [queued, paused, cancelling]}
-    Key:
-      type: object
-      required: [name, public_key, roles, needs_change_approval, limits, state, issuer_key, index]
-      additionalProperties: false
-      properties:
-        name: {type: string}
-        public_key: {type: string, description: Base64}
-        roles: {type: array, items: {enum: [read, submit, administer, approve]}}
-        needs_change_approval: {type: boolean}
-        limits:
-          type: array
-          items:
-            type: object
-            required: [currency]
-            additionalProperties: false
-            properties:
-              currency: {type: string}
-              amount_limit: {type: string}
-              amount_limit_minor: {type: integer, format: int64}
-              daily_limit: {type: string}
-              daily_limit_minor: {type: integer, format: int64}
-              approval_threshold: {type: string}
-              approval_threshold_minor: {type: integer, format: int64}
-        state: {enum: [active, paused, revoked, compromised, superseded]}
-        issuer_key: {type: string, description: The key that has added it}
-        index: {type: integer, format: int64}
-        revocation_index: {type: integer, format: int64}
     OpenPayment:
       type: object
       additionalProperties: false
@@ -616,7 +407,7 @@ components:
         payment_state:
           $ref: "#/components/schemas/PaymentState"
           description: The current state with the status `pending`. A `committed` opening event always has `queued`
-        payment_index: {type: integer, description: "Of the opening event that a command has changed, or of the original of a return, recall or answer"}
+        payment_index: {type: integer, description: Of the opening event that a command has changed}
         reason_code: {type: string, description: ISO 20022, examples: [AM04]}
         reason: {type: string}
         original_index: {type: integer, description: For AM05}
@@ -625,9 +416,7 @@ components:
         cursor: {type: integer, format: int64, description: Resumes a feed after this payment}
         kind: {type: string}
         ledger_time: {type: string, format: date-time}
-        operation:
-          enum: [transfer, open_account, close_statement, cancel_payment, amend_payment, resume_payments,
-                 add_key, revoke_key, resume_keys, return_payment, recall_payment, answer_recall]
+        operation: {enum: [transfer, open_account, close_statement, cancel_payment, amend_payment, resume_payments]}
         member: {type: string}
         reference: {type: string}
         created_at: {type: string, format: date-time}
@@ -640,55 +429,7 @@ components:
         creditor_sequence: {type: integer}
         balance_minor: {type: integer, format: int64, description: For close_statement}
         payload_sha256: {type: string}
-        payload_base64: {type: string}
-        payload_mismatch: {type: string, description: How the omitted payload contradicts the transfer}
-        payload_lost: {const: true}
         receipt: {type: string, description: A C2SP tlog-proof file}
-    Account:
-      type: object
-      required: [account, currency]
-      additionalProperties: false
-      properties:
-        account: {type: string}
-        currency: {type: string}
-    Statement:
-      type: object
-      required: [account, currency, entry_count, opening, closing, ends_before_period, entries]
-      additionalProperties: false
-      properties:
-        account: {type: string}
-        currency: {type: string}
-        entry_count: {type: integer}
-        opening: &statementBalance
-          type: object
-          additionalProperties: false
-          properties:
-            balance: {type: string}
-            balance_minor: {type: integer, format: int64}
-            sequence: {type: integer}
-            transaction_id: {type: [string, "null"], description: Null at the account's start}
-            ledger_time: {type: [string, "null"], format: date-time}
-            reset_time: {type: string, format: date-time, description: Of a reset that has corrected ledger_time}
-        closing: *statementBalance
-        ends_before_period: {type: boolean}
-        entries:
-          type: array
-          items:
-            type: object
-            additionalProperties: false
-            properties:
-              sequence: {type: integer}
-              ledger_time: {type: string, format: date-time}
-              transaction_id: {type: string}
-              member: {type: string}
-              reference: {type: string}
-              debtor_account: {type: string}
-              creditor_account: {type: string}
-              is_credit: {type: boolean}
-              amount: {type: string}
-              amount_minor: {type: integer, format: int64}
-              balance: {type: string, description: After the transfer}
-              balance_minor: {type: integer, format: int64}
     Balance:
       type: object
       required: [account, currency, balance, balance_minor, debit_cap_minor, sequence, commit_index]

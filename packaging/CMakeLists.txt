@@ -7,8 +7,6 @@ install(TARGETS lemark lemarkd)
 install(FILES lemarkd.toml alerts.yml ${PROJECT_SOURCE_DIR}/web/verifier.html
         DESTINATION ${CMAKE_INSTALL_DATADIR}/lemark)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/proto/lemark DESTINATION ${CMAKE_INSTALL_DATADIR}/lemark/proto)
-# As source, since a bank's own Maven build supplies its dependency.
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/sdk/java DESTINATION ${CMAKE_INSTALL_DATADIR}/lemark PATTERN target EXCLUDE)
 set(install_root "\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}")
 install(CODE "execute_process(
   COMMAND /usr/bin/python3 \"${CMAKE_CURRENT_SOURCE_DIR}/generate_documentation.py\"

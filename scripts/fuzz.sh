@@ -22,7 +22,6 @@ run_target() {
 export -f run_target
 
 targets=("${@:2}")
-((${#targets[@]} > 0)) || targets=(message frame batch plain_payment receipt evidence log_segment sealed_segment snapshot
-  backup_manifest lifecycle_rules trace credential payment_file request signature)
+((${#targets[@]} > 0)) || targets=(message frame batch plain_payment receipt log_segment sealed_segment snapshot trace credential signature)
 build_preset fuzz lemark-fuzz lemark-fuzz-signature
 printf '%s\n' "${targets[@]}" | xargs -n 1 -P "$(get_job_count)" bash -c 'run_target "$@"' run_target "${1:-10}"

@@ -14,7 +14,7 @@ check_files() {
   printf '%s\n' "${files[@]}" | { grep -P "$1" || true; } | xargs -r -d '\n' "${@:2}" || exit_status=1
 }
 
-check_files '\.(cc|h|java)$' clang-format --dry-run --Werror
+check_files '\.(cc|h)$' clang-format --dry-run --Werror
 check_files '\.py$' flake8
 check_files '^(?!(.*/)?tests/).*(?<!_pb2)\.py$' mypy
 check_files '\.go$' sh -c '! gofmt -d "$@" | grep .' gofmt

@@ -17,17 +17,12 @@ exit_with_error() {
   exit 2
 }
 
-# Installing these packages would start a service, so each is only unpacked, into build/PACKAGE.
-# Usage: unpack_packages PACKAGE...
-unpack_packages() {
-  local package is_updated=
-  for package; do
-    [[ ! -d build/$package/usr ]] || continue
-    [[ $is_updated ]] || run_as_root apt-get update -qq
-    is_updated=true
-    mkdir -p "build/$package"
-    (cd "build/$package" && apt-get download -qq "$package" && dpkg-deb --extract ./*.deb . && rm ./*.deb)
-  done
+# Installing Debian's prometheus would start a service, so the package is only unpacked, for its promtool.
+unpack_promtool() {
+  [[ ! -x build/prometheus/usr/bin/promtool ]] || return 0
+  mkdir -p build/prometheus
+  run_as_root apt-get update -qq
+  (cd build/prometheus && apt-get download -qq prometheus && dpkg-deb --extract ./*.deb . && rm ./*.deb)
 }
 
 # Usage: require_disk_space GIB DIRECTORY
@@ -112,7 +107,7 @@ require_disk_space "$required_gib" "$PWD"
 require_disk_space $((2 + core_count / 4)) "${TMPDIR:-/tmp}"
 
 install_packages scripts/test_packages.txt
-unpack_packages prometheus haproxy nginx libnginx-mod-stream postgresql-15 postgresql-client-15
+unpack_promtool
 rm -rf "$log_directory"
 mkdir -p "$log_directory"
 

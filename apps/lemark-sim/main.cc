@@ -19,8 +19,6 @@ struct Arguments {
   bool has_conditions = false;
   bool has_outages = false;
   bool has_queues = false;
-  bool has_keys = false;
-  bool has_returns = false;
   bool is_verbose = false;
   bool prints_coverage = false;
   bool requires_coverage = false;
@@ -46,10 +44,7 @@ Summary run_requested_seeds(const Arguments& arguments) {
   if (arguments.has_streams) run_function = run_stream_seed;
   if (arguments.has_conditions) run_function = run_condition_seed;
   if (arguments.has_outages) run_function = run_outage_seed;
-  if (arguments.has_queues) run_function = arguments.has_disasters ? run_queue_disaster_seed : run_queue_seed;
-  if (arguments.has_keys) run_function = run_key_seed;
-  if (arguments.has_returns)
-    run_function = arguments.has_disasters ? run_return_disaster_seed : run_return_seed;
+  if (arguments.has_queues) run_function = run_queue_seed;
   if (arguments.seed_count == 1) {
     add_result(run_function(arguments.first_seed, arguments.is_verbose));
   } else {
@@ -104,11 +99,7 @@ int main(int argc, char** argv) {
                "Check the time limit on abandoned batches in a long outage")
       ->excludes("--disasters", "--streams", "--conditions");
   app.add_flag("--queues", arguments.has_queues, "Add clients that queue, cancel and amend payments")
-      ->excludes("--streams", "--conditions", "--outages");
-  app.add_flag("--keys", arguments.has_keys, "Add clients that add and revoke keys, and pay with them")
       ->excludes("--disasters", "--streams", "--conditions", "--outages");
-  app.add_flag("--returns", arguments.has_returns, "Add a client that returns and recalls payments")
-      ->excludes("--streams", "--conditions", "--outages", "--queues", "--keys");
   app.add_flag("--verbose", arguments.is_verbose, "Print every fault, message and step of one seed")
       ->excludes(count);
   app.add_flag("--coverage", arguments.prints_coverage, "Print how often each fault, step and rare path ran");

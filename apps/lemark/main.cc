@@ -7,14 +7,11 @@
 #include "common/file.h"
 #include "common/standard_output.h"
 #include "tools/audit/commands.h"
-#include "tools/backup/commands.h"
 #include "tools/bench/commands.h"
 #include "tools/cluster/commands.h"
 #include "tools/evidence/commands.h"
-#include "tools/export/commands.h"
 #include "tools/gateway/commands.h"
 #include "tools/governance/commands.h"
-#include "tools/keys/commands.h"
 #include "tools/operations/commands.h"
 #include "tools/recovery/commands.h"
 #include "tools/statement/commands.h"
@@ -75,7 +72,6 @@ int run_command(int argument_count, char** arguments) {
   app.failure_message(format_failure);
   lemark::register_cluster_commands(app);
   lemark::register_transfer_commands(app);
-  lemark::register_key_commands(app);
   lemark::register_governance_commands(app);
   lemark::register_recovery_commands(app);
   lemark::register_operations_commands(app);
@@ -87,8 +83,6 @@ int run_command(int argument_count, char** arguments) {
   lemark::register_watch_commands(app);
   lemark::register_statement_commands(app);
   lemark::register_evidence_commands(app);
-  lemark::register_export_commands(app);
-  lemark::register_backup_commands(app);
   reject_empty_values(app);
   normalize_integer_options(app);
 

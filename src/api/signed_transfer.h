@@ -10,7 +10,6 @@ struct SignedTransferQuery {
   LogIndex index = 0;
   LogIndex min_commit_index = 0;
   std::string caller_name;  // As in StatusQuery.
-  bool includes_key_additions = false;
 };
 
 struct SignedTransferAnswer {
@@ -19,8 +18,6 @@ struct SignedTransferAnswer {
   Authorization authorization;
   LogIndex commit_index = 0;
   std::optional<ConditionProof> condition;  // Only for a batch of version 4.
-  // With includes_key_additions, the add_key of each of authorization.certificates.
-  std::vector<SignedTransferAnswer> key_additions;
 };
 
 }  // namespace lemark

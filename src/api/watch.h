@@ -1,7 +1,6 @@
 #pragma once
 
-// A member's feed: the committed entries that it submitted, the settled transfers that credit it, and with
-// events the recalls and answers that it receives.
+// A member's feed: the committed entries that it submitted, and the settled transfers that credit it.
 
 #include <atomic>
 
@@ -15,11 +14,6 @@ constexpr size_t max_page_range_count = 512;
 constexpr Duration max_watch_wait = std::chrono::seconds(1);
 // As the member of a query, which only an auditor may send, it selects the entries of every member.
 constexpr std::string_view all_members = "*";
-// Follows "cursor" in the refusal of one that a discarded recovery has issued.
-constexpr std::string_view unknown_recovery_cursor_text =
-    "follows a disaster recovery that the history lacks. If the history is current, the entries since that "
-    "recovery are revoked: resume from the cursor of the last saved receipt that still verifies. If the "
-    "cursor is from a recovery DRILL, nothing is revoked";
 
 struct WatchQuery {
   std::string member;
@@ -36,7 +30,7 @@ struct WatchQuery {
   Duration wait{};
   LogIndex min_commit_index = 0;
   std::string caller_name;        // As in StatusQuery.
-  bool includes_events = false;   // Adds its commands and opening events, and incoming recalls and answers.
+  bool includes_events = false;   // Adds the member's commands, and the opening events of its payments.
   bool is_incoming_only = false;  // Omits the entries that the member submitted.
   bool includes_payloads = false;
   // Only for the client, with `wait`: replicas push the new entries. A pushed page is never `is_at_end`.
@@ -70,18 +64,12 @@ struct FeedSubscriber {
 };
 using SharedFeedSubscriber = std::shared_ptr<FeedSubscriber>;
 
-// True for a settled transfer or return, or an applied recall or answer, from another member to `member`. No
-// other command has a creditor.
-inline bool is_incoming_entry(std::string_view member, const Leaf& leaf) {
-  const auto* body = std::get_if<TransferBody>(&leaf.body);
-  if (body == nullptr || body->result.outcome != Outcome::settled || body->fields.creditor_account.empty())
-    return false;
-  const std::string_view creditor = get_account_owner(body->fields.creditor_account);
-  return (creditor == member || member == all_members) && body->fields.member != creditor;
-}
-
+// True for a settled transfer from another member to an account of `member`.
 inline bool is_incoming_payment(std::string_view member, const Leaf& leaf) {
-  return is_settled_transfer(leaf) && is_incoming_entry(member, leaf);
+  if (!is_settled_transfer(leaf)) return false;
+  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
+  const std::string_view creditor = get_account_owner(fields.creditor_account);
+  return (creditor == member || member == all_members) && fields.member != creditor;
 }
 
 inline bool is_in_feed(const WatchQuery& query, const Leaf& leaf) {
@@ -89,7 +77,7 @@ inline bool is_in_feed(const WatchQuery& query, const Leaf& leaf) {
   if (transfer == nullptr || (query.is_settled_only && !is_settled_transfer(leaf))) return false;
   if (leaf.kind == EntryKind::event && !query.includes_events) return false;
   const bool is_submitter = transfer->fields.member == query.member || query.member == all_members;
-  if ((!is_submitter || query.is_incoming_only) && !is_incoming_entry(query.member, leaf)) return false;
+  if ((!is_submitter || query.is_incoming_only) && !is_incoming_payment(query.member, leaf)) return false;
   return query.account.empty() || names_account(transfer->fields, query.account, query.currency);
 }
 

@@ -4,7 +4,6 @@
 
 #include "common/varint.h"
 #include "ledger/frame_check.h"
-#include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
@@ -57,9 +56,7 @@ ModelUses check_frames(ExecutionModel& model, ConditionModel& conditions,
 }
 
 TimeModel create_time_model(const LedgerTime& time) {
-  return {time.ledger_time,   time.retention_horizon, time.confirmed_time,
-          time.final_horizon, time.proven_time,       time.pending_advance,
-          time.pending_until, time.expiry_horizon,    time.recovery_time};
+  return {time.ledger_time, time.retention_horizon, time.confirmed_time};
 }
 
 }  // namespace
@@ -69,13 +66,11 @@ ModelCheck::ModelCheck(WorkerPool& pool, const Configuration& genesis, const Sha
       model_(start ? start->get_configurations().get_latest() : genesis,
              start ? create_time_model(start->manifest.summary.time) : TimeModel{}) {
   if (!start) return;
-  model_.restore_epoch(compute_epoch_tag(start->get_configurations()));
   tasks_.push_back(run_on_pool(account_thread_, [this, start] { restore_accounts(*start); }));
   tasks_.push_back(run_on_pool(reference_thread_, [this, start] { restore_references(*start); }));
 }
 
 void ModelCheck::restore_accounts(const StoredSnapshot& snapshot) {
-  model_.restore_history(snapshot.get_configurations());
   for (const TablePiece& piece : snapshot.manifest.table_pieces) {
     if (piece.end_index == 0) model_.restore_table_piece(snapshot.read_piece(piece.id));
   }

@@ -3,11 +3,9 @@
 #include <future>
 
 #include "client/balance_merger.h"
-#include "client/configuration_refresher.h"
 #include "client/feeds.h"
 #include "client/payment_commands.h"
 #include "client/reference_resolver.h"
-#include "client/status_polls.h"
 
 namespace lemark {
 namespace {
@@ -73,8 +71,6 @@ Client::Client(std::shared_ptr<ClientContext> context, std::string name, const S
       reader_(std::make_unique<Reader>(*connections_)),
       feeds_(std::make_unique<Feeds>(*connections_, *reader_)),
       balance_merger_(std::make_unique<BalanceMerger>(*connections_, *reader_)),
-      status_polls_(std::make_unique<StatusPolls>(*connections_, *reader_)),
-      refresher_(std::make_unique<ConfigurationRefresher>(*connections_, *reader_)),
       submitter_(std::make_unique<Submitter>(*connections_, *reader_)),
       resolver_(std::make_unique<ReferenceResolver>(*connections_, *reader_, *submitter_)) {}
 
@@ -143,9 +139,8 @@ std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<T
   std::condition_variable answer_condition;
   size_t unanswered_bytes = 0;
   for (size_t index = 0; index < transfers.size(); ++index) {
-    const size_t byte_count =
-        std::max(estimate_transfer_bytes(transfers[index].get_view(), transfers[index].condition),
-                 window_bytes / max_window_transfer_count);
+    const size_t byte_count = std::max(estimate_transfer_bytes(transfers[index].get_view()),
+                                       window_bytes / max_window_transfer_count);
     {
       std::unique_lock lock(mutex);
       answer_condition.wait(lock, [&] { return unanswered_bytes <= window_bytes; });
@@ -184,7 +179,6 @@ ConsistencyAnswer Client::get_consistency_proof(const ConsistencyQuery& query, R
 
 void Client::get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica) {
   if (!admit_request(callback)) return;
-  if (replica == no_replica) return status_polls_->read_status(std::move(query), std::move(callback));
   reader_->read_status(std::move(query), {.replica = replica}, std::move(callback));
 }
 
@@ -206,19 +200,12 @@ TransferPage Client::read_transfers(WatchQuery query) {
 void Client::get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> callback,
                                        bool confirms_condition) {
   if (!admit_request(callback)) return;
-  reader_->read_signed_transfer({index}, confirms_condition, std::move(callback));
+  reader_->read_signed_transfer(index, confirms_condition, std::move(callback));
 }
 
 SignedTransfer Client::get_signed_transfer(LogIndex index) {
   return wait_for_result<SignedTransfer>(
       [&](auto callback) { get_signed_transfer_async(index, std::move(callback)); });
-}
-
-SignedTransfer Client::get_transfer_evidence(LogIndex index) {
-  return wait_for_result<SignedTransfer>([&](auto callback) {
-    reader_->read_signed_transfer({.index = index, .includes_key_additions = true},
-                                  /*confirms_condition=*/false, std::move(callback));
-  });
 }
 
 void Client::find_payments_async(PaymentQuery query, Callback<PaymentAnswer> callback) {
@@ -232,17 +219,6 @@ PaymentAnswer Client::find_payments(PaymentQuery query) {
       [&](auto callback) { find_payments_async(std::move(query), std::move(callback)); });
 }
 
-void Client::list_accounts_async(AccountsQuery query, Callback<AccountsAnswer> callback, ReplicaId replica) {
-  if (!admit_request(callback)) return;
-  if (query.member.empty()) query.member = get_name();
-  reader_->read_accounts(std::move(query), replica, std::move(callback));
-}
-
-AccountsAnswer Client::list_accounts(AccountsQuery query, ReplicaId replica) {
-  return wait_for_result<AccountsAnswer>(
-      [&](auto callback) { list_accounts_async(std::move(query), std::move(callback), replica); });
-}
-
 void Client::list_open_payments_async(OpenPaymentsQuery query, Callback<OpenPaymentsAnswer> callback,
                                       ReplicaId replica) {
   if (!admit_request(callback)) return;
@@ -253,17 +229,6 @@ void Client::list_open_payments_async(OpenPaymentsQuery query, Callback<OpenPaym
 OpenPaymentsAnswer Client::list_open_payments(OpenPaymentsQuery query, ReplicaId replica) {
   return wait_for_result<OpenPaymentsAnswer>(
       [&](auto callback) { list_open_payments_async(std::move(query), std::move(callback), replica); });
-}
-
-void Client::list_keys_async(KeysQuery query, Callback<KeysAnswer> callback) {
-  if (!admit_request(callback)) return;
-  if (query.member.empty()) query.member = get_name();
-  reader_->read_keys(std::move(query), std::move(callback));
-}
-
-KeysAnswer Client::list_keys(KeysQuery query) {
-  return wait_for_result<KeysAnswer>(
-      [&](auto callback) { list_keys_async(std::move(query), std::move(callback)); });
 }
 
 void Client::get_payment_status_async(const Receipt& opening, Callback<TransferAnswer> callback) {
@@ -306,9 +271,14 @@ Timestamp Client::resolve_created_at(std::string reference) {
       [&](auto callback) { resolve_created_at_async(std::move(reference), std::move(callback)); });
 }
 
+// The latest certificate verifies only once the context has the configuration that signed it.
 void Client::refresh_configuration_async(Callback<std::shared_ptr<const Configuration>> callback) {
   if (!admit_request(callback)) return;
-  refresher_->refresh_configuration(std::move(callback));
+  reader_->read_consistency({}, no_replica,
+                            [this, callback = std::move(callback)](const Result<ConsistencyAnswer>& result) {
+                              if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+                              callback(context_->get_configuration());
+                            });
 }
 
 std::shared_ptr<const Configuration> Client::refresh_configuration() {

@@ -5,8 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "api/account_list.h"
-#include "api/member_keys.h"
 #include "api/open_payments.h"
 #include "api/payment_search.h"
 #include "client/context.h"
@@ -17,12 +15,10 @@
 namespace lemark {
 
 class BalanceMerger;
-class ConfigurationRefresher;
 class Connections;
 class Feeds;
 class Reader;
 class ReferenceResolver;
-class StatusPolls;
 class Submitter;
 
 // A connection of one member or auditor to the ledger. Thread-safe.
@@ -68,8 +64,7 @@ class Client {
   void get_balance_async(BalanceQuery query, Callback<BalanceAnswer> callback,
                          ReplicaId replica = no_replica);
   BalanceAnswer get_balance(BalanceQuery query, ReplicaId replica = no_replica);
-  // A second replica confirms `invalid` and `expired`, even with `replica`. Without `replica`, a query with
-  // created_at about a transfer that the context is submitting first waits briefly for its receipt.
+  // A second replica confirms `invalid` and `expired`, even with `replica`.
   void get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica = no_replica);
   TransferAnswer get_status(StatusQuery query, ReplicaId replica = no_replica);
   // Reads one page of a member's feed. Repeating it with the page's next_cursor gives no gap and no repeat.
@@ -82,17 +77,10 @@ class Client {
   void get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> callback,
                                  bool confirms_condition = false);
   SignedTransfer get_signed_transfer(LogIndex index);
-  // The same with authorization.key_additions, which format_evidence needs for a delegated key.
-  SignedTransfer get_transfer_evidence(LogIndex index);
   // Lists the committed entries that the payments of `query` may repeat. It reads all pages, and a second
   // replica confirms each.
   void find_payments_async(PaymentQuery query, Callback<PaymentAnswer> callback);
   PaymentAnswer find_payments(PaymentQuery query);
-
-  // Reads one page of the accounts of query.member, or of this member if that is empty.
-  void list_accounts_async(AccountsQuery query, Callback<AccountsAnswer> callback,
-                           ReplicaId replica = no_replica);
-  AccountsAnswer list_accounts(AccountsQuery query, ReplicaId replica = no_replica);
 
   // Reads one page of the open payments of query.member, or of this member if that is empty.
   // client/payment_commands.h has the requests that change them.
@@ -102,11 +90,6 @@ class Client {
   // Reads what has become of the payment of `opening`, an opening event of any age. The answer has a receipt.
   void get_payment_status_async(const Receipt& opening, Callback<TransferAnswer> callback);
   TransferAnswer get_payment_status(const Receipt& opening);
-
-  // Reads one page of the delegated keys of query.member, or of this member if that is empty.
-  // client/key_commands.h has the requests that change them.
-  void list_keys_async(KeysQuery query, Callback<KeysAnswer> callback);
-  KeysAnswer list_keys(KeysQuery query);
 
   // Returns the latest certificate and, if the query has checkpoints, the proof between them, both verified.
   ConsistencyAnswer get_consistency_proof(const ConsistencyQuery& query, ReplicaId replica = no_replica);
@@ -150,8 +133,6 @@ class Client {
   std::unique_ptr<Reader> reader_;
   std::unique_ptr<Feeds> feeds_;
   std::unique_ptr<BalanceMerger> balance_merger_;
-  std::unique_ptr<StatusPolls> status_polls_;
-  std::unique_ptr<ConfigurationRefresher> refresher_;
   std::unique_ptr<Submitter> submitter_;
   std::unique_ptr<ReferenceResolver> resolver_;
 };

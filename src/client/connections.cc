@@ -60,10 +60,7 @@ Connections::Connections(ClientContext& context, std::string name, const Signing
       options_(std::move(options)),
       executor_(context.assign_event_loop()),
       spread_index_(context.get_tracker().take_spread_index()),
-      signing_thread_(key.is_external() ? std::make_unique<SigningThread>(key) : nullptr),
-      tls_thread_(options_.tls_key && options_.tls_key->is_external()
-                      ? std::make_unique<SigningThread>(*options_.tls_key)
-                      : nullptr) {
+      signing_thread_(key.is_external() ? std::make_unique<SigningThread>(key) : nullptr) {
   validate_party_name("name", name_);
 }
 
@@ -89,9 +86,8 @@ const std::shared_ptr<http2::ClientConnection>& Connections::get_connection(Repl
   if (record == nullptr || (connection && !connection->is_closed() && replica_key == record->public_key))
     return connection;
   if (connection) connection->close_connection("the replica has a new key");
-  if (const auto& thread = options_.tls_key ? tls_thread_ : signing_thread_)
-    tls_context_ = thread->get_tls_context();
-  if (!tls_context_) tls_context_ = get_tls_context(get_tls_key());
+  if (signing_thread_) tls_context_ = signing_thread_->get_tls_context();
+  if (!tls_context_) tls_context_ = get_tls_context(key_);
   replica_key = record->public_key;
   connection = http2::ClientConnection::open_connection(
       executor_.get_loop(), {.address = record->client_address,
@@ -99,7 +95,7 @@ const std::shared_ptr<http2::ClientConnection>& Connections::get_connection(Repl
                              .tls_context = tls_context_,
                              .keepalive_interval = compute_keepalive_interval(*configuration),
                              .handshake_loop = &get_handshake_loop()});
-  if (auto& slot = get_shared_slot(get_tls_key().get_public_key(), replica_key); !is_shareable(slot.lock()))
+  if (auto& slot = get_shared_slot(key_.get_public_key(), replica_key); !is_shareable(slot.lock()))
     slot = connection;
   return connection;
 }
@@ -110,7 +106,7 @@ std::shared_ptr<http2::ClientConnection> Connections::find_shared_connection(Rep
   const auto own = endpoints_.find(replica);
   if (record == nullptr || (own != endpoints_.end() && own->second.connection->is_established()))
     return nullptr;
-  auto connection = get_shared_slot(get_tls_key().get_public_key(), record->public_key).lock();
+  auto connection = get_shared_slot(key_.get_public_key(), record->public_key).lock();
   const bool is_own = own != endpoints_.end() && own->second.connection == connection;
   return !is_own && is_shareable(connection) ? connection : nullptr;
 }

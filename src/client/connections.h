@@ -41,7 +41,6 @@ class Connections {
   ClientContext& get_context() const { return context_; }
   const std::string& get_name() const { return name_; }
   const SigningKey& get_key() const { return key_; }
-  const SigningKey& get_tls_key() const { return options_.tls_key ? *options_.tls_key : key_; }
   // Null unless the key is external.
   SigningThread* get_signing_thread() const { return signing_thread_.get(); }
   const ClientOptions& get_options() const { return options_; }
@@ -123,7 +122,6 @@ class Connections {
   Executor executor_;
   const uint64_t spread_index_;
   const std::unique_ptr<SigningThread> signing_thread_;
-  const std::unique_ptr<SigningThread> tls_thread_;  // Null unless options_.tls_key is external.
   http2::TlsContext tls_context_;
   std::map<ReplicaId, Endpoint> endpoints_;
   std::map<uint64_t, std::shared_ptr<http2::Stream>> borrowing_calls_;  // On other clients' connections.

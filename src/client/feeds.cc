@@ -82,7 +82,7 @@ void Feeds::fetch_payloads(const std::shared_ptr<PayloadFetch>& fetch) {
       --fetch->open_read_count;
       fetch_payloads(fetch);
     };
-    reader_.read_signed_transfer({page.receipts[offset].get_index()}, /*confirms_condition=*/false,
+    reader_.read_signed_transfer(page.receipts[offset].get_index(), /*confirms_condition=*/false,
                                  add_payload);
   }
   if (fetch->callback && fetch->open_read_count == 0)

@@ -132,9 +132,7 @@ void OriginStream::check_origin(TimePoint now) {
     if (!is_failing && !tracker_.reserve_move(now)) return;
     candidate_ = start_stream(nearest, is_failing);
   }
-  // An origin that still answers serves new batches sooner than a handshake would.
-  const bool is_answering = !is_overdue && now - tracker_.get_receipt_time(last_replica_) < answer_timeout_;
-  is_draining_ = (is_failing && !is_answering) || is_candidate_ready_;
+  is_draining_ = is_failing || is_candidate_ready_;
   if (!is_candidate_ready_ || (!is_failing && unanswered_count_ > 0)) return;
   has_left_slow_origin_ |= is_overdue && tracker_.is_suspended(last_replica_, now);
   auto candidate = std::exchange(candidate_, nullptr);

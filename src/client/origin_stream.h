@@ -9,9 +9,9 @@ namespace lemark {
 // Every method runs on the executor's thread.
 //
 // A new stream carries only a probe until its replica accepts it, so that a search does not resend batches.
-// An origin that fails for this client is left as soon as the next one accepts. One that is only farther
-// first answers its batches, which keeps their order. A failover may use another client's connection, which
-// the stream later leaves in the same way.
+// An origin that fails for this client is left at once. One that is only farther first answers its batches,
+// which keeps their order. A failover may use another client's connection, which the stream later leaves in
+// the same way.
 class OriginStream {
  public:
   // What the origin reports about its load with an update.

@@ -6,6 +6,7 @@
 #include "crypto/random_text.h"
 
 namespace lemark {
+namespace {
 
 TransferRequest create_command(Operation operation, std::string_view account, std::string_view currency,
                                const Bytes& payload) {
@@ -16,6 +17,8 @@ TransferRequest create_command(Operation operation, std::string_view account, st
           .currency = std::string(currency),
           .payload = std::string(to_string_view(payload))};
 }
+
+}  // namespace
 
 StatusQuery create_payment_query(const Receipt& opening) {
   const TransferFields fields = opening.get_transfer().fields;

@@ -13,8 +13,6 @@ StatusQuery create_payment_query(const Receipt& opening);
 // Returns `result`, the answer to that query, or Error(unavailable) if the ledger no longer has the payment.
 Result<TransferAnswer> check_payment_status(const Receipt& opening, Result<TransferAnswer> result);
 
-TransferRequest create_command(Operation operation, std::string_view account, std::string_view currency,
-                               const Bytes& payload);
 // `payment` is from the payment's opening event, or from ListedPayment::get_fields.
 TransferRequest create_cancel_request(const TransferFields& payment);
 // A new priority moves the payment behind the others of that priority.

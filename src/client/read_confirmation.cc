@@ -168,25 +168,4 @@ std::optional<OpenPaymentsAnswer> ListConfirmation::add_page(ReplicaId replica, 
   return std::nullopt;
 }
 
-std::optional<AccountsAnswer> AccountsConfirmation::add_page(ReplicaId replica, AccountsAnswer page,
-                                                             uint64_t first_position) {
-  for (const auto& [other_replica, other] : pages_) {
-    const bool is_shorter = page.next_position < other.next_position;
-    AccountsAnswer shorter = is_shorter ? page : other;
-    const AccountsAnswer& longer = is_shorter ? other : page;
-    const auto common_end = std::ranges::find_if(longer.accounts, [&](const ListedAccount& account) {
-      return account.position >= shorter.next_position;
-    });
-    if (other_replica == replica || shorter.next_position < first_position ||
-        !std::equal(shorter.accounts.begin(), shorter.accounts.end(), longer.accounts.begin(), common_end))
-      continue;
-    shorter.has_more |= longer.has_more || common_end != longer.accounts.end();
-    shorter.commit_index = std::min(shorter.commit_index, longer.commit_index);
-    // A bad replica's page without progress would make the caller repeat the query forever.
-    if (!shorter.has_more || shorter.next_position > first_position) return shorter;
-  }
-  pages_[replica] = std::move(page);
-  return std::nullopt;
-}
-
 }  // namespace lemark

@@ -3,7 +3,6 @@
 // Decides when the answers of several replicas to one read establish what no receipt proves. At most one
 // replica is bad, so one of any two is correct.
 
-#include "api/account_list.h"
 #include "api/open_payments.h"
 #include "api/payment_search.h"
 #include "client/transfer_page.h"
@@ -82,16 +81,6 @@ class ListConfirmation {
 
  private:
   std::map<ReplicaId, OpenPaymentsAnswer> pages_;
-};
-
-// A page of accounts is confirmed by one that has the same accounts up to its next_position. It is the last
-// page only if the other is too, and has no further account.
-class AccountsConfirmation {
- public:
-  std::optional<AccountsAnswer> add_page(ReplicaId replica, AccountsAnswer page, uint64_t first_position);
-
- private:
-  std::map<ReplicaId, AccountsAnswer> pages_;
 };
 
 }  // namespace lemark

@@ -46,22 +46,10 @@ struct ReadCall<PaymentQuery> {
   static constexpr std::string_view method = "Ledger/FindPayments";
 };
 template <>
-struct ReadCall<AccountsQuery> {
-  using Answer = AccountsAnswer;
-  using Response = v1::ListAccountsResponse;
-  static constexpr std::string_view method = "Ledger/ListAccounts";
-};
-template <>
 struct ReadCall<OpenPaymentsQuery> {
   using Answer = OpenPaymentsAnswer;
   using Response = v1::ListOpenPaymentsResponse;
   static constexpr std::string_view method = "Ledger/ListOpenPayments";
-};
-template <>
-struct ReadCall<KeysQuery> {
-  using Answer = KeysAnswer;
-  using Response = v1::ListKeysResponse;
-  static constexpr std::string_view method = "Ledger/ListKeys";
 };
 template <>
 struct ReadCall<ConsistencyQuery> {
@@ -88,11 +76,7 @@ struct UnconfirmedAnswers<StatusQuery> : StatusConfirmation {};
 template <>
 struct UnconfirmedAnswers<WatchQuery> : PageConfirmation {};
 template <>
-struct UnconfirmedAnswers<AccountsQuery> : AccountsConfirmation {};
-template <>
 struct UnconfirmedAnswers<OpenPaymentsQuery> : ListConfirmation {};
-template <>
-struct UnconfirmedAnswers<KeysQuery> : std::map<ReplicaId, KeysAnswer> {};
 template <>
 struct UnconfirmedAnswers<FormatQuery> {
   FormatStatus status;
@@ -231,10 +215,10 @@ void Reader::read_transfers(WatchQuery query, Callback<TransferPage> callback) {
   admit_read(std::move(read));
 }
 
-void Reader::read_signed_transfer(SignedTransferQuery query, bool confirms_condition,
+void Reader::read_signed_transfer(LogIndex index, bool confirms_condition,
                                   Callback<SignedTransfer> callback) {
   admit_read(std::make_shared<SignedTransferRead>(SignedTransferRead{
-      .query = std::move(query), .callback = std::move(callback), .answers = {confirms_condition}}));
+      .query = {index}, .callback = std::move(callback), .answers = {confirms_condition}}));
 }
 
 void Reader::read_payments(PaymentQuery query, Callback<PaymentAnswer> callback) {
@@ -244,19 +228,10 @@ void Reader::read_payments(PaymentQuery query, Callback<PaymentAnswer> callback)
   admit_read(std::move(read));
 }
 
-void Reader::read_accounts(AccountsQuery query, ReplicaId replica, Callback<AccountsAnswer> callback) {
-  admit_read(std::make_shared<AccountsRead>(AccountsRead{std::move(query), {replica}, std::move(callback)}));
-}
-
 void Reader::read_open_payments(OpenPaymentsQuery query, ReplicaId replica,
                                 Callback<OpenPaymentsAnswer> callback) {
   admit_read(
       std::make_shared<OpenPaymentsRead>(OpenPaymentsRead{std::move(query), {replica}, std::move(callback)}));
-}
-
-void Reader::read_keys(KeysQuery query, Callback<KeysAnswer> callback) {
-  admit_read(
-      std::make_shared<KeysRead>(KeysRead{.query = std::move(query), .callback = std::move(callback)}));
 }
 
 void Reader::read_format_status(Callback<FormatStatus> callback) {
@@ -507,8 +482,7 @@ void Reader::finish_read(ReadType& read, Value result) {
 }
 
 void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica,
-                           BalanceAnswer answer) {
-  if (!read->is_verified_by_caller || replica == read->options.unconfirmed_replica) answer.earlier.reset();
+                           const BalanceAnswer& answer) {
   if (!needs_confirmation(*read)) return finish_read(*read, answer);
   std::erase_if(read->answers, [replica](const auto& entry) { return entry.first == replica; });
   read->answers.emplace_back(replica, answer);
@@ -519,7 +493,10 @@ void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId r
 void Reader::compare_balances(const std::shared_ptr<BalanceRead>& read, size_t end_offset) {
   if (read->is_finished) return;
   const auto [replica, answer] = read->answers.back();
-  if (end_offset > 0) return start_comparison(read, end_offset - 1);
+  if (end_offset > 0) {
+    return advance_comparison(read, end_offset - 1,
+                              {read->query, read->answers[end_offset - 1].second, answer});
+  }
   // While the receipts were read, a busy account may have moved as far again, so two new answers are needed.
   const auto has_other_sequence = [sequence = answer.sequence](const auto& entry) {
     return entry.second.sequence != sequence;
@@ -527,33 +504,6 @@ void Reader::compare_balances(const std::shared_ptr<BalanceRead>& read, size_t e
   if (std::ranges::any_of(read->answers, has_other_sequence)) read->answers.clear();
   read->is_comparing_balances = false;
   request_confirmation(read, replica, create_unconfirmed_error(replica, "balance"));
-}
-
-// If the newer answer is a bad replica's, the older one shows that its index is recent enough, and the
-// further replica that its balance is right.
-void Reader::start_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset) {
-  auto older = read->answers[offset];
-  auto newer = read->answers.back();
-  const BalanceComparison comparison(read->query, older.second, newer.second);
-  if (older.second.commit_index > newer.second.commit_index) std::swap(older, newer);
-  if (older.second.sequence >= newer.second.sequence ||
-      older.second.commit_index == newer.second.commit_index ||
-      older.second.debit_cap_minor != newer.second.debit_cap_minor)
-    return advance_comparison(read, offset, comparison);
-  auto handle_answer = [=, this, expected = newer.second](const Result<BalanceAnswer>& result) {
-    if (read->is_finished) return;
-    const auto* answer = std::get_if<BalanceAnswer>(&result);
-    if (answer != nullptr && answer->earlier == EarlierBalance{expected.balance_minor, expected.sequence})
-      return finish_read(*read, expected);
-    advance_comparison(read, offset, comparison);
-  };
-  admit_read(std::make_shared<BalanceRead>(BalanceRead{.query = {.account = read->query.account,
-                                                                 .currency = read->query.currency,
-                                                                 .earlier_index = newer.second.commit_index},
-                                                       .options = {.unconfirmed_replica = newer.first},
-                                                       .callback = std::move(handle_answer),
-                                                       .deadline = read->deadline,
-                                                       .is_verified_by_caller = true}));
 }
 
 void Reader::advance_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset,
@@ -615,11 +565,6 @@ void Reader::accept_answer(const std::shared_ptr<SignedTransferRead>& read, Repl
                            SignedTransferAnswer answer) {
   SignedTransfer transfer =
       verify_signed_transfer(connections_.get_context(), read->query.index, std::move(answer));
-  const Authorization& authorization = transfer.authorization;
-  if (read->query.includes_key_additions &&
-      !std::ranges::equal(authorization.certificates, authorization.key_additions, {}, {},
-                          [](const KeyAdditionProof& proof) { return proof.addition.certificate; }))
-    throw_error(ErrorCode::bad_signature, "a key's certificate lacks the entry that has added it");
   auto& [confirms_condition, replicas] = read->answers;
   if (transfer.condition || !confirms_condition || !needs_confirmation(*read) ||
       std::popcount(replicas |= to_replica_set(replica)) > 1)
@@ -651,33 +596,12 @@ void Reader::accept_answer(const std::shared_ptr<PaymentRead>& read, ReplicaId r
   retry_read(read, Error(ErrorCode::unavailable, "the search has further pages"));
 }
 
-void Reader::accept_answer(const std::shared_ptr<AccountsRead>& read, ReplicaId replica,
-                           AccountsAnswer answer) {
-  if (!needs_confirmation(*read)) return finish_read(*read, std::move(answer));
-  if (auto confirmed = read->answers.add_page(replica, std::move(answer), read->query.first_position))
-    return finish_read(*read, std::move(*confirmed));
-  request_confirmation(read, replica, create_unconfirmed_error(replica, "list of accounts"));
-}
-
 void Reader::accept_answer(const std::shared_ptr<OpenPaymentsRead>& read, ReplicaId replica,
                            OpenPaymentsAnswer answer) {
   if (!needs_confirmation(*read)) return finish_read(*read, std::move(answer));
   if (auto confirmed = read->answers.add_page(replica, std::move(answer)))
     return finish_read(*read, std::move(*confirmed));
   request_confirmation(read, replica, create_unconfirmed_error(replica, "list of open payments"));
-}
-
-void Reader::accept_answer(const std::shared_ptr<KeysRead>& read, ReplicaId replica, KeysAnswer answer) {
-  if (!needs_confirmation(*read)) return finish_read(*read, std::move(answer));
-  for (const auto& [other_replica, other] : read->answers) {
-    if (other_replica == replica || other.keys != answer.keys || other.has_more != answer.has_more ||
-        other.recovery_id != answer.recovery_id)
-      continue;
-    answer.commit_index = std::min(answer.commit_index, other.commit_index);
-    return finish_read(*read, std::move(answer));
-  }
-  read->answers[replica] = std::move(answer);
-  request_confirmation(read, replica, create_unconfirmed_error(replica, "list of keys"));
 }
 
 void Reader::accept_answer(const std::shared_ptr<FormatRead>& read, ReplicaId replica,

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "api/member_keys.h"
 #include "client/read_batcher.h"
 #include "client/read_confirmation.h"
 
@@ -39,12 +38,9 @@ class Reader {
   // A reference finds its transfer in any spelling.
   void read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback);
   void read_transfers(WatchQuery query, Callback<TransferPage> callback);
-  void read_signed_transfer(SignedTransferQuery query, bool confirms_condition,
-                            Callback<SignedTransfer> callback);
+  void read_signed_transfer(LogIndex index, bool confirms_condition, Callback<SignedTransfer> callback);
   void read_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
-  void read_accounts(AccountsQuery query, ReplicaId replica, Callback<AccountsAnswer> callback);
   void read_open_payments(OpenPaymentsQuery query, ReplicaId replica, Callback<OpenPaymentsAnswer> callback);
-  void read_keys(KeysQuery query, Callback<KeysAnswer> callback);
   void read_consistency(ConsistencyQuery query, ReplicaId replica, Callback<ConsistencyAnswer> callback);
   void read_format_status(Callback<FormatStatus> callback);
   // Only on the executor's thread, after the connections are closed.
@@ -63,13 +59,11 @@ class Reader {
   };
   template <typename Query, typename Answer>
   struct Read;
-  using AccountsRead = Read<AccountsQuery, AccountsAnswer>;
   using BalanceRead = Read<BalanceQuery, BalanceAnswer>;
   using ConsistencyRead = Read<ConsistencyQuery, ConsistencyAnswer>;
   using StatusRead = Read<StatusQuery, TransferAnswer>;
   using FeedRead = Read<WatchQuery, TransferPage>;
   using FormatRead = Read<FormatQuery, FormatStatus>;
-  using KeysRead = Read<KeysQuery, KeysAnswer>;
   using OpenPaymentsRead = Read<OpenPaymentsQuery, OpenPaymentsAnswer>;
   using PaymentRead = Read<PaymentQuery, PaymentAnswer>;
   using SignedTransferRead = Read<SignedTransferQuery, SignedTransfer>;
@@ -111,25 +105,21 @@ class Reader {
 
   // Compares the latest answer with those before `end_offset`, from the last, until one agrees.
   void compare_balances(const std::shared_ptr<BalanceRead>& read, size_t end_offset);
-  // Asks a further replica for the account at the later commit index of the two answers.
-  void start_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset);
-  // Without that, it reads the receipts between them.
   void advance_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset,
                           BalanceComparison comparison);
 
   // Each throws an Error if `answer` is wrong.
   void accept_answer(const std::shared_ptr<ConsistencyRead>& read, ReplicaId replica,
                      ConsistencyAnswer answer);
-  void accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica, BalanceAnswer answer);
+  void accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica,
+                     const BalanceAnswer& answer);
   void accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId replica, StatusAnswer answer);
   void accept_answer(const std::shared_ptr<FeedRead>& read, ReplicaId replica, WatchAnswer answer);
   void accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId replica,
                      SignedTransferAnswer answer);
   void accept_answer(const std::shared_ptr<PaymentRead>& read, ReplicaId replica, PaymentAnswer answer);
-  void accept_answer(const std::shared_ptr<AccountsRead>& read, ReplicaId replica, AccountsAnswer answer);
   void accept_answer(const std::shared_ptr<OpenPaymentsRead>& read, ReplicaId replica,
                      OpenPaymentsAnswer answer);
-  void accept_answer(const std::shared_ptr<KeysRead>& read, ReplicaId replica, KeysAnswer answer);
   void accept_answer(const std::shared_ptr<FormatRead>& read, ReplicaId replica, const ReplicaStatus& answer);
 
   Connections& connections_;

@@ -83,8 +83,8 @@ void ReferenceResolver::send_with_current_time(TransferRequest transfer, Callbac
 void ReferenceResolver::send_transfer(const TransferRequest& transfer, Call call) {
   TransferCondition condition = transfer.condition;
   const bool is_resolved_by_caller = condition.is_checked || condition.identity;
-  condition.is_checked = is_resolved_by_caller || !call.has_created_at || condition.options ||
-                         condition.approval || condition.original || is_uuid(transfer.reference);
+  condition.is_checked =
+      is_resolved_by_caller || !call.has_created_at || condition.options || is_uuid(transfer.reference);
   const TimePoint deadline = call.deadline;
   if (is_resolved_by_caller)
     return submitter_.submit_transfer(transfer.get_view(), condition, std::move(call.callback), deadline);
@@ -115,9 +115,9 @@ void ReferenceResolver::answer_with_original(TransferRequest transfer, const Tra
   const Receipt& original = status.receipt.value();
   const TransferFields fields = original.get_transfer().fields;
   // Unless it has a UUID and a created_at, the caller may as well mean a new payment, such as the next
-  // month's rent. The payload of a return names its payment, so an equal one is a repetition.
+  // month's rent.
   const bool has_uuid = is_uuid(transfer.reference);
-  if (!(has_uuid && call.has_created_at) && transfer.operation != Operation::return_payment &&
+  if (!(has_uuid && call.has_created_at) &&
       fields.created_at + connections_.get_duplicate_window().count() < transfer.created_at)
     return call.callback(create_reused_reference_error(original.get_leaf(), has_uuid || call.has_created_at));
   if (!call.has_created_at) transfer.created_at = fields.created_at;

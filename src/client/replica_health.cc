@@ -12,14 +12,6 @@ constexpr Duration refusal_duration = 500ms;
 constexpr Duration min_slowness_duration = 300ms;
 // So the last group leaves a replica within a second of its becoming slow.
 constexpr Duration group_departure_interval = 45ms;
-// A replica loses this many groups at a time while its frame delay exceeds 1.5 times the majority's by the
-// margin. That is about the cost of an origin in another site. Once all have left, half of it keeps them
-// away.
-constexpr int delayed_group_count = 3;
-constexpr Duration frame_delay_margin = 6ms;
-// Beyond this the ledger is near its capacity, where moves cost more than they gain
-// (journal/slow-origins.md).
-constexpr Duration max_majority_frame_delay = 10ms;
 // If the replica is still slow, that shows before the third group has returned.
 constexpr Duration group_return_interval = 200ms;
 // A replica also reports itself unhealthy for moments, in an election or a burst.
@@ -58,8 +50,6 @@ ReplicaSet ReplicaHealth::start_polls(Duration tolerance, TimePoint now) {
     ReplicaState& state = replicas_[replica];
     if (state.poll_time) return;
     state.poll_time = now;
-    state.frame_delay = Duration::max();
-    if (!std::exchange(state.is_delayed, false)) state.frame_delay_start_time = TimePoint::max();
     state.required_commit_index = earlier_commit_index_;
     polled_replicas |= to_replica_set(replica);
   });
@@ -86,11 +76,9 @@ void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, 
   state.last_index = std::max(status->last_index, status->commit_index);
   if (std::exchange(state.commit_index, status->commit_index) < status->commit_index) state.commit_time = now;
   state.queue_delay = status->queue_delay;
-  state.frame_delay = status->frame_delay;
   state.degradation_time = status->is_healthy ? TimePoint::max() : std::min(state.degradation_time, now);
   update_progress(now);
   check_backlog(state, now);
-  check_frame_delays(now);
 
   // Unless the leader has answered since, a mismatch can be the start of an election.
   state.leader_mismatch_time = leader == no_replica || status->leader == leader
@@ -101,7 +89,7 @@ void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, 
   const bool is_stalled =
       state.commit_index < std::min(state.required_commit_index, commit_index_) &&
       std::max(state.backlog_start_time, state.commit_time) <= now - min_slowness_duration;
-  if (is_stalled) suspend_groups(state, client_group_count, now);
+  if (is_stalled) suspend_groups(state, /*is_stalled=*/true, now);
   state.is_unhealthy = is_stalled || is_cut_off || status->role == "recovering";
 
   const TimePoint majority_poll_time = compute_majority_value(&ReplicaState::answered_poll_time);
@@ -144,29 +132,9 @@ void ReplicaHealth::check_backlog(ReplicaState& state, TimePoint now) {
       state.commit_index < std::min(state.required_commit_index, commit_index_) || has_longer_queue(state);
   state.backlog_start_time = has_backlog ? std::min(state.backlog_start_time, now) : TimePoint::max();
   if (!has_backlog) return;
-  if (state.backlog_start_time <= now - min_slowness_duration) return suspend_groups(state, 1, now);
+  if (state.backlog_start_time <= now - min_slowness_duration) return suspend_groups(state, false, now);
   if (state.count_suspended_groups(now) < client_group_count)
     suspicion_expiry_time_ = now + 2 * group_departure_interval;
-}
-
-// A report from an earlier round would make a delay of the whole ledger look like one of the replicas that
-// answer first.
-void ReplicaHealth::check_frame_delays(TimePoint now) {
-  const Duration majority_delay = compute_majority_value(&ReplicaState::frame_delay);
-  if (majority_delay == Duration::max()) return;
-  const bool has_spare_capacity = majority_delay <= max_majority_frame_delay;
-  visit_replicas(voters_, [&](ReplicaId replica) {
-    ReplicaState& state = replicas_[replica];
-    const bool have_all_left = state.count_suspended_groups(now) == client_group_count;
-    const Duration max_delay = majority_delay * 3 / 2 + frame_delay_margin / (have_all_left ? 2 : 1);
-    if (state.frame_delay == Duration::max() || state.frame_delay <= max_delay) return;
-    if (!has_spare_capacity && !have_all_left) return;
-    state.is_delayed = true;
-    state.frame_delay_start_time = std::min(state.frame_delay_start_time, now);
-    if (have_all_left || now - state.frame_delay_start_time >= min_slowness_duration)
-      return suspend_groups(state, delayed_group_count, now);
-    suspicion_expiry_time_ = now + 2 * group_departure_interval;
-  });
 }
 
 void ReplicaHealth::record_refusal(ReplicaId replica, TimePoint now) {
@@ -184,11 +152,10 @@ void ReplicaHealth::record_delay(ReplicaId replica, TimePoint start_time, TimePo
   if (now - state.delay_start_time < min_slowness_duration) return;
   const bool is_stalled = now - std::max(receipt_time, start_time) >= min_slowness_duration &&
                           state.queue_delay <= target_queue_delay;
-  suspend_groups(state, is_stalled ? client_group_count : 1, now);
+  suspend_groups(state, is_stalled, now);
 }
 
-void ReplicaHealth::suspend_groups(ReplicaState& state, int added_count, TimePoint now) {
-  const bool is_stalled = added_count == client_group_count;
+void ReplicaHealth::suspend_groups(ReplicaState& state, bool is_stalled, TimePoint now) {
   // Under an overload of the whole ledger, the next origin would be as slow.
   if (!is_stalled && queue_delay_ > target_queue_delay && !has_longer_queue(state)) return;
   if (!is_stalled && now - state.suspension_time < group_departure_interval) return;
@@ -204,7 +171,8 @@ void ReplicaHealth::suspend_groups(ReplicaState& state, int added_count, TimePoi
                                     : min_suspension_duration;
   }
   state.suspension_time = now;
-  state.suspended_group_count = std::min(group_count + added_count, client_group_count);
+  state.suspended_group_count =
+      is_stalled ? client_group_count : std::min(group_count + 1, client_group_count);
   if (state.suspended_group_count < client_group_count)
     suspicion_expiry_time_ = now + 2 * group_departure_interval;
 }

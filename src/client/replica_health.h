@@ -24,7 +24,7 @@ constexpr int client_group_count = 10;
 //
 // All clients leave a replica that is silent or does not commit. One that is only slow may be slow because of
 // those clients, which would then overload the next replica. So it loses one group at a time, while it stays
-// slow. One that executes frames late is slow without them too, and loses several.
+// slow.
 class ReplicaHealth {
  public:
   void set_voters(ReplicaSet voters) { voters_ = voters; }
@@ -63,9 +63,6 @@ class ReplicaHealth {
     LogIndex commit_index = 0;
     TimePoint commit_time;  // When commit_index last rose.
     Duration queue_delay{};
-    Duration frame_delay = Duration::max();               // Until the latest poll has an answer.
-    bool is_delayed = false;                              // That answer is well above the majority's.
-    TimePoint frame_delay_start_time = TimePoint::max();  // Since then each answer has been.
     Duration round_trip = Duration::max();
     TimePoint leader_mismatch_time = TimePoint::max();  // Since then it has not named the majority's leader.
     // Since then each answer has been behind the majority, or has had a longer queue.
@@ -89,10 +86,9 @@ class ReplicaHealth {
   Value compute_majority_value(Value ReplicaState::*field) const;
   void update_progress(TimePoint now);
   void check_backlog(ReplicaState& state, TimePoint now);
-  void check_frame_delays(TimePoint now);
   bool has_longer_queue(const ReplicaState& state) const;
-  // Moves `added_count` further groups away from a slow replica. A stalled one loses client_group_count.
-  void suspend_groups(ReplicaState& state, int added_count, TimePoint now);
+  // Moves one further group away from a slow replica, or all groups if it `is_stalled`.
+  void suspend_groups(ReplicaState& state, bool is_stalled, TimePoint now);
 
   ReplicaSet voters_ = 0;
   std::array<ReplicaState, max_replica_count> replicas_;

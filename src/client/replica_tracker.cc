@@ -33,10 +33,6 @@ constexpr Duration move_postponement = 3s;
 // After an overdue batch, since the handshakes of optional moves would add to an overload.
 constexpr Duration delay_move_postponement = 250ms;
 constexpr Duration latency_lifetime = 2s;
-// Receipts that take twice the usual latency and this much request polls. The usual one rises by 1 ms a
-// second.
-constexpr Duration latency_margin = 10ms;
-constexpr int usual_latency_growth_divisor = 1000;
 // A site is near if its round trip is within a quarter and this much of the least. It stays so within twice
 // as much.
 constexpr Duration round_trip_margin = 750us;
@@ -224,12 +220,6 @@ void ReplicaTracker::record_receipt(ReplicaId replica, Duration latency, TimePoi
   const int divisor = now - state.receipt_time < latency_lifetime ? 8 : 1;
   state.smoothed_latency += (std::min(latency, max_latency_sample) - state.smoothed_latency) / divisor;
   state.receipt_time = now;
-  // Only polls show whether this origin or the ledger has become slower.
-  usual_latency_ = std::min(
-      usual_latency_ + (now - std::exchange(usual_latency_time_, now)) / usual_latency_growth_divisor,
-      Clock::duration(state.smoothed_latency));
-  if (state.smoothed_latency > 2 * usual_latency_ + latency_margin)
-    requested_poll_interval_ = std::min(requested_poll_interval_, max_requested_poll_interval);
   poll_share_.record_receipt();
 }
 
@@ -329,14 +319,9 @@ ReplicaId ReplicaTracker::select_nearest_replica(uint64_t spread_index, ReplicaS
       near_voters |= site;
   }
   if (excluded_replicas == 0) near_voters_ = near_voters;
-  // The leader saturates first, and its site's clients can afford a further hop if other sites are remote.
-  const ReplicaSet near_followers = near_voters & candidates & ~to_excluded_set(confirmed_leader_);
-  const ReplicaSet targets = near_voters != voters_ && std::popcount(near_followers) >= 2
-                                 ? near_followers
-                                 : near_voters & candidates;
   const ReplicaId replica = select_member(near_voters, spread_index);
-  if (contains_replica(targets, replica)) return replica;
-  return select_member(targets, spread_index / std::popcount(near_voters));
+  if (contains_replica(candidates, replica)) return replica;
+  return select_member(near_voters & candidates, spread_index / std::popcount(near_voters));
 }
 
 ReplicaId ReplicaTracker::select_replica(ReplicaSet excluded_replicas, TimePoint now) {

@@ -84,7 +84,6 @@ class ReplicaTracker {
 
   // A healthy voter of the nearest site that has one outside `excluded_replicas`, or no_replica. Sites at
   // about the same distance count as one. A failure within a site moves only the clients of that replica.
-  // While some voters are remote, it is the leader only if fewer than two followers are as near.
   // `spread_index` 0 is among the last to avoid a slow replica.
   ReplicaId find_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas, TimePoint now);
   // The next voter in turn, preferring those that have not failed lately. Returns one of
@@ -127,8 +126,6 @@ class ReplicaTracker {
   Term majority_term_ = 0;
   ReplicaId confirmed_leader_ = no_replica;
   TimePoint confirmation_expiry_time_;
-  Clock::duration usual_latency_{};  // The least recent smoothed_latency of any replica.
-  TimePoint usual_latency_time_;
   TimePoint last_poll_time_;
   Duration requested_poll_interval_ = Duration::max();  // The least since last_poll_time_.
   TimePoint overload_expiry_time_;

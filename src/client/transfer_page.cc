@@ -58,13 +58,6 @@ SignedTransfer verify_signed_transfer(ClientContext& context, LogIndex index, Si
   }
   verify_authorization(*context.get_configurations(), receipt.get_transfer(), answer.payload,
                        answer.authorization);
-  for (SignedTransferAnswer& entry : answer.key_additions) {
-    const Receipt addition_receipt(context.verify_receipts(std::move(entry.receipt)), 0);
-    const auto addition = decode_value<KeyAddition>(entry.payload);
-    verify_key_addition(addition_receipt.get_leaf(), receipt.get_transfer().fields.member, addition);
-    answer.authorization.key_additions.push_back(
-        {to_bytes(to_byte_view(addition_receipt.format_text())), addition});
-  }
   std::optional<TransferCondition> condition;
   if (answer.condition) {
     verify_condition_proof(answer.authorization, *answer.condition);

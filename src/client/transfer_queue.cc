@@ -17,23 +17,9 @@ constexpr Duration max_deadline_extension = std::chrono::milliseconds(250);
 
 }  // namespace
 
-size_t estimate_transfer_bytes(const Transfer& transfer, const TransferCondition& condition) {
+size_t estimate_transfer_bytes(const Transfer& transfer) {
   return transfer_overhead_bytes + transfer.reference.size() + transfer.debtor_account.size() +
-         transfer.creditor_account.size() + transfer.payload.size() + condition.original.get_text().size() +
-         (condition.approval ? max_approval_bytes : 0);
-}
-
-void TransferCall::deliver_result(Result<TransferAnswer> result) noexcept {
-  if (is_answered()) return;
-  const auto* answer = std::get_if<TransferAnswer>(&result);
-  const bool is_final = answer != nullptr && answer->receipt && !answer->is_open();
-  transfer.release_entry(is_final ? &*answer->receipt : nullptr);
-  take_callback()(std::move(result));
-}
-
-Callback<TransferAnswer> TransferCall::take_callback() {
-  transfer = {};
-  return std::exchange(callback, nullptr);
+         transfer.creditor_account.size() + transfer.payload.size();
 }
 
 TransferQueue::TransferQueue(std::string member, const ClientOptions& options, bool has_external_key)
@@ -42,10 +28,8 @@ TransferQueue::TransferQueue(std::string member, const ClientOptions& options, b
       full_batch_bytes_(has_external_key ? external_full_batch_bytes : full_batch_bytes) {}
 
 Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const TransferCondition& condition,
-                                          TransferCall& call, TimePoint deadline) {
-  const size_t byte_count = estimate_transfer_bytes(transfer, condition);
-  const OperationDefinition& definition = get_operation_definition(transfer.operation);
-  const bool is_alone = definition.role == KeyRole::administer || definition.has_original;
+                                          Callback<TransferAnswer>& callback, TimePoint deadline) {
+  const size_t byte_count = estimate_transfer_bytes(transfer);
   std::unique_lock lock(mutex_);
   if (unanswered_bytes_ > 0 && unanswered_bytes_ + byte_count > options_.max_queue_bytes) {
     lock.unlock();
@@ -55,20 +39,18 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const Transf
   }
   const bool was_empty = batches_.empty();
   const bool was_ready = !was_empty && is_first_batch_ready();
-  if (was_empty || is_alone || batches_.back().is_closed ||
-      batches_.back().calls.size() == options_.max_batch_size ||
+  if (was_empty || batches_.back().callbacks.size() == options_.max_batch_size ||
       batches_.back().byte_count >= full_batch_bytes_ ||
       std::chrono::abs(deadline - batches_.back().first_deadline) > max_deadline_extension) {
-    size_t expected_bytes = was_empty ? last_batch_bytes_ * 3 / 2 : batches_.back().byte_count;
-    if (options_.max_batch_size == 1) expected_bytes = byte_count;
+    const size_t expected_bytes = was_empty ? last_batch_bytes_ * 3 / 2 : batches_.back().byte_count;
     batches_.push_back({.builder = {member_, expected_bytes}, .first_deadline = deadline});
   }
   TransferBatch& batch = batches_.back();
   batch.builder.add_transfer(transfer, condition);
-  batch.calls.push_back(std::move(call));
+  batch.callbacks.push_back(std::move(callback));
   batch.byte_count += byte_count;
-  batch.has_checked_transfer |= condition.is_checked || definition.is_command || definition.has_original;
-  batch.is_closed = is_alone;
+  batch.has_checked_transfer |=
+      condition.is_checked || get_operation_definition(transfer.operation).is_command;
   batch.min_created_at = std::min(batch.min_created_at, transfer.created_at);
   batch.max_created_at = std::max(batch.max_created_at, transfer.created_at);
   batch.deadline = std::max(batch.deadline, deadline);
@@ -79,15 +61,13 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const Transf
 
 bool TransferQueue::is_first_batch_ready() const {
   const TransferBatch& batch = batches_.front();
-  return batches_.size() > 1 || batch.calls.size() == options_.max_batch_size ||
+  return batches_.size() > 1 || batch.callbacks.size() == options_.max_batch_size ||
          batch.byte_count >= full_batch_bytes_;
 }
 
-std::optional<TransferBatch> TransferQueue::take_batch(
-    bool accept_partial, const std::function<bool(const TransferBatch&)>& should_wait) {
+std::optional<TransferBatch> TransferQueue::take_batch(bool accept_partial) {
   const std::lock_guard lock(mutex_);
   if (batches_.empty() || (!accept_partial && !is_first_batch_ready())) return std::nullopt;
-  if (should_wait && should_wait(batches_.front())) return std::nullopt;
   return pop_batch();
 }
 
@@ -115,9 +95,9 @@ size_t TransferQueue::get_queued_bytes() const {
   return queued_bytes_;
 }
 
-size_t TransferQueue::get_batch_count() const {
+bool TransferQueue::is_empty() const {
   const std::lock_guard lock(mutex_);
-  return batches_.size();
+  return batches_.empty();
 }
 
 }  // namespace lemark

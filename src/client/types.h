@@ -21,7 +21,7 @@ struct TransferRequest {
   std::string currency;
   std::string payload;
   // With `identity` or `is_checked`, the answer can have a skip_reason, which the caller resolves. With only
-  // `options`, `deadline`, `approval` or `original`, the library resolves it.
+  // `options`, and perhaps `deadline`, the library resolves it.
   TransferCondition condition;
 
   static TransferRequest from_view(const Transfer& transfer) {
@@ -89,9 +89,6 @@ struct ClientOptions {
   bool compress_batches = true;
   // Without it, as for a load test, the client sends every transfer at once however slow the answers are.
   bool uses_congestion_control = true;
-  // Without it, as for a load test, a transfer or its status query is sent although another client of the
-  // context has that transfer in flight.
-  bool shares_requests = true;
   // Without it, as for a load test, a read believes one replica, except about `invalid` and `expired`.
   bool confirms_reads = true;
   // The limit on the size of the batches that are sent and unanswered.
@@ -100,8 +97,6 @@ struct ClientOptions {
   size_t max_queue_bytes = size_t{256} << 20;
   // Reports the transaction ID under which a leader appended a transfer, which is not yet committed.
   std::function<void(std::string_view reference, EntryId id)> on_pending;
-  // Authenticates the connections instead of the client's key, which then only signs. It needs the role read.
-  std::optional<SigningKey> tls_key;
 };
 
 }  // namespace lemark

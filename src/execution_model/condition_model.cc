@@ -26,8 +26,7 @@ void ConditionModel::check_leaf(const KeyedLeaf& leaf, std::vector<IdentityUse>&
   if (leaf.is_marker && member.has_ended_markers)
     throw ModelViolation(index, "is a marker after a payment with an identity");
 
-  const auto& [is_checked, identity, searched_id, duplicate_of, deadline, options, approval, original] =
-      leaf.get_condition();
+  const auto& [is_checked, identity, searched_id, duplicate_of, deadline, options] = leaf.get_condition();
   if (identity) {
     if (identity->is_flagged && !searched_id) throw ModelViolation(index, "is flagged, but has no search");
     check_search(leaf, duplicate_of ? 0 : std::max(horizon_index, member.last_marker_index));

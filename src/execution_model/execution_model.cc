@@ -5,7 +5,6 @@
 #include "common/codec.h"
 #include "receipt/leaf_salt.h"
 #include "receipt/proposal.h"
-#include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
@@ -25,18 +24,11 @@ std::string format_result(const ExecutionResult& result) {
                      result.debtor_sequence, result.creditor_sequence, result.detail);
 }
 
-void check_opening_configuration(const Leaf& leaf, const Configuration& executing, uint64_t expected_number) {
-  if (find_opening_configuration_number(std::get<TransferBody>(leaf.body), executing) != expected_number) {
-    throw ModelViolation(leaf.id.index,
-                         fmt::format("has a salt that does not name configuration {}", expected_number));
-  }
-}
-
 }  // namespace
 
 ExecutionModel::ExecutionModel(Configuration configuration, TimeModel time, QueueLimits limits)
-    : time_(time), queues_(limits), returns_(configuration, limits.partial_return_count) {
-  activate_configuration(std::move(configuration), /*index=*/0);
+    : time_(time), queues_(limits) {
+  activate_configuration(std::move(configuration));
 }
 
 void ExecutionModel::restore_account(std::string_view name, std::string_view currency, Account account) {
@@ -85,11 +77,10 @@ void ExecutionModel::prefetch_accounts(const KeyedLeaf& leaf) const {
 void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
   const LogIndex index = leaf.id.index;
   time_.start_frame(leaf.ledger_time, leaf.frame_version);
-  if (leaf.kind == EntryKind::governance) apply_governance(leaf);
+  if (leaf.kind == EntryKind::governance) apply_governance(std::get<ByteView>(leaf.body), leaf.id.term);
   if (leaf.kind == EntryKind::configuration) {
     if (!pending_configuration_) throw ModelViolation(index, "activates a configuration without a proposal");
-    returns_.add_link(std::string(to_string_view(std::get<ByteView>(leaf.body))));
-    activate_configuration(std::move(*pending_configuration_), index);
+    activate_configuration(std::move(*pending_configuration_));
     pending_configuration_.reset();
   }
   if (leaf.kind == EntryKind::checkpoint || is_final_leaf(leaf)) return check_scheduled_leaf(leaf);
@@ -104,15 +95,13 @@ void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
         index, fmt::format("has created_at {}, expected {} to {}", created_at, time_.retention_horizon,
                            time_.ledger_time + max_created_at_lead));
   }
-  const MemberRecord* member = check_signer(leaf);
   const ExecutionResult expected = is_stated_duplicate(leaf)
                                        ? ExecutionResult{Outcome::duplicate, 0, 0, body->result.detail}
-                                       : execute_request(leaf, member);
+                                       : execute_operation(leaf);
   if (const ExecutionResult stated = remove_salt(*body); stated != expected) {
     throw ModelViolation(index,
                          fmt::format("is {}, expected {}", format_result(stated), format_result(expected)));
   }
-  check_opening_configuration(leaf, configuration_, configuration_.number);
 }
 
 void ExecutionModel::check_scheduled_leaf(const KeyedLeaf& leaf) {
@@ -123,7 +112,7 @@ void ExecutionModel::check_scheduled_leaf(const KeyedLeaf& leaf) {
   };
   if (!scheduled_leaves_ && !queues_.is_empty() && !has_control_entry_ && !pending_configuration_ &&
       !leaf.is_resume_checkpoint)
-    scheduled_leaves_ = queues_.run_scheduler(leaf.ledger_time, read_account, keys_.get_compromised_keys());
+    scheduled_leaves_ = queues_.run_scheduler(leaf.ledger_time, read_account);
   const bool expects_checkpoint = !scheduled_leaves_ || scheduled_leaves_->empty();
   if (expects_checkpoint && leaf.kind == EntryKind::checkpoint) {
     scheduled_leaves_.reset();
@@ -132,7 +121,7 @@ void ExecutionModel::check_scheduled_leaf(const KeyedLeaf& leaf) {
   }
   if (expects_checkpoint)
     throw ModelViolation(leaf.id.index, "is not the checkpoint that ends the scheduler's run");
-  const auto [key, commitment, result, opening_number] = scheduled_leaves_->front();
+  const auto [key, commitment, result] = scheduled_leaves_->front();
   scheduled_leaves_->pop_front();
   const auto* body = std::get_if<TransferBody>(&leaf.body);
   if (body == nullptr || QueueModel::compute_payment_key(body->fields) != key ||
@@ -141,43 +130,37 @@ void ExecutionModel::check_scheduled_leaf(const KeyedLeaf& leaf) {
   if (const ExecutionResult stated = remove_salt(*body); stated != result)
     throw ModelViolation(leaf.id.index,
                          fmt::format("is {}, expected {}", format_result(stated), format_result(result)));
-  check_opening_configuration(leaf, configuration_, opening_number);
 }
 
-void ExecutionModel::finish_frame() { time_.finish_frame(configuration_.duplicate_window_seconds); }
+void ExecutionModel::finish_frame() {
+  time_.retention_horizon = compute_horizon(time_.ledger_time);
+  time_.apply_reset();
+}
 
 Timestamp ExecutionModel::compute_horizon(Timestamp ledger_time) const {
-  return std::max(time_.retention_horizon,
-                  TimeModel::subtract_seconds(ledger_time, configuration_.duplicate_window_seconds));
+  const WideInteger window = WideInteger{configuration_.duplicate_window_seconds} * microseconds_per_second;
+  return static_cast<Timestamp>(std::max<WideInteger>(time_.retention_horizon, ledger_time - window));
 }
 
-void ExecutionModel::apply_governance(const KeyedLeaf& leaf) {
-  const Term term = leaf.id.term;
-  auto signed_proposal = decode_value<SignedProposal>(std::get<ByteView>(leaf.body));
+void ExecutionModel::apply_governance(ByteView body, Term term) {
+  auto signed_proposal = decode_value<SignedProposal>(body);
   if (signed_proposal.proposal.find_resume_checkpoint() == nullptr &&
       verify_suspended_freeze(configuration_, signed_proposal) != nullptr)
     return;
   Proposal& proposal = signed_proposal.proposal;
   if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) time_.reset_time = reset->time;
   if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery))
-    time_.record_recovery(epoch->first_term.get_number(), configuration_.duplicate_window_seconds);
+    time_.apply_recovery(epoch->first_term.get_number());
   if (proposal.find_resume_checkpoint() != nullptr) {
-    returns_.add_link(format_recovery_link(signed_proposal));
-    if (leaf.frame_version >= format_version_4) keys_.apply_recovery(term.get_number());
-    queues_.start_epoch(make_recovery(proposal).get_epoch_tag());
-    activate_configuration(std::move(proposal.configuration), leaf.id.index);
+    activate_configuration(std::move(proposal.configuration));
     pending_configuration_.reset();
+    queues_.pause_members(term.get_number());
   } else {
     pending_configuration_ = std::move(proposal.configuration);
   }
 }
 
-void ExecutionModel::activate_configuration(Configuration configuration, LogIndex index) {
-  for (const MemberRecord& member : configuration.members) {
-    const auto previous = members_.find(member.name);
-    if (previous != members_.end() && previous->second->public_key != member.public_key)
-      keys_.apply_rotation(member.name, index);
-  }
+void ExecutionModel::activate_configuration(Configuration configuration) {
   members_.clear();
   configuration_ = std::move(configuration);
   for (const MemberRecord& member : configuration_.members) {
@@ -205,60 +188,28 @@ uint64_t ExecutionModel::get_debit_cap(std::string_view name, std::string_view c
   return cap == caps.end() ? 0 : cap->amount_minor;
 }
 
-const MemberRecord* ExecutionModel::check_signer(const KeyedLeaf& leaf) const {
-  if (leaf.batch == nullptr) return nullptr;
-  const auto member = members_.find(leaf.batch->member);
-  if (member == members_.end()) throw ModelViolation(leaf.id.index, "is signed for no member");
-  keys_.check_signer(leaf, *member->second);
-  if (leaf.get_condition().approval && configuration_.rules_version < 2)
-    throw ModelViolation(leaf.id.index, "has an approval before rules_version 2");
-  return member->second;
-}
-
-ExecutionResult ExecutionModel::execute_request(const KeyedLeaf& leaf, const MemberRecord* member) {
+ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf) {
+  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
   // The hold of a reference can precede the checked range, so its effect is accepted as stated.
   const bool is_held = !leaf.get_condition().identity &&
                        std::get<TransferBody>(leaf.body).result.outcome == Outcome::duplicate;
   if (leaf.frame_version >= format_version_4 && (leaf.is_hold || is_held)) return {Outcome::duplicate};
   if (leaf.ledger_time > leaf.get_condition().deadline.value_or(leaf.ledger_time))
     return {Outcome::deadline_passed};
-  if (member == nullptr) return execute_operation(leaf, member);
-  if (const std::optional<Outcome> rejection = keys_.find_rejection(leaf, *member)) return {*rejection};
-  const ExecutionResult result = execute_operation(leaf, member);
-  if (result.outcome == Outcome::settled || result.outcome == Outcome::queued) keys_.add_usage(leaf, *member);
-  return result;
-}
-
-ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf, const MemberRecord* member) {
-  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
   if (parse_owner(fields.debtor_account) != fields.member) return {Outcome::forbidden};
   if (configuration_.find_currency(fields.currency) == nullptr) return {Outcome::invalid_currency};
   Account* account = find_account(leaf.debtor_key);
   const std::optional<PaymentOptions>& options = leaf.get_condition().options;
   if ((options || fields.operation >= Operation::cancel_payment) && configuration_.rules_version < 2)
     throw ModelViolation(leaf.id.index, "uses the queue before rules_version 2");
-  if (fields.operation >= Operation::return_payment) {
-    return returns_.execute_request(
-        leaf, [&] { return execute_payment(fields, account, find_account(leaf.creditor_key), false); });
-  }
-  if (fields.operation >= Operation::add_key) {
-    if (member == nullptr) throw ModelViolation(leaf.id.index, "is a command without a batch");
-    return {keys_.execute_command(leaf, *member)};
-  }
   if (fields.operation >= Operation::cancel_payment) return queues_.execute_command(leaf);
   if (fields.operation == Operation::transfer) {
-    const bool needs_resumption =
-        options &&
-        (queues_.precedes_resumption(fields) ||
-         (time_.recovery_time != 0 && fields.created_at <= time_.recovery_time + max_created_at_lead));
     const ExecutionResult result =
         execute_payment(fields, account, find_account(leaf.creditor_key),
-                        needs_resumption || (options && queues_.is_behind_queue(fields, options->priority)));
-    if (!options || result.outcome != Outcome::insufficient_funds) return result;
-    const Outcome outcome =
-        queues_.open_payment(leaf, configuration_.number, KeyModel::get_payment_keys(leaf, *member));
-    if (outcome == Outcome::queued && needs_resumption) queues_.renew_pause(fields.member);
-    return {outcome};
+                        options && queues_.is_behind_queue(fields, options->priority));
+    return options && result.outcome == Outcome::insufficient_funds
+               ? ExecutionResult{queues_.open_payment(leaf)}
+               : result;
   }
   if (fields.operation == Operation::close_statement) {
     if (account == nullptr) return {Outcome::unknown_account};

@@ -7,10 +7,8 @@
 
 #include <optional>
 
-#include "execution_model/key_model.h"
 #include "execution_model/keyed_leaf.h"
 #include "execution_model/queue_model.h"
-#include "execution_model/return_model.h"
 #include "execution_model/time_model.h"
 #include "receipt/configuration.h"
 #include "receipt/leaf.h"
@@ -24,14 +22,8 @@ class ExecutionModel {
   // Starts at genesis, or with the values of a snapshot, whose accounts go to restore_account and table
   // pieces to restore_table_piece.
   explicit ExecutionModel(Configuration configuration, TimeModel time = {}, QueueLimits limits = {});
-  void restore_epoch(uint32_t epoch_tag) { queues_.start_epoch(epoch_tag); }  // Before the pieces.
   void restore_account(std::string_view name, std::string_view currency, Account account);
-  void restore_table_piece(ByteView piece) {
-    queues_.restore_piece(piece);
-    keys_.restore_piece(piece);
-    returns_.restore_piece(piece);
-  }
-  void restore_history(ConfigurationHistory history) { returns_.restore_history(std::move(history)); }
+  void restore_table_piece(ByteView piece) { queues_.restore_piece(piece); }
 
   // Appends the input of ReferenceModel for `leaf`, which is the next leaf.
   void append_uses(const KeyedLeaf& leaf, std::vector<ReferenceUse>& uses) const;
@@ -48,16 +40,13 @@ class ExecutionModel {
   bool is_final_leaf(const Leaf& leaf) const { return scheduled_leaves_ || queues_.is_final_leaf(leaf); }
   // `leaf` is a final leaf or a checkpoint.
   void check_scheduled_leaf(const KeyedLeaf& leaf);
-  void apply_governance(const KeyedLeaf& leaf);
-  void activate_configuration(Configuration configuration, LogIndex index);
+  void apply_governance(ByteView body, Term term);
+  void activate_configuration(Configuration configuration);
   Timestamp compute_horizon(Timestamp ledger_time) const;
   Account* find_account(const NameKey& key);
   Account& open_account(std::string_view name, std::string_view currency);
   uint64_t get_debit_cap(std::string_view name, std::string_view currency) const;
-  // Returns null if `leaf` has no batch. Throws ModelViolation unless its key may sign it.
-  const MemberRecord* check_signer(const KeyedLeaf& leaf) const;
-  ExecutionResult execute_request(const KeyedLeaf& leaf, const MemberRecord* member);
-  ExecutionResult execute_operation(const KeyedLeaf& leaf, const MemberRecord* member);
+  ExecutionResult execute_operation(const KeyedLeaf& leaf);
   ExecutionResult execute_payment(const TransferFields& fields, Account* debtor, Account* creditor,
                                   bool is_behind_queue) const;
 
@@ -65,8 +54,6 @@ class ExecutionModel {
   std::optional<Configuration> pending_configuration_;
   TimeModel time_;
   QueueModel queues_;
-  KeyModel keys_;
-  ReturnModel returns_;
   bool has_control_entry_ = false;                                     // Since the last checkpoint.
   std::optional<std::deque<QueueModel::FinalLeaf>> scheduled_leaves_;  // The rest of the current run.
   absl::flat_hash_map<NameKey, Account> accounts_;

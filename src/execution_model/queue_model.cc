@@ -16,17 +16,11 @@ std::string read_padded_text(ByteReader& reader, size_t byte_count) {
 
 std::string get_payer(std::string_view account) { return std::string(account.substr(0, account.find('/'))); }
 
-NameKey hash_member_name(std::string_view member) {
-  const Digest digest = compute_sha256({to_byte_view(member)});
-  return ByteReader(digest).read_value<NameKey>();
-}
-
 }  // namespace
 
 struct QueueModel::Run {
   Timestamp ledger_time = 0;
   const AccountReader& read_account;
-  const std::set<NameKey>& compromised_keys;
   std::deque<FinalLeaf> leaves;
 
   WideInteger get_available(std::string_view name, std::string_view currency) const {
@@ -44,7 +38,7 @@ NameKey QueueModel::compute_payment_key(const TransferFields& fields) {
   return ByteReader(digest).read_value<NameKey>();
 }
 
-// The layouts are in docs/snapshots.md.
+// The layouts are in docs/snapshots.md. The payments precede their members.
 void QueueModel::restore_piece(ByteView piece) {
   ByteReader reader(piece);
   const auto table_number = reader.read_value<uint8_t>();
@@ -52,8 +46,7 @@ void QueueModel::restore_piece(ByteView piece) {
     Payment payment;
     std::array<uint8_t, 8> unused{};
     Digest payload_digest{};
-    reader.read_fields(payment.key, payment.index, payment.position, payment.configuration_number,
-                       payment.opened_at, payment.expires_at,
+    reader.read_fields(payment.key, payment.index, payment.position, payment.opened_at, payment.expires_at,
                        /*created_at=*/unused, payment.amount_minor, /*account IDs=*/unused, payload_digest,
                        payment.signature_commitment);
     reader.read_raw(max_reference_bytes);
@@ -62,14 +55,16 @@ void QueueModel::restore_piece(ByteView piece) {
     payment.currency = read_padded_text(reader, 3);
     reader.read_fields(payment.priority);
     payment.is_cancelled = reader.read_value<uint32_t>() != 0;
-    reader.read_fields(payment.key_ids);
     add_payment(payment);
   }
   while (table_number == 5 && !reader.get_remaining().empty()) {
-    const auto key = reader.read_value<NameKey>();
-    const auto [epoch_tag, number] = reader.read_value<std::array<uint32_t, 2>>();
-    const auto [paused_flag, resumed_at, index] = reader.read_value<std::array<uint64_t, 3>>();
-    if (epoch_tag == epoch_tag_) pauses_[key] = {number, paused_flag != 0, resumed_at};
+    const ByteView key = reader.read_raw(sizeof(NameKey));
+    const auto [pause_id, resume_index] = reader.read_value<std::array<uint64_t, 2>>();
+    if (pause_id == 0 || resume_index != 0) continue;
+    for (auto& [name, member] : members_) {
+      const Digest digest = compute_sha256({to_byte_view(name)});
+      if (std::equal(key.begin(), key.end(), digest.begin())) member.pause_id = pause_id;
+    }
   }
   if (table_number == 6) {
     netting_second_ = reader.read_value<std::array<uint64_t, 2>>()[1];
@@ -77,31 +72,11 @@ void QueueModel::restore_piece(ByteView piece) {
   }
 }
 
-void QueueModel::start_epoch(uint32_t epoch_tag) {
-  epoch_tag_ = epoch_tag;
-  pauses_.clear();
-}
-
-QueueModel::Pause QueueModel::get_pause(std::string_view member) const {
-  if (epoch_tag_ == 0) return {.is_active = false, .resumed_at = 0};
-  const auto entry = pauses_.find(hash_member_name(member));
-  return entry != pauses_.end() ? entry->second : Pause();
-}
-
-void QueueModel::renew_pause(std::string_view member) {
-  Pause& pause = pauses_[hash_member_name(member)];
-  pause.is_active = true;
-  ++pause.number;
-}
-
 void QueueModel::add_payment(const Payment& payment) {
   const Payment* stored = &(payments_[payment.key] = payment);
   Member& member = members_[get_payer(payment.debtor)];
   member.by_end[{!payment.is_cancelled, payment.is_cancelled ? 0 : payment.expires_at, payment.index}] =
       stored;
-  for (const NameKey& key_id : payment.key_ids) {
-    if (key_id != NameKey{0, 0}) member.by_key_id[{key_id, payment.index}] = stored;
-  }
   if (!payment.is_cancelled)
     member.queues[{payment.currency, payment.debtor}][{payment.priority, payment.position}] = stored;
 }
@@ -110,7 +85,6 @@ QueueModel::Payment QueueModel::remove_payment(NameKey key) {
   Payment payment = std::move(payments_.extract(key).mapped());
   Member& member = members_[get_payer(payment.debtor)];
   member.by_end.erase({!payment.is_cancelled, payment.is_cancelled ? 0 : payment.expires_at, payment.index});
-  for (const NameKey& key_id : payment.key_ids) member.by_key_id.erase({key_id, payment.index});
   member.queues[{payment.currency, payment.debtor}].erase({payment.priority, payment.position});
   if (member.queues[{payment.currency, payment.debtor}].empty())
     member.queues.erase({payment.currency, payment.debtor});
@@ -124,7 +98,6 @@ bool QueueModel::is_final_leaf(const Leaf& leaf) const {
 }
 
 bool QueueModel::is_behind_queue(const TransferFields& fields, Priority priority) const {
-  if (get_pause(fields.member).is_active) return true;
   const auto member = members_.find(fields.member);
   if (member == members_.end()) return false;
   const auto queue =
@@ -134,18 +107,16 @@ bool QueueModel::is_behind_queue(const TransferFields& fields, Priority priority
   return first_priority != Priority::normal && first_priority <= priority;
 }
 
-Outcome QueueModel::open_payment(const KeyedLeaf& leaf, uint64_t configuration_number,
-                                 const std::array<NameKey, 2>& key_ids) {
+Outcome QueueModel::open_payment(const KeyedLeaf& leaf) {
   const auto& [fields, commitment, result] = std::get<TransferBody>(leaf.body);
   const Timestamp expires_at = leaf.get_condition().deadline.value_or(leaf.ledger_time + one_day);
   if (members_[std::string(fields.member)].by_end.size() >= limits_.open_payment_count ||
       expires_at - leaf.ledger_time > 400 * one_day || payments_.contains(compute_payment_key(fields)))
     return Outcome::queue_limit_reached;
-  add_payment({compute_payment_key(fields), leaf.id.index, leaf.id.index, configuration_number,
-               leaf.ledger_time, expires_at, fields.amount_minor, commitment,
-               std::string(fields.debtor_account), std::string(fields.creditor_account),
-               std::string(fields.currency), leaf.get_condition().options.value().priority,
-               /*is_cancelled=*/false, key_ids});
+  add_payment({compute_payment_key(fields), leaf.id.index, leaf.id.index, leaf.ledger_time, expires_at,
+               fields.amount_minor, commitment, std::string(fields.debtor_account),
+               std::string(fields.creditor_account), std::string(fields.currency),
+               leaf.get_condition().options.value().priority});
   return Outcome::queued;
 }
 
@@ -154,12 +125,9 @@ ExecutionResult QueueModel::execute_command(const KeyedLeaf& leaf) {
   const TransferFields& fields = leaf.item->fields;
   ByteReader payload(leaf.item->payload);
   if (fields.operation == Operation::resume_payments) {
-    const auto [number, epoch_tag] = payload.read_value<std::array<uint32_t, 2>>();
-    if (epoch_tag_ == 0 || epoch_tag != epoch_tag_) return {Outcome::payment_not_open};
-    Pause& pause = pauses_[hash_member_name(fields.member)];
-    pause.resumed_at = std::min(pause.resumed_at, std::max(fields.created_at, leaf.ledger_time));
-    if (!pause.is_active || pause.number != number) return {Outcome::payment_not_open};
-    pause.is_active = false;
+    uint64_t& pause_id = members_[std::string(fields.member)].pause_id;
+    if (pause_id == 0 || pause_id != payload.read_value<uint64_t>()) return {Outcome::payment_not_open};
+    pause_id = 0;
     return {Outcome::settled};
   }
   const auto target = payments_.find(ByteReader(payload.read_raw(sizeof(Digest))).read_value<NameKey>());
@@ -182,6 +150,12 @@ ExecutionResult QueueModel::execute_command(const KeyedLeaf& leaf) {
   return {.detail = static_cast<int64_t>(payment.index)};
 }
 
+void QueueModel::pause_members(uint64_t pause_id) {
+  for (auto& [name, member] : members_) {
+    if (!member.by_end.empty()) member.pause_id = pause_id;
+  }
+}
+
 void QueueModel::end_payment(Run& run, const Payment& payment, Outcome outcome) {
   ExecutionResult result{outcome};
   if (outcome == Outcome::settled) {
@@ -191,8 +165,9 @@ void QueueModel::end_payment(Run& run, const Payment& payment, Outcome outcome) 
     creditor.balance_minor += static_cast<int64_t>(payment.amount_minor);
     result = {outcome, ++debtor.sequence, ++creditor.sequence};
   }
-  run.leaves.push_back({payment.key, payment.signature_commitment, result, payment.configuration_number});
-  remove_payment(payment.key);
+  run.leaves.push_back({payment.key, payment.signature_commitment, result});
+  Member& member = members_[get_payer(remove_payment(payment.key).debtor)];
+  if (member.by_end.empty()) member.pause_id = 0;
 }
 
 bool QueueModel::try_take_step(Run& run, const Member& member) {
@@ -202,14 +177,8 @@ bool QueueModel::try_take_step(Run& run, const Member& member) {
     end_payment(run, first, first.is_cancelled ? Outcome::cancelled : Outcome::insufficient_funds);
     return true;
   }
-  for (const NameKey& key_id : run.compromised_keys) {
-    const auto entry = member.by_key_id.lower_bound({key_id, 0});
-    if (entry == member.by_key_id.end() || entry->first.first != key_id) continue;
-    end_payment(run, *entry->second, Outcome::cancelled);
-    return true;
-  }
   if (const Payment& any = *member.by_end.begin()->second;
-      get_pause(get_payer(any.debtor)).is_active && !run.read_account(any.debtor, any.currency).is_blocked)
+      member.pause_id != 0 && !run.read_account(any.debtor, any.currency).is_blocked)
     return false;
   const Payment* selected = nullptr;
   for (const auto& [account, queue] : member.queues) {
@@ -229,9 +198,8 @@ bool QueueModel::try_take_step(Run& run, const Member& member) {
 }
 
 std::deque<QueueModel::FinalLeaf> QueueModel::run_scheduler(Timestamp ledger_time,
-                                                            const AccountReader& read_account,
-                                                            const std::set<NameKey>& compromised_keys) {
-  Run run{ledger_time, read_account, compromised_keys};
+                                                            const AccountReader& read_account) {
+  Run run{ledger_time, read_account};
   for (bool has_step = true; has_step && run.leaves.size() < limits_.step_count;) {
     has_step = false;
     for (const auto& [name, member] : members_) has_step |= try_take_step(run, member);
@@ -265,7 +233,7 @@ std::vector<const QueueModel::Payment*> QueueModel::list_candidates(const Run& r
   std::vector<std::pair<Queue::const_iterator, Queue::const_iterator>> remainders;
   for (const auto& [name, member] : members_) {
     const auto queue = member.queues.find({netting_currency_, name});
-    if (queue != member.queues.end() && !get_pause(name).is_active)
+    if (queue != member.queues.end() && member.pause_id == 0)
       remainders.emplace_back(queue->second.begin(), queue->second.end());
   }
   std::vector<const Payment*> candidates;
@@ -280,8 +248,6 @@ std::vector<const QueueModel::Payment*> QueueModel::list_candidates(const Run& r
       if (next == end || candidates.size() == limits_.candidate_count) continue;
       const Payment& payment = *(next++)->second;
       if (payment.expires_at < run.ledger_time || run.is_blocked(payment) ||
-          run.compromised_keys.contains(payment.key_ids[0]) ||
-          run.compromised_keys.contains(payment.key_ids[1]) ||
           get_balance(payment.debtor) - debits[payment.debtor] - payment.amount_minor < INT64_MIN ||
           get_balance(payment.creditor) + credits[payment.creditor] + payment.amount_minor > INT64_MAX) {
         next = end;

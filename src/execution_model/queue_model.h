@@ -6,10 +6,8 @@
 #include <deque>
 #include <functional>
 #include <map>
-#include <set>
 
 #include "execution_model/keyed_leaf.h"
-#include "receipt/configuration.h"
 
 namespace lemark {
 
@@ -32,7 +30,6 @@ struct QueueLimits {
   size_t open_payment_count = 131'072;
   size_t step_count = 64;
   size_t candidate_count = 1024;
-  uint64_t partial_return_count = 1'048'576;
 };
 
 class QueueModel {
@@ -43,31 +40,22 @@ class QueueModel {
   explicit QueueModel(QueueLimits limits) : limits_(limits) {}
   // Takes any table piece of a snapshot.
   void restore_piece(ByteView piece);
-  // Call it before restore_piece, and at each disaster recovery.
-  void start_epoch(uint32_t epoch_tag);
 
   bool is_empty() const { return payments_.empty(); }
   // True if `leaf` states that it ends an open payment.
   bool is_final_leaf(const Leaf& leaf) const;
-  // Also true while the member is paused.
   bool is_behind_queue(const TransferFields& fields, Priority priority) const;
-  Outcome open_payment(const KeyedLeaf& leaf, uint64_t configuration_number,
-                       const std::array<NameKey, 2>& key_ids);
+  Outcome open_payment(const KeyedLeaf& leaf);
   ExecutionResult execute_command(const KeyedLeaf& leaf);
-  bool precedes_resumption(const TransferFields& fields) const {
-    return fields.created_at < get_pause(fields.member).resumed_at;
-  }
-  void renew_pause(std::string_view member);
+  void pause_members(uint64_t pause_id);
 
   struct FinalLeaf {
     NameKey key{};
     Digest signature_commitment{};
     ExecutionResult result;
-    uint64_t opening_configuration_number = 0;
   };
   // Changes the accounts, and returns the leaves that the run must have.
-  std::deque<FinalLeaf> run_scheduler(Timestamp ledger_time, const AccountReader& read_account,
-                                      const std::set<NameKey>& compromised_keys);
+  std::deque<FinalLeaf> run_scheduler(Timestamp ledger_time, const AccountReader& read_account);
   static NameKey compute_payment_key(const TransferFields& fields);
 
  private:
@@ -75,7 +63,6 @@ class QueueModel {
     NameKey key{};
     LogIndex index = 0;
     LogIndex position = 0;
-    uint64_t configuration_number = 0;
     Timestamp opened_at = 0;
     Timestamp expires_at = 0;
     uint64_t amount_minor = 0;
@@ -85,22 +72,15 @@ class QueueModel {
     std::string currency;
     Priority priority = Priority::normal;
     bool is_cancelled = false;
-    std::array<NameKey, 2> key_ids{};  // As in KeyModel::PaymentKeys.
   };
   using Queue = std::map<std::pair<Priority, LogIndex>, const Payment*>;
   struct Member {
+    uint64_t pause_id = 0;  // 0 unless it is paused.
     std::map<std::tuple<bool, Timestamp, LogIndex>, const Payment*> by_end;
-    std::map<std::pair<NameKey, LogIndex>, const Payment*> by_key_id;
     std::map<std::pair<std::string, std::string>, Queue> queues;  // By currency and account.
-  };
-  struct Pause {
-    uint32_t number = 0;
-    bool is_active = true;
-    Timestamp resumed_at = UINT64_MAX;
   };
   struct Run;
 
-  Pause get_pause(std::string_view member) const;
   void add_payment(const Payment& payment);
   Payment remove_payment(NameKey key);
   void end_payment(Run& run, const Payment& payment, Outcome outcome);
@@ -113,8 +93,6 @@ class QueueModel {
   QueueLimits limits_;
   std::map<NameKey, Payment> payments_;
   std::map<std::string, Member, std::less<>> members_;
-  uint32_t epoch_tag_ = 0;
-  std::map<NameKey, Pause> pauses_;  // Of this epoch, by the hash of the member's name.
   uint64_t netting_second_ = 0;
   std::string netting_currency_;
 };

@@ -1,4 +1,4 @@
 find_package(prometheus-cpp REQUIRED)
 
-lemark_add_library(gateway lemark_reports lemark_http Boost::headers OpenSSL::SSL
+lemark_add_library(gateway lemark_payments lemark_client lemark_presentation lemark_http Boost::headers OpenSSL::SSL
                    prometheus-cpp::core spdlog::spdlog)

@@ -6,13 +6,12 @@
 #include <sstream>
 
 #include "api/reference.h"
-#include "client/approval_list.h"
+#include "client/feed_payload.h"
 #include "common/text.h"
 #include "gateway/gateway_call.h"
 #include "gateway/transfer_json.h"
-#include "payload/payload_check.h"
+#include "payload/payload_report.h"
 #include "payments/branch_admissions.h"
-#include "payments/member_directory.h"
 #include "payments/payment_import.h"
 #include "payments/payment_payload.h"
 #include "payments/payment_reader.h"
@@ -41,15 +40,6 @@ using InstructionAnswers = std::vector<InstructionAnswer>;
 void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAnswer> callback) {
   if (input.has_created_at) return client.submit_transfer_async(input.transfer, std::move(callback));
   client.submit_by_reference_async(std::move(input.transfer), std::move(callback));
-}
-
-// Each item has a TransferRequest `transfer`.
-void attach_call_approvals(const Client& client, const std::optional<std::string>& token, auto& items) {
-  if (!token) return;
-  std::vector<TransferRequest*> requests;
-  requests.reserve(items.size());
-  for (auto& item : items) requests.push_back(&item.transfer);
-  attach_approvals(client, parse_approval_token(*token), requests);
 }
 
 template <typename Answer>
@@ -114,6 +104,20 @@ HttpResponse format_status_report(const Configuration& configuration, PaymentFor
   return response;
 }
 
+std::optional<HttpResponse> find_revocation_response(const ConfigurationHistory& history, FeedCursor cursor) {
+  const CursorCodec codec(history);
+  const auto resume_cursor = codec.find_resume_cursor(cursor);
+  if (!resume_cursor) return std::nullopt;
+  HttpResponse response =
+      make_json_response({{"error",
+                           {{"code", "revoked_cursor"},
+                            {"message", describe_failure([&] { codec.decode_cursor(cursor); })},
+                            {"first_revoked_index", codec.decode_cursor(*resume_cursor) + 1},
+                            {"resume_cursor", *resume_cursor}}}});
+  response.status = HttpStatus::conflict;
+  return response;
+}
+
 void respond_with_error(const HttpResponder& respond, HttpStatus status, const std::string& message) {
   respond([status, message] { return make_error_response(status, message); });
 }
@@ -128,8 +132,6 @@ GatewayApi::GatewayApi(Client& client, const GatewayMonitor& monitor, TaskRunner
       timeout_(timeout),
       file_options_(std::move(file_options)) {
   file_options_.member = client.get_name();
-  file_options_.precedes_branch_admission =
-      std::bind_front(&BranchAdmissions::precedes_admission, BranchAdmissions(client));
 }
 
 void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respond) const {
@@ -143,7 +145,7 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
   static const std::vector<Route> routes = {
       {"POST",
        {"v1", "transfers"},
-       {"receipt", "confirm_new", "mode", "priority", "expires_at", "approval"},
+       {"receipt", "confirm_new", "mode", "priority", "expires_at"},
        &GatewayApi::post_transfers,
        true},
       {"GET",
@@ -163,22 +165,8 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
       {"GET", {"v1", "transactions", "*", "payload"}, {"allow_mismatch"}, &GatewayApi::get_payload},
       {"GET",
        {"v1", "incoming-payments"},
-       {"cursor", "limit", "wait", "follow", "receipt", "payloads", "format"},
+       {"cursor", "limit", "wait", "follow", "receipt", "payloads"},
        &GatewayApi::get_incoming_payments},
-      {"GET",
-       {"v1", "incoming-payments", "*"},
-       {"reference", "created_at", "receipt", "payloads", "min_commit_index"},
-       &GatewayApi::find_incoming_payment},
-      {"GET",
-       {"v1", "accounts"},
-       {"position", "limit", "balances", "min_commit_index"},
-       &GatewayApi::get_accounts},
-      {"POST", {"v1", "balances", "*"}, {"account", "receipt"}, &GatewayApi::post_balance, true},
-      {"GET",
-       {"v1", "statements", "*"},
-       {"account", "opening", "closing", "from", "to", "format"},
-       &GatewayApi::get_statement},
-      {"GET", {"v1", "history"}, {}, &GatewayApi::get_history},
       {"GET",
        {"v1", "outgoing-payments"},
        {"cursor", "limit", "wait", "follow", "receipt", "events", "payloads"},
@@ -196,20 +184,6 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
        {"reference", "created_at", "receipt", "priority", "expires_at"},
        &GatewayApi::post_amendment},
       {"POST", {"v1", "open-payments", "resume"}, {"pause_id", "receipt"}, &GatewayApi::post_resumption},
-      {"POST",
-       {"v1", "returns"},
-       {"payer", "reference", "created_at", "amount", "return_reference", "reason", "approval", "receipt"},
-       &GatewayApi::post_return},
-      {"POST", {"v1", "recalls"}, {"reference", "created_at", "reason", "receipt"}, &GatewayApi::post_recall},
-      {"POST",
-       {"v1", "recalls", "refuse"},
-       {"payer", "reference", "created_at", "reason", "receipt"},
-       &GatewayApi::post_recall_refusal},
-      {"GET",
-       {"v1", "incoming-recalls"},
-       {"cursor", "limit", "wait", "follow", "receipt", "payloads"},
-       &GatewayApi::get_incoming_recalls},
-      {"GET", {"v1", "keys"}, {"after_index", "min_commit_index"}, &GatewayApi::get_keys},
   };
   RequestTarget target = parse_request_target(request.target);
   const auto has_path = [&target](const Route& candidate) {
@@ -228,13 +202,14 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
     return respond_with_error(respond, HttpStatus::method_not_allowed,
                               fmt::format("this route requires {}", route->method));
   }
-  const TokenScope scope = route->method != "GET"              ? TokenScope::submit
-                           : route->components.front() == "v1" ? TokenScope::read
-                                                               : TokenScope::metrics;
-  // Whoever submits needs the history to verify the receipts.
-  if (route->handle_call != &GatewayApi::get_history ||
-      !request.scopes[static_cast<size_t>(TokenScope::submit)])
-    request.require_scope(scope);
+  const auto scope = static_cast<size_t>(route->method != "GET"              ? TokenScope::submit
+                                         : route->components.front() == "v1" ? TokenScope::read
+                                                                             : TokenScope::metrics);
+  if (!request.scopes[scope]) {
+    return respond_with_error(
+        respond, HttpStatus::forbidden,
+        fmt::format("this route requires a token with the scope {}", token_scope_names.at(scope)));
+  }
   for (const auto& [name, value] : target.parameters) {
     if (std::ranges::count(route->parameter_names, name) == 0) {
       throw_error(ErrorCode::invalid_argument, "query parameter {} is not one of {}", quote_text(name),
@@ -294,7 +269,6 @@ void GatewayApi::post_json_transfers(const Call& call) const {
   }
   JsonTransfers input =
       parse_json_transfers(call.request.body, *client_.get_context().get_configuration(), client_.get_name());
-  attach_call_approvals(client_, call.find_parameter("approval"), input.transfers);
   std::vector<std::string> references;
   references.reserve(input.transfers.size());
   for (const GatewayTransfer& item : input.transfers) references.push_back(item.transfer.reference);
@@ -348,25 +322,16 @@ void GatewayApi::post_payment_file(const Call& call) const {
       });
 }
 
-std::shared_ptr<const MemberDirectory> GatewayApi::get_member_directory(
-    const std::shared_ptr<const Configuration>& configuration) const {
-  const std::lock_guard lock(mutex_);
-  if (configuration != directory_configuration_) {
-    member_directory_ = std::make_shared<MemberDirectory>(*configuration, file_options_.bic_aliases);
-    directory_configuration_ = configuration;
-  }
-  return member_directory_;
-}
-
 void GatewayApi::submit_payment_file(const Call& call) const {
   const auto configuration = client_.get_context().get_configuration();
   PaymentFileOptions options = file_options_;
-  options.members = get_member_directory(configuration);
   options.condition =
       parse_queue_options({call.get_text("mode"), call.get_text("priority"), call.get_text("expires_at")});
   options.max_created_at = get_max_created_at();
   options.min_duplicate_window_seconds =
-      client_.get_context().get_configurations()->find_min_duplicate_window();
+      find_min_duplicate_window(*client_.get_context().get_configurations());
+  options.precedes_branch_admission =
+      std::bind_front(&BranchAdmissions::precedes_admission, BranchAdmissions(client_));
   std::istringstream input(call.request.body);
   const auto instructions = std::make_shared<Instructions>();
   const auto summary =
@@ -379,7 +344,6 @@ void GatewayApi::submit_payment_file(const Call& call) const {
       });
   for (const std::string& warning : summary.warnings) spdlog::warn("{}", warning);
   if (summary.format == PaymentFormat::iso20022) check_ledger_support();
-  attach_call_approvals(client_, call.find_parameter("approval"), *instructions);
   assign_identities(*instructions);
   const auto format_response = [configuration, format = summary.format,
                                 instructions](const InstructionAnswers& answers) {
@@ -404,7 +368,13 @@ void GatewayApi::check_ledger_support() const {
 }
 
 ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {
-  return call.create_reference_key(client_.get_name(), call.get_reference());
+  const auto created_at = call.find_parameter("created_at");
+  if (!is_printable_ascii(normalize_reference(call.get_reference()))) {
+    throw_error(ErrorCode::invalid_argument, "reference {} is not printable ASCII",
+                quote_text(call.get_reference()));
+  }
+  return {client_.get_name(), call.get_reference(),
+          created_at ? std::optional(parse_timestamp(*created_at)) : std::nullopt};
 }
 
 void GatewayApi::read_status(const StatusQuery& query, Callback<TransferAnswer> callback) const {
@@ -449,14 +419,17 @@ void GatewayApi::get_receipt(const Call& call) const {
               make_response_callback<TransferAnswer>(call.respond, format_response));
 }
 
-void GatewayApi::get_history(const Call& call) const {
-  using SharedConfiguration = std::shared_ptr<const Configuration>;
-  const auto format_response = [&context = client_.get_context()](const SharedConfiguration& /*latest*/) {
-    return HttpResponse{HttpStatus::ok, "text/plain; charset=utf-8",
-                        format_configuration_history(*context.get_configurations())};
+void GatewayApi::get_balance(const Call& call) const {
+  const BalanceQuery query{call.find_parameter("account").value_or(client_.get_name()), call.get_identifier(),
+                           call.get_min_commit_index()};
+  if (!is_printable_ascii(query.account)) {
+    throw_error(ErrorCode::invalid_argument, "account {} is not printable ASCII", quote_text(query.account));
+  }
+  const uint8_t minor_digits = get_minor_digits(*client_.get_context().get_configuration(), query.currency);
+  const auto format_response = [query, minor_digits](const BalanceAnswer& answer) {
+    return make_json_response(describe_balance(query, answer, minor_digits));
   };
-  client_.refresh_configuration_async(
-      make_response_callback<SharedConfiguration>(call.respond, format_response));
+  client_.get_balance_async(query, make_response_callback<BalanceAnswer>(call.respond, format_response));
 }
 
 void GatewayApi::get_payload(const Call& call) const {
@@ -477,6 +450,62 @@ void GatewayApi::get_payload(const Call& call) const {
   };
   client_.get_signed_transfer_async(id.index,
                                     make_response_callback<SignedTransfer>(call.respond, format_response));
+}
+
+void GatewayApi::get_incoming_payments(const Call& call) const {
+  answer_feed_query(call, is_incoming_payment);
+}
+
+void GatewayApi::get_outgoing_payments(const Call& call) const {
+  answer_feed_query(call, [](std::string_view member, const Leaf& leaf) {
+    const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
+    return fields.member == member &&
+           (leaf.kind == EntryKind::event || fields.operation == Operation::transfer);
+  });
+}
+
+void GatewayApi::answer_feed_query(const Call& call,
+                                   bool (*selects_leaf)(std::string_view member, const Leaf&)) const {
+  const std::string cursor = call.find_parameter("cursor").value_or("0");
+  const uint64_t limit = parse_decimal("limit", call.find_parameter("limit").value_or("1000"));
+  if (limit == 0 || limit > max_page_transfer_count) {
+    throw_error(ErrorCode::invalid_argument, "limit is {}, expected 1 to {}", limit, max_page_transfer_count);
+  }
+  const WatchQuery query{
+      .member = client_.get_name(),
+      .cursor = cursor == "now" ? std::nullopt : std::optional(parse_decimal("cursor", cursor)),
+      .max_count = static_cast<uint32_t>(limit),
+      .wait = call.get_flag("wait") || call.get_flag("follow") ? max_watch_wait : Duration(),
+      .includes_events = call.get_flag("events"),
+      .includes_payloads = call.get_flag("payloads"),
+      .is_following = call.get_flag("follow")};
+  const auto format_response = [member = query.member, selects_leaf, &context = client_.get_context(),
+                                include_receipt = call.get_flag("receipt")](const TransferPage& page) {
+    Json payments = Json::array();
+    ReceiptFormatter formatter;
+    for (size_t offset = 0; offset < page.receipts.size(); ++offset) {
+      const Receipt& receipt = page.receipts[offset];
+      if (!selects_leaf(member, receipt.get_leaf())) continue;
+      payments.push_back(
+          describe_answer({TransferStatus::committed, std::nullopt, receipt}, include_receipt, formatter));
+      payments.back()["cursor"] = page.get_cursor(receipt);
+      if (page.payloads.empty()) continue;
+      add_payload_report(*context.get_configurations(), *receipt.get_range().configuration,
+                         receipt.get_leaf(), find_payload(page, offset), payments.back());
+    }
+    return make_json_response({{"payments", std::move(payments)},
+                               {"next_cursor", page.next_cursor},
+                               {"is_at_end", page.is_at_end}});
+  };
+  client_.read_transfers_async(
+      query, [&context = client_.get_context(), first_cursor = query.cursor.value_or(0),
+              respond = call.respond, format_response](Result<TransferPage> result) {
+        if (std::holds_alternative<Error>(result)) {
+          if (auto response = find_revocation_response(*context.get_configurations(), first_cursor))
+            return respond([response] { return *response; });
+        }
+        make_response_callback<TransferPage>(respond, format_response)(std::move(result));
+      });
 }
 
 }  // namespace lemark

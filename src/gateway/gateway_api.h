@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <mutex>
 
 #include "gateway/gateway_monitor.h"
@@ -30,40 +29,16 @@ class GatewayApi {
   void post_payment_file(const Call& call) const;
   void submit_payment_file(const Call& call) const;
   void check_ledger_support() const;
-  std::shared_ptr<const MemberDirectory> get_member_directory(
-      const std::shared_ptr<const Configuration>& configuration) const;
   void get_transfer(const Call& call) const;
   void get_transaction(const Call& call) const;
   void get_receipt(const Call& call) const;
-  void get_history(const Call& call) const;
+  void get_balance(const Call& call) const;
   void get_health(const Call& call) const;
   void get_metrics(const Call& call) const;
   void get_payload(const Call& call) const;
-
-  // These are in account_routes.cc.
-  void get_accounts(const Call& call) const;
-  void get_balance(const Call& call) const;
-  void post_balance(const Call& call) const;
-  void get_statement(const Call& call) const;
-  // Runs `build_response`, which may block, as a task. Throws Error(overloaded) if too many are in progress.
-  void run_report(const Call& call, std::function<HttpResponse()> build_response) const;
-
-  // These are in feed_routes.cc.
-  void find_incoming_payment(const Call& call) const;
   void get_incoming_payments(const Call& call) const;
   void get_outgoing_payments(const Call& call) const;
-  void get_incoming_recalls(const Call& call) const;
-  void answer_feed_query(const Call& call, bool includes_events,
-                         bool (*selects_leaf)(std::string_view member, const Leaf&)) const;
-
-  // These are in return_routes.cc.
-  void post_return(const Call& call) const;
-  void post_recall(const Call& call) const;
-  void post_recall_refusal(const Call& call) const;
-  // Looks up the call's settled payment, and submits what `create_request` returns. An answer has a receipt.
-  void submit_related_request(const Call& call, Operation operation,
-                              std::function<TransferRequest(const Receipt&)> create_request,
-                              Callback<TransferAnswer> callback) const;
+  void answer_feed_query(const Call& call, bool (*selects_leaf)(std::string_view member, const Leaf&)) const;
 
   // These are in open_payment_routes.cc.
   void get_open_payments(const Call& call) const;
@@ -72,8 +47,6 @@ class GatewayApi {
   void post_resumption(const Call& call) const;
   // Calls `handle_payment` if the call's reference has a receipt, and otherwise responds with an error.
   void look_up_payment(const Call& call, std::function<void(const TransferAnswer&)> handle_payment) const;
-
-  void get_keys(const Call& call) const;  // It is in key_routes.cc.
 
   ReferenceKey parse_reference_key(const Call& call) const;
   // Also finds the payment of a resend that has another reference.
@@ -85,12 +58,9 @@ class GatewayApi {
   TaskRunner run_task_;
   Duration timeout_;
   PaymentFileOptions file_options_;
-  mutable std::atomic<size_t> report_count_ = 0;
-  mutable std::mutex mutex_;  // Guards the next three.
   // The history with which check_iso20022_support has passed. A disaster recovery can revoke an import.
+  mutable std::mutex mutex_;
   mutable std::shared_ptr<const ConfigurationHistory> checked_history_;
-  mutable std::shared_ptr<const Configuration> directory_configuration_;
-  mutable std::shared_ptr<const MemberDirectory> member_directory_;
 };
 
 }  // namespace lemark

@@ -2,7 +2,6 @@
 
 // What the handlers of GatewayApi share.
 
-#include "api/reference.h"
 #include "common/text.h"
 #include "gateway/gateway_api.h"
 #include "presentation/formats.h"
@@ -27,39 +26,9 @@ struct GatewayApi::Call {
       throw_error(ErrorCode::invalid_argument,
                   "a slash in the path may be part of the reference; use the query parameter reference");
     }
-    return get_reference_parameter();
-  }
-  std::string get_reference_parameter() const {
-    std::string reference = get_text("reference");
+    std::string reference = find_parameter("reference").value_or("");
     if (reference.empty()) throw_error(ErrorCode::invalid_argument, "query parameter reference is missing");
     return reference;
-  }
-  ReferenceKey create_reference_key(const std::string& member, const std::string& reference) const {
-    if (!is_printable_ascii(normalize_reference(reference)))
-      throw_error(ErrorCode::invalid_argument, "reference {} is not printable ASCII", quote_text(reference));
-    const auto created_at = find_parameter("created_at");
-    return {member, reference, created_at ? std::optional(parse_timestamp(*created_at)) : std::nullopt};
-  }
-  // The default is the settlement account of `member`.
-  std::string get_account(const std::string& member) const {
-    std::string account = find_parameter("account").value_or(member);
-    if (!is_printable_ascii(account))
-      throw_error(ErrorCode::invalid_argument, "account {} is not printable ASCII", quote_text(account));
-    return account;
-  }
-  uint32_t get_limit(uint32_t max_limit) const {
-    const uint64_t limit = parse_decimal("limit", find_parameter("limit").value_or("1000"));
-    if (limit == 0 || limit > max_limit)
-      throw_error(ErrorCode::invalid_argument, "limit is {}, expected 1 to {}", limit, max_limit);
-    return static_cast<uint32_t>(limit);
-  }
-  // The default is the first of `names`.
-  std::string get_format(const std::vector<std::string>& names) const {
-    std::string format = find_parameter("format").value_or(names.front());
-    if (std::ranges::count(names, format) == 0)
-      throw_error(ErrorCode::invalid_argument, "format {} is not one of {}", quote_text(format),
-                  fmt::join(names, ", "));
-    return format;
   }
   LogIndex get_min_commit_index() const {
     return parse_decimal("min_commit_index", find_parameter("min_commit_index").value_or("0"));
@@ -93,9 +62,6 @@ inline Json describe_answer(const TransferAnswer& answer, bool include_receipt, 
   if (answer.payment_state) output["payment_state"] = format_payment_state(*answer.payment_state);
   return output;
 }
-
-// Responds with the receipt of a command, and with the status 409 unless it is applied.
-Callback<TransferAnswer> make_command_callback(const HttpResponder& respond, bool include_receipt);
 
 // Returns a client callback that responds with the error, or with format_response(value) on an HTTP thread.
 template <typename Value, typename Formatter>

@@ -4,8 +4,6 @@
 
 #include <condition_variable>
 
-#include "client/key_commands.h"
-
 namespace lemark {
 namespace {
 
@@ -14,14 +12,6 @@ constexpr std::chrono::seconds result_lifetime{5};
 
 prometheus::Gauge& register_gauge(prometheus::Registry& registry, const char* name, const char* help) {
   return prometheus::BuildGauge().Name(name).Help(help).Register(registry).Add({});
-}
-
-std::optional<Error> find_signer_failure(const Result<std::optional<ListedKey>>& result) {
-  if (const auto* error = std::get_if<Error>(&result)) return *error;
-  const auto& key = std::get<std::optional<ListedKey>>(result);
-  if (!key || key->state == KeyState::active) return std::nullopt;
-  return Error(ErrorCode::permission_denied,
-               fmt::format("the signing key is {}", format_key_state(key->state)));
 }
 
 }  // namespace
@@ -61,13 +51,9 @@ void GatewayMonitor::start_probe(Client& client) {
     if (std::holds_alternative<Error>(configuration)) return record_probe(client.get_name(), configuration);
     client.read_transfers_async(
         {.member = client.get_name(), .cursor = std::nullopt},
-        [this, &client, configuration](const Result<TransferPage>& page) {
-          if (const auto* error = std::get_if<Error>(&page)) return record_probe(client.get_name(), *error);
-          // With a tls_key, those reads say nothing about the key that signs.
-          find_own_key_async(client, [this, member = client.get_name(), configuration](const auto& key) {
-            const std::optional<Error> error = find_signer_failure(key);
-            error ? record_probe(member, *error) : record_probe(member, configuration);
-          });
+        [this, member = client.get_name(), configuration](const Result<TransferPage>& page) {
+          const auto* error = std::get_if<Error>(&page);
+          error == nullptr ? record_probe(member, configuration) : record_probe(member, *error);
         });
   });
 }

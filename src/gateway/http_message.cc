@@ -62,19 +62,6 @@ HttpStatus to_http_status(ErrorCode code) {
 
 }  // namespace
 
-void HttpRequest::require_scope(TokenScope scope) const {
-  const auto index = static_cast<size_t>(scope);
-  if (!scopes[index])
-    throw_error(ErrorCode::permission_denied, "this route requires a token with the scope {}",
-                token_scope_names.at(index));
-}
-
-std::string remove_target_origin(std::string target) {
-  if (absl::StartsWithIgnoreCase(target, "http://") || absl::StartsWithIgnoreCase(target, "https://"))
-    target.erase(0, target.find_first_of("/?", target.find("//") + 2));
-  return target;
-}
-
 RequestTarget parse_request_target(std::string_view target) {
   using TextPair = std::pair<absl::string_view, absl::string_view>;
   const TextPair path_and_query =

@@ -37,9 +37,6 @@ struct HttpRequest {
   std::string media_type;  // In lower case, without parameters.
   std::string body;
   TokenScopes scopes;
-
-  // Throws Error(permission_denied) unless the request's token has `scope`.
-  void require_scope(TokenScope scope) const;
 };
 
 // These need no token, which would let a monitoring system spend money. Metrics need it unless the peer is
@@ -51,7 +48,6 @@ struct HttpResponse {
   HttpStatus status = HttpStatus::ok;
   std::string content_type;
   std::string body;
-  std::vector<std::pair<std::string, std::string>> headers;
 };
 
 // Answers one request, once, from any thread. The server calls its argument on an HTTP thread, and turns
@@ -66,9 +62,6 @@ struct RequestTarget {
   std::map<std::string, std::string> parameters;
   bool has_empty_component = false;  // `components` omits it.
 };
-
-// Removes the scheme and the host of a target in absolute form, which RFC 9112 requires a server to accept.
-std::string remove_target_origin(std::string target);
 
 // Throws Error(invalid_argument) for a malformed escape or a repeated parameter.
 RequestTarget parse_request_target(std::string_view target);

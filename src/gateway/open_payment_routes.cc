@@ -32,18 +32,22 @@ bool has_outcome(const TransferAnswer& answer, Outcome outcome) {
   return answer.receipt.value().get_transfer().result.outcome == outcome;
 }
 
-}  // namespace
-
 Callback<TransferAnswer> make_command_callback(const HttpResponder& respond, bool include_receipt) {
   return make_response_callback<TransferAnswer>(respond, [include_receipt](const TransferAnswer& answer) {
     return format_command_response(answer, has_outcome(answer, Outcome::settled), include_receipt);
   });
 }
 
+}  // namespace
+
 void GatewayApi::get_open_payments(const Call& call) const {
+  const uint64_t limit = parse_decimal("limit", call.find_parameter("limit").value_or("1000"));
+  if (limit == 0 || limit > max_listed_payment_count)
+    throw_error(ErrorCode::invalid_argument, "limit is {}, expected 1 to {}", limit,
+                max_listed_payment_count);
   const OpenPaymentsQuery query{
       .after_index = parse_decimal("after_index", call.find_parameter("after_index").value_or("0")),
-      .max_count = call.get_limit(max_listed_payment_count),
+      .max_count = static_cast<uint32_t>(limit),
       .min_commit_index = call.get_min_commit_index()};
   const auto format_response = [&context = client_.get_context()](const OpenPaymentsAnswer& page) {
     const auto configuration = context.get_configuration();

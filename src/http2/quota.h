@@ -38,9 +38,6 @@ struct QuotaLimits {
   size_t max_buffered_bytes = size_t{128} << 20;
   // Faster input is read later. Frames, messages and calls count as additional bytes.
   uint64_t max_input_bytes_per_second = 1'000'000'000;
-  // Several keys share the quota, so the connection of one that has lost it is closed, with all that it
-  // holds.
-  bool closes_former_users = false;
 };
 
 // What one party may use of a server, over all of its connections. Thread-safe.

@@ -21,7 +21,6 @@ constexpr auto max_read_duration = std::chrono::milliseconds(1);
 constexpr auto accept_retry_delay = std::chrono::milliseconds(50);
 constexpr auto handshake_timeout = std::chrono::seconds(20);
 constexpr auto keepalive_interval = std::chrono::seconds(10);
-constexpr auto quota_check_interval = std::chrono::milliseconds(500);
 constexpr QuotaLimits unknown_key_limits{.max_connection_count = 256,
                                          .max_buffered_bytes = size_t{8} << 20,
                                          .max_input_bytes_per_second = 20'000'000};
@@ -56,23 +55,10 @@ class Server::ServerConnection final : public Connection {
   std::shared_ptr<Stream> accept_call(const CallHeaders& headers) override {
     // Governance may have added or removed the key since the handshake.
     assign_quota();
-    if (quota_->limits.closes_former_users && !std::exchange(is_quota_checked_, true))
-      schedule_quota_check(quota_);
     return server_.options_.accept_call({headers, client_key_, *loop_, loop_index_});
   }
 
   void handle_close() override { table_->remove_socket(table_key_); }
-
-  void schedule_quota_check(std::shared_ptr<Quota> quota) {
-    loop_->schedule_task(Clock::now() + quota_check_interval,
-                         [weak_self = weak_from_this(), this, quota = std::move(quota)] {
-                           const auto self = weak_self.lock();
-                           if (!self || is_closed()) return;
-                           if (server_.options_.find_quota(client_key_.value()) == quota)
-                             return schedule_quota_check(quota);
-                           close_connection("the client's key has lost its rights");
-                         });
-  }
 
   void assign_quota() {
     std::shared_ptr<Quota> quota = client_key_ ? server_.options_.find_quota(*client_key_) : nullptr;
@@ -89,7 +75,6 @@ class Server::ServerConnection final : public Connection {
   SocketTable::Key table_key_;
   std::optional<PublicKey> client_key_;
   size_t loop_index_ = 0;
-  bool is_quota_checked_ = false;
 };
 
 // Runs on the first handshake loop.

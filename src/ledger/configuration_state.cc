@@ -177,16 +177,10 @@ uint64_t get_debit_cap(const Configuration& configuration, std::string_view name
   return 0;
 }
 
-const MemberRecord* find_batch_member(const Configuration& configuration, const SignedBatch& batch) {
-  const MemberRecord* member = configuration.find_member(batch.member);
-  const bool is_active =
-      member != nullptr && !member->is_suspended && batch.rules_version <= configuration.rules_version;
-  return is_active ? member : nullptr;
-}
-
 bool is_batch_authorized(const Configuration& configuration, const SignedBatch& batch) {
-  const MemberRecord* member = find_batch_member(configuration, batch);
-  return member != nullptr && member->public_key == batch.public_key;
+  const MemberRecord* member = configuration.find_member(batch.member);
+  return member != nullptr && !member->is_suspended && member->public_key == batch.public_key &&
+         batch.rules_version <= configuration.rules_version;
 }
 
 }  // namespace lemark

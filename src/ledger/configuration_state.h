@@ -56,9 +56,8 @@ SharedConfigurationState apply_control_entries(const SharedConfigurationState& s
 // The debit cap of account (name, currency), which is 0 unless it is a settlement account.
 uint64_t get_debit_cap(const Configuration& configuration, std::string_view name, std::string_view currency);
 
-// Returns the member of `batch`, unless that is suspended or the rules_version lacks one of its operations.
-const MemberRecord* find_batch_member(const Configuration& configuration, const SignedBatch& batch);
-// True if that member's configuration key has signed `batch`. Format version 4 also has delegated keys.
+// True if `batch` is signed with the current key of a member that is not suspended, and the
+// configuration's rules_version has each of its operations.
 bool is_batch_authorized(const Configuration& configuration, const SignedBatch& batch);
 
 }  // namespace lemark

@@ -5,16 +5,13 @@
 
 #include "common/codec.h"
 #include "common/error.h"
-#include "receipt/recovery.h"
 #include "wire/snapshot_entry.h"
 
 namespace lemark {
 namespace {
 
-// In transfers. Each stage reads what the previous one has prefetched. Longer distances, and prefetches in
-// groups, were slower (journal/serial-time-of-a-payment.md).
-constexpr size_t input_prefetch_distance = 6;
-constexpr size_t slot_prefetch_distance = 2;
+// Prefetches are issued back to back for this many transfers, so that their page walks overlap.
+constexpr size_t prefetch_group_size = 32;
 
 TransferResult make_retry_result(LogIndex index) {
   return {Disposition::retry, {.detail = static_cast<int64_t>(index)}};
@@ -51,18 +48,11 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
 void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
   if (entry.kind == EntryKind::governance) {
     const Proposal proposal = decode_value<SignedProposal>(entry.body).proposal;
-    if (proposal.find_resume_checkpoint() != nullptr) {
-      has_recovery_ = true;
-      changes_.end.epoch_tag = make_recovery(proposal).get_epoch_tag();
-    }
+    has_recovery_ |= proposal.find_resume_checkpoint() != nullptr;
     if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery))
       changes_.end.time.apply_reset(reset->time);
-    if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery)) {
-      const Configuration& previous = state_.get_latest().configuration_state->configuration;
-      changes_.end.time.apply_recovery(
-          epoch->first_term,
-          std::min(previous.duplicate_window_seconds, get_configuration().duplicate_window_seconds));
-    }
+    if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery))
+      changes_.end.time.apply_recovery(epoch->first_term);
   }
   if (entry.kind != EntryKind::snapshot) return;
   if (const auto attestation = parse_snapshot_entry(entry.body)) {
@@ -93,8 +83,6 @@ FrameOutput FrameExecutor::execute_entries() {
     state_.get_latest().verify_configuration();
     changes_.end.configuration_checksum = compute_configuration_checksum(*changes_.end.configuration_state);
     state_.accounts.apply_configuration(get_configuration());
-    supersede_keys(state_.tables, state_.get_latest().configuration_state->configuration, get_configuration(),
-                   output_.first_index);
   }
   for (const KeySet set : all_key_sets) {
     for (const PermanentKey& key : imported_keys_[set])
@@ -102,42 +90,13 @@ FrameOutput FrameExecutor::execute_entries() {
   }
   frame_state_.emplace(get_configuration(), state_.accounts, state_.tables, changes_.movements);
   output_.ends_with_checkpoint = input_.ends_with_checkpoint;
-  if (has_recovery_ && has_version_4_) {
-    state_.tables.resident.get_table<LastRecovery>().store_record({.recovery_id = input_.term.get_number()});
-  }
+  if (has_recovery_) get_scheduler().pause_members(input_.term.get_number());
   execute_transfers();
-  if (!has_version_4_ && get_configuration().rules_version >= queue_rules_version)
-    request_configuration_counts();
   schedule_payments();
   if (output_.ends_with_checkpoint) ++output_.entry_count;
 
   if (output_.entry_count > 0) finish_frame();
   return std::move(output_);
-}
-
-void FrameExecutor::request_configuration_counts() {
-  auto next_result = output_.results.begin();
-  for (const SharedBatch& batch : input_.batches) {
-    for (const BatchItem& item : batch->items) {
-      auto& [disposition, result] = *next_result++;
-      if (input_.salt_key && batch->items.size() > 1 && disposition == Disposition::appended &&
-          has_salt_in_detail(item.fields.operation, result.outcome))
-        result.detail = 1;
-    }
-  }
-}
-
-void FrameExecutor::update_delegated_keys() {
-  const bool has_new_configuration =
-      changes_.end.configuration_state != state_.get_latest().configuration_state;
-  if (!has_new_configuration && prepared_->key_changes.empty()) return;
-  std::vector<RecordKey> key_ids;
-  for (const BatchItem* item : prepared_->key_changes) {
-    // The other two payloads start with the public key.
-    if (item->fields.operation != Operation::resume_keys)
-      key_ids.push_back(compute_key_id(ByteReader(item->payload).read_value<PublicKey>()));
-  }
-  changes_.end.keys = changes_.end.keys->copy_with_changes(state_.tables, key_ids);
 }
 
 void FrameExecutor::schedule_payments() {
@@ -176,45 +135,36 @@ void FrameExecutor::finish_frame() {
   end.last_id = {input_.term, get_next_index() - 1};
   if (input_.version < format_version_4) end.key_import.target_index = end.last_id.index;
   if (changes_.is_snapshot_point) changes_.tables = state_.tables.capture_snapshot(end.last_id.index);
-  update_delegated_keys();
   end.account_count = state_.accounts.get_account_count();
   end.savepoints = state_.tables.get_savepoints();
   changes_.update_checksums();
   state_.uncommitted.push_back(std::move(changes_));
 }
 
-inline std::optional<uint64_t> FrameExecutor::find_first_stream_key(size_t offset) const {
+std::optional<uint64_t> FrameExecutor::find_first_stream_key(size_t offset) const {
   const PreparedBatch* batch = prepared_->transfers[offset].batch;
   if (!batch->stream || (offset > 0 && prepared_->transfers[offset - 1].batch == batch)) return std::nullopt;
   return get_first_slot_key(state_.tables.limits, lookup_->transfer_keys[offset].member_key.high,
                             batch->stream->stream_id);
 }
 
-void FrameExecutor::prefetch_input(size_t offset) const {
-  if (offset >= prepared_->transfers.size()) return;
-  prefetch_bytes(get_object_bytes(std::span(&prepared_->transfers[offset], 1)));
-  prefetch_bytes(get_object_bytes(std::span(&lookup_->transfer_keys[offset], 1)));
-}
-
-[[gnu::flatten]] void FrameExecutor::prefetch_slots(size_t offset, PrefetchList& list) const {
-  if (offset >= prepared_->transfers.size()) return;
+void FrameExecutor::prefetch_slots(size_t offset) const {
   const OperationFields& fields = prepared_->transfers[offset].fields;
   const TransferKeys& keys = lookup_->transfer_keys[offset];
-  references_.prefetch_slot(references_.hash_key(keys.reference_key), list);
-  if (has_version_4_) get_guard().prefetch_slots(keys, list);
-  state_.accounts.prefetch_slot(fields.debtor_account.hash, list);
-  state_.accounts.prefetch_slot(fields.creditor_account.hash, list);
+  references_.prefetch_slot(references_.hash_key(keys.reference_key));
+  if (has_version_4_) get_guard().prefetch_slots(keys);
+  state_.accounts.prefetch_slot(fields.debtor_account.hash);
+  state_.accounts.prefetch_slot(fields.creditor_account.hash);
   if (const auto key = find_first_stream_key(offset))
-    state_.tables.resident.get_table<StreamSlot>().prefetch_slot(*key, list);
+    state_.tables.resident.get_table<StreamSlot>().prefetch_slot(*key);
 }
 
-[[gnu::flatten]] void FrameExecutor::prefetch_records(size_t offset, PrefetchList& list) const {
-  if (offset >= prepared_->transfers.size()) return;
+void FrameExecutor::prefetch_records(size_t offset) const {
   const OperationFields& fields = prepared_->transfers[offset].fields;
-  state_.accounts.prefetch_account(fields.debtor_account.hash, list);
-  state_.accounts.prefetch_account(fields.creditor_account.hash, list);
+  state_.accounts.prefetch_account(fields.debtor_account.hash);
+  state_.accounts.prefetch_account(fields.creditor_account.hash);
   if (const auto key = find_first_stream_key(offset))
-    state_.tables.resident.get_table<StreamSlot>().prefetch_record(*key, list);
+    state_.tables.resident.get_table<StreamSlot>().prefetch_record(*key);
 }
 
 void FrameExecutor::execute_transfers() {
@@ -224,21 +174,21 @@ void FrameExecutor::execute_transfers() {
   prefetch_bytes(get_object_bytes(prepared_->batches));
   prefetch_bytes(get_object_bytes(prepared_->texts));
   size_t batch_offset = 0;  // Of the current batch's first transfer.
-  PrefetchList list;
-  for (size_t offset = 0; offset < input_prefetch_distance; ++offset) prefetch_input(offset);
-  for (size_t offset = 0; offset < slot_prefetch_distance; ++offset) prefetch_slots(offset, list);
-  list.issue_prefetches();
-  for (size_t offset = 0; offset < transfers.size(); ++offset) {
-    prefetch_input(offset + input_prefetch_distance);
-    prefetch_slots(offset + slot_prefetch_distance, list);
-    prefetch_records(offset + 1, list);
-    list.issue_prefetches();
-    const PreparedBatch* batch = transfers[offset].batch;
-    if (offset > 0 && batch != transfers[offset - 1].batch) batch_offset = offset;
-    output_.results.push_back(
-        execute_transfer(transfers[offset], keys[offset], lookup_->identity_keys[offset]));
-    if (batch != ordered_batch_ && (offset + 1 == transfers.size() || transfers[offset + 1].batch != batch))
-      finish_skipped_batch(*batch, keys[offset], std::span(output_.results).subspan(batch_offset));
+  for (size_t begin = 0; begin < transfers.size(); begin += prefetch_group_size) {
+    const size_t end = std::min(begin + prefetch_group_size, transfers.size());
+    const size_t next_count = std::min(prefetch_group_size, transfers.size() - end);
+    prefetch_bytes(get_object_bytes(transfers.subspan(end, next_count)));
+    prefetch_bytes(get_object_bytes(keys.subspan(end, next_count)));
+    for (size_t offset = begin; offset < end; ++offset) prefetch_slots(offset);
+    for (size_t offset = begin; offset < end; ++offset) prefetch_records(offset);
+    for (size_t offset = begin; offset < end; ++offset) {
+      const PreparedBatch* batch = transfers[offset].batch;
+      if (offset > 0 && batch != transfers[offset - 1].batch) batch_offset = offset;
+      output_.results.push_back(
+          execute_transfer(transfers[offset], keys[offset], lookup_->identity_keys[offset]));
+      if (batch != ordered_batch_ && (offset + 1 == transfers.size() || transfers[offset + 1].batch != batch))
+        finish_skipped_batch(*batch, keys[offset], std::span(output_.results).subspan(batch_offset));
+    }
   }
 }
 
@@ -269,9 +219,7 @@ bool FrameExecutor::try_advance_stream(const StreamPosition& position, const Tra
 
 TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer, const TransferKeys& keys,
                                                const RecordKey& exact_key) {
-  if (transfer.batch->member == nullptr) return {Disposition::unauthorized};
-  if (transfer.batch->is_delegated && !key_guard_.is_signer_authorized(*transfer.batch))
-    return {Disposition::unauthorized};
+  if (!transfer.batch->is_authorized) return {Disposition::unauthorized};
   const bool has_key = has_version_4_ && get_guard().is_reference_used(keys);
   const bool is_used = has_key && transfer.duplicate_of == 0;
   if (transfer.created_at < changes_.end.time.retention_horizon)
@@ -312,28 +260,12 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
   if (has_version_4_ && (keys.is_hold || (!keys.has_identity() && get_guard().is_reference_held(keys))))
     return append_transfer(make_duplicate_result(0));
   if (input_.ledger_time > transfer.deadline) return append_transfer({Outcome::deadline_passed});
-  frame_state_->set_entry(
-      {get_next_index(), input_.ledger_time, transfer.created_at, changes_.end.epoch_tag});
-  if (transfer.fields.operation != Operation::transfer) {
-    frame_state_->set_original(transfer.batch->original.get(), keys.flag_keys[0],
-                               get_guard().is_original_returned(keys));
+  frame_state_->set_entry({get_next_index(), input_.ledger_time});
+  if (transfer.has_options) {
+    get_guard().forbid_reuse(keys, *transfer.item, get_next_index());
+    return append_transfer(get_scheduler().enter_payment(transfer));
   }
-  if (transfer.has_options) get_guard().forbid_reuse(keys, *transfer.item, get_next_index());
-  return append_transfer(transfer.needs_key_guard ? execute_guarded_request(transfer)
-                                                  : execute_request(transfer));
-}
-
-inline ExecutionResult FrameExecutor::execute_request(const PreparedTransfer& transfer) {
-  if (!transfer.has_options) return execute_operation(*frame_state_, transfer.fields);
-  return get_scheduler().enter_payment(transfer, changes_.end.time.precedes_recovery(transfer.created_at));
-}
-
-ExecutionResult FrameExecutor::execute_guarded_request(const PreparedTransfer& transfer) {
-  if (const std::optional<Outcome> rejection = key_guard_.find_rejection(transfer)) return {*rejection};
-  const ExecutionResult result = execute_request(transfer);
-  if (result.outcome == Outcome::settled || result.outcome == Outcome::queued)
-    key_guard_.charge_daily_limit(transfer);
-  return result;
+  return append_transfer(execute_operation(*frame_state_, transfer.fields));
 }
 
 ReferenceRecord FrameExecutor::make_identity_record(const PreparedTransfer& transfer,

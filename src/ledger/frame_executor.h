@@ -1,7 +1,6 @@
 #pragma once
 
 #include "ledger/frame_state.h"
-#include "ledger/key_guard.h"
 #include "ledger/ledger_state.h"
 #include "ledger/payment_guard.h"
 #include "ledger/payment_scheduler.h"
@@ -22,14 +21,10 @@ class FrameExecutor {
   void prepare_batches();
   void finish_frame();
   void execute_transfers();
-  // For a ledger that has rules version 2 before format version 4. See make_transfer_body.
-  void request_configuration_counts();
   // These take the offset of a transfer in the frame. Only the first of a batch has a stream key.
   std::optional<uint64_t> find_first_stream_key(size_t offset) const;
-  // These ignore an offset beyond the frame.
-  void prefetch_input(size_t offset) const;
-  void prefetch_slots(size_t offset, PrefetchList& list) const;
-  void prefetch_records(size_t offset, PrefetchList& list) const;
+  void prefetch_slots(size_t offset) const;
+  void prefetch_records(size_t offset) const;
   // `results` are those of `batch`, which has created no entry.
   void finish_skipped_batch(const PreparedBatch& batch, const TransferKeys& keys,
                             std::span<TransferResult> results);
@@ -40,9 +35,6 @@ class FrameExecutor {
   // `exact_key` is the identity key of the reference as it is spelled.
   TransferResult execute_transfer(const PreparedTransfer& transfer, const TransferKeys& keys,
                                   const RecordKey& exact_key);
-  // For a transfer that gets an entry, and is neither a duplicate nor late.
-  ExecutionResult execute_request(const PreparedTransfer& transfer);
-  ExecutionResult execute_guarded_request(const PreparedTransfer& transfer);
   ReferenceRecord make_identity_record(const PreparedTransfer& transfer, const TransferKeys& keys,
                                        const RecordKey& exact_key) const;
   // Returns the reason if a rule of version 4 skips the transfer. Otherwise records its entry for those
@@ -65,11 +57,10 @@ class FrameExecutor {
         state_.tables, lookup_->stored_keys, {output_.previous_term, output_.first_index - 1}, input_.term};
   }
   PaymentScheduler get_scheduler() {
-    return {frame_state_.value(), state_.accounts, state_.tables, input_.ledger_time, changes_.end.epoch_tag};
+    return {frame_state_.value(), state_.accounts, state_.tables, input_.ledger_time};
   }
   // Notes what the frame has changed for the open payments, and runs the scheduler if that is due.
   void schedule_payments();
-  void update_delegated_keys();
   void append_leaves();
   LogIndex get_next_index() const { return output_.first_index + output_.entry_count; }
 
@@ -82,7 +73,6 @@ class FrameExecutor {
   SharedPreparedTransfers prepared_ = input_.prepared;
   KeyLists imported_keys_;
   bool has_recovery_ = false;
-  KeyGuard key_guard_{state_.tables, input_.ledger_time};
   FrameChanges changes_;
   FrameOutput output_;
   std::optional<FrameState> frame_state_;         // Set once the frame's configuration is known.

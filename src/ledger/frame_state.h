@@ -26,29 +26,15 @@ class FrameState final : public OperationState {
   // Later savepoints become invalid.
   void roll_back_to(const FrameSavepoint& savepoint);
 
-  const Configuration& get_configuration() const { return configuration_; }
   void set_entry(EntryContext entry) { entry_ = entry; }
-  // For the next request. `original` may be null, and `return_key` is its get_return_key.
-  void set_original(const OriginalPayment* original, const PermanentKey& return_key, bool is_returned) {
-    original_ = original;
-    return_key_ = return_key;
-    is_original_returned_ = is_returned;
-  }
 
   EntryContext get_entry() const override { return entry_; }
   bool has_currency(std::string_view code) override;
-  const PublicKey& get_configuration_key(std::string_view member) const override {
-    return configuration_.find_member(member)->public_key;
-  }
   std::optional<AccountView> find_account(const HashedAccountName& account,
                                           std::string_view currency) const override;
   bool can_open_account(std::string_view member) const override;
   void add_account(std::string_view name, std::string_view currency) override;
   void move_money(AccountId debtor, AccountId creditor, int64_t amount_minor) override;
-  const OriginalPayment* find_original() const override { return original_; }
-  bool is_original_returned() const override { return is_original_returned_; }
-  void mark_original_returned() override { tables_.store_key(KeySet::flags, return_key_, entry_.index); }
-  uint64_t get_partial_return_limit() const override { return tables_.limits.partial_return_count; }
 
  private:
   AnyKeyedTable& get_any_table(TableNumber table_number) override;
@@ -58,9 +44,6 @@ class FrameState final : public OperationState {
   LedgerTables& tables_;
   std::vector<Movement>& movements_;
   EntryContext entry_;
-  const OriginalPayment* original_ = nullptr;
-  PermanentKey return_key_;
-  bool is_original_returned_ = false;
   std::array<char, Account::currency_bytes> last_currency_{};  // The last that has_currency has found.
 };
 

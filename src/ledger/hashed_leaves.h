@@ -11,8 +11,6 @@ struct HashedLeaves {
   HashedRange nodes;
   std::vector<EntryPayment>
       payments;  // No leaf has them, and history would have to decompress the batches again.
-  std::vector<Outcome> rejections;             // Of the rejected entries, for the metrics.
-  std::vector<Operation> returns_and_recalls;  // The same of the accepted requests with an original.
 };
 using SharedHashedLeaves = std::shared_ptr<const HashedLeaves>;
 

@@ -5,7 +5,6 @@
 #include "api/reference.h"
 #include "common/codec.h"
 #include "ledger/frame_executor.h"
-#include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
@@ -58,7 +57,6 @@ void commit_first_frame(LedgerState& state) {
       state.accounts.prefetch_movement(movements[offset + prefetch_distance]);
     state.accounts.commit_movement(movements[offset]);
   }
-  state.recent_movements.add_frame(state.committed.last_id.index, changes.end.last_id.index, movements);
   state.open_delta.checksum += changes.movement_checksum;
   if (!changes.movements.empty()) state.open_delta.movements.push_back(std::move(changes.movements));
   for (size_t id = state.committed.account_count; id < changes.end.account_count; ++id) {
@@ -119,7 +117,6 @@ Ledger::Ledger(const LedgerSummary& summary, SharedStoredReferences references, 
   state_->committed.key_import = summary.manifest_version >= permanent_keys_manifest_version
                                      ? summary.key_import
                                      : KeyImportProgress{.target_index = summary.last_id.index};
-  state_->committed.epoch_tag = compute_epoch_tag(summary.configuration_state.history);
   state_->committed.has_version_4 = summary.manifest_version >= format_version_4;
 }
 
@@ -127,22 +124,13 @@ void Ledger::restore_account(std::string_view name, std::string_view currency, A
   state_->accounts.append_unindexed_account(name, currency, balance);
 }
 
-void Ledger::restore_table_piece(ByteView piece) {
-  state_->tables.restore_piece(piece);
-  if (piece.front() != MemberKey::table_number) return;
-  for (ByteReader reader(piece.subspan(1)); !reader.get_remaining().empty();) {
-    RecordKey& key_id = state_->restored_key_ids.emplace_back();
-    ByteReader(reader.read_raw(sizeof(MemberKey))).read_fields(key_id.high, key_id.low);
-  }
-}
+void Ledger::restore_table_piece(ByteView piece) { state_->tables.restore_piece(piece); }
 
 void Ledger::set_limits(const ExecutionLimits& limits) { state_->tables.limits = limits; }
 
 void Ledger::finish_restore() {
   state_->committed.savepoints = state_->tables.get_savepoints();
   state_->tables.commit_through(state_->committed.savepoints, state_->committed.last_id.index);
-  state_->committed.keys =
-      DelegatedKeys().copy_with_changes(state_->tables, std::exchange(state_->restored_key_ids, {}));
   state_->accounts.index_all_accounts();
   state_->accounts.apply_configuration(*get_configuration());
   state_->committed.account_count = state_->accounts.get_account_count();
@@ -235,19 +223,6 @@ const SharedStoredReferences& Ledger::get_stored_references() const { return sta
 const KeyImportProgress& Ledger::get_key_import() const { return state_->get_latest().key_import; }
 
 const KeyImportProgress& Ledger::get_committed_key_import() const { return state_->committed.key_import; }
-
-const SharedDelegatedKeys& Ledger::get_keys() const { return state_->get_latest().keys; }
-
-const SharedDelegatedKeys& Ledger::get_committed_keys() const { return state_->committed.keys; }
-
-KeysAnswer Ledger::list_committed_keys(const KeysQuery& query) const {
-  const FrameBoundary& committed = state_->committed;
-  const MemberRecord* member = committed.configuration_state->configuration.find_member(query.member);
-  if (member == nullptr) throw_error(ErrorCode::not_found, "{} is not a member", query.member);
-  KeysAnswer answer = committed.keys->list_keys(*member, query.after_index);
-  answer.commit_index = committed.last_id.index;
-  return answer;
-}
 
 const MerkleTree& Ledger::get_tree() const { return state_->tree; }
 
@@ -395,16 +370,6 @@ std::optional<AccountState> Ledger::find_committed_account(std::string_view name
   // The two differ while a change of the cap is uncommitted.
   if (debit_cap_minor != account.debit_cap_minor) committed.verify_configuration();
   return AccountState{account.committed.balance_minor, debit_cap_minor, account.committed.sequence};
-}
-
-std::optional<AccountState> Ledger::find_earlier_account(std::string_view name, std::string_view currency,
-                                                         LogIndex index) const {
-  const AccountId id = state_->accounts.find_account(name, currency);
-  if (id >= state_->committed.account_count) return std::nullopt;
-  const std::optional<AccountBalance> balance = state_->recent_movements.find_balance(
-      id, state_->accounts.get_account(id).committed, state_->committed.last_id.index, index);
-  if (!balance) return std::nullopt;
-  return AccountState{.balance_minor = balance->balance_minor, .sequence = balance->sequence};
 }
 
 }  // namespace lemark

@@ -3,10 +3,8 @@
 #include <memory>
 #include <optional>
 
-#include "api/account_list.h"
 #include "api/open_payments.h"
 #include "ledger/configuration_state.h"
-#include "ledger/delegated_keys.h"
 #include "ledger/ledger_delta.h"
 #include "ledger/prepared_transfers.h"
 #include "ledger/state_sample.h"
@@ -126,7 +124,6 @@ class Ledger {
   std::shared_ptr<const Configuration> get_configuration() const;
   const SharedConfigurationState& get_configuration_state() const;
   const KeyImportProgress& get_key_import() const;
-  const SharedDelegatedKeys& get_keys() const;
   PreparationBasis get_preparation_basis() const;
   SchedulerStatus get_scheduler_status() const;
   // False if no entry has opened a payment of `member`.
@@ -167,21 +164,13 @@ class Ledger {
   const SharedConfigurationState& get_committed_configuration_state() const;
   const LedgerTime& get_committed_time_state() const;
   const KeyImportProgress& get_committed_key_import() const;
-  const SharedDelegatedKeys& get_committed_keys() const;
   Timestamp get_committed_time() const;
   Timestamp get_committed_retention_horizon() const;
   std::optional<AccountState> find_committed_account(std::string_view name, std::string_view currency) const;
-  // Omits the debit cap. Nothing unless the account exists now, and a recently committed frame ends at
-  // `index`.
-  std::optional<AccountState> find_earlier_account(std::string_view name, std::string_view currency,
-                                                   LogIndex index) const;
-  AccountsAnswer list_committed_accounts(const AccountsQuery& query) const;
 
   // Nothing unless the transfer is an open payment.
   std::optional<PaymentState> find_committed_payment_state(const TransferFields& fields) const;
   OpenPaymentsAnswer list_committed_payments(const OpenPaymentsQuery& query) const;
-  // Throws Error(not_found) if query.member is unknown.
-  KeysAnswer list_committed_keys(const KeysQuery& query) const;
 
   // For the trace checks, which must not rely on the methods that answers use.
   StateReport report_committed_state() const;

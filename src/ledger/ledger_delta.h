@@ -29,9 +29,7 @@ struct LedgerSummary {
     return std::tie(self.last_id, self.frontier, self.time.ledger_time, self.time.retention_horizon,
                     self.configuration_state);
   }
-  static auto tie_version_4_fields(auto& self) {
-    return std::tuple_cat(LedgerTime::tie_version_4_fields(self.time), std::tie(self.key_import));
-  }
+  static auto tie_version_4_fields(auto& self) { return std::tie(self.time.confirmed_time, self.key_import); }
 };
 
 struct AccountName {

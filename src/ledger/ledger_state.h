@@ -9,7 +9,6 @@
 #include "ledger/configuration_state.h"
 #include "ledger/ledger.h"
 #include "ledger/ledger_tables.h"
-#include "ledger/recent_movements.h"
 #include "ledger/recent_variants.h"
 
 namespace lemark {
@@ -26,19 +25,16 @@ struct FrameBoundary {
   bool has_version_4 = false;      // Then no later frame has an earlier version.
   bool has_control_entry = false;  // Since the last checkpoint.
   uint8_t marker_version = 0;      // Of the last snapshot marker since the last snapshot point, or 0.
-  uint32_t epoch_tag = 0;          // compute_epoch_tag of the configuration history.
   KeyImportProgress key_import;
   uint64_t configuration_checksum = 0;
   uint64_t checksum = 0;
   StateSample sample;
-  SharedDelegatedKeys keys = get_empty_delegated_keys();
 
   uint64_t sum_fields() const {
-    uint64_t sum = sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon,
-                             account_count, has_version_4, has_control_entry, marker_version, epoch_tag,
-                             key_import.imported_index, key_import.target_index, key_import.lost_key_time);
-    sum +=
-        std::apply([](auto... words) { return sum_words(words...); }, LedgerTime::tie_version_4_fields(time));
+    uint64_t sum =
+        sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon, time.confirmed_time,
+                  account_count, has_version_4, has_control_entry, marker_version, key_import.imported_index,
+                  key_import.target_index, key_import.lost_key_time);
     for (const auto& [segment_count, record_count, replaced_count] : savepoints)
       sum += sum_words(segment_count, record_count, replaced_count);
     return sum;
@@ -69,8 +65,8 @@ struct LedgerState {
   const FrameBoundary& get_latest() const { return uncommitted.empty() ? committed : uncommitted.back().end; }
   // Searches the segments, newest first, and then `lookup`, whose source is stored_references. It skips the
   // segments' records of entries after `max_index`.
-  [[gnu::flatten]] const ReferenceRecord* find_record(const BatchLookup& lookup, const RecordKey& key,
-                                                      LogIndex max_index = UINT64_MAX) const {
+  const ReferenceRecord* find_record(const BatchLookup& lookup, const RecordKey& key,
+                                     LogIndex max_index = UINT64_MAX) const {
     const ReferenceRecord* record =
         tables.references.find_record(tables.references.hash_key(key), key, max_index);
     return record != nullptr ? record : lookup.find_record(key);
@@ -92,7 +88,6 @@ struct LedgerState {
   // As in SchedulerStatus. They affect no result.
   bool has_scheduler_backlog = false;
   uint64_t scheduler_run_count = 0;
-  std::vector<RecordKey> restored_key_ids;  // Until finish_restore.
   MerkleTree tree;
   FrameBoundary committed;
   std::deque<FrameChanges> uncommitted;
@@ -100,7 +95,6 @@ struct LedgerState {
   // These cover committed entries only.
   LedgerDelta open_delta;  // The accounts and movements since the last snapshot point.
   std::vector<LedgerDelta> closed_deltas;
-  RecentMovements recent_movements;
 };
 
 }  // namespace lemark

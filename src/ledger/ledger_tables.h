@@ -3,8 +3,6 @@
 #include "ledger/open_payment_table.h"
 #include "ledger/resident_table.h"
 #include "ledger/stream_order.h"
-#include "operations/member_key.h"
-#include "operations/original_payment.h"
 
 namespace lemark {
 
@@ -34,8 +32,7 @@ struct NettingCursor {
 
 // To add a table to the state, list its record type here.
 using ResidentTables =
-    ResidentTableList<StreamSlot, ImportCompletion, Reconciliation, OpenPayment, MemberQueue, NettingCursor,
-                      MemberKey, DailyUsage, KeyRing, LastRecovery, PartialReturn, PartialReturnCount>;
+    ResidentTableList<StreamSlot, ImportCompletion, Reconciliation, OpenPayment, MemberQueue, NettingCursor>;
 
 // The keyed state of execution. `references` and `keys` have a segment for each interval between snapshot
 // points that the stored references lack.
@@ -48,7 +45,7 @@ struct LedgerTables {
   // Returns nullptr unless an entry through `max_index` has stored `key` in a segment.
   const KeyRecord* find_key(KeySet set, const PermanentKey& key, LogIndex max_index = UINT64_MAX) const;
   void store_key(KeySet set, const PermanentKey& key, LogIndex index);
-  void prefetch_key(KeySet set, const PermanentKey& key, PrefetchList& list) const;
+  void prefetch_key(KeySet set, const PermanentKey& key) const;
 
   Savepoints get_savepoints() const;
   void roll_back_to(const Savepoints& savepoints);

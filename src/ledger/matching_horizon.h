@@ -15,7 +15,6 @@ struct ExecutionLimits {
   size_t open_payment_count = size_t{1} << 17;  // Per member.
   size_t scheduler_step_count = 64;  // After this many, a run of the scheduler starts no further round.
   size_t netting_candidate_count = 1024;
-  uint64_t partial_return_count = uint64_t{1} << 20;  // Per payee.
 };
 
 // The uses of a fingerprint or another key by the entries of one segment.

@@ -48,9 +48,6 @@ void OpenPaymentTable::add_to_indexes(const OpenPayment& payment) {
   MemberIndexes& member = members_[std::string(payment.get_member())];
   member.by_index.emplace(payment.index, payment.key);
   member.by_end_time.emplace(get_end_order(payment), payment.key);
-  for (const RecordKey& key_id : payment.key_ids) {
-    if (key_id != RecordKey()) member.by_key_id.emplace(std::pair(key_id, payment.index), payment.key);
-  }
   if (payment.cancelled_flag != 0) return;
   const auto [queue, is_new] = queues_.try_emplace(payment.debtor_id);
   queue->second.emplace(std::pair(payment.priority, payment.position), payment.key);
@@ -65,7 +62,6 @@ void OpenPaymentTable::remove_from_indexes(const OpenPayment& payment) {
   require_intact(member != members_.end() && member->second.by_index.erase(payment.index) == 1 &&
                      member->second.by_end_time.erase(get_end_order(payment)) == 1,
                  "an index of the open payments");
-  for (const RecordKey& key_id : payment.key_ids) member->second.by_key_id.erase({key_id, payment.index});
   member->second.marked_heads.erase(payment.position);
   if (member->second.by_index.empty()) members_.erase(member);
   if (payment.cancelled_flag != 0) return;
@@ -184,18 +180,6 @@ std::vector<OpenPayment> OpenPaymentTable::list_committed_records(std::string_vi
   std::ranges::sort(payments, {}, &OpenPayment::index);
   payments.resize(std::min(payments.size(), max_count));
   return payments;
-}
-
-const OpenPayment* OpenPaymentTable::find_payment_by_key(
-    std::string_view member, const std::function<bool(const RecordKey&)>& is_selected) const {
-  const auto indexes = members_.find(member);
-  if (indexes == members_.end()) return nullptr;
-  const auto& by_key_id = indexes->second.by_key_id;
-  for (auto entry = by_key_id.begin(); entry != by_key_id.end();
-       entry = by_key_id.upper_bound({entry->first.first, UINT64_MAX})) {
-    if (is_selected(entry->first.first)) return &get_record(entry->second);
-  }
-  return nullptr;
 }
 
 }  // namespace lemark

@@ -49,10 +49,6 @@ class OpenPaymentTable final : public KeyedTable<OpenPayment> {
   const SettlementQueues& get_settlement_queues() const { return settlement_queues_; }
   // The member's first cancelled payment, or else its first that has expired by `ledger_time`.
   const OpenPayment* find_ended_payment(std::string_view member, Timestamp ledger_time) const;
-  // Of the member's payments with a delegated key that `is_selected`, one with the lowest key ID, and the
-  // oldest of those.
-  const OpenPayment* find_payment_by_key(std::string_view member,
-                                         const std::function<bool(const RecordKey&)>& is_selected) const;
 
   // Call one of these whenever the head of a queue may have become able to end. A change of a record implies
   // it.
@@ -73,7 +69,6 @@ class OpenPaymentTable final : public KeyedTable<OpenPayment> {
   struct MemberIndexes {
     absl::btree_map<LogIndex, RecordKey> by_index;
     absl::btree_map<std::pair<Timestamp, LogIndex>, RecordKey> by_end_time;
-    absl::btree_map<std::pair<RecordKey, LogIndex>, RecordKey> by_key_id;
     absl::btree_map<LogIndex, AccountId> marked_heads;  // By position. Some may be heads no longer.
   };
   struct Change {

@@ -7,20 +7,13 @@ namespace lemark {
 namespace {
 
 uint64_t get_committed_pause_id(LedgerState& state, std::string_view member) {
-  const MemberQueue* queue = state.tables.resident.get_table<MemberQueue>().find_committed_record(
-      compute_queue_key(member), state.committed.last_id.index);
-  return get_current_queue(queue, state.committed.epoch_tag).get_pause_id();
+  const MemberQueue* queue =
+      state.tables.resident.get_table<MemberQueue>().find_record(compute_queue_key(member));
+  return queue != nullptr && queue->is_paused_at(state.committed.last_id.index) ? queue->pause_id : 0;
 }
 
-PaymentState get_payment_state(LedgerState& state, const OpenPayment& payment, uint64_t pause_id) {
-  const auto is_compromised = [&](const RecordKey& key_id) {
-    const MemberKey* record = state.tables.resident.get_table<MemberKey>().find_record(key_id);
-    if (record == nullptr || record->compromised_flag == 0) return false;
-    const DelegatedKey* key = state.committed.keys->find_key(record->decode_certificate().grant.public_key);
-    return key != nullptr && key->listed.state == KeyState::compromised;
-  };
-  if (payment.cancelled_flag != 0 || std::ranges::any_of(payment.key_ids, is_compromised))
-    return PaymentState::cancelling;
+PaymentState get_payment_state(const OpenPayment& payment, uint64_t pause_id) {
+  if (payment.cancelled_flag != 0) return PaymentState::cancelling;
   return pause_id != 0 ? PaymentState::paused : PaymentState::queued;
 }
 
@@ -41,7 +34,7 @@ std::optional<PaymentState> Ledger::find_committed_payment_state(const TransferF
       state_->tables.resident.get_table<OpenPayment>().find_committed_record(
           get_payment_key(compute_transfer_digest(fields)));
   if (!payment) return std::nullopt;
-  return get_payment_state(*state_, *payment, get_committed_pause_id(*state_, fields.member));
+  return get_payment_state(*payment, get_committed_pause_id(*state_, fields.member));
 }
 
 OpenPaymentsAnswer Ledger::list_committed_payments(const OpenPaymentsQuery& query) const {
@@ -61,7 +54,7 @@ OpenPaymentsAnswer Ledger::list_committed_payments(const OpenPaymentsQuery& quer
                                .amount_minor = fields.amount_minor,
                                .currency = std::string(fields.currency),
                                .payload_digest = fields.payload_digest,
-                               .state = get_payment_state(*state_, payment, answer.pause_id),
+                               .state = get_payment_state(payment, answer.pause_id),
                                .priority = payment.priority,
                                .position = payment.position,
                                .expires_at = payment.expires_at});

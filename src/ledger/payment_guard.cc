@@ -24,14 +24,14 @@ bool has_colliding_key(const TransferKeys& keys, const auto& is_present) {
 
 }  // namespace
 
-void PaymentGuard::prefetch_slots(const TransferKeys& keys, PrefetchList& list) const {
-  const auto prefetch_use = [&list, &uses = tables_.recent_uses](uint64_t key) {
-    uses.get_segment(0).prefetch_slot(uses.hash_key(key), list);
+void PaymentGuard::prefetch_slots(const TransferKeys& keys) const {
+  const auto prefetch_use = [&uses = tables_.recent_uses](uint64_t key) {
+    uses.get_segment(0).prefetch_slot(uses.hash_key(key));
   };
-  tables_.prefetch_key(KeySet::names, to_permanent_key(keys.reference_key), list);
+  tables_.prefetch_key(KeySet::names, to_permanent_key(keys.reference_key));
   for (const PermanentKey& flag_key : keys.get_flag_keys()) prefetch_use(get_fingerprint_key(flag_key));
   if (!keys.message_key) return;
-  tables_.prefetch_key(KeySet::names, *keys.message_key, list);
+  tables_.prefetch_key(KeySet::names, *keys.message_key);
   if (keys.has_identity()) prefetch_use(keys.message_key->high);
 }
 
@@ -45,10 +45,6 @@ bool PaymentGuard::is_reference_used(const TransferKeys& keys) const {
 
 bool PaymentGuard::is_reference_held(const TransferKeys& keys) const {
   return has_key(KeySet::flags, keys.get_hold_key());
-}
-
-bool PaymentGuard::is_original_returned(const TransferKeys& keys) const {
-  return keys.has_original && has_key(KeySet::flags, keys.flag_keys[0]);
 }
 
 bool PaymentGuard::lacks_import(const TransferKeys& keys, const TransferCondition& condition) const {
@@ -77,7 +73,8 @@ bool PaymentGuard::is_search_required(const TransferKeys& keys, const TransferCo
   if (!keys.has_identity()) return false;
   // The first test spares a new payment the cache miss of reading `condition`.
   if (!keys.has_searched_id || !condition.searched_id) {
-    return keys.is_flagged || has_related_flag_key(keys) ||
+    return keys.is_flagged || collides_with_flag_key(keys) || is_reference_held(keys) ||
+           (keys.unknown_message_flag_key && has_key(KeySet::flags, *keys.unknown_message_flag_key)) ||
            (keys.message_key && is_message_key_reused(*keys.message_key, keys.message_digest, index));
   }
   const EntryId searched_id = *condition.searched_id;
@@ -85,13 +82,6 @@ bool PaymentGuard::is_search_required(const TransferKeys& keys, const TransferCo
   if (condition.duplicate_of) return false;
   return searched_id.index < horizon_.get_start_index(index - 1) ||
          has_related_entry_after(keys, searched_id.index);
-}
-
-bool PaymentGuard::has_related_flag_key(const TransferKeys& keys) const {
-  // The usual case, which saves up to eight lookups.
-  if (tables_.keys.flags.is_empty() && stored_keys_.flags.empty()) return false;
-  return collides_with_flag_key(keys) || is_reference_held(keys) ||
-         (keys.unknown_message_flag_key && has_key(KeySet::flags, *keys.unknown_message_flag_key));
 }
 
 bool PaymentGuard::collides_with_flag_key(const TransferKeys& keys) const {

@@ -14,10 +14,9 @@ class PaymentGuard {
   PaymentGuard(LedgerTables& tables, const KeyLists& stored_keys, EntryId previous_id, Term term)
       : tables_(tables), stored_keys_(stored_keys), previous_id_(previous_id), term_(term) {}
 
-  void prefetch_slots(const TransferKeys& keys, PrefetchList& list) const;
+  void prefetch_slots(const TransferKeys& keys) const;
   bool is_reference_used(const TransferKeys& keys) const;
   bool is_reference_held(const TransferKeys& keys) const;
-  bool is_original_returned(const TransferKeys& keys) const;
   bool is_marker_refused(const TransferKeys& keys) const;
   // True for a new payment of a member that has not completed `import-payments`. On an upgraded ledger, no
   // search could find its original.
@@ -41,7 +40,6 @@ class PaymentGuard {
 
  private:
   bool has_key(KeySet set, const PermanentKey& key) const;
-  bool has_related_flag_key(const TransferKeys& keys) const;
   bool collides_with_flag_key(const TransferKeys& keys) const;
   // True unless the message key is new, or only this message has used it, and last within the horizon.
   bool is_message_key_reused(const PermanentKey& key, ShortDigest message_digest, LogIndex index) const;

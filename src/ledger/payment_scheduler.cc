@@ -1,7 +1,6 @@
 #include "ledger/payment_scheduler.h"
 
 #include "common/codec.h"
-#include "ledger/key_guard.h"
 
 namespace lemark {
 
@@ -17,7 +16,7 @@ TransferFields get_transfer_fields(const OpenPayment& payment) {
           payment.payload_digest};
 }
 
-ExecutionResult PaymentScheduler::enter_payment(const PreparedTransfer& transfer, bool precedes_recovery) {
+ExecutionResult PaymentScheduler::enter_payment(const PreparedTransfer& transfer) {
   const BatchItem& item = *transfer.item;
   const Priority priority = item.condition.options.value().priority;
   OperationFields fields = transfer.fields;
@@ -25,11 +24,6 @@ ExecutionResult PaymentScheduler::enter_payment(const PreparedTransfer& transfer
       accounts_.find_account(fields.debtor_account.hash, fields.debtor_account.name, fields.currency);
   if (const OpenPaymentTable::Queue* queue = payments_.find_queue(debtor_id))
     fields.is_behind_queue = queue->begin()->first.first <= std::min(priority, Priority::high);
-  const RecordKey queue_key = compute_queue_key(fields.member);
-  const MemberQueue* stored_queue = member_queues_.find_record(queue_key);
-  MemberQueue member_queue = get_current_queue(stored_queue, epoch_tag_);
-  const bool needs_resumption = precedes_recovery || item.fields.created_at < member_queue.resumed_at;
-  fields.is_behind_queue |= needs_resumption || member_queue.paused_flag != 0;
   const ExecutionResult result = execute_operation(state_, fields);
   if (result.outcome != Outcome::insufficient_funds) return result;
 
@@ -38,7 +32,6 @@ ExecutionResult PaymentScheduler::enter_payment(const PreparedTransfer& transfer
       .key = get_payment_key(item.transfer_digest),
       .index = index,
       .position = index,
-      .configuration_number = state_.get_configuration().number,
       .opened_at = ledger_time_,
       .expires_at = item.condition.deadline.value_or(ledger_time_ + default_payment_lifetime.count()),
       .created_at = item.fields.created_at,
@@ -47,39 +40,32 @@ ExecutionResult PaymentScheduler::enter_payment(const PreparedTransfer& transfer
       .creditor_id =
           accounts_.find_account(fields.creditor_account.hash, fields.creditor_account.name, fields.currency),
       .payload_digest = item.fields.payload_digest,
-      .signature_commitment = transfer.batch->signed_batch->signature_commitment,
+      .signature_commitment = *transfer.batch->signature_commitment,
       .reference = RecordText<max_reference_bytes>::from_view(item.fields.reference),
       .debtor_account = RecordText<max_account_name_bytes>::from_view(fields.debtor_account.name),
       .creditor_account = RecordText<max_account_name_bytes>::from_view(fields.creditor_account.name),
       .currency = RecordText<Account::currency_bytes>::from_view(fields.currency),
-      .priority = priority,
-      .key_ids = KeyGuard::get_key_ids(transfer)};
+      .priority = priority};
   // A member could construct two transfers whose digests share a key.
   if (payments_.count_payments(fields.member) >= tables_.limits.open_payment_count ||
       payment.exceeds_max_lifetime() || payments_.find_record(payment.key) != nullptr)
     return {Outcome::queue_limit_reached};
-  if (needs_resumption) {
-    member_queue.paused_flag = 1;
-    ++member_queue.pause_number;
-  }
-  if (needs_resumption || stored_queue == nullptr) {
-    member_queue.key = queue_key;
-    member_queue.index = index;
-    member_queues_.store_record(member_queue);
+  if (payments_.count_payments(fields.member) == 0) {
+    const RecordKey queue_key = compute_queue_key(fields.member);
+    if (member_queues_.find_record(queue_key) == nullptr) member_queues_.store_record({queue_key});
   }
   payments_.store_record(payment);
   return {Outcome::queued};
 }
 
-bool PaymentScheduler::is_paused(std::string_view member) const {
-  return get_current_queue(member_queues_.find_record(compute_queue_key(member)), epoch_tag_).paused_flag !=
-         0;
+void PaymentScheduler::pause_members(uint64_t pause_id) {
+  for (auto member = payments_.find_next_member({}); member; member = payments_.find_next_member(*member))
+    member_queues_.store_record({compute_queue_key(*member), pause_id});
 }
 
-bool PaymentScheduler::is_key_compromised(const RecordKey& key_id) const {
-  const MemberKey* key =
-      key_id != RecordKey() ? tables_.resident.get_table<MemberKey>().find_record(key_id) : nullptr;
-  return key != nullptr && key->compromised_flag != 0;
+bool PaymentScheduler::is_paused(std::string_view member) const {
+  const MemberQueue* queue = member_queues_.find_record(compute_queue_key(member));
+  return queue != nullptr && queue->is_paused_at();
 }
 
 PaymentScheduler::Run PaymentScheduler::run_scheduler(LogIndex first_index, const SaltKey& salt_key) && {
@@ -98,11 +84,6 @@ PaymentScheduler::Run PaymentScheduler::run_scheduler(LogIndex first_index, cons
 bool PaymentScheduler::try_take_step(std::string_view member) {
   if (const OpenPayment* payment = payments_.find_ended_payment(member, ledger_time_)) {
     end_payment(*payment, {payment->cancelled_flag != 0 ? Outcome::cancelled : Outcome::insufficient_funds});
-    return true;
-  }
-  if (const OpenPayment* payment = payments_.find_payment_by_key(
-          member, [this](const RecordKey& key_id) { return is_key_compromised(key_id); })) {
-    end_payment(*payment, {Outcome::cancelled});
     return true;
   }
   if (!payments_.has_marked_head(member)) return false;
@@ -188,7 +169,6 @@ std::vector<NettingAccount> PaymentScheduler::collect_candidates(const std::stri
     const OpenPayment& payment = payments_.get_record(next->second);
     const size_t creditor = find_or_add_account(payment.creditor_id);
     if (payment.has_ended_by(ledger_time_) || is_blocked(payment.creditor_id) ||
-        is_key_compromised(payment.key_ids[0]) || is_key_compromised(payment.key_ids[1]) ||
         balance_ranges[debtor].first - payment.amount_minor < INT64_MIN ||
         balance_ranges[creditor].second + payment.amount_minor > INT64_MAX)
       continue;
@@ -205,10 +185,16 @@ std::vector<NettingAccount> PaymentScheduler::collect_candidates(const std::stri
 void PaymentScheduler::end_payment(OpenPayment payment, const ExecutionResult& result) {
   const LogIndex index = first_index_ + run_.entries.size();
   TransferBody body{get_transfer_fields(payment), payment.signature_commitment, result};
-  add_salt(body, salt_key_, index, state_.get_configuration().number - payment.configuration_number + 1);
+  add_salt(body, salt_key_, index);
   run_.entries.emplace_back(encode_fields(body));
   payments_.erase_record(payment.key);
   if (result.outcome == Outcome::settled) payments_.mark_account(payment.creditor_id);
+  // A pause ends with its last payment, so that it does not hold back the payments of a later day.
+  if (payments_.count_payments(body.fields.member) == 0 && is_paused(body.fields.member)) {
+    MemberQueue queue = *member_queues_.find_record(compute_queue_key(body.fields.member));
+    queue.resume_index = index;
+    member_queues_.store_record(queue);
+  }
 }
 
 }  // namespace lemark

@@ -11,16 +11,13 @@ namespace lemark {
 class PaymentScheduler {
  public:
   PaymentScheduler(FrameState& state, const AccountTable& accounts, LedgerTables& tables,
-                   Timestamp ledger_time, uint32_t epoch_tag)
-      : state_(state),
-        accounts_(accounts),
-        tables_(tables),
-        ledger_time_(ledger_time),
-        epoch_tag_(epoch_tag) {}
+                   Timestamp ledger_time)
+      : state_(state), accounts_(accounts), tables_(tables), ledger_time_(ledger_time) {}
 
-  // Executes a transfer with options, as the entry that `state` has been given. If it `precedes_recovery` or
-  // MemberQueue::resumed_at, it opens and pauses its member again, since no resumption has confirmed it.
-  ExecutionResult enter_payment(const PreparedTransfer& transfer, bool precedes_recovery);
+  // Executes a transfer with options, as the entry that `state` has been given.
+  ExecutionResult enter_payment(const PreparedTransfer& transfer);
+  // For a disaster recovery, which may have lost cancellations.
+  void pause_members(uint64_t pause_id);
 
   struct Run {
     std::vector<SharedBytes> entries;  // As in FrameContent::scheduled_entries.
@@ -31,7 +28,6 @@ class PaymentScheduler {
 
  private:
   bool is_paused(std::string_view member) const;
-  bool is_key_compromised(const RecordKey& key_id) const;
   bool is_blocked(AccountId account) const { return accounts_.is_blocked(accounts_.get_account(account)); }
   // Returns false if the member has no payment that can end.
   bool try_take_step(std::string_view member);
@@ -48,7 +44,6 @@ class PaymentScheduler {
   OpenPaymentTable& payments_ = tables_.resident.get_table<OpenPayment>();
   ResidentTable<MemberQueue>& member_queues_ = tables_.resident.get_table<MemberQueue>();
   const Timestamp ledger_time_;
-  const uint32_t epoch_tag_;
   LogIndex first_index_ = 0;
   SaltKey salt_key_{};
   Run run_;

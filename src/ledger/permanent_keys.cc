@@ -2,7 +2,6 @@
 
 #include "api/reference.h"
 #include "common/codec.h"
-#include "operations/open_payment.h"
 
 namespace lemark {
 
@@ -15,10 +14,6 @@ PermanentKey compute_permanent_message_key(std::string_view member, ShortDigest 
   std::array<char, max_reference_bytes> reference{};
   const char* end = fmt::format_to(reference.data(), "lemark-message/{:016x}/0", message_key);
   return to_permanent_key(compute_identity_key(member, {reference.data(), end}));
-}
-
-PermanentKey get_return_key(const Digest& transfer_digest) {
-  return to_permanent_key(get_payment_key(transfer_digest));
 }
 
 PermanentKey compute_flag_key(std::string_view member, const Fingerprint& fingerprint) {

@@ -21,9 +21,6 @@ constexpr PermanentKey to_hold_key(const PermanentKey& reference_key) {
   return {~reference_key.high, reference_key.low};
 }
 
-// In KeySet::flags once the returns of the transfer with `transfer_digest` have reached its amount.
-PermanentKey get_return_key(const Digest& transfer_digest);
-
 // In KeySet::flags. The lowest bit is Fingerprint::is_weak, so the two keys of a value are adjacent.
 PermanentKey compute_flag_key(std::string_view member, const Fingerprint& fingerprint);
 constexpr bool is_weak_flag_key(const PermanentKey& key) { return (key.low & 1) != 0; }

@@ -2,28 +2,8 @@
 
 #include "ledger/batch_prefetch.h"
 #include "ledger/reference_record.h"
-#include "operations/open_payment.h"
 
 namespace lemark {
-namespace {
-
-// The history refuses a receipt that a disaster recovery has revoked.
-std::unique_ptr<const OriginalPayment> verify_original(const ConfigurationHistory& history,
-                                                       const OriginalReceipt& original) {
-  const Result<VerifiedReceipt> result =
-      capture_error([&] { return verify_receipt(history, original.get_text()); });
-  const auto* receipt = std::get_if<VerifiedReceipt>(&result);
-  if (receipt == nullptr) return nullptr;
-  const Leaf leaf = parse_leaf(receipt->leaf);
-  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
-  if (fields.operation != Operation::transfer || !is_settled_transfer(leaf)) return nullptr;
-  return std::make_unique<const OriginalPayment>(
-      OriginalPayment{get_payment_key(original.get_transfer_digest()), leaf.id.index,
-                      std::string(fields.member), std::string(get_account_owner(fields.creditor_account)),
-                      std::string(fields.currency), fields.amount_minor});
-}
-
-}  // namespace
 
 SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<const SharedBatch> batches) {
   prefetch_batches(batches);
@@ -49,13 +29,9 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
     return copy;
   };
   for (const SharedBatch& batch : batches) {
-    const MemberRecord* record = find_batch_member(basis.configuration_state->configuration, *batch);
-    const bool is_delegated = record != nullptr && record->public_key != batch->public_key;
-    prepared->batches.push_back(
-        {record, is_delegated, batch->has_conditions, batch->check_time, batch->stream, batch.get()});
-    if (batch->role == KeyRole::administer) prepared->key_changes.push_back(&batch->items.front());
-    if (const OriginalReceipt& original = batch->items.front().condition.original)
-      prepared->batches.back().original = verify_original(basis.configuration_state->history, original);
+    const bool is_authorized = is_batch_authorized(basis.configuration_state->configuration, *batch);
+    prepared->batches.push_back({is_authorized, batch->has_conditions, batch->check_time, batch->stream,
+                                 &batch->signature_commitment});
     const std::string_view member = copy_text(batch->member);
     for (const BatchItem& item : batch->items) {
       const TransferFields& fields = item.fields;
@@ -76,7 +52,6 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
            &prepared->batches.back(),
            item.condition.is_checked,
            item.condition.options.has_value(),
-           is_delegated || static_cast<bool>(item.condition.approval),
            item.condition.duplicate_of.value_or(0),
            item.condition.deadline.value_or(UINT64_MAX)});
     }

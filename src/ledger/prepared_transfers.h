@@ -15,15 +15,12 @@ struct PreparationBasis {
 };
 
 struct PreparedBatch {
-  const MemberRecord* member = nullptr;  // That of find_batch_member.
-  bool is_delegated = false;             // Its key is not the configuration key of `member`.
+  bool is_authorized = false;
   // As in SignedBatch.
   bool has_conditions = false;
   std::optional<Timestamp> check_time;
   std::optional<StreamPosition> stream;
-  const SignedBatch* signed_batch = nullptr;
-  // Of its only request, if that has a valid receipt of a settled transfer.
-  std::unique_ptr<const OriginalPayment> original;
+  const Digest* signature_commitment = nullptr;
 };
 
 struct PreparedTransfer {
@@ -34,8 +31,7 @@ struct PreparedTransfer {
   const PreparedBatch* batch = nullptr;
   bool is_checked = false;
   bool has_options = false;
-  bool needs_key_guard = false;  // Its batch is delegated, or it has an approval.
-  LogIndex duplicate_of = 0;     // 0 if its condition has none.
+  LogIndex duplicate_of = 0;  // 0 if its condition has none.
   Timestamp deadline = UINT64_MAX;
 };
 
@@ -45,8 +41,7 @@ struct PreparedTransfers {
   PreparationBasis basis;
   std::vector<PreparedBatch> batches;
   std::vector<PreparedTransfer> transfers;
-  std::vector<char> texts;                    // The strings of `transfers` point into it.
-  std::vector<const BatchItem*> key_changes;  // The requests with the role administer.
+  std::vector<char> texts;  // The strings of `transfers` point into it.
   FrameSummary summary;
 };
 using SharedPreparedTransfers = std::shared_ptr<const PreparedTransfers>;

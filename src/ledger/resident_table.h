@@ -25,19 +25,10 @@ class ResidentTable final : public KeyedTable<Record> {
     if (change == nullptr) return merged_records_.find_record(hash, key);
     return change->erased_flag == 0 ? change : nullptr;
   }
-  // For a Record that is never erased, and whose field `index` is that of the entry that has stored it.
-  const Record* find_committed_record(const Key& key, LogIndex commit_index) const {
-    const uint64_t hash = changes_.hash_key(key);
-    const Change* change = changes_.find_replaced_record(key, commit_index);
-    if (change == nullptr) change = changes_.find_record(hash, key, commit_index);
-    return change != nullptr ? change : merged_records_.find_record(hash, key);
-  }
   // The two stages of the cache misses of find_record, for a record that changes often.
-  void prefetch_slot(const Key& key, PrefetchList& list) const {
-    changes_.get_segment(0).prefetch_slot(changes_.hash_key(key), list);
-  }
-  void prefetch_record(const Key& key, PrefetchList& list) const {
-    changes_.get_segment(0).prefetch_record(changes_.hash_key(key), list);
+  void prefetch_slot(const Key& key) const { changes_.get_segment(0).prefetch_slot(changes_.hash_key(key)); }
+  void prefetch_record(const Key& key) const {
+    changes_.get_segment(0).prefetch_record(changes_.hash_key(key));
   }
   void store_record(const Record& record) override { changes_.store_record({record}); }
   void erase_record(const Key& key) override { changes_.store_record({{.key = key}, /*erased_flag=*/1}); }

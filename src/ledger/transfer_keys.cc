@@ -66,10 +66,6 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
       // An imported payment stores its message key, which must not block the first marker of that message.
       keys.is_permanent =
           (item.condition.is_checked && (batch->has_conditions || !keys.is_marker)) || is_uuid(reference);
-      if (const OriginalReceipt& original = item.condition.original) {
-        keys.has_original = true;
-        keys.flag_keys[0] = get_return_key(original.get_transfer_digest());
-      }
       const std::optional<PaymentIdentity>& identity = item.condition.identity;
       if (identity) set_identity_keys(item, *identity, keys);
       const ShortDigest message_key = identity ? identity->message_key : scan_plain_payment(item).value_or(0);
@@ -88,7 +84,6 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
 
 void append_required_keys(const TransferKeys& keys, KeyLists& lists) {
   lists[keys.get_reference_set()].push_back(to_permanent_key(keys.reference_key));
-  if (keys.has_original) lists.flags.push_back(keys.flag_keys[0]);
   if (keys.is_marker) lists.names.push_back(keys.member_key);
   if (keys.message_key && keys.has_identity()) lists.names.push_back(*keys.message_key);
   if (keys.is_flagged || keys.has_searched_id) return;

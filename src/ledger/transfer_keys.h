@@ -28,7 +28,6 @@ struct TransferKeys {
   bool is_reference_list = false;
   bool completes_import = false;
   bool completes_reconciliation = false;
-  bool has_original = false;  // Then there is no identity, and flag_keys[0] is the original's get_return_key.
 
   bool has_identity() const { return fingerprint_count > 0; }
   PermanentKey get_hold_key() const { return to_hold_key(to_permanent_key(reference_key)); }
@@ -47,8 +46,7 @@ uint64_t compute_content_tag(const BatchItem& item);
 std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> batches,
                                                 std::span<const RecordKey> identity_keys);
 
-// Appends each permanent key on which the execution of the transfer can depend. ReplayCheck assumes that a
-// transfer with an entry has met none of them, apart from the cases that it lists.
+// Appends each permanent key on which the execution of the transfer can depend.
 void append_required_keys(const TransferKeys& keys, KeyLists& lists);
 
 }  // namespace lemark

@@ -45,38 +45,19 @@ void LeaderPlacement::record_notice(const HandoverNotice& notice) {
     next_uncorroborated_time_ = now + election_timeout * timeouts::uncorroborated_handover_interval;
 }
 
-Duration LeaderPlacement::estimate_latency(const LatencyModel& model, ReplicaId leader,
-                                           ReplicaId ignored) const {
-  return model.estimate_commit_latency(leader, ignored) +
-         steal_monitor_.estimate_leader_delay(leader, ignored);
-}
-
-// Only the leader knows the stolen times, so the ranking, on which the followers must agree, omits them.
-ReplicaId LeaderPlacement::select_candidate(const LatencyModel& model) const {
-  const ReplicaSet followers = leadership_.get_caught_up_followers();
-  ReplicaId best = no_replica;
-  for (const ReplicaId candidate : ranking_.list_candidates()) {
-    if (!contains_replica(followers, candidate)) continue;
-    if (best == no_replica ||
-        (steal_monitor_.estimate_leader_delay(candidate) < steal_monitor_.estimate_leader_delay(best) &&
-         estimate_latency(model, candidate) < estimate_latency(model, best)))
-      best = candidate;
-  }
-  return best;
-}
-
-// Any one replica may have falsified its reports, so the comparison is repeated without each.
+// Any one replica may have falsified its links, so the comparison is repeated without each.
 std::optional<HandoverReason> LeaderPlacement::find_placement_reason(const LatencyModel& model,
                                                                      ReplicaId candidate) const {
   const ReplicaId self = runtime_.get_self();
   const Duration noise = model.get_median_reported_delay(&LinkReport::timer_delay_microseconds, no_replica);
-  if (!is_significantly_lower(estimate_latency(model, candidate) + noise, estimate_latency(model, self)))
+  if (!is_significantly_lower(model.estimate_commit_latency(candidate) + noise,
+                              model.estimate_commit_latency(self)))
     return std::nullopt;
   bool is_corroborated = true;
   for (const auto& [ignored, report] : model.get_reports()) {
     if (ignored == self) continue;
-    const Duration candidate_latency = estimate_latency(model, candidate, ignored);
-    const Duration own_latency = estimate_latency(model, self, ignored);
+    const Duration candidate_latency = model.estimate_commit_latency(candidate, ignored);
+    const Duration own_latency = model.estimate_commit_latency(self, ignored);
     if (is_significantly_lower(own_latency, candidate_latency)) return std::nullopt;
     is_corroborated = is_corroborated && is_significantly_lower(candidate_latency, own_latency);
   }
@@ -123,7 +104,7 @@ void LeaderPlacement::handle_tick() {
   const Duration elapsed_time =
       std::min(now - std::exchange(check_time_, now), runtime_.options.election_timeout / 2);
   const LatencyModel model = ranking_.build_latency_model();
-  const ReplicaId candidate = select_candidate(model);
+  const ReplicaId candidate = leadership_.find_best_candidate();
   const bool is_pinned = pinned_leader_ == runtime_.get_self() && runtime_.get_time() < pin_deadline_;
   const bool has_slow_syncs = runtime_.status.storage.quorum_sync_duration >
                               runtime_.options.election_timeout * timeouts::max_placement_sync_duration;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "liveness/candidate_ranking.h"
-#include "liveness/steal_monitor.h"
 #include "protocol/leadership.h"
 
 namespace lemark {
@@ -11,13 +10,12 @@ class LeaderPlacement : public Component {
  public:
   LeaderPlacement(Runtime& runtime, const Consensus& consensus, Messenger& messenger,
                   const LeaderMonitor& leader_monitor, const LinkMonitor& link_monitor,
-                  const StealMonitor& steal_monitor, CandidateRanking& ranking, Leadership& leadership)
+                  CandidateRanking& ranking, Leadership& leadership)
       : Component(runtime),
         consensus_(consensus),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
         link_monitor_(link_monitor),
-        steal_monitor_(steal_monitor),
         ranking_(ranking),
         leadership_(leadership) {}
 
@@ -27,10 +25,6 @@ class LeaderPlacement : public Component {
   void handle_tick() override;
 
  private:
-  Duration estimate_latency(const LatencyModel& model, ReplicaId leader,
-                            ReplicaId ignored = no_replica) const;
-  // Returns no_replica if no candidate has caught up.
-  ReplicaId select_candidate(const LatencyModel& model) const;
   std::optional<HandoverReason> find_placement_reason(const LatencyModel& model, ReplicaId candidate) const;
   // Each returns true once its condition has lasted long enough for a handover.
   bool track_slowness(bool is_slow, Duration elapsed_time);
@@ -43,7 +37,6 @@ class LeaderPlacement : public Component {
   Messenger& messenger_;
   const LeaderMonitor& leader_monitor_;
   const LinkMonitor& link_monitor_;
-  const StealMonitor& steal_monitor_;
   CandidateRanking& ranking_;
   Leadership& leadership_;
 

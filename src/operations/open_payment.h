@@ -33,10 +33,9 @@ struct RecordText {
 struct OpenPayment {
   static constexpr TableNumber table_number = 4;
 
-  RecordKey key;                      // get_payment_key of its transfer digest.
-  LogIndex index = 0;                 // Of its opening event.
-  LogIndex position = 0;              // The index of the entry that gave it its priority.
-  uint64_t configuration_number = 0;  // Of its opening event.
+  RecordKey key;          // get_payment_key of its transfer digest.
+  LogIndex index = 0;     // Of its opening event.
+  LogIndex position = 0;  // The index of the entry that gave it its priority.
   Timestamp opened_at = 0;
   Timestamp expires_at = 0;  // The latest ledger time at which it may settle.
   Timestamp created_at = 0;
@@ -51,8 +50,6 @@ struct OpenPayment {
   RecordText<3> currency;
   Priority priority = Priority::normal;
   uint32_t cancelled_flag = 0;
-  // The compute_key_id of its signer and its approver, each zero unless that is a delegated key.
-  std::array<RecordKey, 2> key_ids{};
 
   std::string_view get_member() const { return get_account_owner(debtor_account.get_view()); }
   // If true, it can neither settle nor be changed.
@@ -60,32 +57,18 @@ struct OpenPayment {
   bool exceeds_max_lifetime() const { return expires_at > opened_at + max_payment_lifetime.count(); }
 };
 
-// A disaster recovery may have lost the cancellation of any payment, and its opening too. So after one, a
-// payment with options settles only if
-// - its member has resumed with a pause ID that only this epoch has, and that its opening precedes, or
-// - it is dated after such a command, which the member cannot have signed before the recovery.
-// No recovery writes these records. A member without one of the current epoch is paused, whenever it was
-// admitted and whatever format the recovery had.
+// A member has one from its first open payment on.
 struct MemberQueue {
   static constexpr TableNumber table_number = 5;
 
-  RecordKey key;  // compute_queue_key of the member.
-  uint32_t epoch_tag = 0;
-  uint32_t pause_number = 0;  // The openings in this epoch that were dated before resumed_at.
-  uint64_t paused_flag = 0;
-  Timestamp resumed_at = 0;  // The earliest time of a resume_payments that names this epoch.
-  LogIndex index = 0;        // The entry that has stored this record.
+  RecordKey key;              // compute_queue_key of the member.
+  uint64_t pause_id = 0;      // The term of the last disaster recovery that paused its payments, or 0.
+  LogIndex resume_index = 0;  // The entry that ended that pause, or 0.
 
-  // Returns 0 unless the member is paused.
-  uint64_t get_pause_id() const { return paused_flag != 0 ? uint64_t{epoch_tag} << 32 | pause_number : 0; }
+  bool is_paused_at(LogIndex index = UINT64_MAX) const {
+    return pause_id != 0 && (resume_index == 0 || resume_index > index);
+  }
 };
-
-// Returns the state of a member whose record is `stored`, which may be nullptr. The caller sets the key.
-inline MemberQueue get_current_queue(const MemberQueue* stored, uint32_t epoch_tag) {
-  if (stored != nullptr && stored->epoch_tag == epoch_tag) return *stored;
-  if (epoch_tag == 0) return {};
-  return {.epoch_tag = epoch_tag, .paused_flag = 1, .resumed_at = UINT64_MAX};
-}
 
 RecordKey get_payment_key(const Digest& transfer_digest);
 RecordKey compute_queue_key(std::string_view member);

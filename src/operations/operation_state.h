@@ -1,9 +1,7 @@
 #pragma once
 
 #include <optional>
-#include <string>
 
-#include "crypto/signature.h"
 #include "operations/keyed_table.h"
 #include "operations/request.h"
 
@@ -35,18 +33,6 @@ struct AccountView {
 struct EntryContext {
   LogIndex index = 0;
   Timestamp ledger_time = 0;
-  Timestamp created_at = 0;  // Of the request.
-  uint32_t epoch_tag = 0;    // compute_epoch_tag of the configuration history.
-};
-
-// The settled transfer whose verified receipt a request carries.
-struct OriginalPayment {
-  RecordKey key;  // get_payment_key of its transfer digest.
-  LogIndex index = 0;
-  std::string payer;
-  std::string payee;
-  std::string currency;
-  uint64_t amount_minor = 0;
 };
 
 // The replicated state, as the execution of an operation reads and changes it. The ledger can undo each
@@ -58,8 +44,6 @@ class OperationState {
   virtual EntryContext get_entry() const = 0;
   // `code` has passed validate_currency_code.
   virtual bool has_currency(std::string_view code) = 0;
-  // `member` is that of the executing request.
-  virtual const PublicKey& get_configuration_key(std::string_view member) const = 0;
 
   virtual std::optional<AccountView> find_account(const HashedAccountName& account,
                                                   std::string_view currency) const = 0;
@@ -70,14 +54,6 @@ class OperationState {
   // Adds 1 to both sequence numbers too. Requires two accounts of one currency, and that no balance
   // overflows.
   virtual void move_money(AccountId debtor, AccountId creditor, int64_t amount_minor) = 0;
-
-  // Null unless the executing request has a valid receipt of a settled transfer.
-  virtual const OriginalPayment* find_original() const = 0;
-  // These two require an original. The mark is a permanent key, which is on disk.
-  virtual bool is_original_returned() const = 0;
-  virtual void mark_original_returned() = 0;
-  // The payments of one payee that may be partly returned at the same time.
-  virtual uint64_t get_partial_return_limit() const = 0;
 
   // Requires that ledger/ledger_tables.h lists Record.
   template <typename Record>

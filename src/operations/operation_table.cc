@@ -12,12 +12,6 @@ extern const OperationDefinition close_statement_operation;
 extern const OperationDefinition cancel_payment_operation;
 extern const OperationDefinition amend_payment_operation;
 extern const OperationDefinition resume_payments_operation;
-extern const OperationDefinition add_key_operation;
-extern const OperationDefinition revoke_key_operation;
-extern const OperationDefinition resume_keys_operation;
-extern const OperationDefinition return_payment_operation;
-extern const OperationDefinition recall_payment_operation;
-extern const OperationDefinition answer_recall_operation;
 
 namespace {
 
@@ -30,12 +24,6 @@ constexpr std::array listed_operations = {
     &cancel_payment_operation,
     &amend_payment_operation,
     &resume_payments_operation,
-    &add_key_operation,
-    &revoke_key_operation,
-    &resume_keys_operation,
-    &return_payment_operation,
-    &recall_payment_operation,
-    &answer_recall_operation,
 };
 
 // Equals get_account_owner(account_name) == member, since no member's name has a '/', and saves its search.

@@ -5,7 +5,6 @@
 
 #include <span>
 
-#include "operations/key_grant.h"
 #include "operations/operation_state.h"
 #include "operations/outcome.h"
 
@@ -28,19 +27,15 @@ struct OperationDefinition {
   std::string_view name;  // In JSON and in reports.
   // The ledger executes no batch with the operation before governors have activated this version.
   uint32_t rules_version = 1;
-  bool is_command = false;         // Its entry is an event, which a feed has only on request.
-  KeyRole role = KeyRole::submit;  // What a delegated key needs to sign it.
-  // It concerns a settled payment, whose receipt its condition has. It is alone in its batch, so its leaf has
-  // no salt, and it is in the feeds of both parties.
-  bool has_original = false;
-  // The JSON key of ExecutionResult::detail after `settled`, or empty if that is 0. Without has_original, an
-  // operation with a detail moves no money, since the salt of its leaf then occupies creditor_sequence.
+  bool is_command = false;  // Its entry is an event, which a feed has only on request.
+  // The JSON key of ExecutionResult::detail after `settled`, or empty if that is 0. An operation with a
+  // detail moves no money, since the salt of its leaf then occupies creditor_sequence.
   std::string_view detail_name;
   // Checks creditor_account and amount_minor, whose use depends on the operation. Throws
   // Error(invalid_argument).
   void (*validate_request)(const Transfer& request) = nullptr;
   // The member owns debtor_account, which may not exist, and the ledger has the currency. A rejection changes
-  // no account. The result must depend only on the arguments.
+  // nothing. The result must depend only on the arguments.
   ExecutionResult (*execute_request)(OperationState& state, const OperationFields& fields) = nullptr;
 };
 

@@ -23,19 +23,10 @@ enum class Outcome : uint8_t {
   cancelled = 12,             // DS02
   payment_not_open = 13,      // NOOR
   queue_limit_reached = 14,   // AG03
-  key_limit_exceeded = 15,    // AM14
-  approval_missing = 16,      // DS0A
-  key_in_use = 17,            // AG01
-  unknown_key = 18,           // AG01
-  key_count_reached = 19,     // AG03
-  unknown_original = 20,      // NOOR
-  already_returned = 21,      // ARDT
-  excessive_return = 22,      // AM09
-  return_limit_reached = 23,  // AG03
 };
+constexpr Outcome max_outcome = Outcome::queue_limit_reached;
 
-bool is_known_outcome(Outcome outcome);
-// Both throw Error(invalid_argument) for an unknown value. The code is "" for `settled` and `queued`.
+// Returns "" for `settled` and `queued`.
 std::string_view get_reason_code(Outcome outcome);
 std::string_view describe_outcome(Outcome outcome);
 

@@ -22,17 +22,7 @@ enum class Operation : uint8_t {
   cancel_payment = 4,
   amend_payment = 5,
   resume_payments = 6,
-  add_key = 7,
-  revoke_key = 8,
-  resume_keys = 9,
-  return_payment = 10,
-  recall_payment = 11,
-  answer_recall = 12,
 };
-
-constexpr bool moves_money(Operation operation) {
-  return operation == Operation::transfer || operation == Operation::return_payment;
-}
 
 // An account is (name, currency). Its name is "<member>" (the settlement account) or "<member>/<label>".
 inline std::string_view get_account_owner(std::string_view account_name) {

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "common/text.h"
+#include "operations/payment_options.h"
 #include "receipt/amount.h"
 
 namespace lemark {
@@ -167,13 +168,25 @@ PayloadCheck check_payload(const ConfigurationHistory& history, const Configurat
 PayloadCheck check_payload(const EntryConfigurations& configurations,
                            const Configuration& certifying_configuration, const Leaf& leaf,
                            ByteView payload) {
-  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
+  const auto& [fields, commitment, result] = std::get<TransferBody>(leaf.body);
+  // The final leaf of a queued payment always has a salt in `detail`.
+  const bool may_be_final_leaf =
+      leaf.kind == EntryKind::transfer && result.outcome != Outcome::duplicate && result.detail != 0;
   const Transfer transfer{
       fields.operation,        fields.reference,    fields.created_at, fields.debtor_account,
       fields.creditor_account, fields.amount_minor, fields.currency,   payload};
-  if (const Configuration* opening =
-          configurations.find_opening_configuration(leaf, certifying_configuration))
-    return check_payload(*opening, transfer);
+  if (const Configuration* configuration =
+          configurations.find_configuration(leaf.id.index, certifying_configuration)) {
+    PayloadCheck check = check_payload(*configuration, transfer);
+    const auto may_match = [&](const Configuration* opening) {
+      return opening == nullptr || (opening->rules_version >= queue_rules_version &&
+                                    check_payload(*opening, transfer).mismatch.empty());
+    };
+    if (check.mismatch.empty() || !may_be_final_leaf ||
+        std::ranges::none_of(configurations.list_opening_configurations(*configuration, fields.created_at),
+                             may_match))
+      return check;
+  }
   // A currency never changes, but the BICs of another configuration can name other members.
   PayloadCheck check = compare_payload(certifying_configuration, /*members=*/{}, transfer);
   check.has_compared_agents = false;

@@ -14,15 +14,7 @@
 
 namespace lemark {
 
-class MemberDirectory;
-
-enum class PaymentFormat : uint8_t {
-  csv,
-  iso20022,        // pacs.008 and pacs.009.
-  returns,         // pacs.004.
-  recalls,         // camt.056.
-  recall_answers,  // camt.029.
-};
+enum class PaymentFormat : uint8_t { csv, iso20022 };
 
 // What a header says about earlier transmissions: nothing, PssblDplct, or CpyDplct with the code DUPL.
 enum class ResendFlag : uint8_t { none, possible_duplicate, duplicate };
@@ -43,19 +35,6 @@ struct MessageIdentifiers {
   }
 };
 
-// How a pacs.004, camt.056 or camt.029 transaction names the payment that it concerns.
-struct OriginalKey {
-  std::string payer;
-  std::string reference;
-  std::string currency;  // With amount_minor, OrgnlIntrBkSttlmAmt. Empty without that element.
-  uint64_t amount_minor = 0;
-  std::string payee;  // Empty if a recall names no member as its recipient.
-
-  static auto tie_fields(auto& self) {
-    return std::tie(self.payer, self.reference, self.currency, self.amount_minor, self.payee);
-  }
-};
-
 // One transfer of a payment file.
 struct PaymentInstruction {
   TransferRequest transfer;
@@ -67,12 +46,8 @@ struct PaymentInstruction {
   // Only an ISO 20022 transaction has these two, which must be set before it is submitted.
   TransactionKeys keys;
   std::shared_ptr<const MessageSummary> message;
-  OriginalKey original;  // Only with has_original.
 
-  // A pacs.004, camt.056 or camt.029 transaction. It has no `keys`, and no identity in its condition.
-  bool has_original() const { return transfer.operation != Operation::transfer; }
-  // A pacs.008 or pacs.009 transaction.
-  bool is_iso20022() const { return !identifiers.message_name.empty() && !has_original(); }
+  bool is_iso20022() const { return !identifiers.message_name.empty(); }
   bool is_flagged() const { return identifiers.resend_flag != ResendFlag::none; }
   PaymentTransaction get_transaction() const { return {transfer.reference, keys, is_flagged()}; }
   // Requires `keys`. Also sets the condition of `transfer`.
@@ -114,8 +89,6 @@ struct PaymentFileOptions {
   DateOrder date_order = DateOrder::unspecified;
   absl::TimeZone time_zone = absl::UTCTimeZone();  // Of times that state no UTC offset.
   std::map<std::string, std::string> bic_aliases;  // From a BIC to a member name.
-  // If set, it must be of the file's configuration, and of bic_aliases.
-  std::shared_ptr<const MemberDirectory> members;
   uint32_t instant_timeout_seconds = 7;     // From the acceptance of an instant payment to its deadline.
   bool allow_control_sum_mismatch = false;  // Makes it a warning instead of an error.
   std::vector<std::string> ignored_columns;

@@ -9,7 +9,6 @@
 #include "api/reference.h"
 #include "client/errors.h"
 #include "client/original_transfer.h"
-#include "payments/related_submitter.h"
 #include "payments/resend_resolver.h"
 #include "payments/retry_limit.h"
 
@@ -53,10 +52,8 @@ void answer_refused_row(Client& client, const std::shared_ptr<const PaymentInstr
     callback(create_other_content_answer(*answer->receipt));
   };
   if (is_permanent) return client.find_first_use_async(row->transfer.reference, std::move(handle_status));
-  // A row in queue mode, or with an approval or an original, needs a reference that no entry of any age has.
-  const TransferCondition& condition = row->transfer.condition;
-  if (((condition.options || condition.approval || condition.original) && !is_denied) ||
-      is_reused_reference_error(error))
+  // A row in queue mode needs a reference that no entry of any age has, and no later row can use it.
+  if ((row->transfer.condition.options && !is_denied) || is_reused_reference_error(error))
     return client.find_original_async(row->transfer.reference, std::move(handle_status));
   const ReferenceKey key{client.get_name(), row->transfer.reference, row->transfer.created_at};
   client.get_status_async({.key = key, .include_receipt = true}, std::move(handle_status));
@@ -257,10 +254,7 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
     TransferRequest transfer = call->progress.instruction->transfer;
     transfer.condition = send.condition;
     if (!send.hold_reference.empty()) transfer.reference = call->hold.emplace(send).hold_reference;
-    if (call->hold || send.condition.duplicate_of) {  // It only records.
-      transfer.condition.options.reset();
-      transfer.condition.approval = {};
-    }
+    if (call->hold || send.condition.duplicate_of) transfer.condition.options.reset();  // It only records.
     // The time of the message is executable whenever its payments are, also if this host's clock is ahead.
     if (const Timestamp time = get_current_timestamp(); call->hold || send.condition.duplicate_of)
       transfer.created_at = call->progress.has_expired ? time : std::min(time, transfer.created_at);
@@ -284,14 +278,10 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
 InstructionSubmitter::InstructionSubmitter(Client& client, TaskRunner run_task,
                                            ConfirmedReferences confirmed_references)
     : client_(client),
-      queue_(std::make_shared<Queue>(client, run_task, confirmed_references)),
-      related_submitter_(std::make_shared<RelatedSubmitter>(client, std::move(run_task),
-                                                            std::move(confirmed_references), submit_row)) {}
+      queue_(std::make_shared<Queue>(client, std::move(run_task), std::move(confirmed_references))) {}
 
 void InstructionSubmitter::submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,
                                               Callback<InstructionAnswer> callback) {
-  if (instruction->has_original())
-    return related_submitter_->submit_instruction(std::move(instruction), std::move(callback));
   if (!instruction->is_iso20022()) return submit_row(client_, instruction, std::move(callback));
   LEMARK_CHECK(instruction->message != nullptr, "transaction {} has no identity",
                instruction->transfer.reference);

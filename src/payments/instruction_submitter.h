@@ -5,8 +5,6 @@
 
 namespace lemark {
 
-class RelatedSubmitter;
-
 // Runs a task on a thread that may block.
 using TaskRunner = std::function<void(std::function<void()>)>;
 
@@ -29,7 +27,6 @@ class InstructionSubmitter {
 
   Client& client_;
   std::shared_ptr<Queue> queue_;
-  std::shared_ptr<RelatedSubmitter> related_submitter_;
 };
 
 // Adds the references of a comma-separated `list`. A TxId can contain a comma, so the whole list is one too.

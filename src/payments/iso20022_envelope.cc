@@ -58,16 +58,13 @@ bool has_status_in_name(std::string_view name) {
 }
 
 bool is_supported_message(std::string_view message_name) {
-  static const NameSet other_types = split_names("pacs.004 camt.056 camt.029");
-  return is_credit_transfer(message_name) || message_name.starts_with("head.") ||
-         other_types.contains(message_name.substr(0, std::string_view("pacs.004").size()));
+  return message_name.starts_with("pacs.008") || message_name.starts_with("pacs.009") ||
+         message_name.starts_with("head.");
 }
 
 std::string describe_unsupported_message(std::string_view name) {
-  return fmt::format(
-      "the message type is {}, expected pacs.008 or pacs.009 of version 02 or later, pacs.004, "
-      "camt.056 or camt.029",
-      quote_text(name));
+  return fmt::format("the message type is {}, expected pacs.008 or pacs.009 of version 02 or later",
+                     quote_text(name));
 }
 
 }  // namespace
@@ -179,9 +176,8 @@ bool EnvelopeReader::read_field(uint64_t line_number, std::string_view name, std
     check_service_name(name, text);
   } else if (other_message_counts.contains(name)) {
     if (equals_count(text, 0)) return true;
-    throw_error(ErrorCode::invalid_argument,
-                "{} is {}, expected 0: only pacs.008 and pacs.009 are supported in a bulk file", name,
-                quote_text(text));
+    throw_error(ErrorCode::invalid_argument, "{} is {}, expected 0: only pacs.008 and pacs.009 are supported",
+                name, quote_text(text));
   } else {
     return false;
   }

@@ -1,23 +1,43 @@
 #include "payments/iso20022_reader.h"
 
-#include <utility>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 
 #include "api/reference.h"
 #include "common/text.h"
+#include "payments/field_parsers.h"
 #include "payments/iso20022_conditions.h"
 #include "payments/iso20022_envelope.h"
 #include "payments/iso20022_parties.h"
-#include "payments/iso20022_returns.h"
 #include "payments/text_output.h"
 
 namespace lemark {
 namespace {
 
+// Reads an xs:decimal, which has no digit grouping.
+uint64_t parse_xml_amount(const std::string& text, const CurrencyRecord& currency_record) {
+  if (text.find_first_not_of("+0123456789.") != std::string::npos) {
+    throw_error(ErrorCode::invalid_argument, "amount {} is not an XML decimal, such as 1234.50",
+                quote_text(text));
+  }
+  return parse_localized_amount(text, currency_record, '.');
+}
+
+// The status report repeats an identifier, so it must be valid in that schema too.
+const std::string& read_identifier(const XmlNode& section, std::string_view path) {
+  const std::string& text = section.get_text(path);
+  if (count_characters(text) > max_identifier_length) {
+    throw_error(ErrorCode::invalid_argument, "{} {} has more than {} characters", path, quote_text(text),
+                max_identifier_length);
+  }
+  return text;
+}
+
 // Follows one message from its root element to its end.
-class CreditTransferReader final : public MessageReader {
+class MessageReader {
  public:
-  CreditTransferReader(const XmlElement& root, const MessageHeader& header, uint64_t message_index,
-                       InstructionChecker& checker)
+  MessageReader(const XmlElement& root, const MessageHeader& header, uint64_t message_index,
+                InstructionChecker& checker)
       : checker_(checker),
         root_name_(root.name),
         root_namespace_uri_(root.namespace_uri),
@@ -29,12 +49,13 @@ class CreditTransferReader final : public MessageReader {
     instruction_.message_index = message_index;
   }
 
-  void start_element(const XmlElement& element) override {
+  void start_element(const XmlElement& element) {
     if (!get_current_section().is_open()) check_section_name(element);
     get_current_section().start_element(element);
   }
 
-  bool end_element(std::string_view name, std::string_view text) override {
+  // Returns true at the end of the message.
+  bool end_element(std::string_view name, std::string_view text) {
     SectionReader& section = get_current_section();
     if (!section.is_open()) {
       end_message();
@@ -45,7 +66,7 @@ class CreditTransferReader final : public MessageReader {
     if (name == "GrpHdr") {
       end_group_header();
     } else if (name == "CdtTrfTxInf") {
-      totals_.add_transaction();
+      ++transaction_count_;
       checker_.add_instruction(section.get_line_number(),
                                [this]() -> PaymentInstruction& { return build_instruction(); });
     }
@@ -73,8 +94,15 @@ class CreditTransferReader final : public MessageReader {
     // In a bulk file, the root element of a message has the envelope's namespace.
     const std::string& namespace_uri =
         group_.get_namespace_uri().empty() ? root_namespace_uri_ : group_.get_namespace_uri();
+    const std::string_view message_type = get_message_type(root_name_);
+    const std::string_view message_name = find_message_name(namespace_uri);
     try {
-      instruction_.identifiers.message_name = resolve_message_name(root_name_, namespace_uri);
+      if (!message_name.empty() && !message_name.starts_with(message_type)) {
+        throw_error(ErrorCode::invalid_argument, "the namespace is that of {}, but {} is a {}",
+                    quote_text(message_name), root_name_, message_type);
+      }
+      check_service_name("the namespace", message_name);
+      instruction_.identifiers.message_name = message_name.empty() ? message_type : message_name;
       instruction_.identifiers.message_id = read_identifier(group_.get_root(), "MsgId");
       conditions_ =
           std::make_unique<SettlementConditions>(group_.get_root(), group_.get_line_number(), checker_);
@@ -106,11 +134,29 @@ class CreditTransferReader final : public MessageReader {
     instruction_.transfer.reference = reference;
   }
 
+  void read_amount(const XmlNode& transaction) {
+    const std::string& text = transaction.get_text("IntrBkSttlmAmt");
+    const XmlNode* amount = transaction.find_element("IntrBkSttlmAmt");
+    if (text.empty() || amount->currency.empty()) {
+      throw_error(ErrorCode::invalid_argument, "IntrBkSttlmAmt or its attribute Ccy is missing");
+    }
+    const CurrencyRecord& currency = checker_.resolve_currency(amount->currency);
+    const XmlNode* total = group_.get_root().find_element("TtlIntrBkSttlmAmt");
+    if (total != nullptr && !total->currency.empty() &&
+        !absl::EqualsIgnoreCase(total->currency, currency.code)) {
+      throw_error(ErrorCode::invalid_argument, "IntrBkSttlmAmt is in {}, but TtlIntrBkSttlmAmt is in {}",
+                  currency.code, quote_text(total->currency));
+    }
+    instruction_.transfer.currency = currency.code;
+    instruction_.transfer.amount_minor = parse_xml_amount(text, currency);
+    amount_sum_.add_amount(instruction_.transfer.amount_minor, currency.minor_digits);
+    ++summed_count_;
+  }
+
   PaymentInstruction& build_instruction() {
     const XmlNode& transaction = section_.get_root();
     read_identifiers(transaction);
-    totals_.read_amount(transaction, "IntrBkSttlmAmt", group_.get_root().find_element("TtlIntrBkSttlmAmt"),
-                        checker_, instruction_.transfer);
+    read_amount(transaction);
     conditions_->check_transaction(transaction, section_.get_line_number());
     instruction_.has_early_expiry = conditions_->has_early_expiry();
     TransferRequest& transfer = instruction_.transfer;
@@ -128,7 +174,31 @@ class CreditTransferReader final : public MessageReader {
 
   void end_message() {
     if (!conditions_) checker_.throw_fatal_error(root_line_number_, "the message has no GrpHdr");
-    totals_.check_declared_totals(group_, "TtlIntrBkSttlmAmt", checker_);
+    checker_.run_check(group_.get_line_number(), [this] { check_transaction_count(); });
+    if (summed_count_ != transaction_count_) return;
+    for (const char* name : {"CtrlSum", "TtlIntrBkSttlmAmt"}) {
+      checker_.run_check(group_.get_line_number(), [&] { check_control_sum(name); });
+    }
+  }
+
+  void check_transaction_count() const {
+    const std::string& text = group_.get_root().get_text("NbOfTxs");
+    if (uint64_t count = 0; !absl::SimpleAtoi(text, &count) || count != transaction_count_) {
+      throw_error(ErrorCode::invalid_argument, "NbOfTxs is {}, but the message has {} transactions",
+                  quote_text(text), transaction_count_);
+    }
+  }
+
+  void check_control_sum(std::string_view name) {
+    const std::string& text = group_.get_root().get_text(name);
+    if (text.empty() || amount_sum_.equals_decimal(text)) return;
+    const std::string message =
+        fmt::format("{} {} differs from the sum of the amounts", name, quote_text(text));
+    if (!checker_.get_options().allow_control_sum_mismatch) {
+      throw_error(ErrorCode::invalid_argument,
+                  "{}; --allow-control-sum-mismatch pays each IntrBkSttlmAmt regardless", message);
+    }
+    checker_.record_warning(group_.get_line_number(), message);
   }
 
   InstructionChecker& checker_;
@@ -141,7 +211,9 @@ class CreditTransferReader final : public MessageReader {
   std::unique_ptr<SettlementConditions> conditions_;  // Null until the group header has ended.
   std::string payload_prefix_;
   std::string payload_suffix_;
-  MessageTotals totals_;
+  uint64_t transaction_count_ = 0;
+  uint64_t summed_count_ = 0;
+  ControlSum amount_sum_;
   PaymentInstruction instruction_;
 };
 
@@ -156,7 +228,7 @@ class FileReader : public XmlHandler {
     } else if (envelope_.is_in_header() || get_message_type(element.name).empty()) {
       envelope_.start_element(element);
     } else {
-      start_message(element);
+      message_.emplace(element, envelope_.start_message(element), message_count_++, checker_);
     }
   }
 
@@ -167,40 +239,20 @@ class FileReader : public XmlHandler {
 
   size_t get_transfer_count() const override { return checker_.get_transfer_count(); }
   void finish_file() { envelope_.finish_file(); }
-  PaymentFormat get_format() const { return format_; }
 
  private:
-  // A file gets one report, whose type depends on that of its messages.
-  void start_message(const XmlElement& root) {
-    const std::string_view type = get_message_type(root.name);
-    const PaymentFormat format = find_related_format(type).value_or(PaymentFormat::iso20022);
-    if (std::exchange(format_, format) != format && message_count_ > 0) {
-      const std::string_view name = find_message_name(root.namespace_uri);
-      checker_.throw_fatal_error(
-          root.line_number, fmt::format("the {} follows another kind of message; submit it in its own file",
-                                        name.empty() ? type : name));
-    }
-    const MessageHeader header = envelope_.start_message(root);
-    message_ = format == PaymentFormat::iso20022
-                   ? std::make_unique<CreditTransferReader>(root, header, message_count_, checker_)
-                   : create_related_message_reader(root, header, message_count_, checker_);
-    ++message_count_;
-  }
-
   InstructionChecker& checker_;
   EnvelopeReader envelope_;
-  std::unique_ptr<MessageReader> message_;
-  PaymentFormat format_ = PaymentFormat::iso20022;
+  std::optional<MessageReader> message_;
   uint64_t message_count_ = 0;
 };
 
 }  // namespace
 
-PaymentFormat read_iso20022_instructions(std::istream& input, InstructionChecker& checker) {
+void read_iso20022_instructions(std::istream& input, InstructionChecker& checker) {
   FileReader reader(checker);
   parse_xml(input, reader, checker);
   reader.finish_file();
-  return reader.get_format();
 }
 
 }  // namespace lemark

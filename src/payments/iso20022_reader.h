@@ -9,6 +9,6 @@ namespace lemark {
 // Passes each transaction of the pacs.008 and pacs.009 messages in `input` to `checker`.
 // Its payload is a message of the same version with the group header and that transaction alone,
 // in UTF-8 and without namespace prefixes or indentation.
-PaymentFormat read_iso20022_instructions(std::istream& input, InstructionChecker& checker);
+void read_iso20022_instructions(std::istream& input, InstructionChecker& checker);
 
 }  // namespace lemark

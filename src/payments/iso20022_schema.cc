@@ -107,27 +107,6 @@ constexpr std::pair<std::string_view, std::string_view> content_models[] = {
     {"RltdRefs",
      "SctiesSttlmTxId IntraPosMvmntId IntraBalMvmntId AcctSvcrTxId MktInfrstrctrTxId "
      "CtrPtyMktInfrstrctrTxId PoolId CmonId TradId UnqTxIdr OthrTxId"},
-
-    // pacs.004, camt.056 and camt.029. A name with a slash is that of a section in one message type.
-    {"pacs.004/GrpHdr",
-     "MsgId CreDtTm BtchBookg NbOfTxs CtrlSum GrpRtr TtlRtrdIntrBkSttlmAmt IntrBkSttlmDt SttlmInf PmtTpInf "
-     "InstgAgt InstdAgt"},
-    {"pacs.004/TxInf camt.056/TxInf camt.029/TxInfAndSts",
-     "OrgnlGrpInf OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR OrgnlClrSysRef OrgnlIntrBkSttlmAmt "
-     "OrgnlIntrBkSttlmDt OrgnlTxRef"},
-    {"pacs.004/TxInf",
-     "RtrId PmtTpInf RtrdIntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmIndctn SttlmTmReq RtrdInstdAmt "
-     "XchgRate "
-     "AgrdRate CompstnAmt ChrgBr ChrgsInf ClrSysRef InstgAgt InstdAgt RtrChain RtrRsnInf"},
-    {"camt.056/TxInf", "CxlId Case Assgnr Assgne InstgAgt InstdAgt CxlRsnInf"},
-    {"camt.029/TxInfAndSts", "CxlStsId RslvdCase TxCxlSts CxlStsRsnInf RsltnRltdInf Assgnr Assgne"},
-    {"OrgnlGrpInf pacs.004/OrgnlGrpInf", "OrgnlMsgId OrgnlMsgNmId OrgnlCreDtTm RtrRsnInf"},
-    {"RtrRsnInf CxlRsnInf CxlStsRsnInf", "Orgtr Rsn AddtlInf"},
-    {"camt.056/Assgnmt camt.029/Assgnmt", "Id Assgnr Assgne CreDtTm"},
-    {"Assgnr Assgne", "Agt Pty FinInstnId BrnchId"},
-    {"camt.056/Case camt.029/RslvdCase", "Id Cretr ReopCaseIndctn"},
-    {"camt.056/CtrlData", "NbOfTxs CtrlSum"},
-    {"camt.029/Sts", "Conf AssgnmtCxlConf"},
 };
 
 // In `pattern`, 'a' is a lower-case letter, '9' a digit, and 'x' a lower-case hexadecimal digit.
@@ -167,20 +146,7 @@ const NameSet& get_child_names(std::string_view element_name) {
 
 std::string_view get_message_type(std::string_view element_name) {
   if (element_name == "FIToFICstmrCdtTrf") return "pacs.008";
-  if (element_name == "PmtRtr") return "pacs.004";
-  if (element_name == "FIToFIPmtCxlReq") return "camt.056";
-  if (element_name == "RsltnOfInvstgtn") return "camt.029";
   return element_name == "FICdtTrf" || element_name == "FinInstnCdtTrf" ? "pacs.009" : "";
-}
-
-bool is_credit_transfer(std::string_view message_name) {
-  return message_name.starts_with("pacs.008") || message_name.starts_with("pacs.009");
-}
-
-bool has_unread_content(std::string_view element_name) {
-  static const NameSet names =
-      split_names("Sgntr OrgnlTxRef RtrChain Orgtr Case RslvdCase Cretr RsltnRltdInf");
-  return names.contains(element_name);
 }
 
 std::string_view find_message_name(std::string_view namespace_uri) {

@@ -1,7 +1,6 @@
 #pragma once
 
-// The element names of pacs.008.001.02 to .14, pacs.009.001.02 to .13, head.001.001.01 to .04, and the
-// interbank forms of pacs.004, camt.056 and camt.029.
+// The element names of pacs.008.001.02 to .14, pacs.009.001.02 to .13 and head.001.001.01 to .04.
 
 #include <absl/container/flat_hash_set.h>
 
@@ -17,13 +16,8 @@ NameSet split_names(std::string_view names);
 // The children that an element of this name has in any version. Empty for an element that holds text.
 const NameSet& get_child_names(std::string_view element_name);
 
-// True for an element whose content changes nothing that the ledger does, such as a copy of the original.
-bool has_unread_content(std::string_view element_name);
-
-// Returns a name such as "pacs.008" for the root element of a supported message, and otherwise "".
+// Returns "pacs.008" or "pacs.009" for the root element of such a message, and otherwise "".
 std::string_view get_message_type(std::string_view element_name);
-// True for a type or a name of pacs.008 or pacs.009.
-bool is_credit_transfer(std::string_view message_name);
 
 // Returns the message name that ends `namespace_uri`, such as "camt.056.001.08", or "".
 std::string_view find_message_name(std::string_view namespace_uri);

@@ -34,19 +34,14 @@ std::string describe_unknown_element(std::string_view name, std::string_view loc
 
 const NameSet* SectionReader::check_element(const XmlElement& element) {
   const auto& ignored_names = checker_.get_options().ignored_elements;
-  const NameSet* child_names = nullptr;
-  if (!is_open()) {
-    child_names = name_prefix_.empty() ? &get_child_names(element.name)
-                                       : &get_child_names(name_prefix_ + std::string(element.name));
-  }
+  const NameSet* child_names = is_open() ? nullptr : &get_child_names(element.name);
   if (is_open()) {
     const NameSet* sibling_names = ancestors_.back().child_names;
     if (sibling_names == nullptr || ignored_names.contains(element.name)) return nullptr;
     const std::string_view parent_name = tree_.get_open_element()->name;
-    if (ignored_names.contains(parent_name)) return nullptr;
+    if (parent_name == "Sgntr" || ignored_names.contains(parent_name)) return nullptr;
     child_names = find_child_names(*sibling_names, element.name);
     if (child_names == nullptr) {
-      if (has_unread_content(parent_name)) return nullptr;
       checker_.record_error(element.line_number, describe_unknown_element(element.name, parent_name));
       return nullptr;
     }
@@ -102,16 +97,14 @@ void SectionReader::end_element(std::string_view name, std::string_view text) {
   const Ancestor ancestor = ancestors_.back();
   ancestors_.pop_back();
   if (ancestor.child_names != nullptr) tree_.end_element(name, text);
-  if (ancestors_.size() == 1 && (name == "NbOfTxs" || name == "CtrlSum" || name == "TtlIntrBkSttlmAmt" ||
-                                 name == "TtlRtrdIntrBkSttlmAmt")) {
+  if (ancestors_.size() == 1 && (name == "NbOfTxs" || name == "CtrlSum" || name == "TtlIntrBkSttlmAmt")) {
     xml_.resize(ancestor.xml_offset);
     if (name == "NbOfTxs") xml_ += "<NbOfTxs>1</NbOfTxs>";
     return;
   }
   if (!text.empty()) {
-    // Id, and other names deeper in a section, are a component in one type and text in another.
-    if (ancestors_.size() <= 1 && name != "Id" && ancestor.child_names != nullptr &&
-        !ancestor.child_names->empty()) {
+    // Deeper in a section, a name such as Id is a component in one type and text in another.
+    if (ancestors_.size() <= 1 && ancestor.child_names != nullptr && !ancestor.child_names->empty()) {
       checker_.record_error(
           line_number_, fmt::format("{} has the text {}, expected child elements", name, quote_text(text)));
     }

@@ -10,9 +10,7 @@ namespace lemark {
 // attribute that no supported schema has.
 class SectionReader {
  public:
-  // `name_prefix` precedes the name of a section in the schema, as in "pacs.004/TxInf".
-  explicit SectionReader(InstructionChecker& checker, std::string name_prefix = "")
-      : checker_(checker), name_prefix_(std::move(name_prefix)) {}
+  explicit SectionReader(InstructionChecker& checker) : checker_(checker) {}
 
   void start_element(const XmlElement& element);
   void end_element(std::string_view name, std::string_view text);
@@ -37,7 +35,6 @@ class SectionReader {
   void append_start_tag(const XmlElement& element);
 
   InstructionChecker& checker_;
-  std::string name_prefix_;
   std::vector<Ancestor> ancestors_;
   XmlTree tree_;
   std::string xml_;

@@ -152,9 +152,7 @@ PaymentPayload::PaymentPayload(std::string_view payload) {
   FileDiagnostics diagnostics;
   parse_xml(input, tree_, diagnostics);
   const auto elements = tree_.get_root().get_descendants();
-  const auto is_message = [](const XmlNode& element) {
-    return is_credit_transfer(get_message_type(element.name));
-  };
+  const auto is_message = [](const XmlNode& element) { return !get_message_type(element.name).empty(); };
   if (std::ranges::count_if(elements, is_message) == 1) {
     message_ = &*std::ranges::find_if(elements, is_message);
     transaction_ = message_->find_element("CdtTrfTxInf");

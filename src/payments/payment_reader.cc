@@ -24,12 +24,19 @@ PaymentFormat detect_format(std::istream& input) {
 
 }  // namespace
 
+uint64_t find_min_duplicate_window(const ConfigurationHistory& history) {
+  uint64_t seconds = UINT64_MAX;
+  for (const Configuration* configuration : history.list_configurations())
+    seconds = std::min<uint64_t>(seconds, configuration->duplicate_window_seconds);
+  return seconds;
+}
+
 PaymentFileSummary read_payment_file(std::istream& input, const Configuration& configuration,
                                      const PaymentFileOptions& options, InstructionHandler handler) {
-  PaymentFormat format = detect_format(input);
+  const PaymentFormat format = detect_format(input);
   InstructionChecker checker(configuration, options, std::move(handler));
   if (format == PaymentFormat::iso20022) {
-    format = read_iso20022_instructions(input, checker);
+    read_iso20022_instructions(input, checker);
   } else {
     read_csv_instructions(input, checker);
   }

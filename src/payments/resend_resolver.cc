@@ -63,7 +63,8 @@ std::optional<InstructionAnswer> find_held_answer(const TransactionProgress& pro
             "{}. If it is a separate payment, send it again {} --confirm-new {} (gateway: confirm_new)",
             describe_original(match.original), match.follows_refusal ? "and add" : "with", reference)};
   }
-  if (instruction.identifiers.resend_flag == ResendFlag::duplicate) return create_missing_original_answer();
+  if (instruction.identifiers.resend_flag == ResendFlag::duplicate)
+    return InstructionAnswer{.reason_code = "AG09", .reason = "CpyDplct is DUPL, but no original was found"};
   if (instruction.has_early_expiry) {
     return InstructionAnswer{
         .reason_code = "DT01",
@@ -197,10 +198,6 @@ uint64_t get_recovery_salt(const Client& client) {
 InstructionAnswer create_expired_answer() {
   return {
       .is_expired = true, .reason_code = "DT01", .reason = "created_at is older than the duplicate window"};
-}
-
-InstructionAnswer create_missing_original_answer() {
-  return {.reason_code = "AG09", .reason = "CpyDplct is DUPL, but no original was found"};
 }
 
 InstructionAnswer create_other_content_answer(const Receipt& original) {

@@ -67,7 +67,6 @@ class ResendResolver {
 uint64_t get_recovery_salt(const Client& client);
 
 InstructionAnswer create_expired_answer();
-InstructionAnswer create_missing_original_answer();
 // For a transfer whose reference `original` has used.
 InstructionAnswer create_other_content_answer(const Receipt& original);
 

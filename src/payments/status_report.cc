@@ -2,7 +2,6 @@
 
 #include "common/text.h"
 #include "crypto/random_text.h"
-#include "payments/recall_report.h"
 #include "payments/text_output.h"
 #include "receipt/amount.h"
 
@@ -40,9 +39,7 @@ void append_transaction_status(std::string& output, const PaymentInstruction& in
   output += "</OrgnlGrpInf>";
   append_xml_element(output, "OrgnlInstrId", identifiers.instruction_id);
   append_xml_element(output, "OrgnlEndToEndId", identifiers.end_to_end_id);
-  // The transaction of a pacs.004 is the return, whose identifier is RtrId.
-  append_xml_element(output, "OrgnlTxId",
-                     instruction.has_original() ? identifiers.instruction_id : identifiers.transaction_id);
+  append_xml_element(output, "OrgnlTxId", identifiers.transaction_id);
   append_xml_element(output, "OrgnlUETR", identifiers.uetr);
   if (fields.is_open) {
     output += fmt::format("<TxSts>PDNG</TxSts><StsRsnInf>{}<AddtlInf>{}</AddtlInf></StsRsnInf>",
@@ -91,7 +88,6 @@ void StatusReportWriter::append_header(std::string& output, Timestamp report_tim
                             "debtor_account", "creditor_account", "amount", "currency", "is_replay"});
     return;
   }
-  if (has_recall_report()) return append_recall_report_header(output, format_, report_time);
   output += fmt::format(
       "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n"
       "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10\"><FIToFIPmtStsRpt>\n"
@@ -101,7 +97,6 @@ void StatusReportWriter::append_header(std::string& output, Timestamp report_tim
 
 void StatusReportWriter::append_status(std::string& output, const PaymentInstruction& instruction,
                                        const InstructionAnswer& answer) const {
-  if (has_recall_report()) return append_recall_status(output, format_, instruction, answer);
   const TransferRequest& transfer = instruction.transfer;
   ReportFields fields{describe_status(answer), answer.is_replay, answer.payment_state.has_value()};
   if (answer.receipt) {
@@ -111,7 +106,7 @@ void StatusReportWriter::append_status(std::string& output, const PaymentInstruc
   }
   const std::string amount =
       format_amount(transfer.amount_minor, configuration_.find_currency(transfer.currency)->minor_digits);
-  if (format_ != PaymentFormat::csv) {
+  if (format_ == PaymentFormat::iso20022) {
     append_transaction_status(output, instruction, fields, amount);
     return;
   }
@@ -122,8 +117,7 @@ void StatusReportWriter::append_status(std::string& output, const PaymentInstruc
 }
 
 void StatusReportWriter::append_footer(std::string& output) const {
-  if (has_recall_report()) return append_recall_report_footer(output, format_);
-  if (format_ != PaymentFormat::csv) output += "</FIToFIPmtStsRpt></Document>\n";
+  if (format_ == PaymentFormat::iso20022) output += "</FIToFIPmtStsRpt></Document>\n";
 }
 
 }  // namespace lemark

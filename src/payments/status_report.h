@@ -12,8 +12,7 @@ struct StatusFields {
 
 StatusFields describe_status(const InstructionAnswer& answer);
 
-// Writes the answer to a payment file in parts: CSV for CSV, that of recall_report.h for a camt message,
-// and otherwise pacs.002.001.10.
+// Writes the answer to a payment file in parts: pacs.002.001.10 for ISO 20022, and otherwise CSV.
 class StatusReportWriter {
  public:
   // `configuration` must outlive the writer.
@@ -26,10 +25,6 @@ class StatusReportWriter {
   void append_footer(std::string& output) const;
 
  private:
-  bool has_recall_report() const {
-    return format_ == PaymentFormat::recalls || format_ == PaymentFormat::recall_answers;
-  }
-
   PaymentFormat format_;
   const Configuration& configuration_;
 };

@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "common/codec.h"
-#include "operations/operation_table.h"
 #include "receipt/batch_signatures.h"
 
 namespace lemark {
@@ -41,14 +40,8 @@ FrameLog::FrameLog(Runtime& runtime, LogStatus& status, Ledger& ledger, const Co
 }
 
 const LogFrame* FrameLog::find_frame(LogIndex index) const {
-  const auto get_last_index = [](const LogFrame& entry) { return entry.frame->header.get_last_id().index; };
-  // Most calls ask for the log's end, and each step of a search of all frames would be a cache miss.
-  auto begin = frames_.end();
-  for (ptrdiff_t step = 1; begin != frames_.begin(); step *= 2) {
-    begin -= std::min(step, begin - frames_.begin());
-    if (get_last_index(*begin) < index) break;
-  }
-  const auto frame = std::ranges::lower_bound(begin, frames_.end(), index, {}, get_last_index);
+  const auto frame = std::ranges::lower_bound(
+      frames_, index, {}, [](const LogFrame& entry) { return entry.frame->header.get_last_id().index; });
   return frame != frames_.end() && frame->frame->header.first_index <= index ? &*frame : nullptr;
 }
 
@@ -235,12 +228,9 @@ void FrameLog::store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedE
       preparation.transfers ? FrameSummary() : summarize_batches(preparation.batches);
   const FrameSummary& summary = preparation.transfers ? preparation.transfers->summary : own_summary;
   for (FrameObserver* observer : observers_) observer->handle_frame(*frame, preparation.batches, summary);
-  if (!is_replaying_) {
-    log_writer_.write_frame(frame);
+  if (!is_replaying_) log_writer_.write_frame(frame);
+  if (!is_replaying_)
     runtime_.batching_interval.count_frame(preparation.batches.size(), frame->header.entry_count);
-    status_.frame_delay.record_frame(frame->header.term, frame->header.ledger_time, runtime_.get_time());
-    runtime_.environment.record_stage("frame_delay", status_.frame_delay.get_mean(runtime_.get_time()));
-  }
   status_.appended_bytes += frame->encoded.size();
   for (const BlockReference& block : preparation.block_references) status_.appended_bytes -= block.size;
   frames_.push_back({std::move(frame),
@@ -298,16 +288,7 @@ void FrameLog::handle_commit(LogIndex first_index) {
   LEMARK_CHECK(find_frame(first_index) != nullptr, "the uncommitted entry {} is not in memory", first_index);
   const LogIndex commit_index = consensus_.get_commit_id().index;
   ledger_.commit_through(commit_index);
-  if (!is_replaying_) {
-    log_writer_.write_certificate(log_.get_certificate());
-    for (LogIndex index = first_index; index <= commit_index;) {
-      const LogFrame& frame = *find_frame(index);
-      runtime_.environment.count_rejections(frame.hashed_leaves->rejections);
-      for (const Operation operation : frame.hashed_leaves->returns_and_recalls)
-        runtime_.environment.increment_counter(get_operation_definition(operation).name);
-      index += frame.frame->header.entry_count;
-    }
-  }
+  if (!is_replaying_) log_writer_.write_certificate(log_.get_certificate());
   ledger_.prune_tree_below(frames_.front().frame->header.first_index);
 }
 

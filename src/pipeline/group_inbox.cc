@@ -15,8 +15,8 @@ constexpr size_t max_started_group_count = 8;
 constexpr Duration skipped_allowance_interval = std::chrono::seconds(32);
 constexpr Duration max_skipped_burst_duration = std::chrono::seconds(3);
 
-QueuedGroup verify_group(const Configuration& configuration, const DelegatedKeys& keys,
-                         SignatureCache& signatures, ReplicaId sender, const BatchGroup& message) {
+QueuedGroup verify_group(const Configuration& configuration, SignatureCache& signatures, ReplicaId sender,
+                         const BatchGroup& message) {
   QueuedGroup group{sender, decompress_block(message.tail.get_view()), message.lookup_indexes,
                     message.submission_ids};
   for (const SharedBatch& batch : group.batches) group.byte_count += batch->encoded.size();
@@ -31,7 +31,7 @@ QueuedGroup verify_group(const Configuration& configuration, const DelegatedKeys
     group.block_digest = compute_sha256({message.tail.get_view()});
   }
   for (auto offset = std::ssize(group.batches) - 1; offset >= 0; --offset) {
-    if (find_batch_error(configuration, keys, *group.batches[offset])) group.remove_batch(offset);
+    if (!is_batch_authorized(configuration, *group.batches[offset])) group.remove_batch(offset);
   }
   signatures.verify_signatures(group.batches);
   return group;
@@ -95,11 +95,9 @@ Duration GroupInbox::get_verification_duration() const {
 void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group) {
   group->verification_start_time = runtime_.get_time();
   runtime_.submit_job(
-      JobQueue::pool,
-      [this, group, configuration = ledger_.get_configuration(), keys = ledger_.get_keys()]() -> Completion {
+      JobQueue::pool, [this, group, configuration = ledger_.get_configuration()]() -> Completion {
         auto result = capture_error([&] {
-          return verify_group(*configuration, *keys, runtime_.batch_signatures, group->cause.sender,
-                              group->message);
+          return verify_group(*configuration, runtime_.batch_signatures, group->cause.sender, group->message);
         });
         return [group, result = std::move(result)]() mutable { group->verified = std::move(result); };
       });

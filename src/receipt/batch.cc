@@ -39,9 +39,6 @@ void validate_item_condition(Operation operation, const TransferCondition& condi
   validate_transfer_condition(condition);
   if (condition.options && operation != Operation::transfer)
     throw_error(ErrorCode::invalid_argument, "operation {} has no options", static_cast<unsigned>(operation));
-  if (condition.original && !get_operation_definition(operation).has_original)
-    throw_error(ErrorCode::invalid_argument, "operation {} has no original",
-                static_cast<unsigned>(operation));
 }
 
 void read_conditions(ByteReader& reader, SignedBatch& batch) {
@@ -49,31 +46,11 @@ void read_conditions(ByteReader& reader, SignedBatch& batch) {
   reader.read_fields(batch.stream);
   if (batch.stream && batch.stream->sequence == 0)
     throw_error(ErrorCode::invalid_argument, "stream sequence is 0, expected at least 1");
-  const SignedList* previous_list = nullptr;
   for (BatchItem& item : batch.items) {
     reader.read_fields(item.condition);
     validate_item_condition(item.fields.operation, item.condition);
     if (item.condition.options) batch.rules_version = std::max(batch.rules_version, queue_rules_version);
-    if (item.condition.original) batch.inner_signature_count += item.condition.original.get_signature_count();
-    if (!item.condition.approval) continue;
-    batch.rules_version = std::max(batch.rules_version, key_rules_version);
-    const SignedList& list = item.condition.approval->list;
-    if (previous_list == nullptr || list != *previous_list) ++batch.inner_signature_count;
-    previous_list = &list;
   }
-}
-
-// A batch has one role, and a change of keys is expensive to validate, so such a request is alone.
-void accept_key_command(const Transfer& command, uint32_t transfer_count, SignedBatch& batch) {
-  if (transfer_count != 1) {
-    throw_error(ErrorCode::invalid_argument, "a batch with a change of keys has {} requests, expected 1",
-                transfer_count);
-  }
-  batch.role = KeyRole::administer;
-  if (command.operation != Operation::add_key) return;
-  if (decode_value<KeyAddition>(command.payload).certificate.issuer_key != batch.public_key)
-    throw_error(ErrorCode::invalid_argument, "add_key must be signed by the issuer_key of its certificate");
-  ++batch.inner_signature_count;
 }
 
 // Leaves tree_size and every digest zero.
@@ -99,13 +76,8 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   for (uint32_t offset = 0; offset < transfer_count; ++offset) {
     const auto transfer = reader.read_value<Transfer>();
     validate_transfer(transfer);
-    const OperationDefinition& definition = get_operation_definition(transfer.operation);
-    batch->rules_version = std::max(batch->rules_version, definition.rules_version);
-    if (definition.role == KeyRole::administer) accept_key_command(transfer, transfer_count, *batch);
-    if (definition.has_original && transfer_count != 1) {
-      throw_error(ErrorCode::invalid_argument, "a batch with {} has {} requests, expected 1", definition.name,
-                  transfer_count);
-    }
+    batch->rules_version =
+        std::max(batch->rules_version, get_operation_definition(transfer.operation).rules_version);
     batch->items.push_back(make_batch_item(batch->member, transfer));
   }
   if (version >= salted_format_version) reader.read_fields(batch->salt_seed.emplace());
@@ -252,12 +224,6 @@ Digest compute_transfer_digest(const TransferFields& fields) {
   return hash_leaf(buffer.get_view());
 }
 
-TransferFields make_transfer_fields(std::string_view member, const Transfer& transfer) {
-  TransferFields fields = make_batch_item(member, transfer).fields;
-  fields.payload_digest = compute_sha256({transfer.payload});
-  return fields;
-}
-
 uint64_t get_content_tag(const Digest& transfer_digest) {
   constexpr size_t tag_offset = 16;
   return ByteReader(ByteView(transfer_digest).subspan(tag_offset)).read_value<uint64_t>();
@@ -278,8 +244,7 @@ std::vector<Digest> compute_tree_leaves(const SignedBatch& batch) {
 }
 
 Digest ConditionProof::compute_salt() const {
-  if (condition.original) return compute_sha256({encode_fields(condition_proof_tag, *this)});
-  FixedBuffer<64 + max_condition_bytes + max_approval_bytes> buffer;
+  FixedBuffer<64 + max_condition_bytes> buffer;
   BasicByteWriter(buffer).write_fields(condition_proof_tag, *this);
   return compute_sha256({buffer.get_view()});
 }
@@ -306,8 +271,7 @@ Digest compute_signature_commitment(const PublicKey& public_key, uint32_t tree_s
 }
 
 BatchBuilder::BatchBuilder(std::string_view member, size_t reserved_bytes) {
-  constexpr size_t header_and_trailer_bytes = 384;
-  encoded_.reserve(header_and_trailer_bytes + reserved_bytes);
+  encoded_.reserve(max_encoded_fields_bytes + reserved_bytes);
   key_offset_ = write_unsigned_header(encoded_, member);
 }
 
@@ -317,23 +281,6 @@ void BatchBuilder::add_transfer(const Transfer& transfer, const TransferConditio
   ByteWriter(encoded_conditions_).write_fields(condition);
   has_conditions_ |= condition.is_checked;
   ++transfer_count_;
-}
-
-void BatchBuilder::remove_transfers(
-    const std::function<bool(const Transfer&, const TransferCondition&)>& should_remove) {
-  const size_t header_bytes = key_offset_ + sizeof(PublicKey) + sizeof(Signature) + sizeof(uint32_t);
-  const BatchBuilder original = std::move(*this);
-  encoded_.assign(original.encoded_.data(), original.encoded_.data() + header_bytes);
-  encoded_conditions_.clear();
-  has_conditions_ = false;
-  transfer_count_ = 0;
-  ByteReader transfers(ByteView(original.encoded_).subspan(header_bytes));
-  ByteReader conditions{ByteView(original.encoded_conditions_)};
-  for (uint32_t offset = 0; offset < original.transfer_count_; ++offset) {
-    const auto transfer = transfers.read_value<Transfer>();
-    const auto condition = conditions.read_value<TransferCondition>();
-    if (!should_remove(transfer, condition)) add_transfer(transfer, condition);
-  }
 }
 
 SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& key,

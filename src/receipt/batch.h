@@ -10,7 +10,6 @@
 // tree size, root. Signature commitment: SHA-256 of "lemark/signature/v1", public key, u32 tree size, root,
 // signature.
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -19,7 +18,6 @@
 #include "common/types.h"
 #include "crypto/hash.h"
 #include "crypto/signature.h"
-#include "operations/key_grant.h"
 #include "operations/request.h"
 #include "receipt/format_version.h"
 #include "receipt/payment_identity.h"
@@ -29,7 +27,7 @@ namespace lemark {
 constexpr size_t max_batch_transfer_count = 1024;
 constexpr size_t max_payload_bytes = size_t{60} * 1024;
 constexpr size_t max_batch_bytes = size_t{2} << 20;
-constexpr size_t max_condition_bytes = 87;  // Of one encoded TransferCondition, without approval or original.
+constexpr size_t max_condition_bytes = 87;  // Of one encoded TransferCondition.
 
 // What a member authorises: a transfer with its payload replaced by the payload's SHA-256.
 struct TransferFields {
@@ -81,16 +79,14 @@ struct ConditionProof {
 struct SignedBatch {
   SharedBytes encoded;
   std::string_view member;
-  PublicKey public_key{};  // Execution checks that it is a current key of the member.
+  PublicKey public_key{};  // Execution checks that it is the member's current key.
   Signature signature{};
   std::vector<BatchItem> items;
   std::optional<SaltSeed> salt_seed;
   std::optional<Timestamp> check_time;  // As in BatchCondition.
   std::optional<StreamPosition> stream;
-  bool has_conditions = false;         // It has version 4.
-  uint32_t rules_version = 1;          // The first that has each of its operations and options.
-  KeyRole role = KeyRole::submit;      // What its key needs. With `administer`, it has one request.
-  uint32_t inner_signature_count = 0;  // Of certificates, originals, and approvals without repetitions.
+  bool has_conditions = false;  // It has version 4.
+  uint32_t rules_version = 1;   // The first that has each of its operations and options.
   uint32_t tree_size = 0;
   Digest root{};
   Digest signature_commitment{};
@@ -108,8 +104,6 @@ void validate_transfer(const Transfer& transfer);
 // The same for a transfer with its condition.
 void validate_transfer(const Transfer& transfer, const TransferCondition& condition);
 Digest compute_transfer_digest(const TransferFields& fields);
-// The views point into the arguments.
-TransferFields make_transfer_fields(std::string_view member, const Transfer& transfer);
 // Distinguishes the transfers of one identity. A member that constructs a collision between two of
 // its own transfers only gets the second treated as a retry, which moves no money.
 uint64_t get_content_tag(const Digest& transfer_digest);
@@ -131,8 +125,6 @@ class BatchBuilder {
 
   // Copies `transfer`, which must have passed validate_transfer.
   void add_transfer(const Transfer& transfer, const TransferCondition& condition = {});
-  // Keeps the transfers for which `should_remove` returns false. It is called once for each, in order.
-  void remove_transfers(const std::function<bool(const Transfer&, const TransferCondition&)>& should_remove);
   // `format_version` is the latest that the ledger accepts. From 4 on, the batch has version 4.
   // Below 4, `stream` is omitted, and a condition throws Error(invalid_argument).
   // `salt_seed` replaces the random one, for repeatable simulations.
@@ -155,8 +147,7 @@ SharedBatch sign_batch(std::string_view origin, std::string_view member, const S
                        FormatVersion format_version = max_format_version);
 // Validates every transfer and computes the digests, without checking the signature.
 SharedBatch parse_batch(SharedBytes encoded);
-// Throws Error(bad_signature) unless batch.public_key signed the batch for `origin`, and its certificate and
-// approvals verify.
+// Throws Error(bad_signature) unless batch.public_key signed the batch for `origin`.
 void verify_batch_signature(std::string_view origin, const SignedBatch& batch);
 
 }  // namespace lemark

@@ -16,8 +16,4 @@ std::vector<std::optional<Error>> find_batch_signature_errors(std::string_view o
 void verify_batch_signatures(std::string_view origin, std::span<const SharedBatch> batches,
                              const ParallelLoop& run_loop = run_serial_loop);
 
-// Throws Error(bad_signature) unless the certificate and the approval of `item`, if it has them, verify. The
-// signature of `verified_list`, which may be null, is not checked again.
-void verify_item_signatures(std::string_view origin, const BatchItem& item, const SignedList* verified_list);
-
 }  // namespace lemark

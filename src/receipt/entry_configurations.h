@@ -1,7 +1,6 @@
 #pragma once
 
 #include "receipt/configuration_history.h"
-#include "receipt/leaf.h"
 
 namespace lemark {
 
@@ -16,14 +15,23 @@ class EntryConfigurations {
   // `certifying_configuration` has certified the entry, so no later one can be.
   const Configuration* find_configuration(LogIndex index,
                                           const Configuration& certifying_configuration) const;
-  // The same for the configuration whose BICs apply to the payload of the transfer `leaf`. For the final leaf
-  // of a queued payment, it is that of the opening event.
-  const Configuration* find_opening_configuration(const Leaf& leaf,
-                                                  const Configuration& certifying_configuration) const;
+
+  // A final leaf does not show that its payment has waited in the queue. Returns the configurations before
+  // `executing` under which a payment with `created_at` can have opened, with nullptr for each omitted one.
+  std::vector<const Configuration*> list_opening_configurations(const Configuration& executing,
+                                                                Timestamp created_at) const;
 
  private:
-  // In order of their numbers, each with the index of the entry after which it applies.
-  std::vector<std::pair<LogIndex, const Configuration*>> starts_;
+  // `configuration` applies after the entry with `index` and `ledger_time`.
+  struct Start {
+    const Configuration* configuration = nullptr;
+    LogIndex index = 0;
+    Timestamp ledger_time = 0;  // UINT64_MAX for a recovery, whose link has no ledger time.
+  };
+
+  static Start find_start(const ConfigurationHistory& history, const Configuration& configuration);
+
+  std::vector<Start> starts_;  // In order of their numbers.
 };
 
 }  // namespace lemark

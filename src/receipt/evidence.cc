@@ -31,29 +31,13 @@ std::string format_evidence(const ConfigurationHistory& history, std::string_vie
                             const std::optional<CheckpointLink>& link) {
   const VerifiedReceipt receipt = verify_receipt(history, receipt_text);
   const uint64_t number = receipt.certificate.checkpoint.configuration_number;
+  const std::string_view member = std::get<TransferBody>(parse_leaf(receipt.leaf).body).fields.member;
   ConfigurationProofFormatter formatter;
   std::string text = formatter.format_header(evidence_format_name, history);
   text += formatter.format_lines(history, number);
-  std::set<std::string> key_lines;
-  const auto add_chain = [&](const KeyChain& chain) {
-    text += formatter.format_lines(history, chain.configuration_number);
-    for (const KeyAdditionProof& proof : authorization.key_additions) {
-      if (std::ranges::count(chain.certificates, proof.addition.certificate) == 0) continue;
-      const VerifiedReceipt addition = verify_receipt(history, to_string_view(proof.receipt_text));
-      text += formatter.format_lines(history, addition.certificate.checkpoint.configuration_number);
-      key_lines.insert(format_proof_line("key", encode_fields(proof)));
-    }
-  };
-  // The file omits the later configurations.
-  const TransferSigners signers =
-      verify_authorization(history.copy_prefix(number), std::get<TransferBody>(parse_leaf(receipt.leaf).body),
-                           payload, authorization);
-  add_chain(signers.signer);
-  std::string condition_line;
-  if (signers.approver) {
-    add_chain(*signers.approver);
-    condition_line = format_proof_line("condition", encode_fields(authorization.approved_condition.value()));
-  }
+  if (const auto* configuration =
+          find_configuration_with_key(history.copy_prefix(number), member, authorization.public_key))
+    text += formatter.format_lines(history, configuration->number);
   // The payload is compared under the entry's configuration. The next one shows when that has ended.
   const Configuration& certifying = history.get_certifying_configuration(receipt.certificate.checkpoint);
   const EntryConfigurations configurations(history);
@@ -63,15 +47,20 @@ std::string format_evidence(const ConfigurationHistory& history, std::string_vie
     text += formatter.format_lines(history, executing->number);
     text += formatter.format_lines(history, executing->number + 1);
   }
-  const Configuration* opening = configurations.find_opening_configuration(leaf, certifying);
-  if (opening != nullptr && opening != executing) text += formatter.format_lines(history, opening->number);
+  if (executing != nullptr && !payload.empty()) {
+    const Timestamp created_at = std::get<TransferBody>(leaf.body).fields.created_at;
+    for (const Configuration* opening : configurations.list_opening_configurations(*executing, created_at)) {
+      if (opening == nullptr) continue;
+      text += formatter.format_lines(history, opening->number);
+      text += formatter.format_lines(history, opening->number + 1);
+    }
+  }
   if (link) {
     const Checkpoint linked = verify_signed_note(history, to_string_view(link->signed_note)).checkpoint;
     text += formatter.format_lines(history, linked.configuration_number);
   }
-  return fmt::format("{}{}{}{}{}{}", text, format_proof_line("receipt", to_byte_view(receipt_text)),
+  return fmt::format("{}{}{}{}", text, format_proof_line("receipt", to_byte_view(receipt_text)),
                      format_proof_line("authorization", encode_fields(payload, authorization)),
-                     fmt::join(key_lines, ""), condition_line,
                      link ? format_proof_line("consistency", encode_fields(*link)) : "");
 }
 
@@ -80,16 +69,6 @@ VerifiedEvidence verify_evidence(ConfigurationHistory& history, std::istream& in
   ProofFileReader reader(input, evidence_format_name, history);
   const Bytes receipt_text = reader.read_value("receipt");
   const Bytes encoded_authorization = reader.read_value("authorization");
-  Authorization authorization;
-  while (authorization.key_additions.size() < max_key_certificate_count) {
-    const std::optional<Bytes> encoded = reader.read_optional_value("key");
-    if (!encoded) break;
-    authorization.key_additions.push_back(decode_value<KeyAdditionProof>(*encoded));
-  }
-  if (const std::optional<Bytes> encoded = reader.read_optional_value("condition")) {
-    validate_transfer_condition(
-        authorization.approved_condition.emplace(decode_value<ConditionProof>(*encoded)).condition);
-  }
   const std::optional<Bytes> encoded_link = reader.read_optional_value("consistency");
   reader.expect_end();
 
@@ -97,19 +76,11 @@ VerifiedEvidence verify_evidence(ConfigurationHistory& history, std::istream& in
   evidence.unknown_recoveries = reader.list_added_recoveries();
   const Leaf leaf = parse_leaf(evidence.receipt.leaf);
   if (!has_transfer_body(leaf.kind)) throw_error(ErrorCode::invalid_argument, "the entry is not a transfer");
-  for (const auto& [addition_text, addition] : authorization.key_additions) {
-    const VerifiedReceipt addition_receipt = verify_receipt(history, to_string_view(addition_text));
-    verify_key_addition(parse_leaf(addition_receipt.leaf), std::get<TransferBody>(leaf.body).fields.member,
-                        addition);
-    authorization.certificates.push_back(addition.certificate);
-  }
+  Authorization authorization;
   ByteReader fields(encoded_authorization);
   fields.read_fields(evidence.payload, authorization);
   fields.expect_end();
-  evidence.signers =
-      verify_authorization(history, std::get<TransferBody>(leaf.body), evidence.payload, authorization);
-  if (authorization.approved_condition && !evidence.signers.approver)
-    throw_error(ErrorCode::invalid_argument, "the evidence has a condition, but no accepted approval");
+  verify_authorization(history, std::get<TransferBody>(leaf.body), evidence.payload, authorization);
   if (encoded_link) {
     evidence.linked_checkpoint = verify_checkpoint_link(history, evidence.receipt.certificate.checkpoint,
                                                         decode_value<CheckpointLink>(*encoded_link));

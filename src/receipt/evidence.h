@@ -28,7 +28,6 @@ struct VerifiedEvidence {
   std::optional<Checkpoint> linked_checkpoint;  // Consistent with that of the receipt.
   // Those that only the file proves. The transfer is in the current ledger only if governors confirm them.
   std::vector<Recovery> unknown_recoveries;
-  TransferSigners signers;
 };
 
 // Extends `history` by the file's links. Throws an Error that says what is wrong.

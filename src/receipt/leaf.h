@@ -54,7 +54,8 @@ inline bool is_opening_event(const Leaf& leaf) {
 // True if the entry moved money.
 inline bool is_settled_transfer(const Leaf& leaf) {
   const auto* body = std::get_if<TransferBody>(&leaf.body);
-  return body != nullptr && moves_money(body->fields.operation) && body->result.outcome == Outcome::settled;
+  return body != nullptr && body->fields.operation == Operation::transfer &&
+         body->result.outcome == Outcome::settled;
 }
 
 inline bool names_account(const TransferFields& fields, std::string_view account, std::string_view currency) {

@@ -19,14 +19,7 @@ void validate_payment_identity(const PaymentIdentity& identity) {
 }
 
 void validate_transfer_condition(const TransferCondition& condition) {
-  const auto& [is_checked, identity, searched_id, duplicate_of, deadline, options, approval, original] =
-      condition;
-  if (original && (!is_checked || identity))
-    throw_error(ErrorCode::invalid_argument, "an original's receipt requires is_checked and no identity");
-  if (approval && (!is_checked || approval->proof.size() > max_approval_proof_length)) {
-    throw_error(ErrorCode::invalid_argument, "an approval requires is_checked and at most {} hashes",
-                max_approval_proof_length);
-  }
+  const auto& [is_checked, identity, searched_id, duplicate_of, deadline, options] = condition;
   if (options) {
     if (!is_checked) throw_error(ErrorCode::invalid_argument, "options require is_checked");
     if (options->mode != PaymentMode::queue)

@@ -10,8 +10,6 @@
 #include "common/error.h"
 #include "common/types.h"
 #include "operations/payment_options.h"
-#include "receipt/approval.h"
-#include "receipt/original_receipt.h"
 
 namespace lemark {
 
@@ -92,38 +90,25 @@ struct TransferCondition {
   std::optional<Timestamp> deadline;
   // With them, the transfer may stay open, until `deadline` at the latest. They require is_checked.
   std::optional<PaymentOptions> options;
-  SharedApproval approval;   // It requires is_checked.
-  OriginalReceipt original;  // It requires is_checked, and permits no identity.
 
   bool operator==(const TransferCondition&) const = default;
 
-  // The first byte has flags, so that options and approvals cost the other transfers nothing.
+  // The first byte has two flags, so that options cost the other transfers nothing.
   static constexpr uint8_t checked_flag = 1;
   static constexpr uint8_t options_flag = 2;
-  static constexpr uint8_t original_flag = 4;
-  static constexpr uint8_t approval_flag = 0x80;
   void write_to(auto& writer) const {
-    writer.write_fields(static_cast<uint8_t>((is_checked ? checked_flag : 0) | (options ? options_flag : 0) |
-                                             (original ? original_flag : 0) |
-                                             (approval ? approval_flag : 0)));
-    if (approval) writer.write_fields(*approval);
-    writer.write_fields(identity, searched_id, duplicate_of, deadline);
+    writer.write_fields(static_cast<uint8_t>((is_checked ? checked_flag : 0) | (options ? options_flag : 0)),
+                        identity, searched_id, duplicate_of, deadline);
     if (options) writer.write_fields(*options);
-    if (original) writer.write_fields(to_byte_view(original.get_text()));
   }
   void read_from(ByteReader& reader) {
     const auto flags = reader.read_value<uint8_t>();
-    if ((flags & ~(checked_flag | options_flag | original_flag | approval_flag)) != 0)
-      throw_error(ErrorCode::invalid_argument, "the flags of a condition are {}, with an unknown bit", flags);
-    approval =
-        (flags & approval_flag) != 0 ? SharedApproval(reader.read_value<Approval>()) : SharedApproval();
+    if (flags > (checked_flag | options_flag))
+      throw_error(ErrorCode::invalid_argument, "the flags of a condition are {}, expected 0 to 3", flags);
     is_checked = (flags & checked_flag) != 0;
     reader.read_fields(identity, searched_id, duplicate_of, deadline);
     options.reset();
     if ((flags & options_flag) != 0) reader.read_fields(options.emplace());
-    original = (flags & original_flag) != 0
-                   ? OriginalReceipt(std::string(to_string_view(reader.read_value<ByteView>())))
-                   : OriginalReceipt();
   }
 };
 

@@ -23,8 +23,8 @@ struct UncertifiedRecovery {
   static auto tie_fields(auto& self) { return std::tie(self.resume_checkpoint, self.certified_index); }
 };
 
-// Moves ledger time back to the confirmed time, so that current transfers can execute. `time` is the
-// correct time when it was proposed. See LedgerTime::apply_reset.
+// Moves ledger time back to the confirmed time, so that transfers which were created from `time` on can
+// execute. See LedgerTime::apply_reset.
 struct TimeReset {
   Timestamp time = 0;
 

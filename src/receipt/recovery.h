@@ -38,10 +38,6 @@ struct Recovery {
     return first_term.value_or(
         Term(resume_id.term.get_number() + min_skipped_term_count + salt % (1U << 26)));
   }
-  // Not 0. It also distinguishes recoveries from one source to the same replicas, whose salts are equal.
-  uint32_t get_epoch_tag() const {
-    return std::max(1U, static_cast<uint32_t>(salt + get_base_term().get_number()));
-  }
   // Whether the new replicas made `certificate` without having skipped to the base term. Does not verify it.
   bool is_unskipped_certificate(const CommitCertificate& certificate) const {
     return certificate.checkpoint.id.term.get_number() < min_skipped_term_count &&
@@ -78,12 +74,6 @@ std::string describe_unknown_recovery(const Recovery& recovery);
 inline uint64_t get_last_recovery_salt(const ConfigurationHistory& history) {
   const std::vector<Recovery> recoveries = list_recoveries(history);
   return recoveries.empty() ? 0 : recoveries.back().salt;
-}
-
-// Returns that of the last recovery, or 0.
-inline uint32_t compute_epoch_tag(const ConfigurationHistory& history) {
-  const std::vector<Recovery> recoveries = list_recoveries(history);
-  return recoveries.empty() ? 0 : recoveries.back().get_epoch_tag();
 }
 
 // Returns the first recovery that discarded `checkpoint`.

@@ -21,15 +21,11 @@ struct Shortcut {
   }
 };
 
-Bytes encode_signers(const Configuration& configuration) {
-  Bytes encoded = encode_fields(configuration.governor_threshold, configuration.governors);
-  for (const ReplicaRecord& replica : configuration.replicas) {
-    if (replica.is_voter) ByteWriter(encoded).write_fields(replica.key_name, replica.public_key);
-  }
-  return encoded;
-}
-
-}  // namespace
+struct SplitLink {
+  ByteView prefix;
+  Bytes content;  // The leaf of a receipt, or the proposal of a recovery.
+  ByteView suffix;
+};
 
 // The content is the last word of the second line.
 SplitLink split_link(std::string_view link) {
@@ -39,10 +35,15 @@ SplitLink split_link(std::string_view link) {
           to_byte_view(link.substr(end))};
 }
 
-std::string join_link(const SplitLink& link) {
-  return fmt::format("{}{}{}", to_string_view(link.prefix), to_base64(link.content),
-                     to_string_view(link.suffix));
+Bytes encode_signers(const Configuration& configuration) {
+  Bytes encoded = encode_fields(configuration.governor_threshold, configuration.governors);
+  for (const ReplicaRecord& replica : configuration.replicas) {
+    if (replica.is_voter) ByteWriter(encoded).write_fields(replica.key_name, replica.public_key);
+  }
+  return encoded;
 }
+
+}  // namespace
 
 SignedProposal get_link_proposal(const ConfigurationHistory& history, uint64_t number) {
   const Bytes content = split_link(history.get_link(number)).content;
@@ -86,8 +87,9 @@ void apply_shortcut(ConfigurationHistory& history, ByteView encoded) {
                 "the shortcut to configuration {} needs the unknown configuration {}", shortcut.number,
                 shortcut.base_number);
   }
-  Bytes content = apply_delta(encode_fields(*base), shortcut.parts, max_receipt_bytes);
-  history.add_shortcut(shortcut.number, join_link({shortcut.prefix, std::move(content), shortcut.suffix}));
+  const Bytes content = apply_delta(encode_fields(*base), shortcut.parts, max_receipt_bytes);
+  history.add_shortcut(shortcut.number, fmt::format("{}{}{}", to_string_view(shortcut.prefix),
+                                                    to_base64(content), to_string_view(shortcut.suffix)));
 }
 
 }  // namespace lemark

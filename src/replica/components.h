@@ -51,7 +51,6 @@
 #include "service/batch_answers.h"
 #include "service/feed_publisher.h"
 #include "service/forwarding_inbox.h"
-#include "service/key_reads.h"
 #include "service/ledger_time_monitor.h"
 #include "service/member_reads.h"
 #include "service/omission_monitor.h"
@@ -105,7 +104,6 @@ struct ReplicaComponents final {
   CommitLag commit_lag{runtime, consensus, log};
   LinkMonitor link_monitor{runtime,   status.links,   consensus, configurations,
                            messenger, leader_monitor, signer};
-  StealMonitor steal_monitor{runtime, messenger, leader_monitor};
   InputMonitor input_monitor{runtime};
   BandwidthMonitor bandwidth_monitor{runtime, messenger};
   BacklogMonitor backlog_monitor{runtime, status.replication, consensus,    messenger,    leader_monitor,
@@ -116,8 +114,7 @@ struct ReplicaComponents final {
   CandidateRanking ranking{runtime, consensus, leader_monitor, link_monitor};
   Leadership leadership{runtime,        ledger,  consensus, configurations, ledger_clock, messenger,
                         leader_monitor, ranking, log,       pacer};
-  LeaderPlacement placement{runtime,      consensus,     messenger, leader_monitor,
-                            link_monitor, steal_monitor, ranking,   leadership};
+  LeaderPlacement placement{runtime, consensus, messenger, leader_monitor, link_monitor, ranking, leadership};
   ReadBarrier read_barrier{runtime, consensus, configurations, messenger, recovery};
   Certifier certifier{runtime, consensus, messenger,  signatures,  signer,
                       log,     survey,    leadership, read_barrier};
@@ -193,13 +190,12 @@ struct ReplicaComponents final {
                          configurations, answer_steps, log,    frame_log};
   ReceiptLookup receipt_lookup{runtime, ledger,       consensus, answer_steps,
                                log,     read_barrier, frame_log, history_queries};
-  ExpiryGuard expiry_guard{runtime, ledger, log};
+  ExpiryGuard expiry_guard{runtime, ledger};
   Queries queries{ledger, expiry_guard, consensus, read_barrier, frame_log, history_queries, receipt_lookup};
   StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
   OpenPaymentReads open_payment_reads{ledger,         consensus,    read_barrier,
                                       receipt_lookup, status_reads, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
-  KeyReads key_reads{ledger, read_barrier, member_reads, answer_gate};
   BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
   ProposalForwarder proposal_forwarder{runtime,        ledger,          consensus,       messenger,
                                        leader_monitor, backlog_monitor, storage_monitor, governance};

@@ -53,15 +53,15 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
           dispatch_message(
               cause, body, components.leader_monitor, components.link_monitor, components.backlog_monitor,
               components.storage_monitor, components.slow_leader_monitor, components.bandwidth_monitor,
-              components.steal_monitor, components.placement, components.survey, components.fork_monitor,
-              components.certifier, components.election, components.heartbeat_handler,
-              components.clock_readings, components.branch_resolver, components.read_barrier,
-              components.frame_sender, components.frame_receiver, components.block_router,
-              components.frame_assembler, components.nonce_forwarder, components.group_inbox,
-              components.configuration_exchange, components.snapshotter, components.snapshot_sender,
-              components.snapshot_fetcher, components.key_importer, components.history_exchange,
-              components.catalog_adopter, components.catalog_certifier, components.leader_stream,
-              components.forwarding_inbox, components.proposal_forwarder);
+              components.placement, components.survey, components.fork_monitor, components.certifier,
+              components.election, components.heartbeat_handler, components.clock_readings,
+              components.branch_resolver, components.read_barrier, components.frame_sender,
+              components.frame_receiver, components.block_router, components.frame_assembler,
+              components.nonce_forwarder, components.group_inbox, components.configuration_exchange,
+              components.snapshotter, components.snapshot_sender, components.snapshot_fetcher,
+              components.key_importer, components.history_exchange, components.catalog_adopter,
+              components.catalog_certifier, components.leader_stream, components.forwarding_inbox,
+              components.proposal_forwarder);
         },
         decoded);
   });
@@ -109,10 +109,6 @@ void Replica::handle_unauthenticated_message(const SharedBytes& message) {
 
 bool Replica::has_write_backlog() const { return components_->has_write_backlog(); }
 
-Duration Replica::get_sync_allowance() const {
-  return components_->runtime.status.storage.get_sync_allowance();
-}
-
 FormatVersion Replica::get_format_version() const { return components_->frame_log.get_format_version(); }
 
 void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {
@@ -138,7 +134,8 @@ void Replica::add_feed_subscriber(SharedFeedSubscriber subscriber) {
 }
 
 void Replica::read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback) {
-  components_->key_reads.read_signed_transfer(query, std::move(callback));
+  callback = components_->answer_gate.guard_callback(query, std::move(callback));
+  components_->member_reads.read_signed_transfer(query, std::move(callback));
   components_->runtime.make_progress();
 }
 
@@ -148,12 +145,6 @@ void Replica::find_payments(PaymentQuery query, Callback<PaymentAnswer> callback
         Error(ErrorCode::unavailable, "FindPayments needs format version 4, which is not active yet"));
   callback = components_->answer_gate.guard_callback(query, std::move(callback));
   components_->member_reads.find_payments(std::move(query), std::move(callback));
-  components_->runtime.make_progress();
-}
-
-void Replica::list_accounts(AccountsQuery query, Callback<AccountsAnswer> callback) {
-  callback = components_->answer_gate.guard_callback(query, std::move(callback));
-  components_->queries.list_accounts(std::move(query), std::move(callback));
   components_->runtime.make_progress();
 }
 
@@ -170,15 +161,6 @@ void Replica::submit_proposal(const SignedProposal& signed_proposal, const Callb
 
 std::shared_ptr<const ConfigurationHistory> Replica::get_configurations() const {
   return components_->configurations.get_configurations();
-}
-
-void Replica::list_keys(KeysQuery query, Callback<KeysAnswer> callback) {
-  components_->key_reads.list_keys(std::move(query), std::move(callback));
-  components_->runtime.make_progress();
-}
-
-const std::shared_ptr<const DelegatedKeys>& Replica::get_committed_keys() const {
-  return components_->ledger.get_committed_keys();
 }
 
 const std::vector<PublicKey>& Replica::get_recorded_frozen_keys() const {
@@ -227,26 +209,24 @@ ReplicaStatus Replica::get_status() const {
   history.certified_index = components_->catalog_adopter.get_version().last_index;
   const std::string health_detail = describe_health_problem(*components_);
   const KeyImportProgress& key_import = components_->ledger.get_committed_key_import();
-  return {
-      .id = consensus.get_self(),
-      .role = get_role_name(consensus),
-      .term = consensus.get_term(),
-      .leader = components_->leader_monitor.get_leader(),
-      .last_index = consensus.get_last_id().index,
-      .last_checkpoint_index = consensus.get_last_checkpoint().id.index,
-      .durable_index = consensus.get_durable_id().index,
-      .commit_index = consensus.get_commit_id().index,
-      .configuration_number = components_->configurations.get_latest()->number,
-      .format_version = get_format_version(),
-      .is_upgraded = key_import.is_upgraded(),
-      .unimported_entry_count = key_import.target_index - key_import.imported_index,
-      .trace_event_count = consensus.get_stamp().sequence,
-      .ledger_time = components_->ledger.get_time(),
-      .is_healthy = health_detail.empty(),
-      .health_detail = health_detail,
-      .history = history,
-      .open_payment_count = components_->ledger.get_scheduler_status().open_payment_count,
-      .frame_delay = components_->runtime.status.log.frame_delay.get_mean(components_->runtime.get_time())};
+  return {.id = consensus.get_self(),
+          .role = get_role_name(consensus),
+          .term = consensus.get_term(),
+          .leader = components_->leader_monitor.get_leader(),
+          .last_index = consensus.get_last_id().index,
+          .last_checkpoint_index = consensus.get_last_checkpoint().id.index,
+          .durable_index = consensus.get_durable_id().index,
+          .commit_index = consensus.get_commit_id().index,
+          .configuration_number = components_->configurations.get_latest()->number,
+          .format_version = get_format_version(),
+          .is_upgraded = key_import.is_upgraded(),
+          .unimported_entry_count = key_import.target_index - key_import.imported_index,
+          .trace_event_count = consensus.get_stamp().sequence,
+          .ledger_time = components_->ledger.get_time(),
+          .is_healthy = health_detail.empty(),
+          .health_detail = health_detail,
+          .history = history,
+          .open_payment_count = components_->ledger.get_scheduler_status().open_payment_count};
 }
 
 }  // namespace lemark

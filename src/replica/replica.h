@@ -2,9 +2,7 @@
 
 #include <memory>
 
-#include "api/account_list.h"
 #include "api/fork_report.h"
-#include "api/member_keys.h"
 #include "api/open_payments.h"
 #include "api/payment_search.h"
 #include "api/requests.h"
@@ -17,7 +15,6 @@
 
 namespace lemark {
 
-class DelegatedKeys;
 struct ReplicaComponents;
 
 // One replica, without sockets, threads or clocks. Every method runs on the replica thread, and so do
@@ -45,8 +42,6 @@ class Replica {
   // Whether a submission with `may_forward` would be served now, and not redirected.
   bool accepts_batches(bool may_forward) const;
   bool has_write_backlog() const;
-  // See StorageStatus.
-  Duration get_sync_allowance() const;
   FormatVersion get_format_version() const;
   // Moves from `submissions`. One call with many costs less than many calls.
   void submit_batches(std::span<Submission> submissions);
@@ -60,9 +55,7 @@ class Replica {
   void add_feed_subscriber(SharedFeedSubscriber subscriber);
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
   void find_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
-  void list_accounts(AccountsQuery query, Callback<AccountsAnswer> callback);
   void list_open_payments(OpenPaymentsQuery query, Callback<OpenPaymentsAnswer> callback);
-  void list_keys(KeysQuery query, Callback<KeysAnswer> callback);
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
   // Checks the report of `party` in the background, and returns the proof that the replica has, if any.
   ForkReport exchange_fork_report(const std::string& party, const ForkReport& report);
@@ -71,7 +64,6 @@ class Replica {
   void wait_for_barrier(LogIndex min_commit_index, std::function<void(const std::optional<Error>&)> callback);
   // The committed freezes of suspended members, which get_configurations does not show.
   const std::vector<PublicKey>& get_recorded_frozen_keys() const;
-  const std::shared_ptr<const DelegatedKeys>& get_committed_keys() const;
   // Reports that a response differs from the answer that it encodes. That is an illegal step.
   void report_misencoded_answer();
 

@@ -236,14 +236,13 @@ v1::GetBalanceRequest to_proto(const BalanceQuery& query) {
   message.set_account(query.account);
   message.set_currency(query.currency);
   message.set_min_commit_index(query.min_commit_index);
-  message.set_earlier_index(query.earlier_index);
   return message;
 }
 
 BalanceQuery from_proto(const v1::GetBalanceRequest& message) {
   validate_text_field("account", message.account(), max_account_name_bytes);
   validate_currency_code(message.currency());
-  return {message.account(), message.currency(), message.min_commit_index(), message.earlier_index()};
+  return {message.account(), message.currency(), message.min_commit_index()};
 }
 
 v1::GetBalanceResponse to_proto(const BalanceAnswer& answer) {
@@ -252,19 +251,11 @@ v1::GetBalanceResponse to_proto(const BalanceAnswer& answer) {
   message.set_debit_cap_minor(answer.debit_cap_minor);
   message.set_sequence(answer.sequence);
   message.set_commit_index(answer.commit_index);
-  if (answer.earlier) {
-    message.mutable_earlier()->set_balance_minor(answer.earlier->balance_minor);
-    message.mutable_earlier()->set_sequence(answer.earlier->sequence);
-  }
   return message;
 }
 
 BalanceAnswer from_proto(const v1::GetBalanceResponse& message) {
-  BalanceAnswer answer{message.balance_minor(), message.debit_cap_minor(), message.sequence(),
-                       message.commit_index()};
-  if (message.has_earlier())
-    answer.earlier = EarlierBalance{message.earlier().balance_minor(), message.earlier().sequence()};
-  return answer;
+  return {message.balance_minor(), message.debit_cap_minor(), message.sequence(), message.commit_index()};
 }
 
 v1::GetStatusRequest to_proto(const StatusQuery& query) {
@@ -429,7 +420,6 @@ v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status) {
   message.set_trace_event_count(status.trace_event_count);
   message.set_is_healthy(status.is_healthy);
   message.set_health_detail(status.health_detail);
-  message.set_frame_delay_us(static_cast<uint32_t>(status.frame_delay.count()));
   message.set_queue_delay_us(std::clamp<int64_t>(status.queue_delay.count(), 0, UINT32_MAX));
   return message;
 }
@@ -449,8 +439,7 @@ ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message) {
           .trace_event_count = message.trace_event_count(),
           .is_healthy = message.is_healthy(),
           .health_detail = message.health_detail(),
-          .queue_delay = Duration(message.queue_delay_us()),
-          .frame_delay = Duration(message.frame_delay_us())};
+          .queue_delay = Duration(message.queue_delay_us())};
 }
 
 v1::GetHistoryResponse to_proto(const LinkPage& page) {

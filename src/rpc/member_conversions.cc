@@ -105,15 +105,12 @@ FeedUpdate from_proto(const v1::FollowResponse& message) {
 v1::GetSignedTransferRequest to_proto(const SignedTransferQuery& query) {
   v1::GetSignedTransferRequest message;
   message.set_index(query.index);
-  message.set_include_key_additions(query.includes_key_additions);
   message.set_min_commit_index(query.min_commit_index);
   return message;
 }
 
 SignedTransferQuery from_proto(const v1::GetSignedTransferRequest& message) {
-  return {.index = message.index(),
-          .min_commit_index = message.min_commit_index(),
-          .includes_key_additions = message.include_key_additions()};
+  return {message.index(), message.min_commit_index()};
 }
 
 v1::GetSignedTransferResponse to_proto(const SignedTransferAnswer& answer) {
@@ -129,10 +126,6 @@ v1::GetSignedTransferResponse to_proto(const SignedTransferAnswer& answer) {
   message.set_offset(authorization.offset);
   for (const Digest& hash : authorization.proof) message.add_proof(to_string(hash));
   if (answer.condition) message.set_condition(to_string(encode_fields(*answer.condition)));
-  for (const KeyCertificate& certificate : authorization.certificates)
-    message.add_key_certificates(to_string(encode_fields(certificate)));
-  for (const SignedTransferAnswer& addition : answer.key_additions)
-    *message.add_key_additions() = to_proto(addition);
   message.set_commit_index(answer.commit_index);
   return message;
 }
@@ -147,20 +140,8 @@ SignedTransferAnswer from_proto(const v1::GetSignedTransferResponse& message) {
   std::optional<ConditionProof> condition;
   if (!message.condition().empty())
     condition = decode_value<ConditionProof>(to_byte_view(message.condition()));
-  if (condition && condition->condition.approval) {
-    validate_transfer_condition(condition->condition);
-    authorization.approved_condition = condition;
-  }
-  for (const std::string& certificate : message.key_certificates())
-    authorization.certificates.push_back(decode_value<KeyCertificate>(to_byte_view(certificate)));
-  std::vector<SignedTransferAnswer> key_additions;
-  for (const auto& addition : message.key_additions()) key_additions.push_back(from_proto(addition));
-  return {from_proto(message.receipt()),
-          to_bytes(to_byte_view(message.payload())),
-          std::move(authorization),
-          message.commit_index(),
-          condition,
-          std::move(key_additions)};
+  return {from_proto(message.receipt()), to_bytes(to_byte_view(message.payload())), std::move(authorization),
+          message.commit_index(), condition};
 }
 
 v1::FindPaymentsRequest to_proto(const PaymentQuery& query) {
@@ -264,44 +245,6 @@ OpenPaymentsAnswer from_proto(const v1::ListOpenPaymentsResponse& message) {
   }
   if (answer.has_more && answer.payments.empty())
     throw_error(ErrorCode::invalid_argument, "has_more is set on an empty page");
-  return answer;
-}
-
-v1::ListAccountsRequest to_proto(const AccountsQuery& query) {
-  v1::ListAccountsRequest message;
-  message.set_member(query.member);
-  message.set_first_position(query.first_position);
-  message.set_max_count(query.max_count);
-  message.set_min_commit_index(query.min_commit_index);
-  return message;
-}
-
-AccountsQuery from_proto(const v1::ListAccountsRequest& message) {
-  validate_party_name("member", message.member());
-  return {message.member(), message.first_position(),
-          message.max_count() == 0 ? max_listed_account_count
-                                   : std::min(message.max_count(), max_listed_account_count),
-          message.min_commit_index()};
-}
-
-v1::ListAccountsResponse to_proto(const AccountsAnswer& answer) {
-  v1::ListAccountsResponse message;
-  for (const ListedAccount& account : answer.accounts) {
-    auto* element = message.add_accounts();
-    element->set_position(account.position);
-    element->set_name(account.name);
-    element->set_currency(account.currency);
-  }
-  message.set_next_position(answer.next_position);
-  message.set_has_more(answer.has_more);
-  message.set_commit_index(answer.commit_index);
-  return message;
-}
-
-AccountsAnswer from_proto(const v1::ListAccountsResponse& message) {
-  AccountsAnswer answer{{}, message.next_position(), message.has_more(), message.commit_index()};
-  for (const auto& element : message.accounts())
-    answer.accounts.push_back({element.position(), element.name(), element.currency()});
   return answer;
 }
 

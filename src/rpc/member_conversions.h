@@ -1,13 +1,11 @@
 #pragma once
 
-#include "api/account_list.h"
 #include "api/open_payments.h"
 #include "api/payment_search.h"
 #include "api/signed_transfer.h"
 #include "api/unused_references.h"
 #include "api/watch.h"
 #include "rpc/conversions.h"
-#include "rpc/key_conversions.h"
 
 namespace lemark {
 
@@ -34,11 +32,6 @@ v1::ListOpenPaymentsRequest to_proto(const OpenPaymentsQuery& query);
 OpenPaymentsQuery from_proto(const v1::ListOpenPaymentsRequest& message);
 v1::ListOpenPaymentsResponse to_proto(const OpenPaymentsAnswer& answer);
 OpenPaymentsAnswer from_proto(const v1::ListOpenPaymentsResponse& message);
-
-v1::ListAccountsRequest to_proto(const AccountsQuery& query);
-AccountsQuery from_proto(const v1::ListAccountsRequest& message);
-v1::ListAccountsResponse to_proto(const AccountsAnswer& answer);
-AccountsAnswer from_proto(const v1::ListAccountsResponse& message);
 
 v1::CheckReferencesRequest to_proto(const ReferenceQuery& query);
 // Throws Error(invalid_argument) unless it has the valid references of one batch.

@@ -1,15 +1,12 @@
 #pragma once
 
 #include <functional>
-#include <optional>
-#include <span>
 #include <string_view>
 
 #include "common/bytes.h"
 #include "common/parallel_loop.h"
 #include "common/types.h"
 #include "io/file_system.h"
-#include "operations/outcome.h"
 #include "receipt/configuration.h"
 #include "receipt/format_version.h"
 #include "trace/event.h"
@@ -106,14 +103,10 @@ class Environment {
   virtual Duration get_read_stall_duration() = 0;
   // The mean time for which a recent pool job and its completion have waited for their threads.
   virtual Duration get_scheduling_delay() { return {}; }
-  // The part of the machine's recent demand for processors that its hypervisor has withheld, if it is known.
-  virtual std::optional<double> measure_stolen_fraction() { return std::nullopt; }
   virtual TraceSink& get_trace_sink() = 0;
 
   // Counts an occurrence of `name`, for metrics and for the simulator's coverage.
   virtual void increment_counter(std::string_view name) = 0;
-  // Counts the committed entries with these outcomes, for metrics.
-  virtual void count_rejections(std::span<const Outcome> /*outcomes*/) {}
   // Records one sample of the time that transfers spend in the stage `name`.
   virtual void record_stage(std::string_view /*name*/, Duration /*duration*/) {}
 };

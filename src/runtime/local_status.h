@@ -8,7 +8,6 @@
 #include <optional>
 
 #include "runtime/environment.h"
-#include "runtime/frame_delay.h"
 
 namespace lemark {
 
@@ -17,7 +16,6 @@ struct LogStatus {
   FormatVersion format_version = initial_format_version;  // Of the last frame.
   // The encoded size of all frames that the log has gained since the start, without their shared blocks.
   uint64_t appended_bytes = 0;
-  FrameDelay frame_delay;
 
   // True if the log, which ends at `last_id`, has a version that this release reads, but does not write.
   bool is_outdated(EntryId last_id) const {

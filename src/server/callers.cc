@@ -1,6 +1,5 @@
 #include "server/callers.h"
 
-#include "api/foreign_transfers.h"
 #include "common/text.h"
 
 namespace lemark {
@@ -60,7 +59,7 @@ void Caller::require_answer_access(const StatusQuery& query, const StatusAnswer&
   // The refusal is the same whether or not another member's reference exists.
   const bool is_allowed = answer.receipt ? can_read_leaf(*this, answer.receipt->leaves.get_leaf(0))
                                          : key == nullptr || can_read_member(key->member);
-  if (!is_allowed) deny_access(*this, foreign_transfer_action);
+  if (!is_allowed) deny_access(*this, "read a transfer that it is not party to");
 }
 
 void CallerRegistry::apply_configuration(const Configuration& configuration) {
@@ -68,11 +67,7 @@ void CallerRegistry::apply_configuration(const Configuration& configuration) {
   configuration_number_ = configuration.number;
   member_count_ = std::max<size_t>(1, configuration.members.size());
   callers_.clear();
-  members_.clear();
   for (const MemberRecord& member : configuration.members) {
-    members_.emplace(member.name, member);
-    if (auto& usage = delegated_usages_[member.name]; !usage)
-      usage = std::make_shared<CallerUsage>(limits_.max_calls_per_second, /*is_delegated=*/true);
     add_caller({member.name, CallerRole::member, member.public_key, member.is_suspended});
   }
   for (const ReplicaRecord& replica : configuration.replicas) {
@@ -84,11 +79,6 @@ void CallerRegistry::apply_configuration(const Configuration& configuration) {
                                       std::pair(&configuration.validators, CallerRole::validator)}) {
     for (const PartyRecord& party : *parties) add_caller({party.name, role, party.public_key});
   }
-}
-
-void CallerRegistry::set_delegated_keys(SharedDelegatedKeys keys) {
-  const std::scoped_lock lock(mutex_);
-  delegated_keys_.swap(keys);
 }
 
 void CallerRegistry::set_frozen_keys(std::vector<PublicKey> keys) {
@@ -108,48 +98,28 @@ void CallerRegistry::add_caller(Caller caller) {
   callers_.emplace(key, std::make_shared<Caller>(std::move(caller)));
 }
 
-Result<SharedCaller> CallerRegistry::find_caller(const PublicKey& key) const {
-  if (const auto found = callers_.find(key); found != callers_.end()) return found->second;
-  const DelegatedKey* delegated_key = delegated_keys_->find_key(key);
-  const auto member = delegated_key != nullptr ? members_.find(delegated_key->member) : members_.end();
-  if (member == members_.end()) {
-    return Error(ErrorCode::permission_denied, fmt::format("key {} belongs to no party of configuration {}",
-                                                           to_hex(key), get_configuration_number()));
-  }
-  if (auto error = delegated_keys_->find_key_error(member->second, key, KeyRole::read))
-    return *std::move(error);
-  auto caller = std::make_shared<Caller>(*callers_.at(member->second.public_key));
-  caller->configuration_key = std::exchange(caller->public_key, key);
-  caller->usage = delegated_usages_.at(caller->name);
-  return caller;
-}
-
 std::shared_ptr<http2::Quota> CallerRegistry::find_quota(const PublicKey& key) const {
   const std::scoped_lock lock(mutex_);
-  const Result<SharedCaller> found = find_caller(key);
-  const auto* caller = std::get_if<SharedCaller>(&found);
-  if (caller == nullptr) return nullptr;
-  return {(*caller)->usage, &(*caller)->usage->quota};
+  const auto found = callers_.find(key);
+  if (found == callers_.end()) return nullptr;
+  return {found->second->usage, &found->second->usage->quota};
 }
 
 SharedCaller CallerRegistry::get_caller(const std::optional<PublicKey>& key,
                                         uint64_t client_configuration_number) const {
   if (!key) throw_error(ErrorCode::permission_denied, "the client certificate has no Ed25519 key");
   const std::scoped_lock lock(mutex_);
-  Result<SharedCaller> found = find_caller(*key);
-  auto* caller = std::get_if<SharedCaller>(&found);
-  if ((caller == nullptr || (*caller)->is_suspended) && client_configuration_number > configuration_number_) {
+  const auto found = callers_.find(*key);
+  if ((found == callers_.end() || found->second->is_suspended) &&
+      client_configuration_number > configuration_number_) {
     throw_error(ErrorCode::unavailable, "the replica is at configuration {}, and the client at {}",
                 get_configuration_number(), client_configuration_number);
   }
-  if (caller == nullptr) throw Error(std::get<Error>(found));
-  return std::move(*caller);
-}
-
-void CallerRegistry::require_batch_signer(const Caller& caller, const SignedBatch& batch) const {
-  const std::scoped_lock lock(mutex_);
-  if (auto error = delegated_keys_->find_key_error(members_.at(caller.name), batch.public_key, batch.role))
-    throw *std::move(error);
+  if (found == callers_.end()) {
+    throw_error(ErrorCode::permission_denied, "key {} belongs to no party of configuration {}", to_hex(*key),
+                get_configuration_number());
+  }
+  return found->second;
 }
 
 void CallerRegistry::require_current_caller(const Caller& caller) const {
@@ -157,7 +127,7 @@ void CallerRegistry::require_current_caller(const Caller& caller) const {
   if (current->role != caller.role || current->name != caller.name) deny_access(caller, "use its former key");
   if (!current->is_suspended) return;
   const std::scoped_lock lock(mutex_);
-  if (std::ranges::count(frozen_keys_, current->configuration_key.value_or(caller.public_key)) > 0)
+  if (std::ranges::count(frozen_keys_, caller.public_key) > 0)
     deny_access(caller, "read with a key that it has frozen");
 }
 

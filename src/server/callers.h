@@ -9,7 +9,6 @@
 
 #include "api/requests.h"
 #include "http2/quota.h"
-#include "ledger/delegated_keys.h"
 #include "server/submit_credits.h"
 #include "server/worker_pool.h"
 #include "service/admission_controller.h"
@@ -22,13 +21,11 @@ enum class CallerRole : uint8_t { member, auditor, operator_role, governor, vali
 // How many calls a request counts as, toward the limits on active calls and on the call rate.
 constexpr size_t get_call_weight(size_t request_bytes) { return 1 + request_bytes / (size_t{16} << 10); }
 
-// One party's use of this replica, over all of its connections. A member's delegated keys share a second
-// one, so that the thief of one cannot keep the configuration key from revoking it.
+// One party's use of this replica, over all of its connections and keys.
 struct CallerUsage {
-  explicit CallerUsage(uint64_t calls_per_second, bool is_delegated = false)
-      : quota({.closes_former_users = is_delegated}), rate_limiter(calls_per_second) {}
+  explicit CallerUsage(uint64_t calls_per_second) : rate_limiter(calls_per_second) {}
 
-  http2::Quota quota;
+  http2::Quota quota{http2::QuotaLimits()};
   SubmitCredits::Account submit_account;
   AdmissionController::Account admission_account;
   // Of admitted credit, which bounds the CPU time of decompression, hashing and verification.
@@ -47,7 +44,6 @@ struct Caller {
   PublicKey public_key{};
   bool is_suspended = false;
   std::shared_ptr<CallerUsage> usage;
-  std::optional<PublicKey> configuration_key;  // Its member's, if `public_key` is a delegated key.
 
   // Each throws Error(permission_denied) unless the caller is allowed.
   void require_role(CallerRole expected_role) const;
@@ -61,14 +57,12 @@ struct Caller {
 };
 using SharedCaller = std::shared_ptr<const Caller>;
 
-// The parties of the current configuration, by their own keys and the delegated keys that may read.
-// Thread-safe.
+// The parties of the current configuration, by key. Thread-safe.
 class CallerRegistry {
  public:
   explicit CallerRegistry(const CallerLimits& limits) : limits_(limits) {}
 
   void apply_configuration(const Configuration& configuration);
-  void set_delegated_keys(SharedDelegatedKeys keys);
   // Their members have reported `keys` as stolen. Each remains a caller, for the calls that any party may
   // make.
   void set_frozen_keys(std::vector<PublicKey> keys);
@@ -79,8 +73,6 @@ class CallerRegistry {
   // Throws Error(permission_denied) unless the key of `caller` is still that party's, and is not frozen.
   // Every confidential answer must pass this check.
   void require_current_caller(const Caller& caller) const;
-  // Throws Error(permission_denied) unless the key of `batch` may sign it. `caller` is its member.
-  void require_batch_signer(const Caller& caller, const SignedBatch& batch) const;
   uint64_t get_configuration_number() const { return configuration_number_; }
   // Returns null if no party has `key`.
   std::shared_ptr<http2::Quota> find_quota(const PublicKey& key) const;
@@ -88,8 +80,6 @@ class CallerRegistry {
 
  private:
   void add_caller(Caller caller);
-  // Requires the lock. The error is permission_denied.
-  Result<SharedCaller> find_caller(const PublicKey& key) const;
 
   const CallerLimits limits_;
   std::atomic<size_t> member_count_ = 1;
@@ -97,9 +87,6 @@ class CallerRegistry {
   std::atomic<uint64_t> configuration_number_ = 0;
   std::map<PublicKey, SharedCaller> callers_;
   std::vector<PublicKey> frozen_keys_;
-  std::map<std::string, MemberRecord, std::less<>> members_;
-  std::map<std::string, std::shared_ptr<CallerUsage>> delegated_usages_;  // By member.
-  SharedDelegatedKeys delegated_keys_ = get_empty_delegated_keys();
   std::map<std::pair<CallerRole, std::string>, std::shared_ptr<CallerUsage>> usages_;
 };
 

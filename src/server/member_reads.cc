@@ -95,30 +95,6 @@ void handle_list_open_payments(ServiceContext& context,
       [query, callback](Replica& replica) { replica.list_open_payments(query, callback); }, callback);
 }
 
-void handle_list_accounts(ServiceContext& context,
-                          UnaryCall<v1::ListAccountsRequest, v1::ListAccountsResponse>& call) {
-  call.begin_client_request();
-  const AccountsQuery query = from_proto(call.get_request());
-  call.get_caller().require_account_access(query.member);
-  const auto callback = call.create_read_callback<AccountsAnswer>(
-      [](const AccountsAnswer& answer) { return to_proto(answer); }, ResponseThread::worker);
-  post_checked_request(
-      context.host, query.min_commit_index, std::bind_front(require_known_member, query.member),
-      [query, callback](Replica& replica) { replica.list_accounts(query, callback); }, callback);
-}
-
-void handle_list_keys(ServiceContext& /*context*/,
-                      UnaryCall<v1::ListKeysRequest, v1::ListKeysResponse>& call) {
-  call.begin_client_request();
-  const KeysQuery query = from_proto(call.get_request());
-  call.get_caller().require_account_access(query.member);
-  auto callback = call.create_read_callback<KeysAnswer>(
-      [](const KeysAnswer& answer) { return to_proto(answer); }, ResponseThread::worker);
-  call.post_request([query, callback = std::move(callback)](Replica& replica) mutable {
-    replica.list_keys(query, std::move(callback));
-  });
-}
-
 void handle_check_references(ServiceContext& /*context*/,
                              UnaryCall<v1::CheckReferencesRequest, v1::CheckReferencesResponse>& call) {
   call.begin_client_request();
@@ -141,8 +117,6 @@ void add_member_read_methods(RpcServer& server) {
   server.add_unary_method("/lemark.v1.Ledger/GetSignedTransfer", handle_get_signed_transfer);
   server.add_unary_method("/lemark.v1.Ledger/FindPayments", handle_find_payments, max_search_request_bytes);
   server.add_unary_method("/lemark.v1.Ledger/ListOpenPayments", handle_list_open_payments);
-  server.add_unary_method("/lemark.v1.Ledger/ListAccounts", handle_list_accounts);
-  server.add_unary_method("/lemark.v1.Ledger/ListKeys", handle_list_keys);
   server.add_unary_method("/lemark.v1.Ledger/CheckReferences", handle_check_references,
                           max_check_request_bytes);
 }

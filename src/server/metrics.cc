@@ -71,15 +71,6 @@ Metrics::Metrics()
                                   "Final answers to batches, by result.");
   for (const char* name : {"receipted", "expired", "refused", "invalid"})
     batch_results_.push_back(&results.Add({{"result", name}}));
-  auto& rejections = register_family(prometheus::BuildCounter(), registry_, "rejections_total",
-                                     "Committed entries that execution rejected, by reason.");
-  // Every series starts at 0, since rate() misses the first increment of a new one.
-  for (unsigned number = 0; number <= UINT8_MAX; ++number) {
-    const auto outcome = static_cast<Outcome>(number);
-    if (!is_known_outcome(outcome) || get_reason_code(outcome).empty()) continue;
-    rejections_[outcome] = &rejections.Add({{"code", std::string(get_reason_code(outcome))},
-                                            {"reason", std::string(describe_outcome(outcome))}});
-  }
 }
 
 void Metrics::count_event(std::string_view name) {
@@ -91,10 +82,6 @@ void Metrics::count_event(std::string_view name) {
 
 void Metrics::count_request_error(ErrorCode code) {
   request_errors_.Add({{"code", std::string(get_code_name(code))}}).Increment();
-}
-
-void Metrics::count_rejections(std::span<const Outcome> outcomes) {
-  for (const Outcome outcome : outcomes) rejections_.at(outcome)->Increment();
 }
 
 void Metrics::record_receipts(size_t transfer_count, Duration latency) {

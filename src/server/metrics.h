@@ -7,12 +7,10 @@
 
 #include <map>
 #include <mutex>
-#include <span>
 #include <string>
 
 #include "common/error.h"
 #include "common/types.h"
-#include "operations/outcome.h"
 
 namespace lemark {
 
@@ -33,8 +31,6 @@ class Metrics {
   void count_request_error(ErrorCode code);
   void count_submitted_batch() { submitted_batches_.Increment(); }
   void count_batch_result(BatchResult result) { batch_results_[static_cast<size_t>(result)]->Increment(); }
-  // Each of `outcomes` has a reason code.
-  void count_rejections(std::span<const Outcome> outcomes);
   void record_receipts(size_t transfer_count, Duration latency);
   void record_call(Duration latency);
   void record_stage(std::string_view stage_name, Duration duration);
@@ -62,7 +58,6 @@ class Metrics {
   prometheus::Histogram& call_latency_;
   prometheus::Counter& submitted_batches_;
   std::vector<prometheus::Counter*> batch_results_;
-  std::map<Outcome, prometheus::Counter*> rejections_;
 
   // A lookup by labels allocates, which is too slow for the replica thread and the queues.
   std::mutex mutex_;

@@ -1,7 +1,5 @@
 #include "server/replica_host.h"
 
-#include <fstream>
-
 #include "common/clock.h"
 #include "common/named_thread.h"
 #include "crypto/known_keys.h"
@@ -83,7 +81,6 @@ TransportHandlers ReplicaHost::create_transport_handlers() {
 void ReplicaHost::start_replica() {
   replica_ = std::make_unique<Replica>(config_.replica, static_cast<Environment&>(*this));
   publish_configurations();
-  poll_delegated_keys();
   replica_thread_ = start_named_thread("replica", ThreadClass::relay,
                                        [this] { run_or_exit([this] { loop_.run_loop(); }); });
 }
@@ -153,7 +150,7 @@ void ReplicaHost::schedule_callback(Duration delay, Completion callback) {
 void ReplicaHost::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
                                FormatVersion version) {
   trace_sink_.prepare_send();
-  coalescer_.send_message(peer, channel, std::move(head), std::move(tail), version);
+  coalescer_.send_message(peer, channel, head, std::move(tail), version);
 }
 
 void ReplicaHost::defer_message(ReplicaId peer, Bytes message, Duration max_delay) {
@@ -189,16 +186,7 @@ std::shared_ptr<File> ReplicaHost::open_volatile_record() {
   return open_volatile_record_file(config_.replica.signer_directory, public_key_);
 }
 
-void ReplicaHost::poll_delegated_keys() {
-  refresh_callers();
-  loop_.schedule_task(std::chrono::milliseconds(100), [this] { poll_delegated_keys(); });
-}
-
 void ReplicaHost::refresh_callers() {
-  if (const SharedDelegatedKeys& keys = replica_->get_committed_keys(); keys != delegated_keys_) {
-    for (const PublicKey& key : keys->list_signing_keys_since(*delegated_keys_)) register_known_key(key);
-    callers_.set_delegated_keys(delegated_keys_ = keys);
-  }
   const auto history = replica_->get_configurations();
   if (history->get_latest().number != callers_.get_configuration_number())
     callers_.apply_configuration(history->get_latest());
@@ -214,12 +202,6 @@ void ReplicaHost::refresh_callers() {
 
 Duration ReplicaHost::get_monotonic_time() {
   return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
-}
-
-std::optional<double> ReplicaHost::measure_stolen_fraction() {
-  std::ifstream file("/proc/stat");
-  if (std::string line; std::getline(file, line)) steal_meter_.add_sample(line, get_monotonic_time());
-  return steal_meter_.get_fraction();
 }
 
 Timestamp ReplicaHost::get_wall_time() { return get_current_timestamp(); }

@@ -8,7 +8,6 @@
 #include "server/message_coalescer.h"
 #include "server/metrics.h"
 #include "server/scheduling_delay.h"
-#include "server/steal_meter.h"
 #include "server/task_loop.h"
 #include "startup/format_guard.h"
 
@@ -38,15 +37,13 @@ class ReplicaHost : private Environment {
   const PublicKey& get_public_key() const { return public_key_; }
   const PeerTransport& get_transport() const { return transport_; }
   // These only on the replica thread.
-  // Gives the CallerRegistry the delegated and the frozen keys, and the replica's configuration, which
-  // apply_configuration does only after the answers of the same event.
+  // Gives the CallerRegistry the frozen keys, and the replica's configuration, which apply_configuration does
+  // only after the answers of the same event.
   void refresh_callers();
   Replica& get_replica() { return *replica_; }
   void schedule_callback(Duration delay, Completion callback) override;
 
  private:
-  // Reads and denials refresh the callers themselves. This ends the other streams of a revoked key.
-  void poll_delegated_keys();
   void submit_job(JobQueue queue, Job job) override;
   void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) override;
   void schedule_interval_end(Duration delay, Completion callback) override;
@@ -80,10 +77,8 @@ class ReplicaHost : private Environment {
   std::shared_ptr<File> open_volatile_record() override;
   Duration get_read_stall_duration() override { return file_system_.get_read_stall_duration(); }
   Duration get_scheduling_delay() override { return scheduling_delay_.get_average(); }
-  std::optional<double> measure_stolen_fraction() override;
   TraceSink& get_trace_sink() override { return trace_sink_; }
   void increment_counter(std::string_view name) override { metrics_.count_event(name); }
-  void count_rejections(std::span<const Outcome> outcomes) override { metrics_.count_rejections(outcomes); }
   void record_stage(std::string_view name, Duration duration) override {
     metrics_.record_stage(name, duration);
   }
@@ -96,7 +91,6 @@ class ReplicaHost : private Environment {
   FormatGuard format_guard_{config_};
   TraceSink& trace_sink_;
   CallerRegistry& callers_;
-  SharedDelegatedKeys delegated_keys_ = get_empty_delegated_keys();  // Those that `callers_` has.
   // The configuration number and the count of recorded frozen keys, when callers_ last got the frozen keys.
   std::pair<uint64_t, size_t> frozen_keys_version_;
   Metrics& metrics_;
@@ -107,7 +101,6 @@ class ReplicaHost : private Environment {
   TaskLoop loop_;
   std::atomic<bool> has_unauthenticated_message_ = false;  // At most one waits in loop_.
   SchedulingDelay scheduling_delay_;
-  StealMeter steal_meter_;
   std::deque<WorkerPool> queues_;
   PeerTransport transport_;
   MessageCoalescer coalescer_{loop_, transport_};

@@ -25,9 +25,7 @@ bool should_check_response() {
 }
 
 Bytes serialize_answer(const BalanceAnswer& answer) {
-  const EarlierBalance earlier = answer.earlier.value_or(EarlierBalance());
-  return encode_fields(answer.balance_minor, answer.debit_cap_minor, answer.sequence, answer.commit_index,
-                       earlier.balance_minor, earlier.sequence);
+  return encode_fields(answer.balance_minor, answer.debit_cap_minor, answer.sequence, answer.commit_index);
 }
 
 Bytes serialize_answer(const StatusAnswer& answer) {
@@ -49,27 +47,16 @@ Bytes serialize_answer(const WatchAnswer& answer) {
 }
 
 Bytes serialize_answer(const SignedTransferAnswer& answer) {
-  Bytes bytes = encode_fields(serialize_receipts(answer.receipt), answer.payload, answer.authorization,
-                              answer.authorization.certificates, answer.commit_index, answer.condition);
-  for (const SignedTransferAnswer& addition : answer.key_additions)
-    ByteWriter(bytes).write_raw(serialize_answer(addition));
-  return bytes;
+  return encode_fields(serialize_receipts(answer.receipt), answer.payload, answer.authorization,
+                       answer.commit_index, answer.condition);
 }
 
 Bytes serialize_answer(const PaymentAnswer& answer) {
   return encode_fields(answer.candidates, answer.searched_id, answer.commit_index);
 }
 
-Bytes serialize_answer(const AccountsAnswer& answer) {
-  return encode_fields(answer.accounts, answer.next_position, answer.has_more, answer.commit_index);
-}
-
 Bytes serialize_answer(const OpenPaymentsAnswer& answer) {
   return encode_fields(answer.payments, answer.has_more, answer.pause_id, answer.commit_index);
-}
-
-Bytes serialize_answer(const KeysAnswer& answer) {
-  return encode_fields(answer.keys, answer.has_more, answer.recovery_id, answer.commit_index);
 }
 
 Bytes serialize_answer(const ConsistencyAnswer& answer) {

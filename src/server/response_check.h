@@ -17,9 +17,7 @@ Bytes serialize_answer(const ReadAnswer& answer);
 Bytes serialize_answer(const WatchAnswer& answer);
 Bytes serialize_answer(const SignedTransferAnswer& answer);
 Bytes serialize_answer(const PaymentAnswer& answer);
-Bytes serialize_answer(const AccountsAnswer& answer);
 Bytes serialize_answer(const OpenPaymentsAnswer& answer);
-Bytes serialize_answer(const KeysAnswer& answer);
 Bytes serialize_answer(const ConsistencyAnswer& answer);
 Bytes serialize_answer(const SubmitUpdate& update);
 

@@ -26,7 +26,7 @@ SharedBatch parse_own_batch(const Caller& caller, v1::SubmitRequest& request) {
   const size_t uncompressed_bytes = get_uncompressed_bytes(request);
   SharedBatch batch = parse_batch(
       uncompressed_bytes == 0 ? encoded : decompress_bytes(encoded.get_view(), uncompressed_bytes));
-  if (batch->member != caller.name) {
+  if (batch->member != caller.name || batch->public_key != caller.public_key) {
     throw_error(ErrorCode::permission_denied, "member {} may not submit a batch of member {} with key {}",
                 quote_text(caller.name), quote_text(batch->member), to_hex(batch->public_key));
   }
@@ -124,13 +124,12 @@ void SubmitQueue::verify_on_worker(MemberQueue& queue, SharedSubmitJob job) {
 }
 
 void SubmitQueue::finish_check(SubmitJob& job, const std::optional<Error>& error) {
-  if (job.batch && (job.batch->items.size() > 1 || job.batch->inner_signature_count > 0)) {
+  if (job.batch && job.batch->items.size() > 1) {
     CallerUsage& usage = *job.caller->usage;
-    const size_t signature_bytes = job.batch->inner_signature_count * signature_credit_bytes;
-    const size_t credit_bytes = (job.batch->items.size() - 1) * transfer_credit_bytes + signature_bytes;
+    const size_t credit_bytes = (job.batch->items.size() - 1) * transfer_credit_bytes;
     job.admitted_bytes += credit_bytes;
     context_.submit_credits.acquire_credit(usage.submit_account, credit_bytes);
-    usage.work_limiter.reserve_events((job.batch->items.size() - 1) * transfer_work_bytes + signature_bytes,
+    usage.work_limiter.reserve_events((job.batch->items.size() - 1) * transfer_work_bytes,
                                       http2::Clock::now());
   }
   job.owner->handle_checked_job(job, error);

@@ -309,12 +309,7 @@ void SubmitSession::post_update(const SharedSubmitJob& job, SubmitUpdate update)
 void SubmitSession::confirm_denial(const SharedSubmitJob& job, SubmitUpdate update) {
   const Error denial = update.error.value();
   denial_check_.confirm_denial(
-      denial,
-      [this, batch = job->batch] {
-        const SharedCaller caller = get_current_caller();
-        caller->require_active_member();
-        if (batch) context_.callers.require_batch_signer(*caller, *batch);
-      },
+      denial, [this] { get_current_caller()->require_active_member(); },
       [this, job, update = std::move(update)](const Error& error) mutable {
         update.error = error;
         add_response(*job, std::move(update));

@@ -58,7 +58,7 @@ bool Admission::try_answer_batch(Submission& submission, const BatchLookup& look
   const SignedBatch& batch = *submission.batch;
   if (!accepts_submissions(submission.may_forward)) {
     submission.callback(leader_stream_.create_redirection());
-  } else if (auto error = find_member_error(ledger_, batch)) {
+  } else if (auto error = find_member_error(ledger_.get_configuration_state()->configuration, batch)) {
     submission.callback(create_refusal(std::move(*error)));
   } else if (const auto open = open_batches_.find_batch(batch)) {
     runtime_.environment.increment_counter("retry_joined");
@@ -112,7 +112,7 @@ void Admission::forward_batch(const QueuedBatch& queued, ReplicaId leader, Durat
       proposer_.accepts_batches() ? runtime_.get_self() : leader_monitor_.get_leader();
   if (leader != current_leader || !accepts_submissions(true) ||
       open_batches_.get_batch_count(queued.sender) >= max_batch_count || open_batches_.find_batch(batch) ||
-      find_member_error(ledger_, batch) || find_admission_error(batch)) {
+      find_member_error(*ledger_.get_configuration(), batch) || find_admission_error(batch)) {
     return;
   }
   if (!proposer_.accepts_batches()) {

@@ -172,22 +172,6 @@ Callback<PaymentAnswer> AnswerGate::guard_callback(const PaymentQuery& query,
   };
 }
 
-Callback<AccountsAnswer> AnswerGate::guard_callback(const AccountsQuery& query,
-                                                    Callback<AccountsAnswer> callback) {
-  return [this, group = answer_steps_.get_read_group(), query,
-          callback = std::move(callback)](Result<AccountsAnswer> result) {
-    if (const auto* answer = std::get_if<AccountsAnswer>(&result)) {
-      const bool has_only_own_accounts = std::ranges::all_of(
-          answer->accounts,
-          [&](const ListedAccount& account) { return get_account_owner(account.name) == query.member; });
-      if (auto error =
-              record_answer(*group, query.min_commit_index, {answer->commit_index, has_only_own_accounts}))
-        return callback(*error);
-    }
-    callback(std::move(result));
-  };
-}
-
 Callback<OpenPaymentsAnswer> AnswerGate::guard_callback(const OpenPaymentsQuery& query,
                                                         Callback<OpenPaymentsAnswer> callback) {
   return [this, group = answer_steps_.get_read_group(), min_index = query.min_commit_index,
@@ -195,20 +179,6 @@ Callback<OpenPaymentsAnswer> AnswerGate::guard_callback(const OpenPaymentsQuery&
     if (const auto* answer = std::get_if<OpenPaymentsAnswer>(&result)) {
       const bool is_committed =
           answer->payments.empty() || answer->payments.back().index <= answer->commit_index;
-      if (auto error = record_answer(*group, min_index, {answer->commit_index, is_committed}))
-        return callback(*error);
-    }
-    callback(std::move(result));
-  };
-}
-
-Callback<KeysAnswer> AnswerGate::guard_callback(const KeysQuery& query, Callback<KeysAnswer> callback) {
-  return [this, group = answer_steps_.get_read_group(), min_index = query.min_commit_index,
-          callback = std::move(callback)](Result<KeysAnswer> result) {
-    if (const auto* answer = std::get_if<KeysAnswer>(&result)) {
-      const bool is_committed = std::ranges::all_of(answer->keys, [&](const ListedKey& key) {
-        return std::max(key.index, key.revocation_index) <= answer->commit_index;
-      });
       if (auto error = record_answer(*group, min_index, {answer->commit_index, is_committed}))
         return callback(*error);
     }

@@ -64,10 +64,8 @@ class AnswerGate {
   Callback<SignedTransferAnswer> guard_callback(SignedTransferQuery query,
                                                 Callback<SignedTransferAnswer> callback);
   Callback<PaymentAnswer> guard_callback(const PaymentQuery& query, Callback<PaymentAnswer> callback);
-  Callback<AccountsAnswer> guard_callback(const AccountsQuery& query, Callback<AccountsAnswer> callback);
   Callback<OpenPaymentsAnswer> guard_callback(const OpenPaymentsQuery& query,
                                               Callback<OpenPaymentsAnswer> callback);
-  Callback<KeysAnswer> guard_callback(const KeysQuery& query, Callback<KeysAnswer> callback);
   Callback<ConsistencyAnswer> guard_callback(const ConsistencyQuery& query,
                                              Callback<ConsistencyAnswer> callback);
   // For the link that answers a proposal.

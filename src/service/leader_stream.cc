@@ -147,7 +147,7 @@ OpenBatches::SharedOpenBatch LeaderStream::dequeue_batch() {
   const size_t limit_bytes = congestion_window.get_limit_bytes();
   const bool has_capacity =
       used_bytes < limit_bytes || congestion_window.is_burst(used_bytes + queue_.get_byte_count());
-  const size_t share_bytes = limit_bytes / (open_batches_.get_member_count() + 1);
+  const size_t share_bytes = limit_bytes / (queue_.get_member_count() + 1);
   return queue_.pop_batch([&](const MemberUsage& usage) {
     return (has_capacity || usage.in_flight_bytes < share_bytes) &&
            usage.repayment_time <= last_tick_time_ + max_waste_debt;
@@ -211,13 +211,14 @@ void LeaderStream::send_waiting_batches() {
 // The leader drops these without a message.
 void LeaderStream::refuse_unorderable_batches() {
   constexpr size_t max_checked_batch_count = 256;
+  const Configuration& configuration = ledger_.get_configuration_state()->configuration;
   const Duration overdue_time = runtime_.get_time() - runtime_.options.heartbeat_interval;
   size_t checked_batch_count = 0;
   for (const auto& open : window_) {
     if (!open->is_waiting()) continue;
     if (open->send_time > overdue_time || ++checked_batch_count > max_checked_batch_count) return;
     const auto& [batch, sender, lookup_index, submission_id] = open->queued;
-    if (auto error = find_member_error(ledger_, *batch)) {
+    if (auto error = find_member_error(configuration, *batch)) {
       open_batches_.refuse_batch(*open, create_refusal(std::move(*error)));
     } else if (lookup_index && ledger_.is_lookup_stale(*batch, *lookup_index)) {
       // A snapshot is no fault of the member, and a debt would delay its next batches until the next

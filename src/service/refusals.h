@@ -20,8 +20,16 @@ inline Error create_full_disk_error() {
   return {ErrorCode::unavailable, "writes are refused because the replicas' disks are nearly full"};
 }
 
-inline std::optional<Error> find_member_error(const Ledger& ledger, const SignedBatch& batch) {
-  return find_batch_error(ledger.get_configuration_state()->configuration, *ledger.get_keys(), batch);
+inline std::optional<Error> find_member_error(const Configuration& configuration, const SignedBatch& batch) {
+  if (is_batch_authorized(configuration, batch)) return std::nullopt;
+  if (batch.rules_version > configuration.rules_version) {
+    return Error(ErrorCode::permission_denied,
+                 fmt::format("the batch needs rules_version {}, but governors have activated {}",
+                             batch.rules_version, configuration.rules_version));
+  }
+  return Error(
+      ErrorCode::permission_denied,
+      fmt::format("the batch is not signed by the current key of an active member {}", batch.member));
 }
 
 }  // namespace lemark

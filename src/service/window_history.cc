@@ -34,17 +34,10 @@ bool WindowHistory::is_conflicting_use(const Leaf& use, Timestamp created_at) co
   Timestamp horizon = 0;
   for (const Change& change : std::span(changes_).subspan(1)) {
     if (change.index > use.id.index) break;
-    const Timestamp earlier_horizon = horizon;
     if (change.window_length > length || change.reset_time)
       horizon = std::max(horizon, compute_window_start(change.ledger_time.value_or(use.ledger_time), length));
     const ChangeTimes times = change.times.value_or(ChangeTimes{});
-    if (change.reset_time && change.times && times.next_time == 0) {
-      horizon = std::min(horizon, *change.reset_time);
-    } else if (change.reset_time) {
-      // An upper bound of LedgerTime::final_horizon. It is exact unless the window grew during a jump.
-      horizon = std::min(horizon, std::max(compute_window_start(times.next_time, length),
-                                           std::min(earlier_horizon, times.next_time)));
-    }
+    if (change.reset_time) horizon = std::min(horizon, std::max(*change.reset_time, times.next_time));
     horizon = std::max(horizon, compute_window_start(times.last_pending_time, length));
     length = change.window_length;
   }

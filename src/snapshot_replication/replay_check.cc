@@ -30,7 +30,6 @@ BatchLookup ReplayCheck::look_up_frame(const Frame& frame, std::span<const Share
   const auto* results = std::get_if<std::vector<TransferResult>>(&decoded);
   if (stored == nullptr || results == nullptr || std::ranges::any_of(*results, depends_on_record) ||
       std::ranges::any_of(lookup.transfer_keys, &TransferKeys::has_searched_id) ||
-      std::ranges::any_of(lookup.transfer_keys, &TransferKeys::has_original) ||
       may_displace_record(ledger_, frame)) {
     return look_up_batches(stored, batches);
   }

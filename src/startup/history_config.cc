@@ -112,8 +112,6 @@ std::function<S3Credentials()> read_credentials_source(TomlReader& table,
   return [credentials] { return S3Credentials(credentials); };
 }
 
-}  // namespace
-
 std::shared_ptr<Archive> read_s3_archive(TomlReader& table, const std::filesystem::path& base_directory,
                                          unsigned timeout_seconds) {
   S3Options options{.get_credentials = read_credentials_source(table, base_directory),
@@ -129,6 +127,8 @@ std::shared_ptr<Archive> read_s3_archive(TomlReader& table, const std::filesyste
     return make_s3_archive(options);
   });
 }
+
+}  // namespace
 
 void read_history_options(TomlReader& file, const std::filesystem::path& base_directory,
                           ReplicaOptions& options) {

@@ -5,10 +5,6 @@
 
 namespace lemark {
 
-// Reads `url`, `region`, `credentials_file` and `ca_file`, as an entry of [[archives]] has them.
-std::shared_ptr<Archive> read_s3_archive(TomlReader& table, const std::filesystem::path& base_directory,
-                                         unsigned timeout_seconds);
-
 // Reads [history] and [[archives]] into options.history. Requires options.id and options.data_directory.
 void read_history_options(TomlReader& file, const std::filesystem::path& base_directory,
                           ReplicaOptions& options);

@@ -4,8 +4,7 @@
 // Batches: zstd frames that state their content sizes, in version 1 only one. The content is each batch with
 // a u32 length. Results: per transfer, a tag byte (disposition in bits 0-2, outcome in bits 3-6, bit 7 set if
 // the detail is not 0), both sequence numbers as varints, and a nonzero detail as a zigzag varint.
-// A disposition above 7 has 7 in bits 0-2, and its excess in bits 3-6. An outcome above 14 has 15 in bits
-// 3-6, and its value in the byte after the tag.
+// A disposition above 7 has 7 in bits 0-2, and its excess in bits 3-6.
 
 #include "wire/frame.h"
 
@@ -31,6 +30,7 @@ constexpr size_t min_result_bytes = 3;
 constexpr unsigned outcome_shift = 3;
 constexpr unsigned disposition_mask = 0x07;
 constexpr unsigned outcome_mask = 0x0f;
+static_assert(static_cast<unsigned>(max_outcome) <= outcome_mask);
 constexpr unsigned detail_flag = 0x80;
 
 void validate_header(const FrameHeader& header) {
@@ -100,13 +100,8 @@ TransferResult read_result(ByteReader& reader) {
                           {static_cast<Outcome>((tag >> outcome_shift) & outcome_mask)}};
   if ((tag & disposition_mask) == disposition_mask)
     transfer = {static_cast<Disposition>(disposition_mask + static_cast<unsigned>(transfer.result.outcome))};
-  Outcome& outcome = transfer.result.outcome;
-  const bool has_outcome_byte = static_cast<unsigned>(outcome) == outcome_mask;
-  if (has_outcome_byte) reader.read_fields(outcome);
-  if (transfer.disposition > max_disposition || !is_known_outcome(outcome) ||
-      has_outcome_byte != (static_cast<unsigned>(outcome) >= outcome_mask)) {
-    throw_error(ErrorCode::invalid_argument, "unknown result tag {:#04x} with outcome {}", tag,
-                static_cast<unsigned>(outcome));
+  if (transfer.disposition > max_disposition || transfer.result.outcome > max_outcome) {
+    throw_error(ErrorCode::invalid_argument, "unknown result tag {:#04x}", tag);
   }
   transfer.result.debtor_sequence = read_varint(reader);
   transfer.result.creditor_sequence = read_varint(reader);
@@ -208,12 +203,10 @@ Bytes encode_results(std::span<const TransferResult> results) {
   encoded.reserve(results.size() * typical_result_bytes);
   for (const auto& [disposition, result] : results) {
     const auto code = static_cast<unsigned>(disposition);
-    const unsigned outcome_bits = code < disposition_mask
-                                      ? std::min(static_cast<unsigned>(result.outcome), outcome_mask)
-                                      : code - disposition_mask;
+    const unsigned outcome_bits =
+        code < disposition_mask ? static_cast<unsigned>(result.outcome) : code - disposition_mask;
     encoded.push_back(std::min(code, disposition_mask) | outcome_bits << outcome_shift |
                       (result.detail != 0 ? detail_flag : 0));
-    if (outcome_bits == outcome_mask) encoded.push_back(static_cast<uint8_t>(result.outcome));
     append_varint(result.debtor_sequence, encoded);
     append_varint(result.creditor_sequence, encoded);
     if (result.detail != 0) append_varint(encode_zigzag(result.detail), encoded);
@@ -270,7 +263,7 @@ LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBat
       const size_t offset = transfer_count++;
       if (offset >= results.size() || results[offset].disposition != Disposition::appended) continue;
       const TransferBody body = make_transfer_body(*batch, item, results[offset].result, frame.salt_key,
-                                                   frame.version, header.first_index + leaves.size());
+                                                   header.first_index + leaves.size());
       append_entry(get_entry_kind(body), body);
     }
   }

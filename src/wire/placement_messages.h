@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "common/types.h"
-#include "receipt/format_version.h"
 
 namespace lemark {
 
@@ -45,15 +44,6 @@ struct LinkProbeReply {
   uint64_t nonce = 0;
 
   static auto tie_fields(auto& self) { return std::tie(self.nonce); }
-};
-
-// To the leader. See liveness/steal_monitor.h.
-struct StealNotice {
-  static constexpr std::string_view name = "steal_notice";
-  static constexpr FormatVersion min_version = format_version_4;
-  uint8_t stolen_percent = 0;
-
-  static auto tie_fields(auto& self) { return std::tie(self.stolen_percent); }
 };
 
 enum class HandoverReason : uint8_t {

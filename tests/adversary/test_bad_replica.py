@@ -114,10 +114,8 @@ def test_a_client_settles_although_the_leader_does_not_serve_it(start_cluster, a
 
 
 def test_a_peer_that_floods_the_leader_is_throttled(start_cluster):
-    """A peer's share is 400 of these requests a second. For those of flood_with_requests it is 66,000,
-    which a loaded host does not deliver, so only the simulator runs that attack."""
     cluster = start_cluster(replicas=7)
-    attacks = ["flood_with_expensive_requests"]
+    attacks = ["flood_with_requests"]
     with replace_by_adversary(cluster, attacks), check_client_history(cluster), Load(cluster) as load:
         trigger_refusals(cluster, attacks, lambda: transfer_leadership(cluster, "r0"))
         load.wait_for_batches()

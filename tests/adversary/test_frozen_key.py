@@ -24,7 +24,6 @@ def test_frozen_key_reads_nothing_also_on_an_open_stream(start_cluster, is_suspe
         "GetStatus": {"reference": {"member": "bank01", "reference": "secret"}},
         "GetSignedTransfer": {"index": index},
         "Watch": {"member": "bank01"},
-        "ListAccounts": {"member": "bank01"},
     }
 
     def list_codes(client):

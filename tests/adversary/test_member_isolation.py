@@ -1,6 +1,5 @@
 """bank03 tries every call on the accounts and transfers of bank01 and bank02."""
 
-import random
 import re
 from datetime import datetime, timezone
 
@@ -20,7 +19,7 @@ DENIED = grpc.StatusCode.PERMISSION_DENIED
 OUTSIDERS = ["bank03", "operator", "governor1", "validator"]
 # A new call needs a test here, unless it returns no business data.
 TESTED_CALLS = {"Submit", "GetBalance", "GetStatus", "Read", "Watch", "GetSignedTransfer"}
-TESTED_CALLS |= {"CheckReferences", "FindPayments", "Follow", "ListOpenPayments", "ListAccounts", "ListKeys"}
+TESTED_CALLS |= {"CheckReferences", "FindPayments", "Follow", "ListOpenPayments"}
 PUBLIC_CALLS = {"GetConsistencyProof", "GetReplicaStatus", "GetHistory", "SubmitProposal"}
 PUBLIC_CALLS |= {"ExchangeForkReport"}
 OPERATOR_CALLS = re.findall(r"rpc (\w+)\(", (SOURCE_DIRECTORY / "proto/lemark/v1/operator.proto").read_text())
@@ -74,8 +73,6 @@ def test_point_reads_are_denied_whether_or_not_the_key_exists(shared_cluster, se
         assert client.start_call("Watch", member=member, max_count=100).code() == DENIED
         assert client.open_feed_stream(member=member).code() == DENIED
     assert client.start_call("ListOpenPayments", member="bank01").code() == DENIED
-    assert client.start_call("ListAccounts", member="bank01").code() == DENIED
-    assert client.start_call("ListKeys", member="bank01").code() == DENIED
     payments = [{"identity": bytes(19) + b"\1" + bytes(28)}]
     assert client.start_call("FindPayments", member="bank01", payments=payments).code() == DENIED
 
@@ -146,22 +143,6 @@ def test_a_batch_in_another_members_name_is_refused(shared_cluster):
     genuine = connect_party(shared_cluster, "bank01").sign_transfer("intercepted")
     for response in client.submit_batches(forged, genuine):
         assert response.error.code == ledger_pb2.SubmitError.PERMISSION_DENIED and not response.receipts
-
-
-def test_a_batch_with_another_members_key_is_refused_at_admission(shared_cluster):
-    """Execution would refuse it with the same error, but only after the replicas have stored it."""
-    client = connect_party(shared_cluster, "bank03")
-    payloads = [random.Random(seed).randbytes(4096) for seed in range(2)]  # Incompressible.
-    genuine = client.sign_transfer("own-key", payload=payloads[0])
-    client.key = connect_party(shared_cluster, "bank01").key
-    (response,) = client.submit_batches(client.sign_transfer("foreign-key", payload=payloads[1]))
-    assert response.error.code == ledger_pb2.SubmitError.PERMISSION_DENIED and not response.receipts
-    assert client.submit_batches(genuine)[0].receipts
-    stored_payloads = set()
-    for path in shared_cluster.directory.glob("**/log/*.log"):
-        content = path.read_bytes()
-        stored_payloads |= {index for index, payload in enumerate(payloads) if payload[2000:2032] in content}
-    assert stored_payloads == {0}
 
 
 @pytest.mark.parametrize("method", OPERATOR_CALLS)

@@ -23,8 +23,6 @@ LEADER_ATTACKS = [
 def select_replica_attacks(generator):
     """Returns one attack of a leader, one of a relay, and five of a follower."""
     attacks = json.loads(run_program("lemark-adversary", "list").stdout)
-    # One flood suffices, and the cheap requests put more load on the leader.
-    attacks["relay"].remove("flood_with_expensive_requests")
     return [
         generator.choice(LEADER_ATTACKS),
         generator.choice(attacks["relay"]),

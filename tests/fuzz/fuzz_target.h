@@ -11,7 +11,6 @@ struct Samples {
   std::vector<SharedFrame> frames;
   std::vector<std::string> receipts;
   std::string history_text;
-  std::string evidence;  // Of a transfer that one delegated key has signed, and another has approved.
   DirectoryImage data_directory;   // Of r0.
   DirectoryImage archive;          // With sealed segments.
   std::vector<TraceEvent> events;  // Of r0.
@@ -31,7 +30,5 @@ struct FuzzTarget {
 std::vector<FuzzTarget> list_wire_targets();
 std::vector<FuzzTarget> list_storage_targets();
 std::vector<FuzzTarget> list_credential_targets();
-std::vector<FuzzTarget> list_payment_targets();
-std::vector<FuzzTarget> list_request_targets();
 
 }  // namespace lemark::fuzz

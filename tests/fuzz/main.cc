@@ -15,8 +15,7 @@ namespace {
 const FuzzTarget& get_target() {
   static const FuzzTarget selected_target = [] {
     const char* name = std::getenv("LEMARK_FUZZ_TARGET");
-    for (const auto& targets : {list_wire_targets(), list_storage_targets(), list_credential_targets(),
-                                list_payment_targets(), list_request_targets()}) {
+    for (const auto& targets : {list_wire_targets(), list_storage_targets(), list_credential_targets()}) {
       for (const FuzzTarget& target : targets) {
         if (name != nullptr && target.name == name) return target;
       }

@@ -1,10 +1,9 @@
 #include "fuzz/fuzz_target.h"
-#include "receipt/evidence.h"
+#include "receipt/receipt.h"
 #include "simulation/client.h"
 #include "simulation/cluster_operations.h"
 #include "simulation/messages.h"
 #include "simulation/queue_client.h"
-#include "testing/test_keys.h"
 
 namespace lemark::fuzz {
 namespace {
@@ -49,31 +48,6 @@ void change_configuration(SimulatedCluster& cluster) {
       cluster, [&] { return cluster.get_configurations().get_latest().number == 1; }, "configuration 1");
 }
 
-std::string create_delegated_evidence(SimulatedCluster& cluster) {
-  const auto sign_request = [&](std::string_view key_name, TestTransfer request) {
-    request.created_at = cluster.get_context().get_wall_time();
-    return sign_delegated_batch(key_name, {request});
-  };
-  const ConfigurationHistory& history = cluster.get_configurations();
-  const auto commit_request = [&](const SharedBatch& batch) {
-    const ReceiptRange range = commit_batch(cluster, batch, cluster.get_replicas()).receipts.at(0).receipts;
-    return format_receipt(history.get_genesis(), range, range.first_index);
-  };
-  const SharedBatch batch = sign_request("payer", approve_request("approver", {}));
-  Authorization authorization = build_authorization(*batch, 0);
-  for (const KeyGrant& grant :
-       {make_test_grant("payer", {KeyRole::submit}), make_test_grant("approver", {KeyRole::approve})}) {
-    const TestTransfer command = make_add_key_command("bank01", grant.name, "bank01", grant);
-    const auto addition = decode_value<KeyAddition>(to_byte_view(command.payload));
-    const std::string receipt = commit_request(sign_request("bank01", command));
-    authorization.certificates.push_back(addition.certificate);
-    authorization.key_additions.push_back({to_bytes(to_byte_view(receipt)), addition});
-  }
-  std::string evidence = format_evidence(history, commit_request(batch), {}, authorization, std::nullopt);
-  LEMARK_CHECK(evidence.find("\ncondition ") != std::string::npos, "the evidence lacks its approval");
-  return evidence;
-}
-
 Samples run_simulation() {
   ClusterOptions options = make_cluster_options(3);
   options.has_archives = true;
@@ -98,7 +72,6 @@ Samples run_simulation() {
     const ReceiptRange range = commit_batch(cluster, batch, cluster.get_replicas()).receipts.at(0).receipts;
     samples.receipts.push_back(format_receipt(samples.genesis, range, range.first_index));
   }
-  samples.evidence = create_delegated_evidence(cluster);
   change_configuration(cluster);
   cluster.get_context().run_for(2s);
   queue_client.stop_new_payments();

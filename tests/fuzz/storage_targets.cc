@@ -1,8 +1,5 @@
 // The parsers of files. A target repairs the digests in its input, as whoever edits the files would.
 
-#include "archive/lifecycle_rules.h"
-#include "backup/backup_manifest.h"
-#include "backup/frame_hasher.h"
 #include "fuzz/fuzz_target.h"
 #include "history/rebuild.h"
 #include "simulation/snapshot_forgery.h"
@@ -143,35 +140,6 @@ void parse_snapshot(const SharedBytes& input) {
   verify_manifest(get_configurations(), proof, manifest);
 }
 
-std::vector<Bytes> create_backup_seeds() {
-  const MerkleFrontier start{1, {Digest{}}};
-  BackupManifest manifest{
-      .chunks = {{start, 1, {}}}, .end = {2, {Digest{}}}, .snapshot_proof = SnapshotProof{}};
-  manifest.certificate.checkpoint.id = {1, 1};
-  Bytes seed = encode_backup_manifest(manifest);
-  parse_backup_manifest(seed);
-  seed.resize(seed.size() - sizeof(Digest));
-  return {seed};
-}
-
-// The input gets a valid checksum, as it would from whoever edits a backup.
-void parse_backup(const SharedBytes& input) {
-  Bytes encoded = to_bytes(input.get_view());
-  ByteWriter(encoded).write_raw(compute_sha256({input.get_view()}));
-  const BackupManifest manifest = parse_backup_manifest(encoded);
-  FrameHasher(manifest.chunks.front().start).compute_frontier();
-  FrameHasher(manifest.end).verify_root(manifest.certificate.checkpoint);
-}
-
-std::vector<Bytes> create_lifecycle_seeds() {
-  return {to_bytes(to_byte_view(
-      "<LifecycleConfiguration><Rule><ID>a</ID><Status>Enabled</Status><Filter><And><Prefix>b/</Prefix></And>"
-      "</Filter><Expiration><Days>1</Days></Expiration><Transition><StorageClass>GLACIER</StorageClass>"
-      "</Transition></Rule></LifecycleConfiguration>"))};
-}
-
-void parse_lifecycle_rules(const SharedBytes& input) { parse_expiration_rules(input.get_view()); }
-
 std::vector<Bytes> create_trace_seeds() {
   const SigningKey key = make_replica_key(0);
   const std::vector<TraceEvent>& events = get_samples().events;
@@ -208,8 +176,6 @@ std::vector<FuzzTarget> list_storage_targets() {
   return {{"log_segment", create_log_seeds, parse_log_segment},
           {"sealed_segment", create_sealed_segment_seeds, parse_sealed_segment},
           {"snapshot", create_snapshot_seeds, parse_snapshot},
-          {"backup_manifest", create_backup_seeds, parse_backup},
-          {"lifecycle_rules", create_lifecycle_seeds, parse_lifecycle_rules},
           {"trace", create_trace_seeds, parse_trace}};
 }
 

@@ -1,14 +1,10 @@
 // The parsers of what peers, members and holders of receipts send.
 
-#include <sstream>
-
 #include "fuzz/fuzz_target.h"
 #include "history/manifest.h"
 #include "ledger/frame_check.h"
 #include "ledger/plain_payment.h"
-#include "receipt/evidence.h"
-#include "testing/return_workload.h"
-#include "testing/test_keys.h"
+#include "receipt/receipt.h"
 #include "wire/compact_frame.h"
 
 namespace lemark::fuzz {
@@ -16,19 +12,8 @@ namespace {
 
 constexpr size_t seed_count_per_message_type = 4;
 
-Bytes encode_whole_envelope(const Envelope& envelope) {
-  auto [encoded, tail] = encode_envelope(envelope);
-  ByteWriter(encoded).write_raw(tail.get_view());
-  return encoded;
-}
-
 std::vector<Bytes> create_message_seeds() {
   std::vector<Bytes> seeds;
-  // The simulated run may send none of these.
-  for (const PeerMessage& message :
-       std::vector<PeerMessage>{StealNotice{}, StorageNotice{}, BroadcastProbe{}, ForwardedNonce{},
-                                ForkNotice{}, ReplayNotice{}, KeyImportRequest{}, KeyImportSignature{}})
-    seeds.push_back(encode_whole_envelope({{}, message}));
   std::map<size_t, size_t> counts_by_type;
   for (const SharedBytes& message : get_samples().messages) {
     if (++counts_by_type[decode_envelope(message).message.index()] > seed_count_per_message_type) continue;
@@ -48,8 +33,9 @@ void expand_with_zero_blocks(const CompactFrame& message) {
 
 void parse_message(const SharedBytes& input) {
   const Envelope envelope = decode_envelope(input);
-  LEMARK_CHECK(std::ranges::equal(encode_whole_envelope(envelope), input.get_view()),
-               "a message has two encodings");
+  auto [encoded, tail] = encode_envelope(envelope);
+  ByteWriter(encoded).write_raw(tail.get_view());
+  LEMARK_CHECK(std::ranges::equal(encoded, input.get_view()), "a message has two encodings");
 
   if (const auto* delivery = std::get_if<FrameDelivery>(&envelope.message)) parse_frame(delivery->tail);
   if (const auto* group = std::get_if<BatchGroup>(&envelope.message);
@@ -102,15 +88,6 @@ std::vector<Bytes> create_batch_seeds() {
       seeds.push_back(to_bytes(batch->encoded.get_view()));
     }
   }
-  const KeyGrant grant = make_test_grant("payer", {KeyRole::submit}, {{"EUR", 1, 2, 3}});
-  const std::string& receipt = get_samples().receipts.front();
-  const Bytes original = verify_receipt(ConfigurationHistory(get_samples().genesis), receipt).leaf;
-  for (const TestTransfer& request :
-       {make_related_request(Operation::return_payment, "return", parse_leaf(original), receipt),
-        make_add_key_command("bank01", "add", "bank01", grant), approve_request("payer", {}),
-        make_key_command(Operation::revoke_key, "bank01", "revoke",
-                         encode_fields(KeyRevocation{grant.public_key}))})
-    seeds.push_back(to_bytes(sign_delegated_batch("bank01", {request})->encoded.get_view()));
   return seeds;
 }
 
@@ -153,14 +130,6 @@ void parse_receipt(const SharedBytes& input) {
   }
 }
 
-std::vector<Bytes> create_evidence_seeds() { return {to_bytes(to_byte_view(get_samples().evidence))}; }
-
-void parse_evidence(const SharedBytes& input) {
-  ConfigurationHistory history(get_samples().genesis);
-  std::istringstream stream{std::string(to_string_view(input.get_view()))};
-  verify_evidence(history, stream);
-}
-
 }  // namespace
 
 std::vector<FuzzTarget> list_wire_targets() {
@@ -168,8 +137,7 @@ std::vector<FuzzTarget> list_wire_targets() {
           {"frame", create_frame_seeds, parse_and_execute_frame},
           {"batch", create_batch_seeds, parse_and_execute_batch},
           {"plain_payment", create_plain_payment_seeds, scan_payload},
-          {"receipt", create_receipt_seeds, parse_receipt},
-          {"evidence", create_evidence_seeds, parse_evidence}};
+          {"receipt", create_receipt_seeds, parse_receipt}};
 }
 
 }  // namespace lemark::fuzz

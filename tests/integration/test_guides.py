@@ -10,7 +10,6 @@ from contextlib import suppress
 import pytest
 
 from support.cluster import Cluster
-from support.postgres import PSQL_PATH
 from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, find_free_ports
 
 EXPECTED_OUTPUT = {
@@ -23,36 +22,16 @@ EXPECTED_OUTPUT = {
         "COMPLETE: 4 settled transfers of bank01",
         "250.00,EUR,-1093.00",
     ],
-    "guide-auditor": [
-        "SETTLED: 980.00 EUR",
-        "by the key of bank01",
-        "with your checkpoint",
-        "ABSENT",
-        "bank01 | bank02 | EUR      |        2 | 1000.00",
-        "bank01 | bank02           |  20.00 | EUR      | settled",
-    ],
+    "guide-auditor": ["SETTLED: 980.00 EUR", "by the key of bank01", "with your checkpoint", "ABSENT"],
     "guide-operator": [
         "SETTLED: 5.00 EUR",
         "SETTLED: 6.00 EUR",
         "SETTLED: 7.00 EUR",
         "r7",
-        "The backup covers checkpoint",
         "DRILL: SETTLED: 8.00 EUR",
         "Production refuses it",
     ],
-    "keys": [
-        "The key file is refused",
-        '"is_replay":true',
-        "SETTLED: 5.00 EUR",
-        "balance: -2600",
-        "REJECTED AM14",
-        "Total: 30012.00 EUR",
-        "2 settled, 0 rejected",
-        'key "carol" (approve), added by the configuration key',
-        'key "payer" of bank01 is revoked',
-        "SETTLED: 2.00 EUR",
-        "compromised",
-    ],
+    "keys": ["The key file is refused", '"is_replay":true', "SETTLED: 5.00 EUR", "balance: -2600"],
     "treasury": [
         "OPEN (queued, not settled): 10000.00 EUR from bank01 to bank02",
         "SETTLED: 10000.00 EUR from bank01 to bank02",
@@ -61,10 +40,6 @@ EXPECTED_OUTPUT = {
         "OPEN (queued, not settled): 25.00 EUR",
         "REJECTED DS02 (cancelled): 50000.00 EUR",
         "SETTLED: 25.00 EUR",
-        "APPLIED: recall_payment",
-        "SETTLED: return of 20.00 EUR from bank02 to bank01",
-        "REJECTED AM09",
-        "APPLIED: answer_recall",
     ],
 }
 
@@ -79,18 +54,18 @@ def extract_script(guide_name):
     return re.sub(r"\b848([0-3])\b", lambda match: str(ports[int(match[1])]), script)
 
 
-def run_script(script, tmp_path, bin_directory=BIN_DIRECTORY):
-    """Returns the output. The script may leave a cluster running in the directory `ledger`."""
+@pytest.mark.parametrize("guide_name", EXPECTED_OUTPUT)
+def test_guide_commands_succeed(guide_name, tmp_path):
     environment = {
         **os.environ,
-        "PATH": f"{bin_directory}:{os.environ['PATH']}",
+        "PATH": f"{BIN_DIRECTORY}:{os.environ['PATH']}",
         "PYTHONPATH": str(SOURCE_DIRECTORY / "sdk/python"),
         "no_proxy": "127.0.0.1",
     }
     cluster, output_path = Cluster(tmp_path / "ledger"), tmp_path / "output.txt"
     with output_path.open("w") as output:
         process = subprocess.Popen(
-            ["bash", "-euo", "pipefail", "-c", script],
+            ["bash", "-euo", "pipefail", "-c", extract_script(guide_name)],
             cwd=tmp_path,
             env=environment,
             stdout=output,
@@ -104,13 +79,4 @@ def run_script(script, tmp_path, bin_directory=BIN_DIRECTORY):
             os.killpg(process.pid, signal.SIGKILL)
         cluster.stopped_names.update(["validator", *cluster.get_replica_names()])
         cluster.tear_down()
-    return output_path.read_text()
-
-
-@pytest.mark.parametrize("guide_name", EXPECTED_OUTPUT)
-def test_guide_commands_succeed(guide_name, tmp_path, request, monkeypatch):
-    if guide_name == "guide-auditor":
-        monkeypatch.setenv("DATABASE_URL", request.getfixturevalue("postgres").url)
-        monkeypatch.setenv("PATH", str(PSQL_PATH.parent), prepend=":")
-    output = run_script(extract_script(guide_name), tmp_path)
-    assert [text for text in EXPECTED_OUTPUT[guide_name] if text not in output] == []
+    assert [text for text in EXPECTED_OUTPUT[guide_name] if text not in output_path.read_text()] == []

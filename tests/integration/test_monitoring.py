@@ -34,28 +34,6 @@ def test_promtool_accepts_metrics_and_alerts_use_only_those(shared_cluster):
     assert expected_names <= exported_names[leader] | exported_names["validator"]
 
 
-def test_every_replica_counts_rejections_by_reason(cluster):
-    def count_rejections(name):
-        page = cluster.fetch_page(name, "/metrics")[1]
-        samples = re.findall(r'(?m)^lemark_rejections_total\{code="(\w+)",reason="(.+)"\} (\d+)', page)
-        assert ("AC06", "blocked account", "0") in samples
-        return {(code, reason): int(count) for code, reason, count in samples if count != "0"}
-
-    client = cluster.connect_client("bank01")
-    transfers = [Transfer(f"a{index}", "bank01", "bank02/absent", 1, "EUR") for index in range(3)]
-    transfers += [Transfer("b", "bank01", "bank02", 0, "EUR"), Transfer("c", "bank01", "bank02", 1, "EUR")]
-    for _ in range(2):  # A retry creates no entry.
-        client.submit_transfers(transfers)
-    payment = ["--reference", "queued", "--from", "bank01", "--to", "bank02", "--currency", "EUR"]
-    result = cluster.run_command("transfer", *payment, "--amount", 10**15, "--mode", "queue", check=False)
-    assert result.returncode == 4, result.stderr
-    cluster.run_command("payment", "cancel", "--member", "bank01", "--reference", "queued")
-    expected_counts = {("AC01", "unknown account"): 3, ("AM01", "zero amount"): 1, ("DS02", "cancelled"): 1}
-    for name in cluster.get_replica_names():
-        wait_until(lambda: ("DS02", "cancelled") in count_rejections(name), f"{name} has committed all")
-        assert count_rejections(name) == expected_counts
-
-
 def test_alert_rules_fire_and_have_runbook_entries():
     subprocess.run([PROMTOOL_PATH, "check", "rules", ALERTS_PATH], check=True)
     subprocess.run([PROMTOOL_PATH, "test", "rules", Path(__file__).with_name("alert_cases.yml")], check=True)

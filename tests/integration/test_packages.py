@@ -8,7 +8,6 @@ from functools import partial
 
 import pytest
 
-from integration.test_guides import extract_script, run_script
 from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY
 
 BUILD_DIRECTORY = BIN_DIRECTORY.parent
@@ -50,23 +49,13 @@ def check_documentation(package_root):
     assert list_completions(package_root, "gateway", "--port", "1", "--tok") == ["--token-file"]
 
 
-def check_java_guide(package_root, directory):
-    directory.mkdir()
-    script = extract_script("java").replace("/usr/share/lemark", f"{package_root}/usr/share/lemark")
-    output = run_script(script, directory, package_root / "usr/bin")
-    expected = ["SETTLED \n", "SETTLED (replay)", "received 5.00 EUR from bank02", "SETTLED: 12.50 EUR"]
-    assert [text for text in expected if text not in output] == []
-
-
-def test_debian_packages_run_the_main_job(package_root, postgres, tmp_path):
+def test_debian_packages_run_the_main_job(package_root, tmp_path):
     (package_path,) = tmp_path.glob("lemark_*.deb")
-    dependencies = run_process("dpkg-deb", "--field", package_path, "Depends")
-    assert "libnghttp2" in dependencies and "libpq5" in dependencies
+    assert "libnghttp2" in run_process("dpkg-deb", "--field", package_path, "Depends")
     for path in run_process("dpkg-deb", "--info", package_path, "conffiles").split():
         assert (package_root / path.lstrip("/")).is_file()
     assert len(list(package_root.glob("lib/systemd/system/lemark*.service"))) == 4
     check_documentation(package_root)
-    check_java_guide(package_root, tmp_path / "java")
 
     example_build = tmp_path / "example"
     prefix_option = f"-DCMAKE_PREFIX_PATH={package_root}/usr"
@@ -89,11 +78,6 @@ def test_debian_packages_run_the_main_job(package_root, postgres, tmp_path):
         (tmp_path / "receipt").write_text(
             run_process(example_build / "pay_invoice", *arguments, cwd=tmp_path)
         )
-        run_lemark("export", "postgres", "--directory=D", "--as=bank02", "--url", postgres.url, "--no-follow")
-        assert postgres.run_sql("SELECT reference, amount FROM lemark.payments") == "invoice-1|12.50"
-        (tmp_path / "backups").mkdir()
-        run_lemark("backup", "create", "backups", "--replica-config", "D/config/r0.toml")
-        assert "VALID" in run_lemark("backup", "verify", "backups", "--genesis", "D/genesis.toml")
     finally:
         run_lemark("cluster", "down", "--directory", "D")
     assert "SETTLED: 12.50 EUR" in run_lemark("receipt", "verify", "receipt", "--genesis", "D/genesis.toml")

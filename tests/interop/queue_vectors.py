@@ -1,4 +1,4 @@
-"""The leaves of the queue and of returns. Only a settled transfer or return is a payment."""
+"""The leaves of the liquidity queue. None but a transfer with the outcome SETTLED may count as a payment."""
 
 import struct
 
@@ -20,18 +20,11 @@ VERDICTS = {
     (Operation.CANCEL_PAYMENT, Outcome.PAYMENT_NOT_OPEN): ("invalid", "rejected"),
     (Operation.AMEND_PAYMENT, Outcome.SETTLED): ("invalid", "applied"),
     (Operation.RESUME_PAYMENTS, Outcome.SETTLED): ("invalid", "applied"),
-    (Operation.RETURN_PAYMENT, Outcome.SETTLED): ("settled", "invalid"),
-    (Operation.RETURN_PAYMENT, Outcome.QUEUED): ("invalid", "invalid"),
-    (Operation.RETURN_PAYMENT, Outcome.EXCESSIVE_RETURN): ("rejected", "invalid"),
-    (Operation.RECALL_PAYMENT, Outcome.SETTLED): ("invalid", "applied"),
-    (Operation.RECALL_PAYMENT, Outcome.ALREADY_RETURNED): ("invalid", "rejected"),
-    (Operation.ANSWER_RECALL, Outcome.SETTLED): ("invalid", "applied"),
 }
 
 
 def format_queue_receipt(kind, operation, outcome):
-    moves_money = operation in (Operation.TRANSFER, Operation.RETURN_PAYMENT)
-    creditor_account, amount_minor = ("bank02", 500) if moves_money else ("", 0)
+    creditor_account, amount_minor = ("bank02", 500) if operation == Operation.TRANSFER else ("", 0)
     transfer = Transfer("FX-1", "bank01", creditor_account, amount_minor, "EUR", operation=operation)
     body = encode_transfer("bank01", transfer, TIME)[1] + bytes(32) + struct.pack("<BQQq", outcome, 0, 0, 3)
     return format_receipt(encode_leaf(kind, body))

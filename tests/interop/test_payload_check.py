@@ -1,6 +1,7 @@
 """Every interface that hands over or verifies a payment message reports one that contradicts its transfer."""
 
 import shutil
+from datetime import timedelta
 
 import pytest
 
@@ -190,7 +191,10 @@ def test_verdicts_use_the_bics_at_the_time_of_the_transfer(cluster, browser, tmp
     change_debit_caps(20)
     apply_change(cluster, "--bic=bank02=", f"--bic=bank03={sender.bics['bank02']}")
 
-    paths = export_evidence(cluster, tmp_path, ("bank02", "bank03"))
+    paths = [tmp_path / name for name in ("bank02", "bank03")]
+    for path in paths:
+        options = ("--member", "bank01", "--reference", path.name, "--output", path)
+        cluster.run_command("evidence", "export", *options)
     for verdicts in (
         get_cpp_verdicts(cluster.genesis_path, paths, None),
         [get_python_verdict(cluster.genesis_path, path, None) for path in paths],
@@ -208,83 +212,41 @@ def test_verdicts_use_the_bics_at_the_time_of_the_transfer(cluster, browser, tmp
     assert "contradicts" not in result.stderr
 
 
-def export_evidence(cluster, directory, references):
-    paths = [directory / reference for reference in references]
-    for path in paths:
-        options = ("--member", "bank01", "--reference", path.name, "--output", path)
-        cluster.run_command("evidence", "export", *options)
-    return paths
-
-
-def assert_exact_verdicts(cluster, browser, directory, expected_verdicts):
-    """`expected_verdicts` maps references of bank01 to "match" or "mismatch". The files must suffice."""
-    paths = export_evidence(cluster, directory, expected_verdicts)
-    genesis_path = shutil.copy(cluster.genesis_path, directory / "copy.toml")
-    gateway, client = Gateway(cluster, "bank01", directory / "token"), cluster.connect_client("bank01")
-    for path, expected in zip(paths, expected_verdicts.values()):
-        is_match = expected == "match"
-        report = run_lemark_json("evidence", "verify", path, "--genesis", genesis_path, "--allow-mismatch")
-        assert report["payload_check"] == expected, path.name
-        assert get_python_verdict(genesis_path, path, None) == ("settled" if is_match else "invalid")
-        assert get_browser_verdicts(browser, [(genesis_path, path)]) == ["settled" if is_match else "invalid"]
-        text = browser.execute_script('return document.getElementById("result").textContent')
-        assert "Not compared" not in text
-        receipt = client.get_status(path.name).receipt
-        route = f"/v1/transactions/{receipt.leaf.transaction_id}/payload"
-        assert gateway.send_request("GET", route)[0] == (200 if is_match else 409)
-        if is_match:
-            verifier = lemark.Verifier.load_files(genesis_path)
-            assert lemark.verify_evidence(verifier, path.read_text()).is_payload_match
-            assert client.get_payload(receipt)
-        else:
-            with pytest.raises(lemark.PayloadMismatchError):
-                client.get_payload(receipt)
-
-
-def test_waiting_payment_has_the_bics_of_its_opening(cluster, browser, tmp_path):
+def test_admission_while_a_payment_waits_makes_no_mismatch(cluster, browser, tmp_path):
     admit_member(cluster, tmp_path, "primary", "ABCDDEFF")
     sender, client = MessageSender(cluster, tmp_path), cluster.connect_client("bank01")
     sender.bics["bank02"] = "ABCDDEFF500"
     transaction = sender.format_transaction(generate_uetr(), "T1", amount=QUEUED_AMOUNT)
-    options = {"payload": format_message("M", [transaction]).encode(), "mode": "queue"}
-    options["created_at"] = get_current_time()
-
-    def open_payment(reference, creditor):
-        payment = lemark.Transfer(reference, "bank01", creditor, QUEUED_AMOUNT_MINOR, "EUR", **options)
+    payload, creditors = format_message("M", [transaction]).encode(), ("primary", "bank02")
+    # The payload contradicts the second payment under every configuration that its created_at allows.
+    options = {"payload": payload, "mode": "queue", "created_at": get_current_time() + timedelta(seconds=5)}
+    for name in creditors:
+        payment = lemark.Transfer(name, "bank01", name, QUEUED_AMOUNT_MINOR, "EUR", **options)
         assert client.submit_transfer(payment).is_open
-
-    # The payload names primary, then branch, and then bank02.
-    open_payment("primary", "primary")
-    open_payment("early", "bank02")
     admit_member(cluster, tmp_path, "branch", "ABCDDEFF500")
-    open_payment("late", "primary")
     apply_change(cluster, "--debit-cap", "bank02:EUR=1")
-    apply_change(cluster, "--bic=branch=", "--bic=bank02=ABCDDEFF500")
-    for reference in ("early", "late"):
-        assert client.cancel_payment(reference).is_cancelled
     fund_member(cluster, "bank01", "bank03")
-    expected_verdicts = {"primary": "match", "early": "mismatch", "late": "mismatch"}
-    for reference in expected_verdicts:
-        wait_until_ended(client, reference)
-    assert_exact_verdicts(cluster, browser, tmp_path, expected_verdicts)
-    assert client.get_payload(client.get_status("primary").receipt) == options["payload"]
+    assert client.get_payload(wait_until_ended(client, "primary").receipt) == payload
+    assert client.cancel_payment("bank02").is_cancelled
+    with pytest.raises(lemark.PayloadMismatchError):
+        client.get_payload(wait_until_ended(client, "bank02").receipt)
+
+    genesis_path = shutil.copy(cluster.genesis_path, tmp_path / "copy.toml")
+    paths = [tmp_path / name for name in creditors]
+    for path in paths:
+        options = ("--member", "bank01", "--reference", path.name, "--output", path)
+        cluster.run_command("evidence", "export", *options)
+    for verdicts in (
+        get_cpp_verdicts(genesis_path, paths, None),
+        [get_python_verdict(genesis_path, path, None) for path in paths],
+        get_browser_verdicts(browser, [(genesis_path, path) for path in paths]),
+    ):
+        assert list(verdicts) == ["settled", "invalid"]
+    report = run_lemark_json("evidence", "verify", paths[0], "--genesis", genesis_path)
+    assert report["payload_check"] == "incomplete"
     options = ("--account", "primary", "--currency", "EUR", "--output", tmp_path / "statement")
     cluster.run_command("statement", "export", *options, "--camt053", tmp_path / "camt.xml")
     assert "<Ustrd>Invoice" in (tmp_path / "camt.xml").read_text()
-
-
-def test_batch_that_is_dated_before_a_change_has_the_new_bics(cluster, browser, tmp_path):
-    sender, client = MessageSender(cluster, tmp_path), cluster.connect_client("bank01")
-    sender.bics["bank02"] = "AAAADEFF"
-    payload = format_message("M", [sender.format_transaction(generate_uetr())]).encode()
-    created_at = get_current_time()
-    apply_change(cluster, "--bic=bank03=AAAADEFF")
-    expected_verdicts = {"bank02": "mismatch", "bank03": "match"}
-    answers = client.submit_transfers(
-        lemark.Transfer(name, "bank01", name, 100, "EUR", created_at, payload) for name in expected_verdicts
-    )
-    assert all(any(answer.receipt.leaf_bytes[-8:]) for answer in answers), "a leaf has no salt"
-    assert_exact_verdicts(cluster, browser, tmp_path, expected_verdicts)
 
 
 def test_bics_of_rules_version_1_excuse_no_wrong_agent_in_a_batch(browser, tmp_path):

@@ -6,7 +6,6 @@ import pytest
 
 from interop import receipt_vectors
 from interop.epoch_vectors import EPOCH_VECTORS
-from interop.key_vectors import KEY_VECTORS
 from interop.queue_vectors import QUEUE_VECTORS
 from interop.receipt_vectors import GENESIS, ORIGIN, format_verifier_key, write_vector_files
 from interop.rule_vectors import RULE_VECTORS
@@ -15,7 +14,7 @@ from interop.statement_vectors import STATEMENT_VECTORS
 from interop.verifiers import get_browser_verdicts, get_cpp_verdicts, get_python_verdict
 
 VECTORS = receipt_vectors.VECTORS | EPOCH_VECTORS | RULE_VECTORS | SHORTCUT_VECTORS | STATEMENT_VECTORS
-VECTORS |= QUEUE_VECTORS | KEY_VECTORS
+VECTORS |= QUEUE_VECTORS
 
 
 @pytest.fixture(scope="module")

@@ -7,7 +7,6 @@ import subprocess
 import pytest
 from selenium.webdriver.common.by import By
 
-from interop.key_vectors import KEY_VECTORS
 from interop.queue_vectors import QUEUE_VECTORS
 from interop.receipt_vectors import MARKUP_PAYLOAD, MARKUP_REFERENCE, VECTORS, write_vector_files
 from interop.verifier_page import WEB_DIRECTORY
@@ -47,12 +46,6 @@ def test_open_payment_is_counted_and_listed_before_a_settled_one(page, tmp_path)
     result = page.add_files(*settled[:2], opening[1].rename(tmp_path / "opening.tlog-proof"))
     assert page.get_verdicts() == ["open", "settled"]
     assert "1 open; 1 settled" in result and "Open: queued, not settled" in result
-
-
-def test_page_names_the_signer_and_the_approver(page, tmp_path):
-    result = page.add_files(*write_vector_files(KEY_VECTORS["key_approved"], tmp_path))
-    for text in ('key "payer"', "each up to 10.00 EUR", 'added by key "administrator"', 'key "approver"'):
-        assert text in result
 
 
 def test_page_marks_the_replicas_that_signed(page, tmp_path):

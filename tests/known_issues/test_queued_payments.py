@@ -1,12 +1,35 @@
-"""Consequences of the liquidity queue for disaster recoveries."""
+"""Consequences of the liquidity queue for disaster recoveries and payload checks."""
 
 import pytest
 
+from lemark import Transfer
 from support.gateway import Gateway
+from support.governance import apply_change
 from support.known_issues import require_setup
 from support.lost_openings import recover_without_opening_events
+from support.messages import MessageSender, format_message, generate_uetr
+from support.payments import get_current_time
+from support.queued_payments import QUEUED_AMOUNT_MINOR, fund_member, get_balance_minor, wait_until_ended
+from support.recovery import back_up_replica, recover_ledger
 
 pytestmark = pytest.mark.own_assertion
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost entries had the cancellation")
+def test_resend_of_a_cancelled_payment_stays_unpaid_after_its_opening_is_lost(cluster, tmp_path):
+    client = cluster.connect_client("bank01")
+    receipt = client.submit_transfer(Transfer("first", "bank01", "bank04", 1, "EUR")).receipt
+    backup_directory = back_up_replica(cluster, "r0", tmp_path / "backup", receipt.index)
+    payment = Transfer("a", "bank01", "bank02", QUEUED_AMOUNT_MINOR, "EUR", get_current_time(), mode="queue")
+    require_setup(client.submit_transfer(payment).is_open, "the payment is not open")
+    require_setup(client.cancel_payment("a").is_cancelled, "the payment is not cancelled")
+    wait_until_ended(client, "a")
+    cluster.stop_all()
+    recover_ledger(cluster, [backup_directory], ["r3", "r4", "r5"])
+    for payer in ("bank03", "bank04"):
+        fund_member(cluster, "bank01", payer)
+    cluster.connect_client("bank01").submit_transfer(payment)
+    assert get_balance_minor(cluster, "bank02") == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway needs the opening event")
@@ -16,3 +39,19 @@ def test_gateway_cancels_a_payment_whose_opening_event_is_lost(start_cluster, ar
     status, body = gateway.send_request("POST", "/v1/open-payments/cancel?reference=a")
     require_setup(status in (200, 503), body)
     assert status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a salted leaf can be a final leaf")
+def test_wrong_agent_in_a_batch_after_a_change_of_bics_is_a_mismatch(cluster, tmp_path):
+    sender, client = MessageSender(cluster, tmp_path), cluster.connect_client("bank01")
+    sender.bics["bank02"] = "AAAADEFF"
+    payload = format_message("M", [sender.format_transaction(generate_uetr())]).encode()
+    created_at = get_current_time()
+    apply_change(cluster, "--bic=bank03=AAAADEFF")
+    transfers = [Transfer(name, "bank01", "bank02", 100, "EUR", created_at, payload) for name in "ab"]
+    answers = client.submit_transfers(transfers)
+    require_setup(all(answer.is_settled for answer in answers), answers)
+    options = ("--member", "bank01", "--reference", "a", "--output", tmp_path / "evidence")
+    verdict = cluster.run_json("evidence", "export", *options)["payload_check"]
+    require_setup(verdict in ("mismatch", "incomplete"), verdict)
+    assert verdict == "mismatch"

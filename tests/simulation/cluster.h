@@ -32,8 +32,6 @@ struct ClusterOptions {
   bool has_checked_clients = false;
   // The random simulation adds a QueueClient for each member. It needs rules version 2.
   bool has_queue_clients = false;
-  bool has_key_clients = false;    // The same with a KeyClient.
-  bool has_return_client = false;  // The same with one ReturnClient.
   bool is_verbose = false;
   // The leaves of the resume checkpoints in `replica`'s history, whose IDs replicas answer as invalid.
   std::vector<Bytes> resume_leaves;

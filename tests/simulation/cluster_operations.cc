@@ -148,12 +148,6 @@ Result<StatusAnswer> query_status(SimulatedCluster& cluster, ReplicaId replica, 
   });
 }
 
-Result<WatchAnswer> query_feed(SimulatedCluster& cluster, ReplicaId replica, const WatchQuery& query) {
-  return wait_for_answer<WatchAnswer>(cluster, [&](Callback<WatchAnswer> callback) {
-    cluster.read_feed(replica, query, std::move(callback));
-  });
-}
-
 void audit_ledger(SimulatedCluster& cluster) {
   wait_until_converged(cluster, cluster.get_replicas());
   LogIndex last_index = cluster.get_host(cluster.find_leader()).get_status().commit_index;
@@ -173,8 +167,7 @@ void audit_ledger(SimulatedCluster& cluster) {
   while (fetch_missing_receipts(cluster, terms))
     check_deadline(cluster, start_time, "the receipts of all entries");
   // A CheckedClient's repeated attempts can still be in flight, and their answers need the later entries.
-  if (cluster.get_options().has_checked_clients || cluster.get_options().has_queue_clients ||
-      cluster.get_options().has_key_clients || cluster.get_options().has_return_client) {
+  if (cluster.get_options().has_checked_clients || cluster.get_options().has_queue_clients) {
     const ReplicaId leader = cluster.find_leader();
     if (leader == no_replica || cluster.get_host(leader).get_status().last_index > last_index)
       return audit_ledger(cluster);

@@ -44,8 +44,6 @@ class SimulatedHost final : private Environment, private TraceSink {
   void start_process();
   void crash_process(CrashKind kind);
   void set_paused(bool is_paused);
-  // The replica only measures it, and runs no slower.
-  void set_stolen_fraction(double fraction) { stolen_fraction_ = fraction; }
   // Until clear_faults or the end of the process, the queues that read the disk are blocked in a read.
   void hang_disk_reads();
   // The process crashes inside the mutating file call that follows `call_count` others.
@@ -148,7 +146,6 @@ class SimulatedHost final : private Environment, private TraceSink {
   Duration get_read_stall_duration() override {
     return read_stall_start_time_ ? context_.get_time() - *read_stall_start_time_ : Duration{};
   }
-  std::optional<double> measure_stolen_fraction() override { return stolen_fraction_; }
   TraceSink& get_trace_sink() override;
   void increment_counter(std::string_view name) override { context_.increment_counter(name); }
   void record_event(const TraceEvent& event) override;
@@ -161,7 +158,6 @@ class SimulatedHost final : private Environment, private TraceSink {
 
   SimulationContext& context_;
   HostObserver& observer_;
-  std::optional<double> stolen_fraction_;
   ReplicaOptions options_;
   HostLatencies latencies_;
   std::optional<OperationCosts> costs_;

@@ -22,8 +22,7 @@ LedgerModel::LedgerModel(const Configuration& genesis)
   leaves_.emplace_back();
 }
 
-void LedgerModel::append_leaf(ByteView encoded, SignedItem item, FormatVersion frame_version,
-                              bool is_resume_checkpoint) {
+void LedgerModel::append_leaf(ByteView encoded, SignedItem item, FormatVersion frame_version) {
   const Leaf leaf = parse_leaf(encoded);
   const Leaf& previous = leaves_.back();
   require_condition(leaf.id.index == leaves_.size() && leaf.id.term >= previous.id.term,
@@ -36,14 +35,13 @@ void LedgerModel::append_leaf(ByteView encoded, SignedItem item, FormatVersion f
                     leaf.id.index, static_cast<int>(leaf.kind));
   leaves_.push_back(leaf);
   tree_.append_leaf_hash(hash_leaf(encoded));
-  KeyedLeaf keyed_leaf(leaf, frame_version, item);
-  keyed_leaf.is_resume_checkpoint = is_resume_checkpoint;
-  check_execution(keyed_leaf);
+  check_execution(leaf, item, frame_version);
   times_.push_back(checkers_->execution.get_time());
   if (const auto* body = std::get_if<TransferBody>(&leaf.body)) apply_transfer(leaf, *body);
 }
 
-void LedgerModel::check_execution(const KeyedLeaf& keyed_leaf) {
+void LedgerModel::check_execution(const Leaf& leaf, SignedItem item, FormatVersion frame_version) {
+  const KeyedLeaf keyed_leaf(leaf, frame_version, item);
   const std::string repetition = describe_failure([&] { checkers_->execution.check_repetition(keyed_leaf); });
   require_condition(repetition.empty(), "P7: {}", repetition);
   const std::string violation = describe_failure([&] { checkers_->execution.check_result(keyed_leaf); });
@@ -57,28 +55,14 @@ void LedgerModel::apply_transfer(const Leaf& leaf, const TransferBody& body) {
   const bool is_final_leaf = earlier_entries.size() == 1 &&
                              is_opening_event(leaves_[earlier_entries.front()]) &&
                              body.result.outcome != Outcome::duplicate;
-  require_condition(is_final_leaf || fields.created_at >= times_.at(index).get_final_horizon(),
+  require_condition(is_final_leaf || !is_outside_window(fields.created_at, index),
                     "P7: index {} executes a transfer that is older than the duplicate window", index);
   reference_entries_[{fields.member, fields.reference}].push_back(index);
   if (!is_settled_transfer(leaf)) return;
-  if (fields.operation == Operation::return_payment) apply_return(index, body);
   const auto amount_minor = static_cast<int64_t>(fields.amount_minor);
   update_balance({fields.debtor_account, fields.currency}, -amount_minor, body.result.debtor_sequence, index);
   update_balance({fields.creditor_account, fields.currency}, amount_minor, body.result.creditor_sequence,
                  index);
-}
-
-// After a disaster recovery, the index of a revoked original is that of another entry, or of none.
-void LedgerModel::apply_return(LogIndex index, const TransferBody& body) {
-  const auto payment_index = static_cast<LogIndex>(body.result.detail);
-  require_condition(payment_index < index && is_settled_transfer(leaves_[payment_index]),
-                    "return {} names the index {}, which is no earlier payment", index, payment_index);
-  const TransferFields& payment = std::get<TransferBody>(leaves_[payment_index].body).fields;
-  require_condition(payment.operation == Operation::transfer && payment.currency == body.fields.currency &&
-                        get_account_owner(payment.creditor_account) == body.fields.member &&
-                        get_account_owner(body.fields.creditor_account) == payment.member &&
-                        (returned_totals_[payment_index] += body.fields.amount_minor) <= payment.amount_minor,
-                    "return {} exceeds payment {}, or has other parties", index, payment_index);
 }
 
 void LedgerModel::update_balance(NamePair account, int64_t change_minor, uint64_t sequence, LogIndex index) {
@@ -118,19 +102,16 @@ std::vector<LogIndex> LedgerModel::list_feed_entries(std::string_view member, Lo
   return indexes;
 }
 
-bool is_recovery_from(const Leaf& leaf, EntryId resume_id) {
-  if (leaf.kind != EntryKind::governance) return false;
-  const Proposal proposal = decode_value<SignedProposal>(std::get<ByteView>(leaf.body)).proposal;
-  return proposal.find_resume_checkpoint() != nullptr && proposal.find_resume_checkpoint()->id == resume_id;
-}
-
+// A recovery's first frame has a term-start entry, and then the governors' proposal.
 bool LedgerModel::is_resume_id(EntryId id) const {
-  const LogIndex index = id.index + recovery_entry_offset;
-  return index <= get_last_index() && is_recovery_from(leaves_[index], id);
+  if (id.index + 2 > get_last_index() || leaves_[id.index + 2].kind != EntryKind::governance) return false;
+  const Proposal proposal =
+      decode_value<SignedProposal>(std::get<ByteView>(leaves_[id.index + 2].body)).proposal;
+  return proposal.find_resume_checkpoint() != nullptr && proposal.find_resume_checkpoint()->id == id;
 }
 
 bool LedgerModel::is_outside_window(Timestamp created_at, LogIndex index) const {
-  return created_at < times_.at(index).get_expiry_horizon();
+  return created_at < times_.at(index).get_final_horizon();
 }
 
 }  // namespace lemark::simulation

@@ -9,15 +9,7 @@
 #include "receipt/merkle.h"
 #include "receipt/signed_item.h"
 
-namespace lemark {
-struct KeyedLeaf;
-}
-
 namespace lemark::simulation {
-
-// After a resume checkpoint, a recovery has a term-start entry, and then the governors' proposal.
-constexpr LogIndex recovery_entry_offset = 2;
-bool is_recovery_from(const Leaf& leaf, EntryId resume_id);
 
 // A direct model of the committed ledger, built from its leaves. It shares no code with src/ledger.
 // It answers what a read at any commit index must have returned.
@@ -33,8 +25,7 @@ class LedgerModel {
 
   // `encoded` must outlive the model. Throws SimulationFailure if the leaf is out of order, or
   // MemoryModel gives another result.
-  void append_leaf(ByteView encoded, SignedItem item = {}, FormatVersion frame_version = max_format_version,
-                   bool is_resume_checkpoint = false);
+  void append_leaf(ByteView encoded, SignedItem item = {}, FormatVersion frame_version = max_format_version);
 
   LogIndex get_last_index() const { return leaves_.size() - 1; }
   const Leaf& get_leaf(LogIndex index) const { return leaves_.at(index); }
@@ -45,7 +36,7 @@ class LedgerModel {
   // The entries after `cursor` and through `last_index` that `member` submitted or that credit it.
   std::vector<LogIndex> list_feed_entries(std::string_view member, LogIndex cursor,
                                           LogIndex last_index) const;
-  // Whether `created_at` precedes the expiry horizon at `index`.
+  // Whether `created_at` precedes the final horizon at `index`.
   bool is_outside_window(Timestamp created_at, LogIndex index) const;
   bool is_resume_id(EntryId id) const;
 
@@ -54,9 +45,8 @@ class LedgerModel {
 
   struct Checkers;
 
-  void check_execution(const KeyedLeaf& keyed_leaf);
+  void check_execution(const Leaf& leaf, SignedItem item, FormatVersion frame_version);
   void apply_transfer(const Leaf& leaf, const TransferBody& body);
-  void apply_return(LogIndex index, const TransferBody& body);
   void update_balance(NamePair account, int64_t change_minor, uint64_t sequence, LogIndex index);
 
   const Configuration& genesis_;
@@ -65,7 +55,6 @@ class LedgerModel {
   MerkleTree tree_;
   std::map<NamePair, std::map<LogIndex, Balance>> balance_history_;
   std::map<NamePair, std::vector<LogIndex>> reference_entries_;
-  std::map<LogIndex, uint64_t> returned_totals_;
   std::vector<TimeModel> times_{1};  // After each leaf.
 };
 

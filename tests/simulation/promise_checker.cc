@@ -262,10 +262,7 @@ void PromiseChecker::check_history(LogIndex last_index) const {
     SignedItem item = find_signed_item(parse_leaf(leaves_.at(index)));
     if (item.batch != nullptr && batches_with_entries.insert(item.batch).second)
       item.advancing_batches = list_replayed_predecessors(*item.batch, model, batches_with_entries);
-    const auto later_leaf = leaves_.find(index + recovery_entry_offset);
-    model.append_leaf(leaves_.at(index), item, max_format_version,
-                      later_leaf != leaves_.end() &&
-                          is_recovery_from(parse_leaf(later_leaf->second), parse_leaf(leaves_.at(index)).id));
+    model.append_leaf(leaves_.at(index), item);
   }
   for (const auto& [index, checkpoint] : checkpoints_) {
     if (index > last_index) break;

@@ -22,10 +22,6 @@ class PromiseChecker {
   void record_leaf(const Bytes& leaf) { leaves_.emplace(parse_leaf(leaf).id.index, leaf); }
   // Call it for each batch with a condition.
   void record_condition(const SharedBatch& batch);
-  // For a ledger that continues that of `previous` after a disaster recovery.
-  void copy_conditions(const PromiseChecker& previous) {
-    conditional_batches_ = previous.conditional_batches_;
-  }
   void record_submit_update(const SharedBatch& batch, const SubmitUpdate& update);
   // `required_index` is get_known_commit_index() at the time when the query was sent.
   void record_balance(const BalanceQuery& query, LogIndex required_index, const BalanceAnswer& answer);

@@ -36,7 +36,7 @@ void QueueClient::send_next_request() {
       submit_payment(payment);
     }
     if (payment.is_open && !(is_stopped_ && payment.is_final) && random_.draw_percent(is_stopped_ ? 50 : 5))
-      change_payment(payment);
+      submit_command(payment);
   }
 }
 
@@ -71,24 +71,19 @@ void QueueClient::submit_payment(Payment& payment) {
                         /*may_forward=*/true);
 }
 
-void QueueClient::change_payment(const Payment& payment) {
+void QueueClient::submit_command(const Payment& payment) {
   const bool cancels = is_stopped_ || random_.draw_percent(40);
   Amendment amendment{payment.transfer_digest, static_cast<Priority>(random_.draw_in_range(0, 2))};
   if (random_.draw_percent(50))
     amendment.expires_at = context_.get_wall_time() + random_.draw_duration(0s, 4s).count();
   const Bytes payload = cancels ? encode_fields(payment.transfer_digest) : encode_fields(amendment);
-  submit_command(cancels ? Operation::cancel_payment : Operation::amend_payment, payment.transfer.currency,
-                 payload);
-}
-
-void QueueClient::submit_command(Operation operation, std::string currency, const Bytes& payload) {
-  const TestTransfer command{.operation = operation,
+  const TestTransfer command{.operation = cancels ? Operation::cancel_payment : Operation::amend_payment,
                              .reference = fmt::format("command-{}", command_count_++),
                              .created_at = context_.get_wall_time(),
                              .debtor_account = member_,
                              .creditor_account = "",
                              .amount_minor = 0,
-                             .currency = std::move(currency),
+                             .currency = payment.transfer.currency,
                              .payload = std::string(to_string_view(payload))};
   cluster_.submit_batch(
       draw_replica(), make_stream_batch(member_, {command}, std::nullopt),
@@ -127,18 +122,16 @@ void QueueClient::read_signed_transfer(const Payment& payment, LogIndex index) {
 
 void QueueClient::list_payments() {
   cluster_.send_request(draw_replica(), [this](Replica& replica) {
-    replica.list_open_payments(
-        {member_}, [this, required_index = cluster_.get_checker().get_known_commit_index()](
-                       Result<OpenPaymentsAnswer> result) {
-          auto* answer = std::get_if<OpenPaymentsAnswer>(&result);
-          if (answer == nullptr) return;
-          if (answer->commit_index < required_index)
-            context_.report_failure("P3: a list at commit index {} follows index {}", answer->commit_index,
-                                    required_index);
-          if (answer->pause_id != 0 && !is_stopped_)
-            submit_command(Operation::resume_payments, "EUR", encode_fields(answer->pause_id));
-          lists_.push_back(std::move(*answer));
-        });
+    replica.list_open_payments({member_},
+                               [this, required_index = cluster_.get_checker().get_known_commit_index()](
+                                   Result<OpenPaymentsAnswer> result) {
+                                 auto* answer = std::get_if<OpenPaymentsAnswer>(&result);
+                                 if (answer == nullptr) return;
+                                 if (answer->commit_index < required_index)
+                                   context_.report_failure("P3: a list at commit index {} follows index {}",
+                                                           answer->commit_index, required_index);
+                                 lists_.push_back(std::move(*answer));
+                               });
   });
 }
 

@@ -7,8 +7,8 @@
 
 namespace lemark::simulation {
 
-// One member's client that queues payments beyond its funds, cancels, amends and resumes them, and reads
-// their states. It repeats each request until it has a final answer, and some even afterwards.
+// One member's client that queues payments beyond its funds, cancels and amends them, and reads their states.
+// It repeats each request until it has a final answer, and some even afterwards.
 class QueueClient {
  public:
   QueueClient(SimulatedCluster& cluster, size_t member_index);
@@ -31,8 +31,7 @@ class QueueClient {
   void send_next_request();
   void create_payment();
   void submit_payment(Payment& payment);
-  void change_payment(const Payment& payment);
-  void submit_command(Operation operation, std::string currency, const Bytes& payload);
+  void submit_command(const Payment& payment);
   void read_payment(Payment& payment);
   void read_signed_transfer(const Payment& payment, LogIndex index);
   void list_payments();

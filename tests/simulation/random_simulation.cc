@@ -4,10 +4,8 @@
 #include "simulation/client.h"
 #include "simulation/cluster_operations.h"
 #include "simulation/fault_injector.h"
-#include "simulation/key_client.h"
 #include "simulation/queue_client.h"
 #include "simulation/reconfiguration.h"
-#include "simulation/return_client.h"
 
 namespace lemark::simulation {
 namespace {
@@ -112,11 +110,6 @@ void run_random_simulation(SimulatedCluster& cluster) {
   std::deque<QueueClient> queue_clients;
   for (size_t member_index = 0; member_index < 3 && cluster.get_options().has_queue_clients; ++member_index)
     queue_clients.emplace_back(cluster, member_index);
-  std::deque<KeyClient> key_clients;
-  for (size_t member_index = 0; member_index < 3 && cluster.get_options().has_key_clients; ++member_index)
-    key_clients.emplace_back(cluster, member_index);
-  std::optional<ReturnClient> return_client;
-  if (cluster.get_options().has_return_client) return_client.emplace(cluster);
   FaultInjector injector(cluster);
   ReconfigurationWorkload reconfiguration(cluster, injector);
   context.run_for(random.draw_duration(2s, 10s));
@@ -146,16 +139,12 @@ void run_random_simulation(SimulatedCluster& cluster) {
       cluster, [&] { return reconfiguration.is_idle(); }, "the end of the last configuration change");
   for (CheckedClient& client : checked_clients) client.stop_new_payments();
   for (QueueClient& client : queue_clients) client.stop_new_payments();
-  for (KeyClient& client : key_clients) client.stop_requests();
-  if (return_client) return_client->stop_requests();
   finish_workload(cluster, clients);
   finish_workload(cluster, queue_clients);
   finish_workload(cluster, checked_clients);
   audit_ledger(cluster);
   for (const CheckedClient& client : checked_clients) client.check_payments();
   for (const QueueClient& client : queue_clients) client.check_payments();
-  for (KeyClient& client : key_clients) client.check_keys();
-  if (return_client) return_client->check_returns();
   cluster.get_trace_monitor().finish_validation();
   // Operators are alerted to these, so a cluster of correct replicas must have none.
   for (const auto& [name, count] : context.get_counters()) {

@@ -7,7 +7,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "operations/original_payment.h"
 #include "simulation/coverage.h"
 #include "simulation/random_simulation.h"
 
@@ -62,22 +61,6 @@ SeedResult run_queue_seed(uint64_t seed, bool is_verbose) {
   options.is_verbose = is_verbose;
   options.has_queue_clients = true;
   options.replica.genesis.rules_version = queue_rules_version;
-  return run_simulation(options, run_random_simulation);
-}
-
-SeedResult run_key_seed(uint64_t seed, bool is_verbose) {
-  ClusterOptions options = draw_cluster_options(seed);
-  options.is_verbose = is_verbose;
-  options.has_key_clients = true;
-  options.replica.genesis.rules_version = key_rules_version;
-  return run_simulation(options, run_random_simulation);
-}
-
-SeedResult run_return_seed(uint64_t seed, bool is_verbose) {
-  ClusterOptions options = draw_cluster_options(seed);
-  options.is_verbose = is_verbose;
-  options.has_return_client = true;
-  options.replica.genesis.rules_version = return_rules_version;
   return run_simulation(options, run_random_simulation);
 }
 

@@ -19,10 +19,6 @@ SeedResult run_condition_seed(uint64_t seed, bool is_verbose = false);
 
 // The same with a QueueClient for each member.
 SeedResult run_queue_seed(uint64_t seed, bool is_verbose = false);
-// The same with a KeyClient for each member.
-SeedResult run_key_seed(uint64_t seed, bool is_verbose = false);
-// The same with a ReturnClient.
-SeedResult run_return_seed(uint64_t seed, bool is_verbose = false);
 
 SeedResult run_simulation(const ClusterOptions& options, void (*run_workload)(SimulatedCluster&));
 

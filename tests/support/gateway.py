@@ -9,8 +9,8 @@ from support.programs import TIMEOUT_SECONDS
 
 
 class Gateway:
-    def __init__(self, cluster, member, token_path, *options, config_path=None, port=0):
-        arguments = ("--member", member, "--token-file", token_path, "--port", port, *options)
+    def __init__(self, cluster, member, token_path, *options, config_path=None):
+        arguments = ("--member", member, "--token-file", token_path, "--port", 0, *options)
         self.process = cluster.start_command("gateway", *arguments, config_path=config_path)
         first_line = self.process.stdout.readline()
         assert first_line, self.process.stderr.read()

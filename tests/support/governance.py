@@ -63,7 +63,7 @@ def start_without_history(cluster, name, settings=None):
 
 
 def reset_ledger_time(cluster):
-    """Returns the proposed time."""
+    """Returns the time from which transfers settle."""
     reset_time = datetime.now(timezone.utc)
     apply_change(cluster, "--reset-ledger-time", reset_time.isoformat())
     return reset_time

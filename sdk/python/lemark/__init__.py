@@ -1,7 +1,6 @@
 """Client and offline receipt verifier for the Lemark settlement ledger."""
 
 from .answers import Answer, Balance, SkipReason, Status
-from .approval import sign_approval
 from .client import Client
 from .configuration import Configuration
 from .errors import (
@@ -21,17 +20,14 @@ from .errors import (
 from .evidence import Evidence, verify_evidence
 from .feed import TransferPage
 from .identity import Fingerprint, FingerprintKind, PaymentIdentity, TransferCondition
-from .key_grant import CurrencyLimits, KeyChain, KeyGrant, Role
-from .keys import Signer, get_public_key, load_signing_key
+from .keys import Signer, load_signing_key
 from .leaf import EntryKind, ExecutedTransfer, Leaf, Outcome, TransactionId
-from .member_keys import KeyList, KeyState, ListedKey
 from .open_payments import OpenPayment, OpenPaymentList
 from .payload import check_payload
 from .payment_search import PaymentCandidate, PaymentSearch
 from .proof_file import apply_proved_recoveries
 from .queue_options import Mode, PaymentState, Priority
 from .receipt import Receipt
-from .returns import create_return_request
 from .statement import Statement, verify_statement
 from .transfer import Operation, Transfer, normalize_reference
 from .verifier import Verifier
@@ -41,20 +37,14 @@ __all__ = [
     "Balance",
     "Client",
     "Configuration",
-    "CurrencyLimits",
     "EntryKind",
     "Evidence",
     "ExecutedTransfer",
     "Fingerprint",
     "FingerprintKind",
     "InvalidArgumentError",
-    "KeyChain",
-    "KeyGrant",
-    "KeyList",
-    "KeyState",
     "Leaf",
     "LemarkError",
-    "ListedKey",
     "Mode",
     "NotFoundError",
     "OpenPayment",
@@ -72,7 +62,6 @@ __all__ = [
     "Receipt",
     "ReusedReferenceError",
     "RevokedCursorError",
-    "Role",
     "Signer",
     "SkipReason",
     "Statement",
@@ -88,11 +77,8 @@ __all__ = [
     "Verifier",
     "apply_proved_recoveries",
     "check_payload",
-    "create_return_request",
-    "get_public_key",
     "load_signing_key",
     "normalize_reference",
-    "sign_approval",
     "verify_evidence",
     "verify_statement",
 ]

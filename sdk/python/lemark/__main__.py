@@ -6,10 +6,9 @@ import warnings
 from contextlib import suppress
 from pathlib import Path
 
-from .encoding import read_text_file, to_base64
+from .encoding import read_text_file
 from .errors import InvalidArgumentError, LemarkError, UnknownRecoveryWarning
 from .evidence import EVIDENCE_HEADERS, verify_evidence
-from .key_grant import KeyChain
 from .leaf import ExecutedTransfer
 from .proof_file import apply_proved_recoveries, describe_unknown_recovery, get_header_line
 from .receipt import Receipt
@@ -57,11 +56,6 @@ def describe_statement(statement: Statement) -> str:
     )
 
 
-def describe_key(chain: KeyChain) -> str:
-    names = [f"key {grant.name!r} ({to_base64(grant.public_key)})" for grant in chain.grants]
-    return ", added by ".join([*names, "the configuration key"])
-
-
 def verify_text(verifier: Verifier, text: str, checkpoint_path: Path | None) -> str:
     header = get_header_line(text)
     if header not in EVIDENCE_HEADERS and checkpoint_path is not None:
@@ -74,8 +68,6 @@ def verify_text(verifier: Verifier, text: str, checkpoint_path: Path | None) -> 
     return (
         f"{describe_receipt(evidence.receipt)}\nSigned by {evidence.receipt.transfer.member}, "
         f"with a payload of {len(evidence.payload)} bytes"
-        + (f"\nSigner: {describe_key(evidence.signer)}" if evidence.signer and evidence.signer.grants else "")
-        + (f"\nApprover: {describe_key(evidence.approver)}" if evidence.approver else "")
     )
 
 

@@ -15,20 +15,17 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .answer_future import AnswerFuture
 from .answers import Answer, Balance, Status
-from .approval import attach_approvals
 from .balance import BalanceReader
 from .configuration import Configuration
 from .connections import Connections
 from .encoding import encode_integer, parse_decimal
 from .errors import InvalidArgumentError, NotFoundError, UnavailableError
 from .external_signer import CheckedSigner
-from .feed import SequenceChecker, TransferPage, is_incoming_entry, read_page, read_payload
+from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
 from .feed_subscription import FeedSubscription
 from .identity import CHECKED_CONDITION, UNCHECKED_CONDITION, PaymentIdentity
-from .key_grant import KeyGrant, issue_certificate, validate_grant, validate_public_key
 from .keys import Signer, is_pkcs11_uri, load_signing_key
 from .leaf import TransactionId
-from .member_keys import KeyList, read_keys
 from .open_payments import (
     OpenPayment,
     OpenPaymentList,
@@ -44,7 +41,6 @@ from .payment_search import PaymentSearch, find_payments
 from .queue_options import Priority
 from .reader import read_reference, read_status
 from .receipt import Receipt
-from .returns import create_recall_refusal, create_recall_request, create_return_request, find_payment
 from .submission import ResultCallback, Submission
 from .submitter import Submitter
 from .transfer import (
@@ -73,12 +69,6 @@ def _normalize_transfer(transfer: Transfer) -> Transfer:
     return transfer if reference == transfer.reference else replace(transfer, reference=reference)
 
 
-def _check_signer(key: Signer, timeout: float) -> Signer:
-    if isinstance(key, Ed25519PrivateKey):
-        return key
-    return CheckedSigner(key, timeout)
-
-
 class Client:
     """Uses the nearest healthy replica, batches, signs, retries and verifies every receipt. Thread-safe.
 
@@ -93,15 +83,12 @@ class Client:
         key: Signer,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         history_path: str | Path | None = None,
-        *,
-        tls_key: Signer | None = None,
     ) -> None:
-        """With `tls_key`, which needs the role READ, `key` only signs."""
         self.name = name
         self._timeout = timeout
-        self._key = key = _check_signer(key, timeout)
-        tls_key = key if tls_key is None else _check_signer(tls_key, timeout)
-        self._connections = Connections(verifier, tls_key, Path(history_path) if history_path else None)
+        if not isinstance(key, Ed25519PrivateKey):
+            key = CheckedSigner(key, timeout)
+        self._connections = Connections(verifier, key, Path(history_path) if history_path else None)
         self._balance_reader = BalanceReader(self._connections)
         self._process_id = os.getpid()
         self._create_submitter = partial(Submitter, self._connections, name, key, timeout)
@@ -123,7 +110,7 @@ class Client:
 
     @classmethod
     def from_config(cls, path: str | Path, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> "Client":
-        """Reads the TOML file of `lemark --config`, which has at least `name`, `genesis` and `key`."""
+        """Reads a TOML file with `name`, `genesis`, `key`, and optionally `history` and `passphrase_file`."""
         try:
             fields = tomllib.loads(Path(path).read_text("utf-8-sig"))
         except ValueError as error:
@@ -137,16 +124,11 @@ class Client:
         )
         # A client needs no history file, since it fetches missing links from the replicas.
         verifier = Verifier.load_files(genesis_path, history_path if history_path.exists() else None)
-
-        def load_key(prefix: str) -> Signer:
-            source, passphrase_name = fields[f"{prefix}key"], fields.get(f"{prefix}passphrase_file")
-            return load_signing_key(
-                source if is_pkcs11_uri(source) else directory / source,
-                directory / passphrase_name if passphrase_name else None,
-            )
-
-        key, tls_key = load_key(""), load_key("tls_") if "tls_key" in fields else None
-        return cls(verifier, fields["name"], key, timeout, history_path, tls_key=tls_key)
+        key = load_signing_key(
+            fields["key"] if is_pkcs11_uri(fields["key"]) else directory / fields["key"],
+            directory / fields["passphrase_file"] if "passphrase_file" in fields else None,
+        )
+        return cls(verifier, fields["name"], key, timeout, history_path)
 
     def __enter__(self) -> "Client":
         return self
@@ -185,12 +167,12 @@ class Client:
         """Takes the index of a receipt that this client has not seen, such as one from an earlier process."""
         self._connections.raise_commit_index(index)
 
-    def submit_transfer(self, transfer: Transfer, *, approval: str | None = None) -> Answer:
+    def submit_transfer(self, transfer: Transfer) -> Answer:
         """Returns COMMITTED with a verified receipt, which may be a rejection, or EXPIRED.
 
         A payment that waits in the queue is PENDING, with a payment_state and its opening event.
         """
-        return self.submit_transfers([transfer], approval=approval)[0]
+        return self.submit_transfers([transfer])[0]
 
     def submit_transfer_async(self, transfer: Transfer) -> "Future[Answer]":
         """Requires created_at. The future's callbacks must not block.
@@ -206,17 +188,14 @@ class Client:
         )
         return future
 
-    def submit_transfers(self, transfers: Iterable[Transfer], *, approval: str | None = None) -> list[Answer]:
+    def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
         """Checks all transfers, sends them in order, and returns their answers.
 
         If one fails, the others may still be paid: the error's `results` has each one's answer or error.
         After UnavailableError, call it again with the same transfers: none is paid twice.
-        `approval` is the token of sign_approval or `lemark approve` for exactly these transfers.
         """
         self._check_process()
         transfers = list(map(_normalize_transfer, transfers))
-        if approval is not None:
-            transfers = attach_approvals(self.configuration.origin, self.name, transfers, approval)
         start_transfers = partial(self._start_transfers, self._select_submitter(transfers))
         return submit_list(self._connections, transfers, start_transfers)
 
@@ -274,81 +253,6 @@ class Client:
             raise InvalidArgumentError(f"pause_id is {pause_id!r}, expected that of list_open_payments")
         currency, payload = self.configuration.currencies[0].code, encode_integer(pause_id, 8)
         return self._submit_command(create_command(Operation.RESUME_PAYMENTS, self.name, currency, payload))
-
-    def return_payment(
-        self,
-        payer: str,
-        reference: str,
-        created_at: datetime | None = None,
-        *,
-        amount_minor: int | None = None,
-        return_reference: str | None = None,
-        reason: str = "",
-        approval: str | None = None,
-    ) -> Answer:
-        """Pays a received payment back, as create_return_request describes. Check `is_settled`.
-
-        Raises NotFoundError unless `payer` has a settled payment to this member with `reference`.
-        """
-        payment = find_payment(
-            self._connections, payer, reference, created_at, self.name, self._get_deadline()
-        )
-        request = create_return_request(payment, amount_minor, return_reference, reason)
-        return self.submit_transfer(request, approval=approval)
-
-    def recall_payment(
-        self, reference: str, created_at: datetime | None = None, *, reason: str = ""
-    ) -> Receipt:
-        """Asks the payee of a settled payment to return it. Check `is_applied` of the receipt."""
-        payment = find_payment(
-            self._connections, self.name, reference, created_at, None, self._get_deadline()
-        )
-        return self._submit_command(create_recall_request(payment, reason))
-
-    def refuse_recall(
-        self, payer: str, reference: str, created_at: datetime | None = None, *, reason: str = ""
-    ) -> Receipt:
-        """Tells `payer` that its payment is not returned. Check `is_applied` of the receipt."""
-        payment = find_payment(
-            self._connections, payer, reference, created_at, self.name, self._get_deadline()
-        )
-        return self._submit_command(create_recall_refusal(payment, reason))
-
-    def list_keys(self, member: str | None = None) -> KeyList:
-        """Lists the delegated keys of `member`, which defaults to this client."""
-        return read_keys(self._connections, member or self.name, self._get_deadline())
-
-    def add_key(self, grant: KeyGrant) -> Receipt:
-        """Returns the receipt of the command: check `is_applied`."""
-        return self._submit_command(self.create_add_key_request(grant))
-
-    def revoke_key(self, public_key: bytes, *, is_compromised: bool = False) -> Receipt:
-        """`is_compromised` also cancels the open payments that the key has signed or approved."""
-        return self._submit_command(self.create_revoke_key_request(public_key, is_compromised=is_compromised))
-
-    def resume_keys(self, recovery_id: int) -> Receipt:
-        """After a disaster recovery, reactivates the keys of the list_keys result that has `recovery_id`."""
-        if type(recovery_id) is not int or not 0 <= recovery_id < 1 << 64:
-            raise InvalidArgumentError(f"recovery_id is {recovery_id!r}, expected that of list_keys")
-        return self._submit_command(
-            self._create_key_command(Operation.RESUME_KEYS, encode_integer(recovery_id, 8))
-        )
-
-    def create_add_key_request(self, grant: KeyGrant) -> Transfer:
-        """For a change that needs an approval. Only this client's key can submit the request."""
-        limits = sorted(grant.limits, key=lambda item: item.currency)
-        grant = replace(grant, limits=limits)
-        validate_grant(grant)
-        recovery_id = encode_integer(self.list_keys().recovery_id, 8)
-        certificate = issue_certificate(self.configuration.origin, self.name, grant, self._key)
-        return self._create_key_command(Operation.ADD_KEY, certificate + recovery_id)
-
-    def create_revoke_key_request(self, public_key: bytes, *, is_compromised: bool = False) -> Transfer:
-        validate_public_key(public_key)
-        return self._create_key_command(Operation.REVOKE_KEY, public_key + bytes([bool(is_compromised)]))
-
-    def _create_key_command(self, operation: Operation, payload: bytes) -> Transfer:
-        return create_command(operation, self.name, self.configuration.currencies[0].code, payload)
 
     def _look_up_payment(
         self, reference: str, created_at: datetime | None
@@ -421,10 +325,8 @@ class Client:
 
         `member` defaults to this client. The page starts after `cursor`, or after the latest entry if it is
         None. With `wait`, an empty page returns only after a second. Raises RevokedCursorError if a disaster
-        recovery discarded entries at or before `cursor`. `include_events` adds the member's commands and
-        opening events, and incoming recalls and answers.
-
-        With `include_payloads`, get_payload needs no further call. An auditor
+        recovery discarded entries at or before `cursor`. `include_events` adds the member's commands, and the
+        opening events of its payments. With `include_payloads`, get_payload needs no further call. An auditor
         reads every member's entries with the member "*".
         """
         if cursor is not None and not 0 <= cursor < 1 << 64:
@@ -468,7 +370,7 @@ class Client:
             while True:
                 for receipt in page.receipts:
                     checker.check_entry(receipt)
-                    if not incoming_only or is_incoming_entry(feed.member, receipt):
+                    if not incoming_only or is_incoming_payment(feed.member, receipt):
                         yield receipt
                 self._check_process()
                 cursor = page.next_cursor
@@ -530,10 +432,7 @@ class Client:
         submission = Submission(
             transfer.reference, created_at, record, fields, UNCHECKED_CONDITION, deliver_result, key
         )
-        has_condition = (
-            transfer.condition or transfer.mode or transfer.encoded_approval or transfer.original_receipt
-        )
-        if has_condition and (condition := encode_transfer_condition(transfer)):
+        if (transfer.condition or transfer.mode) and (condition := encode_transfer_condition(transfer)):
             submission.condition = condition
             submission.is_resolved_by_caller = transfer.condition is not None
         elif transfer.created_at is None or is_uuid(transfer.reference):

@@ -1,23 +1,18 @@
 """Offline verification of the files that `lemark evidence export` writes."""
 
 from dataclasses import dataclass
-from hashlib import sha256
 
 from .authorization import Authorization, verify_authorization
 from .certificate import Checkpoint
 from .encoding import DIGEST_SIZE, KEY_SIZE, SIGNATURE_SIZE, ByteReader, LineReader
 from .errors import VerificationError
-from .key_grant import MAX_KEY_CERTIFICATE_COUNT, KeyCertificate, KeyChain, decode_certificate
-from .leaf import Outcome
 from .merkle import verify_consistency
 from .payload import check_payload
 from .proof_file import ProofFileReader
 from .receipt import Receipt
-from .transfer import Operation
 from .verifier import Verifier
 
 EVIDENCE_HEADERS = ("lemark/evidence/v1", "lemark/evidence/v2")
-_RECOVERY_ID_SIZE = 8
 
 
 @dataclass(frozen=True)
@@ -27,23 +22,10 @@ class Evidence:
     linked_checkpoint: Checkpoint | None  # Consistent with that of the receipt.
     unknown_recoveries: tuple[int, ...] = ()  # The configuration numbers of those that only the file proves.
     is_payload_match: bool = False  # The result of check_payload, which `allow_mismatch` skips.
-    signer: KeyChain | None = None  # Always set by verify_evidence.
-    approver: KeyChain | None = None
 
 
 def _read_proof(reader: ByteReader) -> tuple[bytes, ...]:
     return reader.read_list(lambda _: reader.read_raw(DIGEST_SIZE))
-
-
-def _verify_key_addition(verifier: Verifier, member: str, encoded: bytes) -> KeyCertificate:
-    """A signature alone does not prove the ledger's grant, since a revoked administrator can sign another."""
-    reader = ByteReader(encoded)
-    receipt = verifier.verify_receipt(reader.read_bytes().decode(errors="replace"))
-    payload, entry = encoded[reader.offset :], receipt.transfer
-    expected = Operation.ADD_KEY, member, Outcome.SETTLED, sha256(payload).digest()
-    if (entry.operation, entry.member, entry.outcome, entry.payload_digest) != expected:
-        raise VerificationError(f"entry {receipt.index} has not added the key of its certificate")
-    return decode_certificate(payload[:-_RECOVERY_ID_SIZE])
 
 
 def _verify_checkpoint_link(verifier: Verifier, receipt: Receipt, encoded: bytes) -> Checkpoint:
@@ -70,12 +52,6 @@ def verify_evidence(
     lines = ProofFileReader(verifier, text, EVIDENCE_HEADERS)
     receipt_text = lines.read_value("receipt").decode(errors="replace")
     reader = ByteReader(lines.read_value("authorization"))
-    key_lines: list[bytes] = []
-    while (
-        len(key_lines) < MAX_KEY_CERTIFICATE_COUNT and (line := lines.read_optional_value("key")) is not None
-    ):
-        key_lines.append(line)
-    condition = lines.read_optional_value("condition")
     encoded_link = lines.read_optional_value("consistency")
     lines.expect_end()
     receipt = verifier.verify_receipt(receipt_text)
@@ -87,17 +63,11 @@ def verify_evidence(
         reader.read_integer(4),
         reader.read_raw(DIGEST_SIZE),
         _read_proof(reader),
-        [_verify_key_addition(verifier, receipt.transfer.member, line) for line in key_lines],
-        condition,
     )
     reader.expect_end()
-    signer, approver = verify_authorization(verifier.configurations, receipt, payload, authorization)
-    if condition is not None and approver is None:
-        raise VerificationError("the evidence has a condition, but no accepted approval")
+    verify_authorization(verifier.configurations, receipt, payload, authorization)
     linked = None if encoded_link is None else _verify_checkpoint_link(verifier, receipt, encoded_link)
     if checkpoint_text is not None and linked != verifier.verify_checkpoint(checkpoint_text):
         raise VerificationError("the evidence has no consistency proof to the given checkpoint")
     is_payload_match = not allow_mismatch and check_payload(verifier, receipt, payload)
-    return Evidence(
-        receipt, payload, linked, lines.report_added_recoveries(), is_payload_match, signer, approver
-    )
+    return Evidence(receipt, payload, linked, lines.report_added_recoveries(), is_payload_match)

@@ -10,10 +10,10 @@ from .configuration import Replica
 from .connections import Connections
 from .cursor import CursorCodec
 from .errors import InvalidArgumentError, PayloadLostError, UnavailableError, VerificationError
-from .key_grant import decode_certificate
 from .leaf import EntryKind, ExecutedTransfer
 from .reader import read_with_confirmation
 from .receipt import Receipt
+from .transfer import Operation
 from .v1 import ledger_pb2
 
 ALL_MEMBERS = "*"  # As the member of an auditor's feed.
@@ -32,12 +32,11 @@ def _get_owner(account: str) -> str:
     return account.partition("/")[0]
 
 
-def is_incoming_entry(member: str, receipt: Receipt) -> bool:
-    """Whether another member has paid `member`, or has sent it a recall or an answer."""
-    if not (receipt.is_settled or receipt.is_applied):
+def is_incoming_payment(member: str, receipt: Receipt) -> bool:
+    if not receipt.is_settled:
         return False
     creditor = _get_owner(receipt.transfer.creditor_account)
-    return member in (creditor, ALL_MEMBERS) and creditor not in ("", receipt.transfer.member)
+    return member in (creditor, ALL_MEMBERS) and creditor != receipt.transfer.member
 
 
 class _PageConfirmation:
@@ -79,7 +78,7 @@ def _is_in_feed(request: ledger_pb2.WatchRequest, receipt: Receipt) -> bool:
     transfer = receipt.leaf.body
     is_own = isinstance(transfer, ExecutedTransfer) and request.member in (transfer.member, ALL_MEMBERS)
     is_selected = request.include_events or receipt.leaf.kind != EntryKind.EVENT
-    return is_selected and (is_own or is_incoming_entry(request.member, receipt))
+    return (is_own and is_selected) or is_incoming_payment(request.member, receipt)
 
 
 def verify_page(
@@ -201,8 +200,6 @@ def read_payload(connections: Connections, expected_receipt: Receipt, deadline: 
             response.offset,
             response.batch_root,
             response.proof,
-            list(map(decode_certificate, response.key_certificates)),
-            response.condition or None,
         )
         verify_authorization(connections.verifier.configurations, receipt, response.payload, authorization)
         return receipt, response.payload
@@ -237,7 +234,7 @@ class SequenceChecker:
 
     def check_entry(self, receipt: Receipt) -> None:
         transfer = receipt.transfer
-        if not receipt.is_settled or not transfer.operation.moves_money:
+        if not receipt.is_settled or transfer.operation != Operation.TRANSFER:
             return
         for account, sequence in (
             (transfer.debtor_account, transfer.debtor_sequence),

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from datetime import datetime
 from hashlib import sha256
 
 from .certificate import Checkpoint
@@ -25,6 +26,7 @@ class Proposal:
     signer_keys: tuple[bytes, ...] = field(default=(), compare=False)
     required_signer_count: int = field(default=0, compare=False)
     start_index: int = field(default=0, compare=False)  # The configuration applies after this entry.
+    start_time: datetime | None = field(default=None, compare=False)  # Of that entry. A recovery has none.
 
 
 def format_drill_origin(base_origin: str, first_term: int) -> str:

@@ -10,8 +10,6 @@ from .encoding import to_microseconds
 from .errors import InvalidArgumentError
 
 _MAX_FINGERPRINT_COUNT = 3
-_ORIGINAL_FLAG = 4
-APPROVAL_FLAG = 0x80
 _MESSAGE_FIELDS = struct.Struct("<QQ??")
 _FINGERPRINT_FIELDS = struct.Struct("<BQ?")
 _IDENTITY_BYTES = _MESSAGE_FIELDS.size + _MAX_FINGERPRINT_COUNT * _FINGERPRINT_FIELDS.size
@@ -90,25 +88,20 @@ def decode_identity(encoded: bytes) -> PaymentIdentity:
     return PaymentIdentity(message_key, message_digest, fingerprints, is_flagged, is_ambiguous)
 
 
-def encode_condition(
-    condition: TransferCondition, options: bytes = b"", approval: bytes = b"", original: bytes = b""
-) -> bytes:
-    """`options` are the encoded mode and priority, and `original` is a receipt file."""
+def encode_condition(condition: TransferCondition, options: bytes = b"") -> bytes:
+    """`options` are the encoded mode and priority."""
     identity, searched_id, duplicate_of = condition.identity, condition.searched_id, condition.duplicate_of
     if searched_id and not identity:
         raise InvalidArgumentError("searched_id requires an identity")
     if duplicate_of is not None and not (searched_id and 0 < duplicate_of <= searched_id[1]):
         raise InvalidArgumentError(f"duplicate_of is {duplicate_of}, expected 1 to the index of searched_id")
-    flags = (3 if options else 1) | (_ORIGINAL_FLAG if original else 0) | (APPROVAL_FLAG if approval else 0)
     return (
-        bytes([flags])
-        + approval
+        (b"\3" if options else b"\1")
         + (b"\1" + encode_identity(identity) if identity else b"\0")
         + _encode_optional("QQ", searched_id)
         + _encode_optional("Q", (duplicate_of,) if duplicate_of else None)
         + _encode_optional("Q", (to_microseconds(condition.deadline),) if condition.deadline else None)
         + options
-        + (struct.pack("<I", len(original)) + original if original else b"")
     )
 
 

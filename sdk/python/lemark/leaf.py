@@ -17,10 +17,7 @@ KIND_OFFSET = len(LEAF_TAG)
 BODY_OFFSET = KIND_OFFSET + 1 + 3 * 8
 # The outcome, two sequence numbers and the detail end a transfer's leaf.
 OUTCOME_OFFSET = -(1 + 3 * 8)
-_REASON_CODES = (
-    ",AM01,AM03,AM04,AM05,AM12,AC01,AC06,AG01,AG03,AB03,,DS02,NOOR,AG03,AM14,DS0A,AG01,AG01,AG03"
-    ",NOOR,ARDT,AM09,AG03"
-).split(",")
+_REASON_CODES = ",AM01,AM03,AM04,AM05,AM12,AC01,AC06,AG01,AG03,AB03,,DS02,NOOR,AG03".split(",")
 
 
 class EntryKind(IntEnum):
@@ -52,15 +49,6 @@ class Outcome(IntEnum):
     CANCELLED = 12
     PAYMENT_NOT_OPEN = 13
     QUEUE_LIMIT_REACHED = 14
-    KEY_LIMIT_EXCEEDED = 15
-    APPROVAL_MISSING = 16
-    KEY_IN_USE = 17
-    UNKNOWN_KEY = 18
-    KEY_COUNT_REACHED = 19
-    UNKNOWN_ORIGINAL = 20
-    ALREADY_RETURNED = 21
-    EXCESSIVE_RETURN = 22
-    RETURN_LIMIT_REACHED = 23
 
     @property
     def reason_code(self) -> str:
@@ -92,7 +80,7 @@ class ExecutedTransfer:
     debtor_sequence: int
     creditor_sequence: int
     # The original's index for DUPLICATE, the balance for CLOSE_STATEMENT, the index of the opening event for
-    # CANCEL_PAYMENT and AMEND_PAYMENT, that of the payment for a return, recall or answer, and otherwise 0.
+    # CANCEL_PAYMENT and AMEND_PAYMENT, and otherwise 0.
     detail: int
 
 
@@ -112,29 +100,16 @@ def _read_enumerator(reader: ByteReader, enumeration: type[Enumeration]) -> Enum
         raise InvalidArgumentError(f"the leaf has the unknown {enumeration.__name__} {value}") from None
 
 
-def _has_salt_in_detail(operation: Operation, outcome: Outcome) -> bool:
-    return outcome != Outcome.DUPLICATE and not operation.has_detail
-
-
-def read_configuration_count(encoded_leaf: bytes, transfer: ExecutedTransfer) -> int | None:
-    """Decodes the start of a salt of rules version 2 (docs/formats.md). Returns None if that is invalid."""
-    salt = ByteReader(encoded_leaf[-8:]).read_integer(8)
-    if salt == 0 or not _has_salt_in_detail(transfer.operation, transfer.outcome):
-        return 1
-    secret_bit_count = 2 * salt.bit_length() - 65
-    return salt >> secret_bit_count if secret_bit_count > 0 else None
-
-
 def _read_result(reader: ByteReader, operation: Operation) -> dict[str, Any]:
     """Omits the leaf's salt, which occupies the field that the entry does not use."""
     outcome = _read_enumerator(reader, Outcome)
-    salt_name = "detail" if _has_salt_in_detail(operation, outcome) else "creditor_sequence"
+    uses_detail = outcome == Outcome.DUPLICATE or operation.has_detail
     return {
         "outcome": outcome,
         "debtor_sequence": reader.read_integer(8),
         "creditor_sequence": reader.read_integer(8),
         "detail": reader.read_integer(8, signed=True),
-    } | ({} if operation.has_original else {salt_name: 0})
+    } | {"creditor_sequence" if uses_detail else "detail": 0}
 
 
 def _read_transfer(reader: ByteReader) -> ExecutedTransfer:

@@ -18,7 +18,7 @@ from .leaf import BODY_OFFSET, OUTCOME_OFFSET
 from .reader import MAX_QUERY_COUNT, read_reference, read_references
 from .receipt import Receipt
 from .submission import Submission
-from .transfer import Operation, Transfer, decode_transfer, encode_transfer, is_uuid
+from .transfer import Transfer, decode_transfer, encode_transfer, is_uuid
 
 # A replica interleaves the archive reads of a group, so a large one can get no answer within the timeout. A
 # small one ends before it reveals a slow link. So a group has what the last rate permits in this share of it.
@@ -158,9 +158,7 @@ class OriginalResolver:
         window = timedelta(seconds=self._connections.verifier.configuration.duplicate_window_seconds)
         # Without both, the caller may as well mean a new payment, such as the next month's rent.
         has_uuid, has_created_at = is_uuid(submission.reference), submission.has_created_at
-        # The payload of a return names its payment, so an equal one is a repetition.
-        is_permanent = (has_uuid and has_created_at) or transfer.operation == Operation.RETURN_PAYMENT
-        if not is_permanent and submission.created_at - fields.created_at > window:
+        if not (has_uuid and has_created_at) and submission.created_at - fields.created_at > window:
             return submission.set_result(_create_reused_reference_error(original, has_uuid or has_created_at))
         created_at = submission.created_at if has_created_at else fields.created_at
         if not has_same_content(transfer, original):

@@ -8,7 +8,7 @@ from xml.etree.ElementTree import Element
 
 from .configuration import Configuration, Member
 from .errors import PayloadMismatchError
-from .leaf import ExecutedTransfer
+from .leaf import EntryKind, ExecutedTransfer, Outcome
 from .receipt import Receipt
 from .verifier import Verifier
 
@@ -71,6 +71,21 @@ def _compare_agent(members: _Members, account: str, agent_names: list[str], root
             return
 
 
+def _describe_agent_mismatch(members: _Members, transfer: ExecutedTransfer, root: Element) -> str:
+    try:
+        _compare_agent(members, transfer.debtor_account, _DEBTOR_AGENTS, root)
+        _compare_agent(members, transfer.creditor_account, _CREDITOR_AGENTS, root)
+    except ValueError as error:
+        return str(error)
+    return ""
+
+
+def _may_be_final_leaf(receipt: Receipt) -> bool:
+    """The final leaf of a queued payment always has a salt in `detail`, which are its last 8 bytes."""
+    is_transfer = receipt.leaf.kind == EntryKind.TRANSFER
+    return is_transfer and receipt.transfer.outcome != Outcome.DUPLICATE and any(receipt.leaf_bytes[-8:])
+
+
 def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
     """Returns True for a pacs.008 or pacs.009 that agrees with the transfer, and False for any other content.
 
@@ -81,7 +96,7 @@ def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
     ascii_text = payload.replace(b"\0", b"")  # ASCII characters in UTF-16.
     if not _MESSAGE_PATTERN.search(ascii_text):
         return False
-    configuration, transfer = verifier.find_opening_configuration(receipt), receipt.transfer
+    configuration, transfer = verifier.find_entry_configuration(receipt), receipt.transfer
     # A currency never changes, but the BICs of another configuration can name other members.
     members = configuration.members if configuration else ()
     try:
@@ -90,9 +105,12 @@ def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
         root = ElementTree.fromstring(payload)
         _find_only_element(root, ".//CdtTrfTxInf")
         _compare_amount(configuration or receipt.certificate.configuration, transfer, root)
-        _compare_agent(members, transfer.debtor_account, _DEBTOR_AGENTS, root)
-        _compare_agent(members, transfer.creditor_account, _CREDITOR_AGENTS, root)
-        return configuration is not None
+        if not (reason := _describe_agent_mismatch(members, transfer, root)):
+            return configuration is not None
+        if configuration and _may_be_final_leaf(receipt):
+            for opening in verifier.list_opening_configurations(configuration, transfer.created_at):
+                if not _describe_agent_mismatch(opening.members if opening else (), transfer, root):
+                    return False
     except (ElementTree.ParseError, LookupError):
         reason = "it is not one well-formed XML document"
     except ValueError as error:

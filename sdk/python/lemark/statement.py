@@ -54,7 +54,7 @@ def _read_closing(verifier: Verifier, lines: ProofFileReader, header: str) -> tu
 
 
 def _is_payment_of(transfer: ExecutedTransfer, account: str) -> bool:
-    is_settled = transfer.operation.moves_money and transfer.outcome == Outcome.SETTLED
+    is_settled = (transfer.operation, transfer.outcome) == (Operation.TRANSFER, Outcome.SETTLED)
     return is_settled and account in (transfer.debtor_account, transfer.creditor_account)
 
 

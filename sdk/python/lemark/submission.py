@@ -9,9 +9,6 @@ from .answers import Answer
 from .batch_attempts import BatchAttempts
 from .errors import LemarkError
 from .receipt import Receipt
-from .transfer import Operation
-
-_UNBATCHED_OPERATIONS = {int(item) for item in Operation if item.is_key_change or item.has_original}
 
 # Called once per submission, with its `key`, on a thread of the submitter. One callback serves many
 # submissions, because a closure for each would add to the garbage collector's work.
@@ -34,10 +31,6 @@ class Submission:
     skipped_attempts: tuple[BatchAttempts, ...] = ()  # Those of the same call in earlier batches.
     opening_event: Receipt | None = None  # A replayed one, whose payment may have ended.
     is_answered: bool = False
-
-    @property
-    def is_unbatched(self) -> bool:
-        return self.record[0] in _UNBATCHED_OPERATIONS
 
     def set_result(self, result: Answer | Exception) -> None:
         if self.is_answered:

@@ -171,12 +171,8 @@ class Submitter:
                 batch_bytes = record_bytes + len(self._queue[0].record) + condition_bytes
                 if batch_bytes > MAX_BATCH_BYTES - _BATCH_OVERHEAD_BYTES:
                     break
-                if (is_alone := self._queue[0].is_unbatched) and batch:
-                    break
                 record_bytes += len(self._queue[0].record)
                 batch.append(self._queue.popleft())
-                if is_alone:
-                    break
             self._queue_bytes -= record_bytes
             self._queue_changed.notify_all()
         return batch

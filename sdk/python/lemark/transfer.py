@@ -4,7 +4,7 @@ import re
 import secrets
 import struct
 from collections.abc import Sequence
-from dataclasses import KW_ONLY, dataclass, field, replace
+from dataclasses import KW_ONLY, dataclass, replace
 from datetime import datetime
 from enum import IntEnum
 from functools import lru_cache
@@ -24,11 +24,11 @@ MAX_AMOUNT_MINOR = 10**18 - 1
 SALTED_FORMAT_VERSION = 2
 CONDITIONAL_FORMAT_VERSION = 3
 FORMAT_VERSION_4 = 4
-CONDITION_PROOF_TAG = encode_string("lemark/salt/v3")
 
 _SALT_SEED_BYTES = 16
 _SALT_TAG = encode_string("lemark/salt/v1")
 _CONDITIONAL_SALT_TAG = encode_string("lemark/salt/v2")
+_CONDITION_PROOF_TAG = encode_string("lemark/salt/v3")
 _TRANSFER_TAG = encode_string("lemark/transfer/v1")
 _match_currency = re.compile("[A-Z]{3}").fullmatch
 _match_uuid = re.compile("[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}").fullmatch
@@ -50,40 +50,15 @@ class Operation(IntEnum):
     CANCEL_PAYMENT = 4
     AMEND_PAYMENT = 5
     RESUME_PAYMENTS = 6
-    ADD_KEY = 7
-    REVOKE_KEY = 8
-    RESUME_KEYS = 9
-    # These concern a settled payment. returns.py creates them.
-    RETURN_PAYMENT = 10  # It moves money, and is no command.
-    RECALL_PAYMENT = 11
-    ANSWER_RECALL = 12
 
     @property
     def is_command(self) -> bool:
-        return self >= Operation.CANCEL_PAYMENT and not self.moves_money
-
-    @property
-    def moves_money(self) -> bool:
-        return self in (Operation.TRANSFER, Operation.RETURN_PAYMENT)
-
-    @property
-    def has_original(self) -> bool:
-        """Such a request is alone in its batch, so its leaf has no salt."""
-        return self in (Operation.RETURN_PAYMENT, Operation.RECALL_PAYMENT, Operation.ANSWER_RECALL)
-
-    @property
-    def is_key_change(self) -> bool:
-        """Such a request needs the role ADMINISTER, and is alone in its batch."""
-        return self in (Operation.ADD_KEY, Operation.REVOKE_KEY, Operation.RESUME_KEYS)
+        return self in (Operation.CANCEL_PAYMENT, Operation.AMEND_PAYMENT, Operation.RESUME_PAYMENTS)
 
     @property
     def has_detail(self) -> bool:
         """Whether the `detail` of its entries has a value."""
-        operations = Operation.CLOSE_STATEMENT, Operation.CANCEL_PAYMENT, Operation.AMEND_PAYMENT
-        return self in operations or self.has_original
-
-
-_PAYING_OPERATIONS = frozenset(operation for operation in Operation if operation.moves_money)
+        return self in (Operation.CLOSE_STATEMENT, Operation.CANCEL_PAYMENT, Operation.AMEND_PAYMENT)
 
 
 @dataclass(slots=True)
@@ -106,8 +81,6 @@ class Transfer:
     # These two require the mode "queue". The defaults are "normal", and 24 hours after its entry.
     priority: Priority | str | None = None
     expires_at: datetime | None = None
-    encoded_approval: bytes = field(default=b"", repr=False)  # The library derives it from a token.
-    original_receipt: str = field(default="", repr=False)  # For an operation that has_original.
 
 
 # A transfer as a batch holds it, and its fields as the signature covers them and the leaf repeats them.
@@ -134,7 +107,7 @@ class StreamCondition:
 @lru_cache(maxsize=4096)
 def _check_accounts(operation: Operation, debtor_account: str, creditor_account: str, currency: str) -> None:
     _validate_name("debtor_account", debtor_account)
-    if operation == Operation.TRANSFER or operation.has_original:
+    if operation == Operation.TRANSFER:
         _validate_name("creditor_account", creditor_account)
     elif creditor_account:
         raise InvalidArgumentError(f"{operation.name} requires an empty creditor_account")
@@ -171,7 +144,7 @@ def validate_transfer(transfer: Transfer) -> str:
     reference = normalize_reference(transfer.reference)
     _validate_name("reference", reference)
     _check_accounts(transfer.operation, transfer.debtor_account, transfer.creditor_account, transfer.currency)
-    if transfer.amount_minor and transfer.operation not in _PAYING_OPERATIONS:
+    if not transfer.creditor_account and transfer.amount_minor:
         raise InvalidArgumentError(f"{transfer.operation.name} requires amount_minor 0")
     if type(transfer.amount_minor) is not int or not 0 <= transfer.amount_minor <= MAX_AMOUNT_MINOR:
         raise InvalidArgumentError(
@@ -185,8 +158,7 @@ def validate_transfer(transfer: Transfer) -> str:
         raise InvalidArgumentError(
             f"payload has {len(transfer.payload)} bytes, the limit is {MAX_PAYLOAD_BYTES}"
         )
-    has_condition = transfer.condition or transfer.expires_at or transfer.original_receipt
-    if has_condition or not (transfer.mode is transfer.priority is None):
+    if transfer.condition or transfer.expires_at or not (transfer.mode is transfer.priority is None):
         encode_transfer_condition(transfer)
     return reference
 
@@ -196,12 +168,7 @@ def encode_transfer_condition(transfer: Transfer) -> bytes | None:
     if transfer.mode is None or parse_option(Mode, transfer.mode) == Mode.IMMEDIATE:
         if transfer.priority is not None or transfer.expires_at is not None:
             raise InvalidArgumentError('priority and expires_at require mode="queue"')
-        if not (transfer.condition or transfer.encoded_approval or transfer.original_receipt):
-            return None
-        if transfer.original_receipt and not transfer.operation.has_original:
-            raise InvalidArgumentError(f"{transfer.operation.name} has no original_receipt")
-        condition = transfer.condition or TransferCondition()
-        return encode_condition(condition, b"", transfer.encoded_approval, transfer.original_receipt.encode())
+        return encode_condition(transfer.condition) if transfer.condition else None
     if transfer.operation != Operation.TRANSFER:
         raise InvalidArgumentError(f"{transfer.operation.name} has no mode")
     condition = transfer.condition or TransferCondition()
@@ -211,7 +178,7 @@ def encode_transfer_condition(transfer: Transfer) -> bytes | None:
             condition, deadline=min(transfer.expires_at, condition.deadline or transfer.expires_at)
         )
     priority = Priority.NORMAL if transfer.priority is None else parse_option(Priority, transfer.priority)
-    return encode_condition(condition, bytes([Mode.QUEUE, priority]), transfer.encoded_approval)
+    return encode_condition(condition, bytes([Mode.QUEUE, priority]))
 
 
 def encode_transfer(member: str, transfer: Transfer, created_at: datetime) -> EncodedTransfer:
@@ -275,7 +242,7 @@ def _derive_salts(
         return SALTED_FORMAT_VERSION, seed, salts
     position = encode_position(condition.position)
     salts = [
-        sha256(CONDITION_PROOF_TAG + salt[:_SALT_SEED_BYTES] + position + encoded).digest()
+        sha256(_CONDITION_PROOF_TAG + salt[:_SALT_SEED_BYTES] + position + encoded).digest()
         for salt, encoded in zip(salts, condition.conditions)
     ]
     return FORMAT_VERSION_4, b"".join([seed, position, *condition.conditions]), salts

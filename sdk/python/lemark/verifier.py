@@ -3,6 +3,7 @@
 import re
 from bisect import bisect_right
 from dataclasses import replace
+from datetime import datetime, timedelta
 from pathlib import Path
 
 from .certificate import Certificate, Checkpoint, read_checkpoint, read_signatures, require_origin
@@ -20,7 +21,7 @@ from .encoding import (
 from .errors import InvalidArgumentError, UnknownConfigurationError, VerificationError
 from .genesis import load_genesis
 from .governance import Proposal, verify_proposal
-from .leaf import EntryKind, read_configuration_count
+from .leaf import EntryKind
 from .merkle import hash_leaf, verify_inclusion
 from .receipt import RECEIPT_HEADER, Receipt
 
@@ -29,6 +30,7 @@ RECOVERY_HEADER = "lemark/recovery/v1"
 _LINK_START = re.compile(f"^(?=(?:{re.escape(RECEIPT_HEADER)}|{RECOVERY_HEADER})$)", re.MULTILINE)
 MAX_RECEIPT_SIZE = 16 << 20
 _QUEUE_RULES_VERSION = 2
+_MAX_CLOCK_SKEW = timedelta(seconds=5)  # By which created_at can be ahead of the ledger time.
 
 
 class Verifier:
@@ -87,15 +89,19 @@ class Verifier:
         is_certifying = configuration.number >= receipt.certificate.configuration.number
         return configuration if is_certifying or self.find_configuration(configuration.number + 1) else None
 
-    def find_opening_configuration(self, receipt: Receipt) -> Configuration | None:
-        """As find_entry_configuration, but for a queued payment it is that of the opening event."""
-        executing = self.find_entry_configuration(receipt)
-        if not executing or executing.rules_version < _QUEUE_RULES_VERSION:
-            return executing
-        count = read_configuration_count(receipt.leaf_bytes, receipt.transfer)
-        if count is None or count > executing.number + 1:
-            return None
-        return self.find_configuration(executing.number + 1 - count)
+    def list_opening_configurations(
+        self, executing: Configuration, created_at: datetime
+    ) -> list[Configuration | None]:
+        """Returns those before `executing` under which a queued payment can have opened. None is omitted."""
+        openings = (
+            self.find_configuration(proposal.configuration.number - 1)
+            for proposal in self._proposals[1 : self._count_through(executing.number)]
+            if proposal.configuration.rules_version >= _QUEUE_RULES_VERSION
+            and (proposal.start_time is None or proposal.start_time >= created_at - _MAX_CLOCK_SKEW)
+        )
+        return [
+            opening for opening in openings if not opening or opening.rules_version >= _QUEUE_RULES_VERSION
+        ]
 
     def is_created_by_recovery(self, number: int) -> bool:
         proposal = self._proposals[self._count_through(number) - 1]
@@ -192,7 +198,7 @@ class Verifier:
             raise VerificationError("a link has a resume checkpoint exactly if it is a recovery link")
         if resumed := proposal.resume_checkpoint:
             return replace(proposal, start_index=resumed.tree_size - 1)
-        return replace(proposal, start_index=receipt.index)
+        return replace(proposal, start_index=receipt.index, start_time=receipt.leaf.ledger_time)
 
     def _insert_proposal(self, proposal: Proposal) -> None:
         if proposal.is_drill and not self._proposals[0].configuration.expects_drill:

@@ -165,9 +165,11 @@ void add_start_options(CLI::App& command, ClusterOptions& options) {
 }
 
 void add_layout_options(CLI::App& command, ClusterLayout& layout) {
+  constexpr size_t max_local_replica_count = 15;
   constexpr size_t max_local_member_count = 4000;
-  add_bounded_option(command, "--replicas", layout.replica_count, 1, max_replica_count, "Number of replicas");
-  add_bounded_option(command, "--sites", layout.site_count, 1, max_replica_count, "Number of sites");
+  add_bounded_option(command, "--replicas", layout.replica_count, 1, max_local_replica_count,
+                     "Number of replicas");
+  add_bounded_option(command, "--sites", layout.site_count, 1, max_local_replica_count, "Number of sites");
   add_bounded_option(command, "--members", layout.member_count, 1, max_local_member_count,
                      "Number of members");
   command.add_option("--base-port", layout.base_port,

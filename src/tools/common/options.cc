@@ -17,8 +17,6 @@ struct ClientConfig {
   std::filesystem::path history_path;
   std::filesystem::path state_directory;
   std::filesystem::path passphrase_path;
-  std::filesystem::path tls_key_source;
-  std::filesystem::path tls_passphrase_path;
 };
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
@@ -30,13 +28,6 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
   if (!is_pkcs11_uri(config.key_source.native())) config.key_source = path.parent_path() / config.key_source;
   if (table.has_key("passphrase_file"))
     config.passphrase_path = path.parent_path() / table.get_string("passphrase_file");
-  if (table.has_key("tls_key")) {
-    const std::string source = table.get_string("tls_key");
-    config.tls_key_source =
-        is_pkcs11_uri(source) ? std::filesystem::path(source) : path.parent_path() / source;
-  }
-  if (table.has_key("tls_passphrase_file"))
-    config.tls_passphrase_path = path.parent_path() / table.get_string("tls_passphrase_file");
   config.history_path = table.has_key("history") ? path.parent_path() / table.get_string("history")
                                                  : get_default_history_path(config.genesis_path);
   if (table.has_key("state_directory"))
@@ -146,13 +137,6 @@ Identity load_identity(const ConnectionOptions& options, std::string_view defaul
     throw_error(ErrorCode::not_found, "no key for '{}': {} does not exist", party, key_path.string());
   }
   return {party, load_key_once(key_path, options.passphrase_path)};
-}
-
-std::optional<SigningKey> load_tls_key(const ConnectionOptions& options) {
-  if (options.config_path.empty()) return std::nullopt;
-  const ClientConfig config = load_client_config(options.config_path);
-  if (config.tls_key_source.empty()) return std::nullopt;
-  return load_key_once(config.tls_key_source, config.tls_passphrase_path);
 }
 
 }  // namespace lemark

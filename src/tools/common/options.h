@@ -65,7 +65,5 @@ Configuration load_client_genesis(const ConnectionOptions& options);
 bool has_identity(const ConnectionOptions& options, std::string_view party);
 // With --directory, loads the key of `default_party`. With --config, loads the identity that it names.
 Identity load_identity(const ConnectionOptions& options, std::string_view default_party);
-// The config file's `tls_key`, if it has one.
-std::optional<SigningKey> load_tls_key(const ConnectionOptions& options);
 
 }  // namespace lemark

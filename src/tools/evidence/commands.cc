@@ -5,7 +5,6 @@
 
 #include "common/file.h"
 #include "payload/payload_check.h"
-#include "presentation/key_formats.h"
 #include "receipt/evidence.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
@@ -64,9 +63,6 @@ Json verify_evidence_stream(ConfigurationHistory& history, std::istream& input,
   report["payload_check"] = check.get_verdict();
   if (!check.mismatch.empty()) report["payload_mismatch"] = check.mismatch;
   report["payload_bytes"] = evidence.payload.size();
-  const auto& [signer, approver] = evidence.signers;
-  if (signer.find_grant() != nullptr) report["signed_by"] = describe_key_chain(configuration, signer);
-  if (approver) report["approved_by"] = describe_key_chain(configuration, *approver);
   if (evidence.linked_checkpoint)
     report["consistent_tree_size"] = evidence.linked_checkpoint->get_tree_size();
   return report;
@@ -77,14 +73,10 @@ void print_evidence_report(const EvidenceOptions& options, const Json& report) {
   if (options.lookup.use_json) return;
   fmt::print("  {:<16}by the key of {}, with a payload of {} bytes\n", "signed",
              report["member"].get<std::string>(), report["payload_bytes"].get<size_t>());
-  for (const auto& [label, field] :
-       {std::pair("signer", "signed_by"), std::pair("approver", "approved_by")}) {
-    if (report.contains(field)) fmt::print("  {:<16}{}\n", label, format_key_chain(report[field]));
-  }
   if (report.contains("payload_mismatch"))
     fmt::print("  {:<16}{}\n", "MISMATCH", report["payload_mismatch"].get<std::string>());
   if (report["payload_check"] == "incomplete") {
-    fmt::print("  {:<16}the payload's agents, since the file omits the BICs of that time; pass --history\n",
+    fmt::print("  {:<16}the payload's agents, since the file does not show which BICs apply; try --history\n",
                "NOT COMPARED");
   }
   if (report.contains("consistent_tree_size")) {
@@ -97,7 +89,7 @@ void print_evidence_report(const EvidenceOptions& options, const Json& report) {
 void run_export(const EvidenceOptions& options) {
   const auto client = connect_for_lookup(options.lookup);
   const EntryId id = look_up_receipt(*client, options.lookup).get_leaf().id;
-  const auto [receipt, payload, authorization, condition] = client->get_transfer_evidence(id.index);
+  const auto [receipt, payload, authorization, condition] = client->get_signed_transfer(id.index);
   if (receipt.get_leaf().id != id) {
     throw_error(ErrorCode::unavailable,
                 "a disaster recovery has revoked transaction {}; run the command again",

@@ -118,9 +118,8 @@ std::vector<std::string> describe_changes(const Configuration& base, const Propo
     }
   }
   if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery))
-    lines.push_back(
-        fmt::format("RESET LEDGER TIME to {}; transfers in the duplicate window before then can settle again",
-                    format_timestamp(reset->time)));
+    lines.push_back(fmt::format("RESET LEDGER TIME to {}; transfers created from then on settle",
+                                format_timestamp(reset->time)));
   const Json before = describe_configuration(base);
   for (const Json& change : Json::diff(before, describe_configuration(proposal.configuration))) {
     const std::string path = change["path"];

@@ -57,7 +57,7 @@ void add_propose_command(CLI::App& parent) {
   command.add_option("--output", options->output_path, "The proposal file to create")->required();
   CLI::App& actions = add_action_options(command, options->actions);
   actions.add_option("--reset-ledger-time", options->reset_time,
-                     "Undo a jump of ledger time, so that new transfers settle. Give the current time");
+                     "Undo a jump of ledger time, so that transfers created from this time on settle");
   command.add_flag("--allow-site-majority", options->allow_site_majority,
                    "Permit one site to have a majority of the voters");
   add_json_option(command, options->use_json);

@@ -31,8 +31,7 @@ void run_export(const TlsOptions& options) {
   }
   const ConfigurationHistory history = load_configurations(options.connection);
   const std::vector<ReplicaRecord>& replicas = history.get_latest().replicas;
-  const std::optional<SigningKey> tls_key = load_tls_key(options.connection);
-  const SigningKey key = tls_key ? *tls_key : load_identity(options.connection, "").key;
+  const SigningKey key = load_identity(options.connection, "").key;
   const TlsIdentity identity = create_party_identity(key, exported_session_lifetime);
   write_identity(options.output_directory, identity);
   replace_file(options.output_directory / "identity.p12", format_pkcs12(identity, key_store_password));

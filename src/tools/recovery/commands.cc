@@ -105,9 +105,9 @@ void run_prepare_command(const RecoveryOptions& options) {
   const SalvagedLedger ledger = select_ledger(known_configurations, sources, options.salvage);
 
   // The proposal is checked before the copy, which can be long.
-  const Timestamp recovery_time = std::max(get_current_timestamp(), resume_time);
+  const Timestamp host_time = get_current_timestamp();
   Proposal proposal =
-      propose_epoch(ledger, replicas, recovery_time, options.is_drill || known_configurations.is_drill());
+      propose_epoch(ledger, replicas, host_time, options.is_drill || known_configurations.is_drill());
   proposal.configuration = apply_actions(options.actions, std::move(proposal.configuration));
   if (proposal.configuration.replicas != replicas)
     throw_error(ErrorCode::invalid_argument, "only --replica can name the replicas of a recovery");
@@ -118,7 +118,7 @@ void run_prepare_command(const RecoveryOptions& options) {
   copy_ledger(ledger, options.data_directory, resume_time, proposal);
   ProposalFile file = make_proposal_file(ledger.history, {proposal});
   file.losses = ledger.losses;
-  file.recovery_time = recovery_time;
+  file.recovery_time = std::max(host_time, resume_time);
   create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
   if (!options.use_json) print_copy_summary(ledger, resume_time);
   print_proposal_file(file, options.use_json);

@@ -1,1 +1,1 @@
-lemark_add_commands(statement lemark_reports)
+lemark_add_commands(statement lemark_payments)

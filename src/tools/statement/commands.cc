@@ -6,16 +6,17 @@
 #include <set>
 
 #include "common/file.h"
+#include "payments/field_parsers.h"
 #include "presentation/formats.h"
-#include "reports/statement_export.h"
-#include "reports/statement_json.h"
+#include "receipt/recovery.h"
 #include "tools/common/connect.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
-#include "tools/common/progress_line.h"
 #include "tools/common/stale_output.h"
 #include "tools/statement/reference_matcher.h"
+#include "tools/statement/statement_export.h"
 #include "tools/statement/statement_reports.h"
+#include "tools/statement/time_resets.h"
 
 namespace lemark {
 namespace {
@@ -24,14 +25,24 @@ struct StatementOptions {
   ConnectionOptions connection;
   OfflineOptions offline;
   StatementRequest request;
-  std::filesystem::path previous_path;
-  std::filesystem::path output_path;
   std::vector<std::filesystem::path> input_paths;
   std::filesystem::path camt_path;
   std::filesystem::path csv_path;
   std::string reference;
   bool use_json = false;
 };
+
+Json describe_balance(const BalanceEntry& balance, uint8_t minor_digits, const TimeResets& resets) {
+  const bool is_recorded = !balance.receipt_text.empty();
+  Json report = {{"balance", format_amount(balance.balance_minor, minor_digits)},
+                 {"balance_minor", balance.balance_minor},
+                 {"sequence", balance.sequence},
+                 {"transaction_id", is_recorded ? Json(format_transaction_id(balance.id)) : Json()},
+                 {"ledger_time", is_recorded ? Json(format_timestamp(balance.ledger_time)) : Json()}};
+  const Timestamp corrected_time = resets.get_corrected_time(balance.id.index, balance.ledger_time);
+  if (corrected_time < balance.ledger_time) report["reset_time"] = format_timestamp(corrected_time);
+  return report;
+}
 
 Json describe_match(const StatementEntry& entry, uint8_t minor_digits) {
   return {{"transaction_id", format_transaction_id(entry.id)},
@@ -41,27 +52,21 @@ Json describe_match(const StatementEntry& entry, uint8_t minor_digits) {
           {"amount", format_amount(entry.fields.amount_minor, minor_digits)}};
 }
 
-StatementSummary summarize_statement_file(const ConfigurationHistory& history,
-                                          const std::filesystem::path& path) {
+StatementSummary summarize_statement_file(ConfigurationHistory history, const std::filesystem::path& path) {
   std::ifstream input = open_input_file(path);
-  return summarize_statement(input, history);
+  StatementSummary summary;
+  StatementVerifier(input, history).verify_entries([&summary](const StatementEntry& entry) {
+    summary.add_entry(entry);
+  });
+  return summary;
 }
 
-BalanceEntry load_opening_balance(ConfigurationHistory history, const StatementOptions& options) {
-  const StatementRequest& request = options.request;
-  if (options.previous_path.empty()) return {};
-  std::ifstream input = open_input_file(options.previous_path);
-  BalanceEntry opening = StatementVerifier(input, history).get_closing();
-  if (opening.account != request.account || opening.currency != request.currency) {
-    throw_error(ErrorCode::invalid_argument, "{} is a statement of {} in {}", options.previous_path.string(),
-                opening.account, opening.currency);
-  }
-  if (opening.is_after_transfer) {
-    throw_error(ErrorCode::invalid_argument,
-                "{} does not end at a recorded balance; use --from instead of --previous",
-                options.previous_path.string());
-  }
-  return opening;
+// A disaster recovery during an export can have revoked entries that verify under `history`.
+void require_same_recoveries(ClientContext& context, const ConfigurationHistory& history) {
+  context.reload_configurations();
+  if (list_recoveries(*context.get_configurations()).size() != list_recoveries(history).size())
+    throw_error(ErrorCode::unavailable,
+                "a disaster recovery has taken place during the export; run it again");
 }
 
 // Verifies the statement file, and writes the requested reports. `client` is nullptr offline.
@@ -75,7 +80,7 @@ Json verify_statement_file(ConfigurationHistory& history, const std::filesystem:
   const BalanceEntry& opening = verifier.get_opening();
   const BalanceEntry& closing = verifier.get_closing();
   const uint8_t minor_digits = get_minor_digits(history.get_latest(), closing.currency);
-  StatementReports reports(report_files, history, opening, closing, summary, client);
+  StatementReports reports(report_files, history, opening, closing, std::move(summary), client);
   const ReferenceMatcher matcher(options.reference);
   Json matches = Json::array();
   Json similar_matches = Json::array();
@@ -87,8 +92,13 @@ Json verify_statement_file(ConfigurationHistory& history, const std::filesystem:
   });
   if (client != nullptr) require_same_recoveries(client->get_context(), history);
   reports.finish_reports();
-  Json report = {{"valid", true}};
-  report.update(describe_statement(history, opening, closing));
+  const TimeResets resets(history);
+  Json report = {{"valid", true},
+                 {"account", closing.account},
+                 {"currency", closing.currency},
+                 {"entry_count", closing.sequence - opening.sequence},
+                 {"opening", describe_balance(opening, minor_digits, resets)},
+                 {"closing", describe_balance(closing, minor_digits, resets)}};
   if (!options.reference.empty()) report.update({{"matches", matches}, {"similar_matches", similar_matches}});
   return report;
 }
@@ -143,30 +153,9 @@ void check_distinct_paths(const std::filesystem::path& statement_path, const Sta
   }
 }
 
-void write_statement(Client& client, const StatementOptions& options, AtomicOutputFile& output) {
-  StatementRequest request = options.request;
-  request.opening = load_opening_balance(*client.get_context().get_configurations(), options);
-  const StatementBalances balances = select_balances(client, request);
-  if (balances.ends_before_period && balances.is_closing_new) {
-    fmt::print(stderr, "warning: the statement ends before --to, at the current ledger time {}\n",
-               format_timestamp(balances.closing.ledger_time));
-  } else if (balances.ends_before_period) {
-    fmt::print(stderr,
-               "warning: the statement ends before --to, at the account's latest entry of {}. Only a balance "
-               "that the owner records can prove that no transfer followed\n",
-               format_timestamp(balances.closing.ledger_time));
-  }
-  ProgressLine progress;
-  request.report_progress = [&](uint64_t entry_count) {
-    progress.update_text(fmt::format("{} of {} entries read", entry_count, balances.get_entry_count()));
-  };
-  export_statement(client, request, balances, [&output](std::string_view text) { output.write_text(text); });
-  output.flush_buffer();
-}
-
 void run_export(const StatementOptions& options) {
   const StatementRequest& request = options.request;
-  check_distinct_paths(options.output_path, options);
+  check_distinct_paths(request.output_path, options);
   // A closed standard output must raise an error, so that run_without_stale_reports renames the reports.
   std::signal(SIGPIPE, SIG_IGN);
   // These hold their locks until the reports of a failed run are renamed.
@@ -175,12 +164,12 @@ void run_export(const StatementOptions& options) {
   run_without_stale_reports({options.camt_path, options.csv_path}, [&] {
     // An export that finds a file locked has no effect on the ledger or on the other export's reports.
     report_files.emplace(options.camt_path, options.csv_path);
-    output.emplace(options.output_path);
+    output.emplace(request.output_path);
     if (request.end_time && request.start_time > request.end_time)
       throw_error(ErrorCode::invalid_argument, "--from must precede --to");
     const auto client = connect_client(options.connection, get_account_owner(request.account));
     fetch_minor_digits(*client, request.currency);
-    write_statement(*client, options, *output);
+    export_statement(*client, request, *output);
     ConfigurationHistory history = *client->get_context().get_configurations();
     const Json report =
         verify_statement_file(history, output->get_temporary_path(), options, *report_files, client.get());
@@ -208,10 +197,12 @@ void run_verify(const StatementOptions& options) {
   });
 }
 
+// A date without a time is `date_offset` after its start in UTC.
 CLI::Option* add_time_option(CLI::App& command, const std::string& name, std::optional<Timestamp>& time,
-                             PeriodBound bound, const std::string& description) {
-  const auto store_time = [name, &time, bound](const std::string& text) {
-    time = parse_period_bound(name, text, bound);
+                             Duration date_offset, const std::string& description) {
+  const auto store_time = [name, &time, date_offset](const std::string& text) {
+    time = parse_localized_time(text, DateOrder::unspecified, absl::UTCTimeZone(), name) +
+           (text.find(':') == std::string::npos ? date_offset.count() : 0);
   };
   return command.add_option_function<std::string>(name, store_time, description)->type_name("DATE");
 }
@@ -228,17 +219,17 @@ void register_statement_commands(CLI::App& app) {
       *group.add_subcommand("export", "Record an account's balance, and save its statement");
   export_command.add_option("--account", request.account, "MEMBER or MEMBER/LABEL")->required();
   add_currency_option(export_command, request.currency);
-  add_output_option(export_command, "--output", options->output_path, "Statement file to write",
+  add_output_option(export_command, "--output", request.output_path, "Statement file to write",
                     OutputKind::statement)
       ->required();
-  export_command.add_option("--previous", options->previous_path,
+  export_command.add_option("--previous", request.previous_path,
                             "Start at the closing balance of this statement (default: the account's start)");
   export_command.add_option("--closing", request.closing_id,
                             "End at this recorded balance, a transaction ID, instead of recording a new one");
-  add_time_option(export_command, "--from", request.start_time, PeriodBound::start,
+  add_time_option(export_command, "--from", request.start_time, {},
                   "Start at the last recorded balance before this UTC date or time")
       ->excludes("--previous");
-  add_time_option(export_command, "--to", request.end_time, PeriodBound::end,
+  add_time_option(export_command, "--to", request.end_time, std::chrono::days(1) - Duration(1),
                   "End at the first recorded balance after this UTC date or time")
       ->excludes("--closing");
   add_connection_options(export_command, options->connection);

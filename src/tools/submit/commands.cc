@@ -129,7 +129,6 @@ void print_submission_summary(const SubmissionSummary& summary, double elapsed_s
         {"receipt_journal", summary.journal_path},
         {"receipt_directory", summary.receipt_directory.empty() ? Json() : Json(summary.receipt_directory)}};
     if (summary.open_count > 0) report["open_count"] = summary.open_count;
-    if (summary.applied_count > 0) report["applied_count"] = summary.applied_count;
     return print_json(report);
   }
   fmt::print("{} transfers in {:.1f} s: {} settled, {} rejected, {} expired\n", summary.transfer_count,
@@ -139,8 +138,6 @@ void print_submission_summary(const SubmissionSummary& summary, double elapsed_s
         "{} are open in the queue, neither settled nor rejected. Repeat this command for their outcome\n",
         summary.open_count);
   }
-  if (summary.applied_count > 0)
-    fmt::print("{} recalls or answers are applied, and moved no money\n", summary.applied_count);
   if (summary.replayed_count > 0)
     fmt::print("{} are replays of earlier submissions, and moved no money in this run\n",
                summary.replayed_count);
@@ -178,7 +175,7 @@ void run_check(SubmitCommandOptions& options) {
                "local history\n");
   }
   options.submission.file.min_duplicate_window_seconds =
-      client->get_context().get_configurations()->find_min_duplicate_window();
+      find_min_duplicate_window(*client->get_context().get_configurations());
   const Json summary = summarize_file(options.submission, *client->get_context().get_configuration());
   options.use_json ? print_json(summary) : print_file_summary(summary);
   if (summary["unpayable_count"] != 0) throw CLI::RuntimeError(rejected_exit_status);
@@ -212,8 +209,7 @@ void run_submit(SubmitCommandOptions& options) {
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   print_submission_summary(summary, elapsed.count(), options.use_json);
   if (summary.open_count > 0) throw CLI::RuntimeError(open_exit_status);
-  if (summary.settled_count + summary.applied_count != summary.transfer_count)
-    throw CLI::RuntimeError(rejected_exit_status);
+  if (summary.settled_count != summary.transfer_count) throw CLI::RuntimeError(rejected_exit_status);
 }
 
 void run_extract(const ExtractOptions& options) {
@@ -235,7 +231,7 @@ void register_submit_command(CLI::App& app) {
   const auto options = std::make_shared<SubmitCommandOptions>();
   SubmissionOptions& submission = options->submission;
   CLI::App& command =
-      *app.add_subcommand("submit", "Send a pacs.008, pacs.009, pacs.004, camt.056, camt.029 or CSV file");
+      *app.add_subcommand("submit", "Settle the transfers of a pacs.008, pacs.009 or CSV file");
   command.add_option("FILE", submission.input_path, "Payment file")->required();
   add_connection_options(command, options->connection);
   command.add_option("--member", submission.file.member, "Submitting member; required with --directory");
@@ -255,7 +251,6 @@ void register_submit_command(CLI::App& app) {
           "Pay these transfers, whose reports ask for this confirmation")
       ->type_name("REFERENCE,...")
       ->allow_extra_args(false);
-  command.add_option("--approval", submission.approval, "The token of `lemark approve file`");
   command.add_flag("--check", options->is_check_only, "Check FILE and print its totals, without sending");
   command
       .add_option("--control-sum", submission.file.control_sum,

@@ -14,9 +14,7 @@
 #include "payments/status_report.h"
 #include "receipt/recovery.h"
 #include "tools/common/progress_line.h"
-#include "tools/submit/file_approval.h"
 #include "tools/submit/instruction_spool.h"
-#include "tools/submit/key_pipeline.h"
 #include "tools/submit/ordered_submitter.h"
 #include "tools/submit/own_entries.h"
 #include "tools/submit/receipt_journal.h"
@@ -79,11 +77,7 @@ class ResultWriter {
     if (answer.is_replay) ++summary_.replayed_count;
     const StatusFields status = describe_status(answer);
     if (status.reason_code.empty()) {
-      const bool is_command =
-          !answer.payment_state && answer.receipt.value().get_leaf().kind == EntryKind::event;
-      ++(answer.payment_state ? summary_.open_count
-         : is_command         ? summary_.applied_count
-                              : summary_.settled_count);
+      ++(answer.payment_state ? summary_.open_count : summary_.settled_count);
       return;
     }
     ++(answer.is_expired ? summary_.expired_count : summary_.rejected_count);
@@ -239,8 +233,8 @@ std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const Payment
 // `own_entries` are those of this run's previous pass, which stay no replays, and then those of this pass.
 size_t send_instructions(InstructionSpool& spool, ReceiptJournal& saved_journal, ReceiptJournal& new_journal,
                          Client& client, const ConfirmedReferences& confirmed_references,
-                         const WithheldPayments& withheld_payments, const FileApproval& approval,
-                         ResultWriter& results, OwnEntries& own_entries) {
+                         const WithheldPayments& withheld_payments, ResultWriter& results,
+                         OwnEntries& own_entries) {
   const OwnEntries previous_entries = std::exchange(own_entries, {});
   size_t answer_count = 0;
   OrderedSubmitter submitter(
@@ -264,7 +258,6 @@ size_t send_instructions(InstructionSpool& spool, ReceiptJournal& saved_journal,
       is_replaced = true;
     }
     PaymentInstruction instruction = spool.read_instruction();
-    approval.attach_approval(index, instruction.transfer);
     std::optional<Receipt> receipt = take_saved_receipt(saved_journal, instruction);
     if (receipt && !previous_entries.contains_entry(index, receipt->get_leaf().id)) ++resumed_count;
     submitter.submit_instruction(std::move(instruction),
@@ -283,17 +276,11 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
   const auto configuration = fetch_configuration(client);
   const auto history = client.get_context().get_configurations();
   const uint64_t recovery_salt = get_recovery_salt(client);
-  options.file.min_duplicate_window_seconds = history->find_min_duplicate_window();
-  FileApproval approval(client, options.approval);
+  options.file.min_duplicate_window_seconds = find_min_duplicate_window(*history);
   InstructionSpool spool(directory.get_path());
   const PaymentFormat format = check_payment_file(
       options, *configuration,
-      [&](const PaymentInstruction& instruction) {
-        spool.append_instruction(instruction);
-        approval.add_transfer(instruction.transfer);
-      },
-      /*computes_keys=*/true);
-  approval.finish_file();
+      [&](const PaymentInstruction& instruction) { spool.append_instruction(instruction); });
   if (format == PaymentFormat::iso20022) check_ledger_support(client);
 
   summary.transfer_count = spool.get_instruction_count();
@@ -319,7 +306,7 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
   try {
     summary.resumed_count =
         send_instructions(spool, journal, new_journal, client, options.confirmed_references,
-                          withheld_payments, approval, results, own_entries);
+                          withheld_payments, results, own_entries);
   } catch (const Error& error) {
     new_journal.sync_journal();
     std::filesystem::remove(partial_path);
@@ -336,22 +323,20 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
 }  // namespace
 
 PaymentFormat check_payment_file(const SubmissionOptions& options, const Configuration& configuration,
-                                 const InstructionHandler& handler, bool computes_keys) {
+                                 const InstructionHandler& handler) {
   const std::string path = options.input_path.string();
   std::ifstream input = open_input_file(path);
   PaymentFileSummary summary;
   try {
     ProgressLine progress;
     size_t checked_count = 0;
-    KeyPipeline key_pipeline(handler);
     summary =
         read_payment_file(input, configuration, options.file, [&](const PaymentInstruction& instruction) {
-          computes_keys ? key_pipeline.add_instruction(instruction) : handler(instruction);
+          handler(instruction);
           if (++checked_count % transfers_per_progress_update == 0) {
             progress.update_text(fmt::format("{} transfers checked", checked_count));
           }
         });
-    key_pipeline.flush_instructions();
   } catch (const Error& error) {
     throw_error(error.get_code(), "{} is refused, and nothing was sent:\n{}", path, error.what());
   }

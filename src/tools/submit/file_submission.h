@@ -13,14 +13,12 @@ struct SubmissionOptions {
   std::filesystem::path output_directory;
   PaymentFileOptions file;
   ConfirmedReferences confirmed_references;
-  std::string approval;                  // A token, or empty.
   size_t max_receipt_file_count = 1000;  // A file with more transfers gets only the receipt journal.
 };
 
 struct SubmissionSummary {
   size_t transfer_count = 0;
   size_t settled_count = 0;
-  size_t applied_count = 0;  // Recalls, their answers and cancellations.
   size_t rejected_count = 0;
   size_t expired_count = 0;
   size_t open_count = 0;
@@ -33,10 +31,9 @@ struct SubmissionSummary {
   std::filesystem::path receipt_directory;  // Empty if no receipt files were written.
 };
 
-// Reads options.input_path with read_payment_file, and prints progress and warnings. With `computes_keys`,
-// each ISO 20022 transaction has its keys.
+// Reads options.input_path with read_payment_file, and prints progress and warnings.
 PaymentFormat check_payment_file(const SubmissionOptions& options, const Configuration& configuration,
-                                 const InstructionHandler& handler, bool computes_keys = false);
+                                 const InstructionHandler& handler);
 
 // Checks the whole file, submits the transfers that have no saved receipt, and writes the results.
 SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDirectory& directory,

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "common/codec.h"
+#include "payments/payment_payload.h"
 
 namespace lemark {
 namespace {
@@ -15,11 +16,9 @@ BufferedFile open_unlinked_file(const std::filesystem::path& directory) {
   return file;
 }
 
-auto tie_derived_fields(auto& instruction) {
-  auto& keys = instruction.keys;
+auto tie_derived_fields(auto& instruction, TransactionKeys& keys) {
   return std::tie(instruction.message_index, instruction.has_early_expiry, instruction.transfer.condition,
-                  instruction.original, keys, keys.has_instruction_id, keys.has_end_to_end_id,
-                  keys.has_placeholder_message_id);
+                  keys, keys.has_instruction_id, keys.has_end_to_end_id, keys.has_placeholder_message_id);
 }
 
 }  // namespace
@@ -32,8 +31,9 @@ void InstructionSpool::append_instruction(const PaymentInstruction& instruction)
   ByteWriter(record_).write_fields(instruction.transfer.get_view(), instruction.identifiers);
   // The digest is part of a journal's name, so its input must not change.
   digest_ = XXH3_64bits_withSeed(record_.data(), record_.size(), digest_);
-  const TransactionKeys& keys = instruction.keys;
+  TransactionKeys keys;
   if (instruction.is_iso20022()) {
+    keys = compute_transaction_keys(instruction.transfer);
     if (std::exchange(message_index_, instruction.message_index) != instruction.message_index &&
         instruction_count_ > 0)
       key_file_.write_record(encode_fields(false));
@@ -41,7 +41,7 @@ void InstructionSpool::append_instruction(const PaymentInstruction& instruction)
         encode_fields(true, instruction.transfer.reference, keys, keys.has_instruction_id));
   }
   std::apply([this](const auto&... fields) { ByteWriter(record_).write_fields(fields...); },
-             tie_derived_fields(instruction));
+             tie_derived_fields(instruction, keys));
   file_.write_record(record_);
   ++instruction_count_;
 }
@@ -72,7 +72,8 @@ PaymentInstruction InstructionSpool::read_instruction() {
   ByteReader reader(*record);
   PaymentInstruction instruction{TransferRequest::from_view(reader.read_value<Transfer>()),
                                  reader.read_value<MessageIdentifiers>()};
-  std::apply([&reader](auto&... fields) { reader.read_fields(fields...); }, tie_derived_fields(instruction));
+  std::apply([&reader](auto&... fields) { reader.read_fields(fields...); },
+             tie_derived_fields(instruction, instruction.keys));
   if (!instruction.is_iso20022()) return instruction;
   if (std::exchange(message_index_, instruction.message_index) != instruction.message_index || !message_)
     read_next_message();

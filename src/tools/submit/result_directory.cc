@@ -19,8 +19,7 @@ BufferedFile create_locked_directory(const std::filesystem::path& path) {
 
 ResultDirectory::ResultDirectory(std::filesystem::path path, const std::filesystem::path& input_path)
     : path_(std::move(path)), lock_(create_locked_directory(path_)) {
-  for (const PaymentFormat format :
-       {PaymentFormat::csv, PaymentFormat::iso20022, PaymentFormat::recalls, PaymentFormat::recall_answers}) {
+  for (const PaymentFormat format : {PaymentFormat::csv, PaymentFormat::iso20022}) {
     const std::filesystem::path report_path = get_report_path(format);
     if (!std::filesystem::exists(report_path)) continue;
     if (std::error_code error; std::filesystem::equivalent(report_path, input_path, error)) {
@@ -32,8 +31,6 @@ ResultDirectory::ResultDirectory(std::filesystem::path path, const std::filesyst
 }
 
 std::filesystem::path ResultDirectory::get_report_path(PaymentFormat format) const {
-  if (format == PaymentFormat::recalls) return path_ / "camt.029.report.xml";
-  if (format == PaymentFormat::recall_answers) return path_ / "camt.025.xml";
   return path_ / (format == PaymentFormat::csv ? "status.csv" : "pacs.002.xml");
 }
 

@@ -18,7 +18,6 @@ namespace {
 struct PaymentCommandOptions : LookupOptions {
   std::string priority;
   std::string expires_at;
-  std::optional<uint64_t> pause_id;
 };
 
 void run_list_command(const PaymentCommandOptions& options) {
@@ -34,25 +33,13 @@ void run_list_command(const PaymentCommandOptions& options) {
       query.after_index = payment.index;
     }
   }
-  const uint64_t pause_id = page.pause_id;
-  if (options.use_json) {
-    Json list{{"payments", payments}, {"is_paused", pause_id != 0}};
-    if (pause_id != 0) list["pause_id"] = std::to_string(pause_id);
-    return print_json(list);
-  }
-  if (payments.empty()) {
-    fmt::print("No open payments\n");
-  } else {
-    print_table(payments, {"reference", "payment_state", "priority", "debtor_account", "creditor_account",
-                           "amount", "currency", "expires_at"});
-  }
-  if (pause_id != 0) {
+  if (options.use_json) return print_json({{"payments", payments}, {"is_paused", page.pause_id != 0}});
+  if (payments.empty()) return fmt::print("No open payments\n");
+  print_table(payments, {"reference", "payment_state", "priority", "debtor_account", "creditor_account",
+                         "amount", "currency", "expires_at"});
+  if (page.pause_id != 0)
     fmt::print(
-        "A disaster recovery has paused the payments of --mode queue. Cancel again those that were "
-        "cancelled, "
-        "and run `lemark payment resume --pause-id {}`.\n",
-        pause_id);
-  }
+        "A disaster recovery has paused these payments. Check them, and run `lemark payment resume`.\n");
 }
 
 std::optional<ListedPayment> find_listed_payment(Client& client, const ReferenceKey& key) {
@@ -146,9 +133,8 @@ void run_resume_command(const PaymentCommandOptions& options) {
     return fmt::print("The payments of {} are not paused\n", client->get_name());
   }
   const std::string currency = client->get_context().get_configuration()->currencies.front().code;
-  print_command_receipt(submit_command(*client, create_resume_request(client->get_name(), currency,
-                                                                      options.pause_id.value_or(pause_id))),
-                        options);
+  print_command_receipt(
+      submit_command(*client, create_resume_request(client->get_name(), currency, pause_id)), options);
 }
 
 }  // namespace
@@ -171,9 +157,6 @@ void add_payment_commands(CLI::App& parent) {
   changes.add_option("--priority", options->priority, "urgent, high or normal");
   changes.add_option("--expires-at", options->expires_at, "RFC 3339 time");
   changes.require_option(1, 2);
-  resume.add_option(
-      "--pause-id", options->pause_id,
-      "From `payment list`. Resumes nothing if a payment from before the recovery has opened since");
   add_read_options(list, *options);
   for (CLI::App* command : {&cancel, &amend, &resume}) {
     add_output_option(*command, "--receipt", options->receipt_path, "File to save the receipt to",

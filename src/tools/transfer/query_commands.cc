@@ -2,7 +2,6 @@
 
 #include "tools/common/connect.h"
 #include "tools/common/output_option.h"
-#include "tools/common/table.h"
 #include "tools/transfer/lookup_options.h"
 #include "tools/transfer/receipt_report.h"
 
@@ -14,7 +13,7 @@ struct BalanceOptions : ReadOptions {
 };
 
 void run_balance_command(const BalanceOptions& options) {
-  const auto& [account, currency, min_commit_index, earlier_index] = options.query;
+  const auto& [account, currency, min_commit_index] = options.query;
   const auto client = connect_client(options.connection, get_account_owner(account));
   const uint8_t minor_digits = fetch_minor_digits(*client, currency);
   const BalanceAnswer answer = client->get_balance(options.query, options.get_replica());
@@ -22,24 +21,6 @@ void run_balance_command(const BalanceOptions& options) {
   fmt::print("{}: {} {} (debit cap {}, {} settled transfers, as of index {})\n", account,
              format_amount(answer.balance_minor, minor_digits), currency,
              format_amount(answer.debit_cap_minor, minor_digits), answer.sequence, answer.commit_index);
-}
-
-struct AccountListOptions : ReadOptions {
-  AccountsQuery query;
-};
-
-void run_account_list_command(const AccountListOptions& options) {
-  AccountsQuery query = options.query;
-  const auto client = query.member.empty() ? connect_member(options.connection, "")
-                                           : connect_client(options.connection, query.member);
-  Json accounts = Json::array();
-  for (AccountsAnswer page{.has_more = true}; page.has_more; query.first_position = page.next_position) {
-    page = client->list_accounts(query, options.get_replica());
-    for (const ListedAccount& account : page.accounts)
-      accounts.push_back({{"account", account.name}, {"currency", account.currency}});
-  }
-  if (options.use_json) return print_json({{"accounts", accounts}});
-  print_table(accounts, {"account", "currency"});
 }
 
 void run_status_command(const LookupOptions& options) {
@@ -77,15 +58,6 @@ void add_balance_command(CLI::App& parent) {
   add_min_commit_index_option(command, options->query.min_commit_index);
   add_read_options(command, *options);
   command.callback([options] { run_balance_command(*options); });
-}
-
-void add_account_list_command(CLI::App& parent) {
-  auto options = std::make_shared<AccountListOptions>();
-  CLI::App& command = *parent.add_subcommand("list", "List a member's accounts");
-  command.add_option("--member", options->query.member, "Their owner (default: the owner of the key)");
-  add_min_commit_index_option(command, options->query.min_commit_index);
-  add_read_options(command, *options);
-  command.callback([options] { run_account_list_command(*options); });
 }
 
 void add_status_command(CLI::App& parent) {

@@ -4,7 +4,6 @@
 
 namespace lemark {
 
-void add_account_list_command(CLI::App& parent);
 void add_balance_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
 void add_receipt_get_command(CLI::App& parent);

@@ -24,14 +24,13 @@ std::string format_headline(const Json& report) {
     outcome += fmt::format(" ({}, not settled)", get_text(report, "payment_state"));
   const std::string currency = get_text(report, "currency");
   const std::string debtor_account = get_text(report, "debtor_account");
-  const bool is_return = report.at("operation") == "return_payment";
-  if (report.at("operation") != "transfer" && !is_return) {
+  if (report.at("operation") != "transfer") {
     return fmt::format("{}: {} {} in {}", outcome, get_text(report, "operation"), debtor_account, currency);
   }
   const std::string amount = report.contains("amount") ? get_text(report, "amount")
                                                        : get_text(report, "amount_minor") + " minor units of";
-  return fmt::format("{}: {}{} {} from {} to {}", outcome, is_return ? "return of " : "", amount, currency,
-                     debtor_account, get_text(report, "creditor_account"));
+  return fmt::format("{}: {} {} from {} to {}", outcome, amount, currency, debtor_account,
+                     get_text(report, "creditor_account"));
 }
 
 Json describe_receipt(const Configuration& configuration, const Leaf& leaf,

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_replace.h>
 
-#include "client/approval_list.h"
 #include "common/file.h"
 #include "crypto/random_text.h"
 #include "payload/payload_check.h"
@@ -22,7 +21,6 @@ struct WriteOptions {
   std::string amount;
   std::string created_at;
   QueueOptions queue;
-  std::string approval;
   std::filesystem::path payload_path;
   std::filesystem::path receipt_path;
   bool use_json = false;
@@ -41,8 +39,6 @@ TransferRequest build_request(const WriteOptions& options, Client& client) {
   request.created_at =
       options.created_at.empty() ? get_current_timestamp() : parse_created_at(options.created_at);
   check_payload(*client.get_context().get_configuration(), request.get_view()).require_no_mismatch();
-  if (!options.approval.empty())
-    attach_approvals(client, parse_approval_token(options.approval), std::array{&request});
   return request;
 }
 
@@ -86,8 +82,24 @@ void run_write_command(const WriteOptions& options) {
                request.reference);
   }
   const bool resolves_time = !options.request.reference.empty() && options.created_at.empty();
-  report_submission(request, submit_request(*client, request, resolves_time), options.receipt_path,
-                    options.use_json);
+  const TransferAnswer answer = submit_request(*client, request, resolves_time);
+  if (!answer.receipt) {
+    const std::string created_at = format_timestamp(request.created_at);
+    if (options.use_json) {
+      print_json({{"status", "expired"}, {"reference", request.reference}, {"created_at", created_at}});
+    } else {
+      fmt::print("EXPIRED: transfer '{}' did not execute, and created_at {} precedes the duplicate window\n",
+                 request.reference, created_at);
+    }
+    throw CLI::RuntimeError(rejected_exit_status);
+  }
+  const Outcome outcome = answer.receipt->get_transfer().result.outcome;
+  Json report = save_submitted_receipt(*answer.receipt, options.receipt_path);
+  report["is_replay"] = answer.is_replay;
+  add_payment_state(answer, report);
+  print_receipt_report(report, options.use_json);
+  if (answer.is_open()) throw CLI::RuntimeError(open_exit_status);
+  if (outcome != Outcome::settled) throw CLI::RuntimeError(rejected_exit_status);
 }
 
 void add_write_options(CLI::App& command, const std::shared_ptr<WriteOptions>& options) {
@@ -109,27 +121,6 @@ void add_write_options(CLI::App& command, const std::shared_ptr<WriteOptions>& o
 
 }  // namespace
 
-void report_submission(const TransferRequest& request, const TransferAnswer& answer,
-                       const std::filesystem::path& receipt_path, bool use_json) {
-  if (!answer.receipt) {
-    const std::string created_at = format_timestamp(request.created_at);
-    if (use_json) {
-      print_json({{"status", "expired"}, {"reference", request.reference}, {"created_at", created_at}});
-    } else {
-      fmt::print("EXPIRED: transfer '{}' did not execute, and created_at {} precedes the duplicate window\n",
-                 request.reference, created_at);
-    }
-    throw CLI::RuntimeError(rejected_exit_status);
-  }
-  const Outcome outcome = answer.receipt->get_transfer().result.outcome;
-  Json report = save_submitted_receipt(*answer.receipt, receipt_path);
-  report["is_replay"] = answer.is_replay;
-  add_payment_state(answer, report);
-  print_receipt_report(report, use_json);
-  if (answer.is_open()) throw CLI::RuntimeError(open_exit_status);
-  if (outcome != Outcome::settled) throw CLI::RuntimeError(rejected_exit_status);
-}
-
 void add_transfer_command(CLI::App& parent) {
   auto options = std::make_shared<WriteOptions>();
   CLI::App& command =
@@ -140,8 +131,6 @@ void add_transfer_command(CLI::App& parent) {
   command.add_option("--payload-file", options->payload_path, "Message to store with the transfer");
   add_queue_options(command, options->queue);
   add_write_options(command, options);
-  command.add_option("--approval", options->approval, "The token of `lemark approve transfer`")
-      ->needs("--reference");
 }
 
 void add_account_open_command(CLI::App& parent) {

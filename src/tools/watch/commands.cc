@@ -9,12 +9,11 @@
 #include <thread>
 
 #include "client/feed_payload.h"
-#include "client/feed_reader.h"
 #include "client/fork_detector.h"
 #include "common/file.h"
 #include "payload/payload_report.h"
-#include "receipt/line_reader.h"
 #include "tools/common/connect.h"
+#include "tools/common/feed_reader.h"
 #include "tools/common/output_option.h"
 #include "tools/transfer/receipt_report.h"
 
@@ -52,22 +51,6 @@ std::optional<FeedCursor> load_cursor(const WatchOptions& options) {
   return options.starts_at_end ? std::nullopt : std::optional(options.cursor);
 }
 
-// Json::dump decodes each byte as UTF-8, which would take a third of the command's time. A receipt has only
-// base64, validated names, em dashes and newlines.
-void append_receipt_field(std::string& line, std::string_view receipt_text) {
-  line += R"("receipt":")";
-  for (LineReader reader(receipt_text); !reader.get_remaining().empty(); line += "\\n") {
-    const std::string_view text = reader.read_line("receipt");
-    if (text.find('"') == std::string_view::npos && text.find('\\') == std::string_view::npos) {
-      line += text;
-    } else {
-      const std::string quoted_text = Json(text).dump();
-      line.append(quoted_text, 1, quoted_text.size() - 2);
-    }
-  }
-  line += '"';
-}
-
 void print_entry(const ClientContext& context, const TransferPage& page, size_t offset, const Leaf& leaf,
                  ReceiptFormatter& formatter, bool use_json) {
   const Receipt& receipt = page.receipts[offset];
@@ -79,14 +62,11 @@ void print_entry(const ClientContext& context, const TransferPage& page, size_t 
     return;
   }
   report["cursor"] = cursor;
+  report["receipt"] = formatter.format_receipt(receipt);
   if (!page.payloads.empty())
     add_payload_report(*context.get_configurations(), *receipt.get_range().configuration, leaf,
                        find_payload(page, offset), report);
-  std::string line = report.dump();
-  line.back() = ',';
-  append_receipt_field(line, formatter.format_receipt(receipt));
-  line += "}\n";
-  fmt::print("{}", line);
+  fmt::print("{}\n", report.dump());
 }
 
 // The cursor is saved only after the output that it covers, so neither a crash nor a power loss causes a gap.
@@ -152,7 +132,7 @@ void run_watch(const WatchOptions& options) {
         check_for_fork(*client, query.member, previous_certificate);
         throw;
       }
-      if (options.is_incoming_only && !is_incoming_entry(query.member, leaf)) continue;
+      if (options.is_incoming_only && !is_incoming_payment(query.member, leaf)) continue;
       print_entry(client->get_context(), page, offset, leaf, formatter, options.use_json);
       if (++printed_count == options.max_count) return save_cursor(options, cursor);
     }
@@ -180,7 +160,7 @@ void register_watch_commands(CLI::App& app) {
       .add_flag("--all-members", options->has_all_members,
                 "Print every member's transfers, with an auditor's key")
       ->excludes(member, account);
-  command.add_flag("--incoming", options->is_incoming_only, "Print only what other members have sent");
+  command.add_flag("--incoming", options->is_incoming_only, "Print only settled payments from other members");
   command.add_flag("--events", options->includes_events,
                    "Also print when a payment joins the queue, and the commands on it");
   CLI::Option* cursor = command.add_option("--cursor", options->cursor,

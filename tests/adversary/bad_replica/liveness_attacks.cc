@@ -7,6 +7,7 @@ namespace {
 
 constexpr int forged_message_count = 100;
 constexpr int batch_delay = 60;  // In election timeouts.
+constexpr int request_count = 10'000;
 
 void ignore_batch(const SubmitCallback& /*callback*/) {}
 
@@ -121,13 +122,12 @@ bool flood_with_forgeries(Interception& interception) {
 }
 
 // Sends the leader valid requests, each of which costs it a trace event and a reply.
-template <typename Request, int request_count>
 bool flood_with_requests(Interception& interception) {
   // A few bursts per term reach the limit, and keep a simulation short.
   const auto* reply = interception.find_outgoing<HeartbeatReply>();
   if (reply == nullptr || ++interception.state.heartbeat_count % 100 > 8) return false;
   for (int count = 0; count < request_count; ++count)
-    interception.send_message(interception.peer, Request{interception.random.draw_number()});
+    interception.send_message(interception.peer, BarrierRequest{interception.random.draw_number()});
   return true;
 }
 
@@ -164,8 +164,7 @@ std::vector<Attack> list_liveness_attacks() {
           {"freeze_ledger_time", leader, freeze_ledger_time},
           {"withhold_checkpoints", leader, withhold_checkpoints, ignore_batch},
           {"flood_with_forgeries", leader, flood_with_forgeries},
-          {"flood_with_requests", relay, flood_with_requests<BarrierRequest, 10'000>},
-          {"flood_with_expensive_requests", relay, flood_with_requests<SnapshotRequest, 1000>},
+          {"flood_with_requests", relay, flood_with_requests},
           {"complain_about_correct_leader", follower, complain_about_correct_leader}};
 }
 

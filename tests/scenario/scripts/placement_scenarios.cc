@@ -109,34 +109,6 @@ LEMARK_SCENARIO(leadership_avoids_draining_slow_and_lagging_replicas, 3) {
   LEMARK_REQUIRE(is_leader_in(script, make_set({0})));
 }
 
-LEMARK_SCENARIO(leadership_leaves_machine_with_stolen_time, 2) {
-  start_three_sites(script, 0);
-  const auto run_with_fractions = [&](const std::array<double, 7>& fractions, Duration duration) {
-    for (ReplicaId replica = 0; replica < 7; ++replica)
-      script.get_host(replica).set_stolen_fraction(fractions.at(replica));
-    script.run_for(duration);
-  };
-  // Neither a small difference nor one that the distance outweighs is a reason.
-  run_with_fractions({0.2, 0.1, 0.1, 0, 0, 0, 0}, 4s);
-  LEMARK_REQUIRE(count_automatic_handovers(script) == 0);
-  run_with_fractions({0.4, 0.3, 0.05, 0, 0, 0, 0}, 4s);
-  LEMARK_REQUIRE(is_leader_in(script, make_set({2})) && count_automatic_handovers(script) == 1);
-  // It does not return to the better site once the former leaders are candidates again.
-  run_with_fractions({0.6, 0.6, 0.6, 0.5, 0, 0, 0}, 15s);
-  LEMARK_REQUIRE(is_leader_in(script, make_set({4})) && count_automatic_handovers(script) == 2);
-}
-
-// r1 and r2 in turn are the only replica that reports no stolen time.
-LEMARK_SCENARIO(uncorroborated_stolen_time_causes_at_most_one_handover, 2) {
-  start_three_sites(script, 0);
-  for (const ReplicaId claimant : {1, 2}) {
-    for (ReplicaId replica = 0; replica < 7; ++replica)
-      script.get_host(replica).set_stolen_fraction(replica == claimant ? 0 : 0.4);
-    script.run_for(5s);
-  }
-  LEMARK_REQUIRE(is_leader_in(script, make_set({1})) && count_automatic_handovers(script) == 1);
-}
-
 LEMARK_SCENARIO(sixty_four_voters_elect_commit_and_fail_over, 1) {
   script.start_replicas(64);
   const SimulationContext& context = script.get_cluster().get_context();

@@ -3,9 +3,7 @@ lemark_add_library(simulation_recovery lemark_simulation lemark_recovery lemark_
 
 if(NOT LEMARK_SANITIZERS)
   add_test(NAME recovery_seeds COMMAND lemark-sim --disasters --count 150 --jobs 4)
-  add_test(NAME recovery_queue_seeds COMMAND lemark-sim --disasters --queues --count 16 --jobs 4)
-  add_test(NAME recovery_return_seeds COMMAND lemark-sim --disasters --returns --count 8 --jobs 4)
-  set_tests_properties(recovery_seeds recovery_queue_seeds recovery_return_seeds PROPERTIES PROCESSORS 4)
+  set_tests_properties(recovery_seeds PROPERTIES PROCESSORS 4)
   # These failed in release 1.2.0 (journal/recovery-epochs.md).
   foreach(seed 3203 3547)
     add_test(NAME recovery_seed_${seed} COMMAND lemark-sim --disasters --seed ${seed})

@@ -90,38 +90,5 @@ TEST_F(ReadConfirmationTest, OneReplicaCannotMoveTheStartOfAFeed) {
   }
 }
 
-AccountsAnswer make_account_page(const std::vector<uint64_t>& positions, uint64_t next_position,
-                                 bool has_more) {
-  AccountsAnswer page{.next_position = next_position, .has_more = has_more};
-  for (const uint64_t position : positions)
-    page.accounts.push_back({position, fmt::format("bank01/{}", position), "EUR"});
-  return page;
-}
-
-TEST(AccountsConfirmationTest, OneReplicaCannotOmitOrAddAnAccountOrPreventProgress) {
-  const AccountsAnswer correct = make_account_page({5, 7}, 9, false);
-  for (const AccountsAnswer& bad : {make_account_page({5}, 9, false), make_account_page({5, 6, 7}, 9, false),
-                                    make_account_page({}, 4, false), make_account_page({}, 3, true)}) {
-    AccountsConfirmation confirmation;
-    EXPECT_FALSE(confirmation.add_page(0, bad, 4));
-    EXPECT_FALSE(confirmation.add_page(0, bad, 4));
-    EXPECT_FALSE(confirmation.add_page(1, correct, 4));
-    const AccountsAnswer page = confirmation.add_page(2, correct, 4).value();
-    EXPECT_EQ(page.accounts, correct.accounts);
-    EXPECT_FALSE(page.has_more);
-  }
-}
-
-TEST(AccountsConfirmationTest, OneReplicaCannotEndTheListEarly) {
-  for (const AccountsAnswer& longer :
-       {make_account_page({5, 7}, 9, false), make_account_page({5}, 9, true)}) {
-    AccountsConfirmation confirmation;
-    EXPECT_FALSE(confirmation.add_page(0, make_account_page({5}, 6, false), 0));
-    const AccountsAnswer page = confirmation.add_page(1, longer, 0).value();
-    EXPECT_EQ(page.next_position, 6);
-    EXPECT_TRUE(page.has_more);
-  }
-}
-
 }  // namespace
 }  // namespace lemark

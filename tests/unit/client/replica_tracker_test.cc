@@ -74,25 +74,6 @@ TEST_F(ReplicaTrackerTest, OneReplicaCannotDivertClientsFromTheMajoritysLeader) 
   }
 }
 
-TEST(LeaderAvoidanceTest, ClientsAvoidANearLeaderOnlyIfOtherSitesAreRemote) {
-  const auto list_origins = [](Duration remote_round_trip, ReplicaSet excluded_replicas) {
-    ReplicaTracker tracker({0b00111, 0b11000});
-    const TimePoint now = TimePoint() + 1h;
-    tracker.request_polls({});
-    for (const ReplicaId replica : tracker.start_polls(now)) {
-      const ReplicaStatus status{.id = replica, .term = 1, .leader = 1};
-      tracker.finish_poll(replica, &status, now + (replica < 3 ? 2ms : remote_round_trip));
-    }
-    std::vector<int> origins(6);
-    for (size_t index = 0; index < origins.size(); ++index)
-      origins[index] = tracker.find_nearest_replica(index, excluded_replicas, now + remote_round_trip);
-    return origins;
-  };
-  EXPECT_THAT(list_origins(10ms, 0), ElementsAre(0, 0, 2, 0, 2, 2));
-  EXPECT_THAT(list_origins(10ms, to_replica_set(2)), ElementsAre(0, 1, 0, 0, 1, 1));
-  EXPECT_THAT(list_origins(2ms, 0), ElementsAre(0, 1, 2, 3, 4, 0));
-}
-
 TEST_F(ReplicaTrackerTest, ReplicaThatReportsItselfUnhealthyIsNoOrigin) {
   const auto report_health = [](ReplicaStatus& status) {
     status.is_healthy = status.id != 0;
@@ -192,59 +173,6 @@ TEST_F(ReplicaTrackerTest, ClientsLeaveALongQueueOnlyUntilItIsShort) {
     return true;
   });
   EXPECT_NEAR(count_leaving_clients(0), 30, 2);
-}
-
-TEST_F(ReplicaTrackerTest, ClientsAvoidAReplicaForAsLongAsItExecutesFramesLate) {
-  const auto delay_frames = [](Duration delay) {
-    return [delay](ReplicaStatus& status) {
-      status.frame_delay = status.id == 0 ? delay : 2ms;
-      return true;
-    };
-  };
-  run_polls(1s, delay_frames(8ms));
-  EXPECT_EQ(count_leaving_clients(0), 0);
-  run_polls(260ms, delay_frames(20ms));
-  EXPECT_EQ(count_leaving_clients(0), 0);
-  run_polls(300ms, delay_frames(20ms));
-  EXPECT_EQ(count_leaving_clients(0), 100);
-  for (int second = 0; second < 60; ++second) {
-    run_polls(1s, delay_frames(8ms));
-    ASSERT_EQ(count_leaving_clients(0), 100) << "second " << second;
-  }
-  run_polls(7s, delay_frames(2ms));
-  EXPECT_EQ(count_leaving_clients(0), 0);
-}
-
-TEST_F(ReplicaTrackerTest, FrameDelayOfAMajorityOrAFalselyLowOneMovesNoClient) {
-  run_polls(3s, [](ReplicaStatus& status) {
-    status.frame_delay = status.id == 4 ? 0ms : 40ms + status.id * 5ms;
-    return true;
-  });
-  for (ReplicaId replica = 0; replica < 5; ++replica) EXPECT_EQ(count_leaving_clients(replica), 0);
-}
-
-TEST_F(ReplicaTrackerTest, FrameDelayMovesNoClientNearTheLedgersCapacity) {
-  run_polls(3s, [](ReplicaStatus& status) {
-    status.frame_delay = status.id == 0 ? 60ms : 15ms;
-    return true;
-  });
-  EXPECT_EQ(count_leaving_clients(0), 0);
-}
-
-TEST_F(ReplicaTrackerTest, SlowerReceiptsRequestPolls) {
-  const auto count_poll_rounds = [&](Duration latency) {
-    size_t round_count = 0;
-    for (const TimePoint end_time = now_ + 1s; now_ < end_time; now_ += 10ms) {
-      tracker_.record_receipt(0, latency, now_);
-      const std::vector<ReplicaId> replicas = tracker_.start_polls(now_);
-      round_count += replicas.empty() ? 0 : 1;
-      for (const ReplicaId replica : replicas) tracker_.cancel_poll(replica);
-    }
-    return round_count;
-  };
-  run_polls(1s);
-  EXPECT_EQ(count_poll_rounds(20ms), 2);
-  EXPECT_GE(count_poll_rounds(80ms), 9);
 }
 
 TEST_F(ReplicaTrackerTest, OverloadOfAllOriginsMovesNoClient) {

@@ -55,22 +55,6 @@ TEST(FrameTest, ResultsRoundTripAtTheirLimits) {
   EXPECT_THROW(decode_results(Bytes{0, 255, 255, 255, 255, 255, 255, 255, 255, 255, 2, 0}), Error);
 }
 
-TEST(FrameTest, EachKnownOutcomeHasExactlyOneEncoding) {
-  constexpr uint8_t extended_tag = 15 << 3;
-  for (unsigned value = 0; value <= UINT8_MAX; ++value) {
-    const std::vector<TransferResult> results = {{Disposition::appended, {static_cast<Outcome>(value)}}};
-    const Bytes extended = {extended_tag, static_cast<uint8_t>(value), 0, 0};
-    const bool is_known = is_known_outcome(results.front().result.outcome);
-    EXPECT_EQ(encode_results(results) == extended, value >= 15) << value;
-    if (is_known) {
-      EXPECT_EQ(decode_results(encode_results(results)), results) << value;
-    }
-    if (!is_known || value < 15) {
-      EXPECT_THROW(decode_results(extended), Error) << value;
-    }
-  }
-}
-
 TEST(FrameTest, RejectsInconsistentHeaders) {
   const std::vector<std::function<void(FrameContent&)>> edits = {
       [](FrameContent& content) { content.header.first_index = 0; },

@@ -11,13 +11,6 @@ namespace {
 
 constexpr Timestamp to_test_time(uint64_t seconds) { return (1'800'000'000 + seconds) * 1'000'000; }
 
-// The expected ledger_time, retention_horizon and confirmed_time.
-void expect_times(const LedgerTime& time, const std::array<uint64_t, 3>& seconds) {
-  EXPECT_EQ(time.ledger_time, to_test_time(seconds[0]));
-  EXPECT_EQ(time.retention_horizon, to_test_time(seconds[1]));
-  EXPECT_EQ(time.confirmed_time, to_test_time(seconds[2]));
-}
-
 TEST(LedgerTimeTest, ConfirmedTimeSkipsAJumpAndCatchesUpAtTwiceTheSpeed) {
   LedgerTime time;
   for (const auto& [frame_seconds, confirmed_seconds] :
@@ -29,10 +22,10 @@ TEST(LedgerTimeTest, ConfirmedTimeSkipsAJumpAndCatchesUpAtTwiceTheSpeed) {
 
 TEST(LedgerTimeTest, FirstFrameOfVersion4DoesNotConfirmItsOwnJump) {
   LedgerTime time;
-  time.advance_to(to_test_time(10), 10, guarded_format_version);
+  time.advance_to(to_test_time(0), 10, guarded_format_version);
   time.advance_to(to_test_time(1000), 10, format_version_4);
   time.apply_reset(to_test_time(20));
-  expect_times(time, {10, 0, 10});
+  EXPECT_EQ(time, (LedgerTime{to_test_time(0), to_test_time(20), to_test_time(0)}));
 }
 
 TEST(LedgerTimeTest, ResetOfAnEarlierReleaseKeepsItsRule) {
@@ -46,109 +39,42 @@ TEST(LedgerTimeTest, ResetAfterARecoveryRevivesNothingThatTheLostReplicasHaveExp
   LedgerTime time;
   time.advance_to(to_test_time(0), 30, format_version_4);
   time.advance_to(to_test_time(100), 30, format_version_4);
-  time.apply_recovery(Term(to_test_time(99) / 1000), 30);
+  time.apply_recovery(Term(to_test_time(99) / 1000));
   time.apply_reset(to_test_time(0));
-  expect_times(time, {99, 69, 99});
+  EXPECT_EQ(time, (LedgerTime{to_test_time(99), to_test_time(70), to_test_time(99)}));
 }
 
 TEST(LedgerTimeTest, RecoveryDoesNotConfirmAJumpBeyondItsOwnTime) {
   LedgerTime time;
   time.advance_to(to_test_time(0), 30, format_version_4);
   time.advance_to(to_test_time(1'000'000), 30, format_version_4);
-  time.apply_recovery(Term(to_test_time(100) / 1000), 30);
+  time.apply_recovery(Term(to_test_time(100) / 1000));
   time.apply_reset(to_test_time(110));
-  expect_times(time, {100, 70, 100});
+  EXPECT_EQ(time, (LedgerTime{to_test_time(100), to_test_time(110), to_test_time(100)}));
 }
 
-TEST(LedgerTimeTest, JumpExpiresNothingUntilTheLedgerHasRunForAWindow) {
-  constexpr uint64_t window_seconds = 1000;
-  LedgerTime time;
-  time.advance_to(to_test_time(1000), window_seconds, format_version_4);
-  for (uint64_t seconds = 0; seconds <= window_seconds; seconds += 10) {
-    time.advance_to(to_test_time(1500 + seconds), window_seconds, format_version_4);
-    ASSERT_EQ(time.get_expiry_horizon(), to_test_time(seconds));
-  }
-  time.advance_to(to_test_time(2501), window_seconds, format_version_4);
-  EXPECT_EQ(time.get_expiry_horizon(), time.retention_horizon);
-}
-
-TEST(LedgerTimeTest, FrequentJumpsDelayExpiryByAtMostThoseOfTwoWindows) {
-  constexpr uint64_t window_seconds = 1000;
-  LedgerTime time;
-  uint64_t seconds = 0;
-  for (int frame = 0; frame < 10'000; ++frame) {
-    seconds += frame % 20 == 0 ? 100 : 10;
-    time.advance_to(to_test_time(seconds), window_seconds, format_version_4);
-    ASSERT_LE(time.retention_horizon - time.get_expiry_horizon(), 11 * 100'000'000);
-  }
-}
-
-// The clocks of each epoch step, are corrected and stop, but no wrong time lasts for a duplicate window.
-TEST(LedgerTimeTest, NoRecoveryFromAnyEarlierStateRevivesAnExpiredTransfer) {
-  constexpr uint64_t window_seconds = 2000;
-  std::mt19937_64 random(1);
-  for (int history = 0; history < 300; ++history) {
-    uint64_t true_seconds = 0;
-    LedgerTime time;
-    Timestamp answered_horizon = 0;
-    std::vector<LedgerTime> sources;
-    const auto commit_frame = [&](uint64_t offset_seconds) {
-      time.advance_to(std::max(time.ledger_time, to_test_time(true_seconds + offset_seconds)), window_seconds,
-                      format_version_4);
-      ASSERT_GE(time.get_final_horizon(), time.get_expiry_horizon());
-      answered_horizon = std::max(answered_horizon, time.get_expiry_horizon());
-      sources.push_back(time);
-    };
-    const auto run_ledger = [&](uint64_t frame_count, uint64_t offset_seconds) {
-      for (uint64_t count = 0; count < frame_count; ++count, true_seconds += random() % 30)
-        commit_frame(offset_seconds);
-    };
-    commit_frame(0);
-    for (int round = 0; round < 10; ++round) {
-      if (random() % 2 == 0) true_seconds += random() % 5000;
-      run_ledger(random() % 300, 0);
-      run_ledger(random() % 30, 61 + random() % 10'000);
-      if (random() % 2 == 0) {
-        time = sources[random() % sources.size()];
-        commit_frame(0);
-        time.apply_recovery(Term(to_test_time(true_seconds) / 1000), window_seconds);
-      }
-      time.apply_reset(0);
-      ASSERT_GE(time.retention_horizon, answered_horizon) << "history " << history << ", round " << round;
-      // The clocks catch up with confirmed_time.
-      while (to_test_time(true_seconds) < time.ledger_time) run_ledger(1, 0);
-      run_ledger(1, 0);
-    }
-    ASSERT_GT(answered_horizon, to_test_time(0));
-  }
-}
-
-TEST(LedgerTimeTest, HorizonsNeverFallAndEqualThoseOfTheModel) {
+TEST(LedgerTimeTest, FinalHorizonNeverFallsAndEqualsThatOfTheModel) {
   std::mt19937_64 random(1);
   LedgerTime time{to_test_time(0)};
   TimeModel model{to_test_time(0)};
   for (int step = 0; step < 100'000; ++step) {
-    const LedgerTime previous = time;
+    const Timestamp previous_horizon = time.get_final_horizon();
     const Timestamp frame_time = time.ledger_time + random() % 100 * 1'000'000;
     const uint64_t window_seconds = random() % 200;
     time.advance_to(frame_time, window_seconds, format_version_4);
     model.start_frame(frame_time, format_version_4);
+    model.retention_horizon = std::max(model.retention_horizon, frame_time - window_seconds * 1'000'000);
     if (random() % 8 == 0) {
       model.reset_time = frame_time + 100'000'000 - random() % 1'000'000'000;
       time.apply_reset(*model.reset_time);
+      model.apply_reset();
     } else if (random() % 16 == 0) {
       const uint64_t first_term = frame_time / 1000 + 100'000 - random() % 1'000'000;
-      const uint64_t previous_window_seconds = random() % 200;
-      time.apply_recovery(Term(first_term), std::min(window_seconds, previous_window_seconds));
-      model.record_recovery(first_term, previous_window_seconds);
+      time.apply_recovery(Term(first_term));
+      model.apply_recovery(first_term);
     }
-    // The audit finishes a frame at its checkpoint, and again at its end.
-    for (uint64_t count = random() % 2; count < 2; ++count) model.finish_frame(window_seconds);
-    ASSERT_EQ(time, (LedgerTime{model.ledger_time, model.retention_horizon, model.confirmed_time,
-                                model.final_horizon, model.proven_time, model.pending_advance,
-                                model.pending_until, model.expiry_horizon, model.recovery_time}));
-    ASSERT_GE(time.get_final_horizon(), previous.get_final_horizon());
-    ASSERT_GE(time.get_expiry_horizon(), previous.get_expiry_horizon());
+    ASSERT_EQ(time, (LedgerTime{model.ledger_time, model.retention_horizon, model.confirmed_time}));
+    ASSERT_GE(time.get_final_horizon(), previous_horizon);
   }
 }
 

@@ -121,8 +121,8 @@ TEST_F(Iso20022Reader, NamesTheLineAndTheCause) {
       {edit_message({{"AAAADEFFXXX", "BBBBFRPP"}}), "line 11: debtor account bank02 does not belong"},
       {edit_message({{">2<", ">3<"}}), "line 3: NbOfTxs is \"3\", but the message has 2"},
       {edit_message({{"CreDtTm", "Time"}}), "line 3: GrpHdr: CreDtTm is missing"},
-      {edit_message({{"pacs.008", "pacs.007"}, {"FIToFICstmrCdtTrf", "FIToFIPmtRvsl"}}),
-       "is \"pacs.007.001.08\", expected"},
+      {edit_message({{"pacs.008", "pacs.004"}, {"FIToFICstmrCdtTrf", "PmtRtr"}}),
+       "is \"pacs.004.001.08\", expected"},
       {message + message, "the reference is already used"},
       {message.substr(0, message.size() / 2), "malformed XML"},
       {message + "text", "line 19: malformed XML"},
@@ -146,22 +146,6 @@ TEST_F(Iso20022Reader, LimitsWhatMakesParsingSuperlinear) {
       {{"<Sgntr>" + repeat_pattern("<n{}/>", 20'000) + "</Sgntr>" + message, "10000 distinct names"},
        {"<a" + repeat_pattern(" xmlns:n{}='u'", 129) + ">" + message + "</a>", "128 namespace declarations"},
        {"<Sgntr" + repeat_pattern(" n{}=''", 65) + "/>" + message, "64 attributes"}});
-}
-
-// A thread reuses its parser.
-TEST_F(Iso20022Reader, InheritsNothingFromEarlierFiles) {
-  const std::string prefixed_message = std::regex_replace(message, std::regex("<(/?)"), "<$1p:");
-  EXPECT_EQ(describe_transfers(absl::StrReplaceAll(prefixed_message, {{"xmlns=", "xmlns:p="}})),
-            expected_transfers);
-  expect_refusals({{prefixed_message, "prefix p"}});
-  EXPECT_EQ(describe_transfers("<?xml version='1.0' encoding='windows-1252'?><!-- \x80 -->" + message),
-            expected_transfers);
-  expect_refusals({{edit_message({{"E2", "\x80"}}), "UTF-8"}});
-  for (const int name_count : {300, 9900, 300, 9900}) {
-    std::string names;
-    for (int index = 0; index < name_count; ++index) names += fmt::format("<n{}-{}/>", name_count, index);
-    EXPECT_EQ(describe_transfers("<Sgntr>" + names + "</Sgntr>" + message), expected_transfers);
-  }
 }
 
 TEST_F(Iso20022Reader, NeverExpandsEntities) {

@@ -198,10 +198,7 @@ TEST_F(Iso20022Settlement, RefusesAFileWithAnotherOrAMissingMessage) {
   expect_refusals({
       {format_message() + "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.056.001.08'>" + recall,
        "camt.056.001.08"},
-      {"<Document>" + recall + format_message(), "Assgnmt: CreDtTm"},
-      {"<Document><FIToFIPmtRvsl><GrpHdr/></FIToFIPmtRvsl></Document>" + format_message(),
-       "the message type is \"FIToFIPmtRvsl\""},
-      {"<Document><FIToFIPmtRvsl/></Document>" + format_message(), "the message type is \"FIToFIPmtRvsl\""},
+      {"<Document>" + recall + format_message(), "the message type is \"FIToFIPmtCxlReq\""},
       {add_to_envelope("Pyld", "<![CDATA[<Document>" + recall + "]]>"), "\"Pyld\" in the envelope"},
       {add_to_envelope("AppHdr/MsgDefIdr", "pacs.004.001.09"), "MsgDefIdr is \"pacs.004.001.09\""},
       {format_message() + "<AppHdr/>", "no pacs.008 or pacs.009 message follows the AppHdr"},

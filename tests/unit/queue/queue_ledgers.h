@@ -29,8 +29,7 @@ class QueueLedgers {
         follower_(genesis, 2),
         splitter_(genesis, 3),
         model_(genesis, {},
-               {limits.open_payment_count, limits.scheduler_step_count, limits.netting_candidate_count,
-                limits.partial_return_count}) {
+               {limits.open_payment_count, limits.scheduler_step_count, limits.netting_candidate_count}) {
     for (Ledger* ledger : {&leader_, &follower_, &splitter_}) ledger->set_limits(limits);
   }
 
@@ -71,32 +70,25 @@ class QueueLedgers {
     edit_configuration(proposal.configuration);
     commit_control_entry({EntryKind::governance, encode_fields(sign_test_proposal(proposal))});
     commit_batches({});
-    const std::string link = create_receipt(leader_.get_configuration_state()->pending.value().index);
-    commit_control_entry({EntryKind::configuration, to_bytes(to_byte_view(link))});
-  }
-
-  // Under the last entry, which must be a checkpoint.
-  std::string create_receipt(LogIndex index) const {
-    const Configuration& configuration = *leader_.get_configuration();
-    ReceiptRange range{.first_index = index};
-    range.leaves.append(leaves_.at(index - 1));
-    range.range_proof = build_range_proof(leader_.get_tree().get_node_reader(), index, 1, leaves_.size() + 1);
+    const PendingChange& pending = leader_.get_configuration_state()->pending.value();
+    ReceiptRange range{.first_index = pending.index};
+    range.leaves.append_encoded(pending.leaf);
+    range.range_proof =
+        build_range_proof(leader_.get_tree().get_node_reader(), pending.index, 1, leaves_.size() + 1);
     range.certificate = std::make_shared<const CommitCertificate>(
-        make_test_certificate(compute_checkpoint(leader_, leaves_.back().id), configuration.get_voters()));
-    return format_receipt(configuration, range, index);
+        make_test_certificate(compute_checkpoint(leader_, leaves_.back().id), base.get_voters()));
+    commit_control_entry(
+        {EntryKind::configuration, to_bytes(to_byte_view(format_receipt(base, range, pending.index)))});
   }
 
   // A disaster recovery that loses no entry.
-  // The clock of `recovery prepare` is slow by `prepare_lag`.
-  void recover_ledger(Timestamp prepare_lag = 0) {
+  void recover_ledger() {
     FrameInput input = make_input({}, {}, true);
     input.is_resume_checkpoint = true;
     commit_frame(input);
     Proposal proposal = start_proposal(*leader_.get_configuration());
     proposal.configuration.replicas = {make_test_replica(proposal.configuration.replicas.back().id + 1)};
-    const Term first_term(std::max(term_.get_number() + 1, (time - prepare_lag) / 1000));
-    proposal.recovery = EpochStart{compute_checkpoint(leader_, leaves_.back().id), 0, first_term};
-    term_ = first_term;
+    proposal.recovery = compute_checkpoint(leader_, leaves_.back().id);
     ++term_;
     commit_control_entry({EntryKind::governance, encode_fields(sign_test_proposal(proposal))});
   }

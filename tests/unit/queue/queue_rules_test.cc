@@ -1,6 +1,3 @@
-#include <random>
-#include <set>
-
 #include "testing/error_matchers.h"
 #include "unit/queue/queue_ledgers.h"
 
@@ -40,16 +37,6 @@ class QueueRulesTest : public testing::Test {
   Entries advance_time(Timestamp interval = one_second) {
     ledgers_.time += interval;
     return commit_requests({});
-  }
-
-  uint64_t get_pause_id(const std::string& member) const {
-    return ledgers_.get_ledger().list_committed_payments({member}).pause_id;
-  }
-  TestTransfer make_resume(std::string reference, uint64_t pause_id) const {
-    TestTransfer command = make_command(Operation::resume_payments, std::move(reference), "bank01", "EUR",
-                                        encode_fields(pause_id));
-    command.created_at = ledgers_.time;
-    return command;
   }
 
   QueueLedgers ledgers_{make_queue_genesis(3, 10)};
@@ -150,121 +137,15 @@ TEST_F(QueueRulesTest, RecoveryPausesPaymentsUntilThatPauseIsResumed) {
   const uint64_t first_pause_id = ledgers_.get_ledger().list_committed_payments({"bank01"}).pause_id;
   ledgers_.recover_ledger();
   ledgers_.restart_follower();
+  const auto make_resume = [](std::string reference, uint64_t pause_id) {
+    return make_command(Operation::resume_payments, std::move(reference), "bank01", "EUR",
+                        encode_fields(pause_id));
+  };
   EXPECT_EQ(advance_time(), Entries{});
   EXPECT_EQ(commit_requests({make_resume("old", first_pause_id)}), Entries{"old payment not open"});
   const OpenPaymentsAnswer list = ledgers_.get_ledger().list_committed_payments({"bank01"});
   EXPECT_EQ(list.payments.at(0).state, PaymentState::paused);
   EXPECT_EQ(commit_requests({make_resume("new", list.pause_id)}), (Entries{"new settled", "a settled"}));
-}
-
-TEST_F(QueueRulesTest, FundedPaymentWithANewDateWaitsAfterARecoveryUntilItsMemberResumes) {
-  ledgers_.recover_ledger();
-  advance_time(6 * one_second);
-  ledgers_.restart_follower();
-  const TestTransfer cancelled = make_queued("a", "bank01", "bank02", 1);
-  EXPECT_EQ(commit_requests({cancelled, make_transfer("plain", "bank01", "bank02", 1)}),
-            (Entries{"a queued", "plain settled"}));
-  EXPECT_EQ(commit_requests({make_command(Operation::cancel_payment, "cancel", "bank01", "EUR",
-                                          encode_fields(compute_digest(cancelled)))}),
-            (Entries{"cancel settled", "a cancelled"}));
-  // The pause outlasts the member's last open payment.
-  EXPECT_EQ(commit_requests({make_queued("b", "bank01", "bank02", 1)}), Entries{"b queued"});
-  EXPECT_EQ(commit_requests({make_resume("resume", get_pause_id("bank01"))}),
-            (Entries{"resume settled", "b settled"}));
-  EXPECT_EQ(commit_requests({make_queued("a", "bank01", "bank02", 1), make_queued("c", "bank01", "bank02", 1),
-                             make_queued("d", "bank02", "bank03", 1)}),
-            (Entries{"c settled", "d queued"}));
-}
-
-TEST_F(QueueRulesTest, PaymentFromBeforeARecoveryNeedsAResumptionThatFollowsItsOpening) {
-  const TestTransfer first = make_queued("a", "bank01", "bank02", 1);
-  ledgers_.recover_ledger();
-  EXPECT_EQ(commit_requests({make_resume("early", get_pause_id("bank01"))}), Entries{"early settled"});
-  advance_time(5 * one_second);
-  ledgers_.restart_follower();
-  ledgers_.roll_back_frame({make_owner_batch({first})}, [&] { EXPECT_EQ(get_pause_id("bank01"), 0); });
-  EXPECT_EQ(commit_requests({first}), Entries{"a queued"});
-  const uint64_t first_pause_id = get_pause_id("bank01");
-  // The lost replicas accepted a created_at up to 5 s ahead.
-  const TestTransfer second = make_queued("b", "bank01", "bank02", 1);
-  ledgers_.roll_back_frame({make_owner_batch({second})},
-                           [&] { EXPECT_EQ(get_pause_id("bank01"), first_pause_id); });
-  EXPECT_EQ(commit_requests({second, make_resume("outdated", first_pause_id)}),
-            (Entries{"b queued", "outdated payment not open"}));
-  EXPECT_EQ(commit_requests({make_resume("current", get_pause_id("bank01"))}),
-            (Entries{"current settled", "a settled", "b settled"}));
-  advance_time(1);
-  EXPECT_EQ(commit_requests({make_queued("c", "bank01", "bank02", 1)}), Entries{"c settled"});
-}
-
-TEST_F(QueueRulesTest, MemberThatKeepsOpeningPaymentsResumesAtItsSecondAttempt) {
-  ledgers_.recover_ledger();
-  advance_time(6 * one_second);
-  uint64_t pause_id = get_pause_id("bank01");
-  EXPECT_EQ(commit_requests({make_queued("a", "bank01", "bank02", 1), make_resume("first", pause_id)}),
-            (Entries{"a queued", "first payment not open"}));
-  pause_id = get_pause_id("bank01");
-  EXPECT_EQ(commit_requests({make_queued("b", "bank01", "bank02", 1), make_resume("second", pause_id)}),
-            (Entries{"b queued", "second settled", "a settled", "b settled"}));
-}
-
-// Any payment that was created before a recovery may have been cancelled. The
-// clock of `prepare` is wrong, and resumptions name any pause ID that a member has ever read.
-TEST_F(QueueRulesTest, GeneratedHistoriesSettleNoOldPaymentThatItsMemberHasNotSeen) {
-  std::mt19937_64 random(1);
-  struct Reading {
-    uint64_t pause_id = 0;
-    size_t epoch = 0;
-    std::set<std::string> references;
-  };
-  std::vector<Reading> readings;
-  std::vector<TestTransfer> unsent;
-  std::map<std::string, size_t> creation_epochs;
-  std::set<std::string> confirmed_references;
-  size_t epoch = 0;
-  size_t confirmed_count = 0;
-  for (int step = 0; step < 3000; ++step) {
-    ledgers_.time += 1 + random() % 200'000;
-    const std::string reference = std::to_string(step);
-    std::vector<TestTransfer> requests;
-    if (const uint64_t choice = random() % 100; choice < 2 && epoch < 40) {
-      ledgers_.recover_ledger(random() % 2 * 120 * one_second);
-      confirmed_references.clear();
-      ++epoch;
-    } else if (choice < 4) {
-      ledgers_.restart_follower();
-    } else if (choice < 35) {
-      unsent.push_back(make_queued(reference, "bank01", "bank02", 1));
-      creation_epochs[reference] = epoch;
-    } else if (choice < 65 && !unsent.empty()) {
-      const auto payment = unsent.begin() + static_cast<ptrdiff_t>(random() % unsent.size());
-      requests = {*payment};
-      unsent.erase(payment);
-    } else if (choice < 80 || readings.empty()) {
-      const OpenPaymentsAnswer list = ledgers_.get_ledger().list_committed_payments({"bank01"});
-      readings.push_back({list.pause_id, epoch});
-      for (const ListedPayment& payment : list.payments) readings.back().references.insert(payment.reference);
-    } else {
-      const Reading& reading = random() % 4 != 0 ? readings.back() : readings[random() % readings.size()];
-      requests = {make_resume(reference, reading.pause_id)};
-      for (const Reading& equal : readings) {
-        if (equal.pause_id == reading.pause_id && equal.epoch == epoch && reading.epoch == epoch)
-          confirmed_references.insert(equal.references.begin(), equal.references.end());
-      }
-    }
-    for (const std::string& entry : commit_requests(requests)) {
-      const auto payment = creation_epochs.find(entry.substr(0, entry.find(' ')));
-      if (payment == creation_epochs.end() || !entry.ends_with(" settled")) continue;
-      if (payment->second < epoch) {
-        ASSERT_TRUE(confirmed_references.contains(payment->first)) << entry << " at step " << step;
-        ++confirmed_count;
-      }
-      TestTransfer refund = make_transfer("refund-" + payment->first, "bank02", "bank01", 1);
-      refund.created_at = ledgers_.time;
-      ledgers_.commit_batches({make_owner_batch({refund})}, /*ends_with_checkpoint=*/false);
-    }
-  }
-  EXPECT_GT(confirmed_count, 50);
 }
 
 TEST_F(QueueRulesTest, NettingOverflowsNoBalance) {

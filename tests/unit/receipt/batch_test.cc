@@ -2,7 +2,6 @@
 
 #include "common/codec.h"
 #include "crypto/known_keys.h"
-#include "operations/operation_table.h"
 #include "receipt/amount.h"
 #include "receipt/authorization.h"
 #include "receipt/batch_signatures.h"
@@ -144,7 +143,7 @@ TEST(BatchTest, EnforcesLimits) {
       {{.currency = "eur"}, "currency"},
       {{.payload = std::string(max_payload_bytes + 1, 'p')}, "payload"},
       {{.operation = Operation::open_account}, "empty creditor_account"},
-      {{.operation = static_cast<Operation>(operation_table.size() + 1)}, "unknown operation"},
+      {{.operation = Operation{static_cast<uint8_t>(Operation::resume_payments) + 1}}, "unknown operation"},
   };
   for (const auto& test_case : cases) {
     EXPECT_ERROR(make_test_batch("bank01", {test_case.first}), invalid_argument, test_case.second);
@@ -175,10 +174,8 @@ TEST(LeafTest, ParsesWhatWasAppended) {
   EXPECT_TRUE(is_opening_event(parse_leaf(encoded)));
   encoded[15] = static_cast<uint8_t>(EntryKind::transfer);
   EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "entry kind 1 cannot have operation 1 with outcome 11");
-  encoded[encoded.size() - 25] = static_cast<uint8_t>(Outcome::return_limit_reached) + 1;
-  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 24");
-  encoded[encoded.size() - 25] = 255;
-  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 255");
+  encoded[encoded.size() - 25] = 15;
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 15");
   encoded[15] = 10;
   EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown entry kind 10");
   encoded[14] = '2';

@@ -1,10 +1,15 @@
 // The files that `lemark evidence export` writes.
 
-import { computeRootFromInclusion, computeSha256, isConsistencyProofValid } from "./crypto.js";
+import {
+  computeRootFromInclusion,
+  computeSha256,
+  hashLeaf,
+  isConsistencyProofValid,
+  isSignatureValid,
+} from "./crypto.js";
 import * as codec from "./encoding.js";
-import { LineReader, areBytesEqual, decodeText, decodeValue } from "./encoding.js";
-import * as keys from "./keys.js";
-import { hasTransferBody, operations, queuedOutcome } from "./leaf.js";
+import { LineReader, areBytesEqual, concatenateBytes, decodeText, decodeValue } from "./encoding.js";
+import { hasTransferBody, transferFieldsCodec } from "./leaf.js";
 import { checkPayload } from "./payload.js";
 import { ProofFileReader } from "./proof_file.js";
 
@@ -23,21 +28,24 @@ const authorizationCodec = codec.defineRecord({
 });
 const checkpointLinkCodec = codec.defineRecord({ signedNote: bytes, proof });
 
-// The member may have had its configuration key in any of `configurations`. Returns the grants of the signer, and
-// those of the approver or null.
-async function verifyAuthorization(configurations, body, authorization, certificates, condition) {
-  const { fields, commitment, outcome } = body;
+// The member may have had its key in any of `configurations`.
+async function verifyAuthorization(configurations, { fields, commitment }, authorization) {
   const { payload, publicKey, signature, transferCount, offset, batchRoot, proof } = authorization;
   const { member } = fields;
   if (!areBytesEqual(await computeSha256(payload), fields.payloadDigest)) {
     throw new Error("the payload does not match the digest in the ledger entry");
   }
-  const { isKeyChange } = operations[fields.operation];
-  const roleName = isKeyChange ? "administer" : "submit";
-  const signerGrants = await keys.verifyKeyChain(configurations, member, publicKey, roleName, certificates);
+  const members = configurations.flatMap((configuration) => configuration.members);
+  if (!members.some((record) => record.name === member && areBytesEqual(record.publicKey, publicKey))) {
+    throw new Error(`the signing key is not a key of ${member}`);
+  }
   const batch = [u32.encode(transferCount), batchRoot];
-  const parts = [string.encode(member), ...batch];
-  if (!(await keys.isSignedForLedger(configurations, publicKey, signature, "lemark/batch/v1", ...parts)))
+  const isSignedFor = ({ origin }) => {
+    const message = concatenateBytes([...["lemark/batch/v1", origin, member].map(string.encode), ...batch]);
+    return isSignatureValid(publicKey, message, signature);
+  };
+  // The origins differ in a drill, which keeps the earlier transfers of production.
+  if (!(await isSignedFor(configurations.at(-1))) && !(await isSignedFor(configurations[0])))
     throw new Error(`the signature of ${member} does not verify`);
   if (
     !areBytesEqual(
@@ -47,7 +55,9 @@ async function verifyAuthorization(configurations, body, authorization, certific
   ) {
     throw new Error(`the signature of ${member} is not the one in the ledger entry`);
   }
-  const transferDigest = await keys.computeTransferDigest(fields);
+  const transferDigest = await hashLeaf(
+    concatenateBytes([string.encode("lemark/transfer/v1"), transferFieldsCodec.encode(fields)]),
+  );
   if (
     !areBytesEqual(
       await computeRootFromInclusion(transferDigest, BigInt(offset), BigInt(transferCount), proof),
@@ -56,14 +66,6 @@ async function verifyAuthorization(configurations, body, authorization, certific
   ) {
     throw new Error("the transfer is not in the signed batch");
   }
-  const isAccepted = outcome === 0 || outcome === queuedOutcome;
-  if (condition && !isAccepted) throw new Error("the evidence has a condition, but no accepted approval");
-  const approverGrants = condition
-    ? await keys.verifyApprover(configurations, fields, authorization, condition, certificates)
-    : null;
-  if (isAccepted && signerGrants.length > 0)
-    keys.verifyGrantTerms(signerGrants[0], fields, isKeyChange, approverGrants !== null);
-  return { signerGrants, approverGrants };
 }
 
 async function verifyCheckpointLink(verifier, receiptCheckpoint, link) {
@@ -80,42 +82,20 @@ async function verifyCheckpointLink(verifier, receiptCheckpoint, link) {
   return checkpoint;
 }
 
-async function readKeyLines(reader) {
-  const lines = [];
-  while (lines.length < keys.maxKeyCertificateCount) {
-    const encoded = await reader.readOptionalValue("key");
-    if (!encoded) break;
-    lines.push(encoded);
-  }
-  return lines;
-}
-
-// Returns the fields of Verifier.verifyReceipt and verifyAuthorization, the payload and its verdict, and
-// the linked checkpoint or null.
+// Returns the fields of Verifier.verifyReceipt, the payload and its verdict, and the linked checkpoint or null.
 export async function verifyEvidence(verifier, text) {
   // Every link is read before anything is verified, since a later one may revoke a certificate.
   const reader = new ProofFileReader(verifier, text);
   const values = {
     receipt: await reader.readValue("receipt"),
     authorization: await reader.readValue("authorization"),
-    keyLines: await readKeyLines(reader),
-    condition: await reader.readOptionalValue("condition"),
     consistency: await reader.readOptionalValue("consistency"),
   };
   await reader.expectEnd();
   const receipt = await verifier.verifyReceipt(decodeText(values.receipt));
   if (!hasTransferBody(receipt.leaf.kind)) throw new Error("the entry is not a transfer");
   const authorization = decodeValue(authorizationCodec, values.authorization);
-  const { member } = receipt.leaf.body.fields;
-  const certificates = [];
-  for (const line of values.keyLines) certificates.push(await keys.verifyKeyAddition(verifier, member, line));
-  const grants = await verifyAuthorization(
-    verifier.getConfigurations(),
-    receipt.leaf.body,
-    authorization,
-    certificates,
-    values.condition,
-  );
+  await verifyAuthorization(verifier.getConfigurations(), receipt.leaf.body, authorization);
   const linkedCheckpoint = values.consistency
     ? await verifyCheckpointLink(
         verifier,
@@ -124,5 +104,5 @@ export async function verifyEvidence(verifier, text) {
       )
     : null;
   const payloadVerdict = checkPayload(verifier, receipt, authorization.payload);
-  return { ...receipt, ...grants, payload: authorization.payload, payloadVerdict, linkedCheckpoint };
+  return { ...receipt, payload: authorization.payload, payloadVerdict, linkedCheckpoint };
 }

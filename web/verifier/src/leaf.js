@@ -17,12 +17,10 @@ const kindNames = [
   "event",
 ];
 // Indexed by the operation. `describeEntry` states what a settled entry did, from its fields and `detail`.
-// An operation moves money exactly if it has `paymentVerb`.
 export const operations = [
   undefined,
   {
     name: "transfer",
-    paymentVerb: "pay",
     describeEntry: ({ debtorAccount, creditorAccount, amountMinor }, formatMoney) =>
       `${debtorAccount} paid ${formatMoney(amountMinor)} to ${creditorAccount}.`,
   },
@@ -32,20 +30,17 @@ export const operations = [
   },
   {
     name: "close statement",
-    hasDetail: true,
     describeEntry: ({ debtorAccount, detail }, formatMoney) =>
       `The balance of ${debtorAccount} was ${formatMoney(detail)}.`,
   },
   {
     name: "cancel a payment of",
-    hasDetail: true,
     isCommand: true,
     describeEntry: ({ debtorAccount, detail }) =>
       `The open payment of ${debtorAccount} at index ${detail} was cancelled. This entry moved no money.`,
   },
   {
     name: "amend a payment of",
-    hasDetail: true,
     isCommand: true,
     describeEntry: ({ debtorAccount, detail }) =>
       `The open payment of ${debtorAccount} at index ${detail} was amended. This entry moved no money.`,
@@ -55,36 +50,8 @@ export const operations = [
     isCommand: true,
     describeEntry: ({ member }) => `The open payments of ${member} were resumed. This entry moved no money.`,
   },
-  ...[
-    ["add a key of", "added a key"],
-    ["revoke a key of", "revoked a key"],
-    ["resume the keys of", "resumed its keys"],
-  ].map(([name, action]) => ({
-    name,
-    isCommand: true,
-    isKeyChange: true,
-    describeEntry: ({ member }) => `${member} ${action}. This entry moved no money.`,
-  })),
-  {
-    name: "return",
-    paymentVerb: "return",
-    hasDetail: true,
-    describeEntry: ({ debtorAccount, creditorAccount, amountMinor, detail }, formatMoney) =>
-      `${debtorAccount} returned ${formatMoney(amountMinor)} of the payment at index ${detail} to ${creditorAccount}.`,
-  },
-  ...[
-    ["recall a payment of", "recalled"],
-    ["answer the recall of a payment to", "answered the recall of"],
-  ].map(([name, action]) => ({
-    name,
-    hasDetail: true,
-    isCommand: true,
-    describeEntry: ({ member, detail }) =>
-      `${member} ${action} the payment at index ${detail}. This entry moved no money.`,
-  })),
 ];
 // The outcome of an opening event. The payment has neither settled nor been rejected.
-export const duplicateOutcome = 4;
 export const queuedOutcome = 11;
 // Indexed by the outcome. Outcome 0 is "settled", or "applied" for a command.
 export const rejectionReasons = [
@@ -103,15 +70,6 @@ export const rejectionReasons = [
   "DS02, cancelled",
   "NOOR, payment not open",
   "AG03, queue limit reached",
-  "AM14, limit of the key exceeded",
-  "DS0A, no valid approval",
-  "AG01, key already used",
-  "AG01, unknown key",
-  "AG03, too many keys",
-  "NOOR, no such settled payment",
-  "ARDT, already returned",
-  "AM09, returns exceed the payment",
-  "AG03, too many partial returns",
 ];
 
 const headerCodec = defineRecord({ kind: u8, term: u64, index: u64, ledgerTime: u64 });
@@ -136,14 +94,6 @@ const transferBodyCodec = defineRecord({
 });
 
 export const hasTransferBody = (kind) => kind === "transfer" || kind === "event";
-
-// Decodes the start of a salt of rules version 2 (docs/formats.md). Returns null if that is invalid.
-export function readConfigurationCount({ fields, outcome, detail }) {
-  if (detail === 0n || outcome === duplicateOutcome || operations[fields.operation].hasDetail) return 1n;
-  const salt = BigInt.asUintN(64, detail);
-  const secretBitCount = 2 * salt.toString(2).length - 65;
-  return secretBitCount > 0 ? salt >> BigInt(secretBitCount) : null;
-}
 
 function checkTransferBody(kind, { fields, outcome }) {
   const operation = operations[fields.operation];

@@ -1,6 +1,6 @@
 // Compares an ISO 20022 payload with its transfer, as docs/formats.md defines. Replicas parse no XML.
 
-import { formatAmount } from "./report.js";
+import { duplicateOutcome, formatAmount } from "./report.js";
 
 // An entity could hide the message's name.
 const messagePattern = /[<:](FIToFICstmrCdtTrf|FICdtTrf|FinInstnCdtTrf)|<!ENTITY/;
@@ -63,10 +63,24 @@ function compareAgent(members, account, agentNames, transaction) {
   }
 }
 
+function findAgentMismatch(members, fields, transaction) {
+  try {
+    compareAgent(members, fields.debtorAccount, debtorAgents, transaction);
+    compareAgent(members, fields.creditorAccount, creditorAgents, transaction);
+    return null;
+  } catch (error) {
+    return error;
+  }
+}
+
+// The final leaf of a queued payment always has a salt in `detail`.
+const mayBeFinalLeaf = ({ kind, body }) =>
+  kind === "transfer" && body.outcome !== duplicateOutcome && body.detail !== 0n;
+
 // Throws if `payload` is a payment message that contradicts the transfer of `receipt`.
 // Returns "match", "unchecked", or "incomplete" if `verifier` cannot tell which BICs apply.
 export function checkPayload(verifier, receipt, payload) {
-  const [configuration, fields] = [verifier.findOpeningConfiguration(receipt), receipt.leaf.body.fields];
+  const [configuration, fields] = [verifier.findEntryConfiguration(receipt), receipt.leaf.body.fields];
   // A currency never changes, but the BICs of another configuration can name other members.
   const members = configuration?.members ?? [];
   const text = new TextDecoder().decode(payload);
@@ -79,9 +93,15 @@ export function checkPayload(verifier, receipt, payload) {
       throw new Error("it is not one well-formed XML document in UTF-8");
     const transaction = findOnlyElement(document.documentElement, "CdtTrfTxInf");
     compareAmount(configuration ?? receipt.configuration, fields, transaction);
-    compareAgent(members, fields.debtorAccount, debtorAgents, transaction);
-    compareAgent(members, fields.creditorAccount, creditorAgents, transaction);
-    return configuration ? "match" : "incomplete";
+    const mismatch = findAgentMismatch(members, fields, transaction);
+    if (!mismatch) return configuration ? "match" : "incomplete";
+    const openings =
+      configuration && mayBeFinalLeaf(receipt.leaf)
+        ? verifier.listOpeningConfigurations(configuration, fields.createdAt)
+        : [];
+    if (openings.every((opening) => findAgentMismatch(opening?.members ?? [], fields, transaction)))
+      throw mismatch;
+    return "incomplete";
   } catch (error) {
     throw new Error(
       `the signatures are authentic, but the payment message contradicts its transfer: ${error.message}`,

@@ -1,9 +1,10 @@
 // Builds the result panel. Text enters the page only through Element.append, never as markup.
 
-import { toBase64, toHex } from "./encoding.js";
-import { hasRole, roleNames } from "./keys.js";
-import { duplicateOutcome, hasTransferBody, operations, queuedOutcome, rejectionReasons } from "./leaf.js";
+import { toHex } from "./encoding.js";
+import { hasTransferBody, operations, queuedOutcome, rejectionReasons } from "./leaf.js";
 import { appendVisibleBytes, appendVisibleText } from "./visible_text.js";
+
+export const duplicateOutcome = 4;
 
 export function createElement(tagName, className, ...children) {
   const element = document.createElement(tagName);
@@ -60,7 +61,7 @@ export function addReservation([banner], title, explanation) {
 
 function createTransferBanner(configuration, { fields, outcome, detail }) {
   const { debtorAccount, creditorAccount, currency } = fields;
-  const { name: operation, paymentVerb, isCommand, describeEntry } = operations[fields.operation];
+  const { name: operation, isCommand, describeEntry } = operations[fields.operation];
   const formatMoney = (amountMinor) => formatAmount(configuration, amountMinor, currency);
   if (outcome === queuedOutcome) {
     const payment = `A payment of ${formatMoney(fields.amountMinor)} from ${debtorAccount} to ${creditorAccount}`;
@@ -68,15 +69,16 @@ function createTransferBanner(configuration, { fields, outcome, detail }) {
     return createBanner("open", "Open: queued, not settled", summary);
   }
   if (outcome !== 0) {
-    const request = paymentVerb
-      ? `${paymentVerb} ${formatMoney(fields.amountMinor)} from ${debtorAccount} to ${creditorAccount}`
-      : `${operation} ${debtorAccount}`;
+    const request =
+      operation === "transfer"
+        ? `pay ${formatMoney(fields.amountMinor)} from ${debtorAccount} to ${creditorAccount}`
+        : `${operation} ${debtorAccount}`;
     const verdict = `Rejected: ${rejectionReasons[outcome]}`;
     return createBanner("rejected", verdict, `The ledger refused to ${request}. This entry moved no money.`);
   }
   const summary = describeEntry({ ...fields, detail }, formatMoney);
   if (isCommand) return createBanner("neutral", "Applied", summary);
-  return createBanner("settled", paymentVerb ? "Settled" : "Recorded", summary);
+  return createBanner("settled", operation === "transfer" ? "Settled" : "Recorded", summary);
 }
 
 function listTransferRows(configuration, { fields, outcome, detail }) {
@@ -106,43 +108,20 @@ function createSignerList({ configuration, signers }) {
   return createElement("ul", "signers", ...items);
 }
 
-function describeKey(configuration, grants) {
-  const describeLimits = ({ currency, amountLimit, dailyLimit, approvalThreshold }) =>
-    Object.entries({
-      "each up to": amountLimit,
-      "daily up to": dailyLimit,
-      "approval above": approvalThreshold,
-    })
-      .filter(([, amount]) => amount !== null)
-      .map(([text, amount]) => `${text} ${formatAmount(configuration, amount, currency)}`);
-  const describeGrant = (grant) => {
-    const rights = [
-      ...roleNames.filter((name) => hasRole(grant, name)),
-      ...grant.limits.flatMap(describeLimits),
-    ];
-    return `key "${grant.name}" (${toBase64(grant.publicKey)}; ${rights.join(", ")})`;
-  };
-  return [...grants.map(describeGrant), "the configuration key"].join(", added by ");
-}
-
-function createEvidenceSection(evidence, isCheckpointMatched) {
-  const { leaf, payload, payloadVerdict, linkedCheckpoint, configuration, signerGrants, approverGrants } =
-    evidence;
+function createEvidenceSection({ leaf, payload, payloadVerdict, linkedCheckpoint }, isCheckpointMatched) {
   const source = isCheckpointMatched ? "your checkpoint" : "a checkpoint that the evidence itself supplies";
   const payloadElement = createElement("pre");
   appendVisibleBytes(payloadElement, payload);
   return [
     createElement("h3", "", `Authorised: signed by the key of ${leaf.body.fields.member}`),
     createDetailList([
-      ["Signer", signerGrants.length > 0 ? describeKey(configuration, signerGrants) : null],
-      ["Approver", approverGrants && describeKey(configuration, approverGrants)],
       ["Consistent with", linkedCheckpoint && `${source}, of ${linkedCheckpoint.index + 1n} entries`],
       ["Payload", payload.length > 0 ? payloadElement : "empty"],
       ...(payloadVerdict === "incomplete"
         ? [
             [
               "Not compared",
-              "The payload's agents, since the file omits the BICs of that time. Add the history file.",
+              "The payload's agents, since the file does not show which BICs apply. The history file may.",
             ],
           ]
         : []),

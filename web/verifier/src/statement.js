@@ -31,7 +31,7 @@ async function verifyBalance(verifier, receiptBytes) {
 }
 
 const isPaymentOf = (leaf, account) =>
-  (isSettled(leaf, "transfer") || isSettled(leaf, "return")) &&
+  isSettled(leaf, "transfer") &&
   [leaf.body.fields.debtorAccount, leaf.body.fields.creditorAccount].includes(account);
 
 const getSequence = ({ body }, account) =>

@@ -19,7 +19,7 @@ import {
   stripWhiteSpace,
   toHex,
 } from "./encoding.js";
-import { parseLeaf, readConfigurationCount } from "./leaf.js";
+import { parseLeaf } from "./leaf.js";
 
 export const receiptHeader = "c2sp.org/tlog-proof@v1";
 export const historyHeader = "lemark/history/v1";
@@ -27,6 +27,7 @@ export const recoveryHeader = "lemark/recovery/v1";
 const linkStart = /(?<=\n)(?=(?:c2sp\.org\/tlog-proof@v1|lemark\/recovery\/v1)\n)/;
 export const maxReceiptBytes = 16 << 20;
 const queueRulesVersion = 2;
+const maxClockSkewMicroseconds = 5_000_000n; // By which created_at can be ahead of the ledger time.
 const keyIdSize = 4;
 const maxSignatureLineCount = 100;
 
@@ -121,13 +122,14 @@ export class Verifier {
     return isExact ? configuration : null;
   }
 
-  // As findEntryConfiguration, but for a queued payment it is that of the opening event.
-  findOpeningConfiguration(receipt) {
-    const executing = this.findEntryConfiguration(receipt);
-    if (!executing || executing.rulesVersion < queueRulesVersion) return executing;
-    const count = readConfigurationCount(receipt.leaf.body);
-    if (count === null || count > executing.number + 1n) return null;
-    return this.findConfiguration(executing.number + 1n - count);
+  // Returns those before `executing` under which a queued payment can have opened, with null for an omitted one.
+  listOpeningConfigurations(executing, createdAt) {
+    return this.#proposals
+      .slice(1, this.#countThrough(executing.number))
+      .filter(({ configuration }) => configuration.rulesVersion >= queueRulesVersion)
+      .filter(({ entryTime }) => entryTime === undefined || entryTime >= createdAt - maxClockSkewMicroseconds)
+      .map(({ configuration }) => this.findConfiguration(configuration.number - 1n))
+      .filter((opening) => !opening || opening.rulesVersion >= queueRulesVersion);
   }
 
   isCreatedByRecovery(number) {
@@ -263,7 +265,7 @@ export class Verifier {
     const link = normalizeTextFile(text);
     const base = this.getLatestConfiguration();
     const isRecovery = link.startsWith(`${recoveryHeader}\n`);
-    let signedProposal, entryIndex;
+    let signedProposal, entryIndex, entryTime;
     if (isRecovery) {
       signedProposal = parseBase64("recovery link", link.slice(recoveryHeader.length + 1, -1));
     } else {
@@ -271,13 +273,13 @@ export class Verifier {
       if (leaf.kind !== "governance" || configuration !== base) {
         throw new Error(`the link is not a governance entry of configuration ${base.number}`);
       }
-      [signedProposal, entryIndex] = [leaf.body, leaf.index];
+      [signedProposal, entryIndex, entryTime] = [leaf.body, leaf.index, leaf.ledgerTime];
     }
     const proposal = await verifyProposal(this.getConfigurations(), signedProposal, isBaseExact);
     if (isRecovery !== (proposal.resumeCheckpoint !== null)) {
       throw new Error("a link has a resume checkpoint exactly if it is a recovery link");
     }
-    return { ...proposal, entryIndex };
+    return { ...proposal, entryIndex, entryTime };
   }
 
   // Returns the configuration that `checkpoint` names, unless a recovery has revoked the checkpoint.

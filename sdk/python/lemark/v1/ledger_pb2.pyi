@@ -6,12 +6,6 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 CANCELLING: PaymentState
 DESCRIPTOR: _descriptor.FileDescriptor
-KEY_STATE_ACTIVE: KeyState
-KEY_STATE_COMPROMISED: KeyState
-KEY_STATE_PAUSED: KeyState
-KEY_STATE_REVOKED: KeyState
-KEY_STATE_SUPERSEDED: KeyState
-KEY_STATE_UNSPECIFIED: KeyState
 NOT_OPEN: PaymentState
 PAUSED: PaymentState
 QUEUED: PaymentState
@@ -131,37 +125,26 @@ class ForkReport(_message.Message):
     def __init__(self, certificate: _Optional[_Union[Certificate, _Mapping]] = ..., proof: _Optional[_Union[ForkProof, _Mapping]] = ...) -> None: ...
 
 class GetBalanceRequest(_message.Message):
-    __slots__ = ["account", "currency", "earlier_index", "min_commit_index"]
+    __slots__ = ["account", "currency", "min_commit_index"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     CURRENCY_FIELD_NUMBER: _ClassVar[int]
-    EARLIER_INDEX_FIELD_NUMBER: _ClassVar[int]
     MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     account: str
     currency: str
-    earlier_index: int
     min_commit_index: int
-    def __init__(self, account: _Optional[str] = ..., currency: _Optional[str] = ..., min_commit_index: _Optional[int] = ..., earlier_index: _Optional[int] = ...) -> None: ...
+    def __init__(self, account: _Optional[str] = ..., currency: _Optional[str] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
 
 class GetBalanceResponse(_message.Message):
-    __slots__ = ["balance_minor", "commit_index", "debit_cap_minor", "earlier", "sequence"]
-    class Earlier(_message.Message):
-        __slots__ = ["balance_minor", "sequence"]
-        BALANCE_MINOR_FIELD_NUMBER: _ClassVar[int]
-        SEQUENCE_FIELD_NUMBER: _ClassVar[int]
-        balance_minor: int
-        sequence: int
-        def __init__(self, balance_minor: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
+    __slots__ = ["balance_minor", "commit_index", "debit_cap_minor", "sequence"]
     BALANCE_MINOR_FIELD_NUMBER: _ClassVar[int]
     COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     DEBIT_CAP_MINOR_FIELD_NUMBER: _ClassVar[int]
-    EARLIER_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     balance_minor: int
     commit_index: int
     debit_cap_minor: int
-    earlier: GetBalanceResponse.Earlier
     sequence: int
-    def __init__(self, balance_minor: _Optional[int] = ..., debit_cap_minor: _Optional[int] = ..., sequence: _Optional[int] = ..., commit_index: _Optional[int] = ..., earlier: _Optional[_Union[GetBalanceResponse.Earlier, _Mapping]] = ...) -> None: ...
+    def __init__(self, balance_minor: _Optional[int] = ..., debit_cap_minor: _Optional[int] = ..., sequence: _Optional[int] = ..., commit_index: _Optional[int] = ...) -> None: ...
 
 class GetConsistencyProofRequest(_message.Message):
     __slots__ = ["min_commit_index", "new_tree_size", "old_tree_size"]
@@ -200,12 +183,11 @@ class GetReplicaStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class GetReplicaStatusResponse(_message.Message):
-    __slots__ = ["commit_index", "configuration_number", "durable_index", "format_version", "frame_delay_us", "health_detail", "is_healthy", "is_upgraded", "last_checkpoint_index", "last_index", "leader_id", "queue_delay_us", "replica_id", "role", "term", "trace_event_count"]
+    __slots__ = ["commit_index", "configuration_number", "durable_index", "format_version", "health_detail", "is_healthy", "is_upgraded", "last_checkpoint_index", "last_index", "leader_id", "queue_delay_us", "replica_id", "role", "term", "trace_event_count"]
     COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
     DURABLE_INDEX_FIELD_NUMBER: _ClassVar[int]
     FORMAT_VERSION_FIELD_NUMBER: _ClassVar[int]
-    FRAME_DELAY_US_FIELD_NUMBER: _ClassVar[int]
     HEALTH_DETAIL_FIELD_NUMBER: _ClassVar[int]
     IS_HEALTHY_FIELD_NUMBER: _ClassVar[int]
     IS_UPGRADED_FIELD_NUMBER: _ClassVar[int]
@@ -221,7 +203,6 @@ class GetReplicaStatusResponse(_message.Message):
     configuration_number: int
     durable_index: int
     format_version: int
-    frame_delay_us: int
     health_detail: str
     is_healthy: bool
     is_upgraded: bool
@@ -233,25 +214,21 @@ class GetReplicaStatusResponse(_message.Message):
     role: str
     term: int
     trace_event_count: int
-    def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ..., format_version: _Optional[int] = ..., is_upgraded: bool = ..., queue_delay_us: _Optional[int] = ..., frame_delay_us: _Optional[int] = ...) -> None: ...
+    def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ..., format_version: _Optional[int] = ..., is_upgraded: bool = ..., queue_delay_us: _Optional[int] = ...) -> None: ...
 
 class GetSignedTransferRequest(_message.Message):
-    __slots__ = ["include_key_additions", "index", "min_commit_index"]
-    INCLUDE_KEY_ADDITIONS_FIELD_NUMBER: _ClassVar[int]
+    __slots__ = ["index", "min_commit_index"]
     INDEX_FIELD_NUMBER: _ClassVar[int]
     MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
-    include_key_additions: bool
     index: int
     min_commit_index: int
-    def __init__(self, index: _Optional[int] = ..., min_commit_index: _Optional[int] = ..., include_key_additions: bool = ...) -> None: ...
+    def __init__(self, index: _Optional[int] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
 
 class GetSignedTransferResponse(_message.Message):
-    __slots__ = ["batch_root", "commit_index", "condition", "key_additions", "key_certificates", "offset", "payload", "proof", "public_key", "receipt", "signature", "transfer_count"]
+    __slots__ = ["batch_root", "commit_index", "condition", "offset", "payload", "proof", "public_key", "receipt", "signature", "transfer_count"]
     BATCH_ROOT_FIELD_NUMBER: _ClassVar[int]
     COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     CONDITION_FIELD_NUMBER: _ClassVar[int]
-    KEY_ADDITIONS_FIELD_NUMBER: _ClassVar[int]
-    KEY_CERTIFICATES_FIELD_NUMBER: _ClassVar[int]
     OFFSET_FIELD_NUMBER: _ClassVar[int]
     PAYLOAD_FIELD_NUMBER: _ClassVar[int]
     PROOF_FIELD_NUMBER: _ClassVar[int]
@@ -262,8 +239,6 @@ class GetSignedTransferResponse(_message.Message):
     batch_root: bytes
     commit_index: int
     condition: bytes
-    key_additions: _containers.RepeatedCompositeFieldContainer[GetSignedTransferResponse]
-    key_certificates: _containers.RepeatedScalarFieldContainer[bytes]
     offset: int
     payload: bytes
     proof: _containers.RepeatedScalarFieldContainer[bytes]
@@ -271,7 +246,7 @@ class GetSignedTransferResponse(_message.Message):
     receipt: ReceiptRange
     signature: bytes
     transfer_count: int
-    def __init__(self, receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., payload: _Optional[bytes] = ..., public_key: _Optional[bytes] = ..., signature: _Optional[bytes] = ..., transfer_count: _Optional[int] = ..., batch_root: _Optional[bytes] = ..., offset: _Optional[int] = ..., proof: _Optional[_Iterable[bytes]] = ..., commit_index: _Optional[int] = ..., condition: _Optional[bytes] = ..., key_certificates: _Optional[_Iterable[bytes]] = ..., key_additions: _Optional[_Iterable[_Union[GetSignedTransferResponse, _Mapping]]] = ...) -> None: ...
+    def __init__(self, receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., payload: _Optional[bytes] = ..., public_key: _Optional[bytes] = ..., signature: _Optional[bytes] = ..., transfer_count: _Optional[int] = ..., batch_root: _Optional[bytes] = ..., offset: _Optional[int] = ..., proof: _Optional[_Iterable[bytes]] = ..., commit_index: _Optional[int] = ..., condition: _Optional[bytes] = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
     __slots__ = ["allow_stale_absence", "any_spelling", "first_use", "include_receipt", "min_commit_index", "reference", "transaction_id"]
@@ -322,72 +297,6 @@ class GetStatusResponse(_message.Message):
     status: GetStatusResponse.Status
     transaction_id: TransactionId
     def __init__(self, status: _Optional[_Union[GetStatusResponse.Status, str]] = ..., transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., commit_index: _Optional[int] = ..., payment_state: _Optional[_Union[PaymentState, str]] = ...) -> None: ...
-
-class ListAccountsRequest(_message.Message):
-    __slots__ = ["first_position", "max_count", "member", "min_commit_index"]
-    FIRST_POSITION_FIELD_NUMBER: _ClassVar[int]
-    MAX_COUNT_FIELD_NUMBER: _ClassVar[int]
-    MEMBER_FIELD_NUMBER: _ClassVar[int]
-    MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
-    first_position: int
-    max_count: int
-    member: str
-    min_commit_index: int
-    def __init__(self, member: _Optional[str] = ..., first_position: _Optional[int] = ..., max_count: _Optional[int] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
-
-class ListAccountsResponse(_message.Message):
-    __slots__ = ["accounts", "commit_index", "has_more", "next_position"]
-    class Account(_message.Message):
-        __slots__ = ["currency", "name", "position"]
-        CURRENCY_FIELD_NUMBER: _ClassVar[int]
-        NAME_FIELD_NUMBER: _ClassVar[int]
-        POSITION_FIELD_NUMBER: _ClassVar[int]
-        currency: str
-        name: str
-        position: int
-        def __init__(self, position: _Optional[int] = ..., name: _Optional[str] = ..., currency: _Optional[str] = ...) -> None: ...
-    ACCOUNTS_FIELD_NUMBER: _ClassVar[int]
-    COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
-    HAS_MORE_FIELD_NUMBER: _ClassVar[int]
-    NEXT_POSITION_FIELD_NUMBER: _ClassVar[int]
-    accounts: _containers.RepeatedCompositeFieldContainer[ListAccountsResponse.Account]
-    commit_index: int
-    has_more: bool
-    next_position: int
-    def __init__(self, accounts: _Optional[_Iterable[_Union[ListAccountsResponse.Account, _Mapping]]] = ..., next_position: _Optional[int] = ..., has_more: bool = ..., commit_index: _Optional[int] = ...) -> None: ...
-
-class ListKeysRequest(_message.Message):
-    __slots__ = ["after_index", "member", "min_commit_index"]
-    AFTER_INDEX_FIELD_NUMBER: _ClassVar[int]
-    MEMBER_FIELD_NUMBER: _ClassVar[int]
-    MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
-    after_index: int
-    member: str
-    min_commit_index: int
-    def __init__(self, member: _Optional[str] = ..., after_index: _Optional[int] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
-
-class ListKeysResponse(_message.Message):
-    __slots__ = ["commit_index", "has_more", "keys", "recovery_id"]
-    class Key(_message.Message):
-        __slots__ = ["certificate", "index", "revocation_index", "state"]
-        CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
-        INDEX_FIELD_NUMBER: _ClassVar[int]
-        REVOCATION_INDEX_FIELD_NUMBER: _ClassVar[int]
-        STATE_FIELD_NUMBER: _ClassVar[int]
-        certificate: bytes
-        index: int
-        revocation_index: int
-        state: KeyState
-        def __init__(self, certificate: _Optional[bytes] = ..., state: _Optional[_Union[KeyState, str]] = ..., index: _Optional[int] = ..., revocation_index: _Optional[int] = ...) -> None: ...
-    COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
-    HAS_MORE_FIELD_NUMBER: _ClassVar[int]
-    KEYS_FIELD_NUMBER: _ClassVar[int]
-    RECOVERY_ID_FIELD_NUMBER: _ClassVar[int]
-    commit_index: int
-    has_more: bool
-    keys: _containers.RepeatedCompositeFieldContainer[ListKeysResponse.Key]
-    recovery_id: int
-    def __init__(self, keys: _Optional[_Iterable[_Union[ListKeysResponse.Key, _Mapping]]] = ..., has_more: bool = ..., recovery_id: _Optional[int] = ..., commit_index: _Optional[int] = ...) -> None: ...
 
 class ListOpenPaymentsRequest(_message.Message):
     __slots__ = ["after_index", "max_count", "member", "min_commit_index"]
@@ -695,7 +604,4 @@ class WatchResponse(_message.Message):
     def __init__(self, receipts: _Optional[_Iterable[_Union[ReceiptRange, _Mapping]]] = ..., next_cursor: _Optional[int] = ..., commit_index: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class PaymentState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
-    __slots__ = []
-
-class KeyState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = []

@@ -1,1 +1,0 @@
-lemark_add_library(backup lemark_audit lemark_startup)

@@ -1,1 +1,0 @@
-lemark_add_library(reports lemark_payments lemark_client lemark_presentation)

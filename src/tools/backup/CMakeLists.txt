@@ -1,1 +1,0 @@
-lemark_add_commands(backup lemark_backup lemark_tools_cluster)

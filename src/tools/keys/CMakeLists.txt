@@ -1,1 +1,0 @@
-lemark_add_commands(keys lemark_payments lemark_tools_transfer lemark_tools_submit)
