@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(lemark VERSION 1.3.0 LANGUAGES C CXX)
+project(lemark VERSION 1.4.0 LANGUAGES C CXX)
 
 option(LEMARK_BUILD_TESTS "Build the tests, test programs and benchmarks" ON)
 option(CMAKE_UNITY_BUILD "Compile several sources of a module at once, which takes a third of the time" ON)

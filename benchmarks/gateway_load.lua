@@ -1,4 +1,5 @@
 -- wrk script for integrations.py. Arguments: token, created_at (or "none"), transfers per request.
+-- With the BICs of the debtor and the creditors as further arguments, a request is one pacs.008 instead of JSON.
 -- Every transfer has a new reference and 1 KB of payload, and must come back as settled.
 
 local threads = {}
@@ -9,7 +10,10 @@ function setup(thread)
 end
 
 function init(arguments)
-  headers = {["Authorization"] = "Bearer " .. arguments[1], ["Content-Type"] = "application/json"}
+  bics = {unpack(arguments, 4)}
+  headers = {["Authorization"] = "Bearer " .. arguments[1],
+             ["Content-Type"] = #bics > 0 and "application/xml" or "application/json"}
+  created_at = arguments[2]
   time_field = arguments[2] == "none" and "" or string.format('"created_at":"%s",', arguments[2])
   request_size = tonumber(arguments[3])
   sent_count, settled_count, failed_count = 0, 0, 0
@@ -18,21 +22,47 @@ function init(arguments)
   source:close()
 end
 
+local function draw_text(length)
+  local offset = math.random(#random_text - length)
+  return random_text:sub(offset, offset + length - 1)
+end
+
+local function format_party(name)
+  return string.format(
+    '<%s><Nm>Company %s</Nm><PstlAdr><StrtNm>Street %s</StrtNm><TwnNm>Town</TwnNm><Ctry>DE</Ctry></PstlAdr></%s>' ..
+    '<%sAcct><Id><IBAN>DE%020d</IBAN></Id></%sAcct>',
+    name, draw_text(8), draw_text(4), name, name, math.random(2 ^ 30), name)
+end
+
+local function format_pacs008()
+  sent_count = sent_count + 1
+  local id = string.format("%d-%d", thread_number, sent_count)
+  return string.format(
+    '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf><GrpHdr>' ..
+    '<MsgId>M%s</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>' ..
+    '</GrpHdr><CdtTrfTxInf><PmtId><EndToEndId>%s</EndToEndId><UETR>%08x-%04x-4%s-8%s-%s</UETR></PmtId>' ..
+    '<IntrBkSttlmAmt Ccy="EUR">%d.%02d</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>%s' ..
+    '<DbtrAgt><FinInstnId><BICFI>%s</BICFI></FinInstnId></DbtrAgt>' ..
+    '<CdtrAgt><FinInstnId><BICFI>%s</BICFI></FinInstnId></CdtrAgt>%s</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>',
+    id, created_at, id, sent_count, thread_number, draw_text(3), draw_text(3), draw_text(12), math.random(99),
+    math.random(99), format_party("Dbtr"), bics[1], bics[2 + sent_count % (#bics - 1)], format_party("Cdtr"))
+end
+
 function request()
+  if #bics > 0 then return wrk.format("POST", "/v1/transfers", headers, format_pacs008()) end
   local transfers = {}
   for index = 1, request_size do
     sent_count = sent_count + 1
-    local offset = math.random(#random_text - 1024)
     transfers[index] = string.format(
       '{"reference":"%d-%d",%s"creditor_account":"bank%02d","amount":"0.01","currency":"EUR","payload":"%s"}',
-      thread_number, sent_count, time_field, 2 + sent_count % 39, random_text:sub(offset, offset + 1023))
+      thread_number, sent_count, time_field, 2 + sent_count % 39, draw_text(1024))
   end
   local body = request_size == 1 and transfers[1] or "[" .. table.concat(transfers, ",") .. "]"
   return wrk.format("POST", "/v1/transfers", headers, body)
 end
 
 function response(status, _, body)
-  local _, count = body:gsub('"outcome":"settled"', "")
+  local _, count = body:gsub(#bics > 0 and "<TxSts>ACSC" or '"outcome":"settled"', "")
   settled_count = settled_count + count
   failed_count = failed_count + request_size - count
 end

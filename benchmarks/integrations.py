@@ -1,27 +1,32 @@
 #!/usr/bin/python3
-"""Measures `lemark submit`, the gateway, the Python client, feeds and statements  on 7 local replicas."""
+"""Measures `lemark submit`, the gateway, the Python client, feeds and statements on 7 local replicas."""
 
 import argparse
 import json
 import os
 import random
-import re
 import signal
 import subprocess
-import sys
 import time
-import tomllib
-import uuid
 from collections.abc import Callable
 from datetime import datetime, timezone
 from functools import partial
+from itertools import islice
 from pathlib import Path
 
 from harness.cluster import LEMARK, Cluster, start_cluster
-from harness.common import Report, create_parser, print_run, print_summary, run_json_command, summarize_runs
+from harness.common import (
+    Report,
+    create_parser,
+    import_client_package,
+    print_run,
+    print_summary,
+    run_json_command,
+    summarize_runs,
+)
+from harness.payment_files import CREDITOR_COUNT, create_reference, format_csv_rows, format_pacs008_parts
 
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
-CREDITOR_COUNT = 39
 
 
 def require_condition(condition: bool, description: str) -> None:
@@ -45,51 +50,14 @@ def read_balance(cluster: Cluster) -> Report:
     )
 
 
-def create_reference(index: int, options: argparse.Namespace) -> str:
-    return f"payment-{index}" if options.numbered_references else str(uuid.uuid4())
-
-
 def write_csv_file(cluster: Cluster, path: Path, amounts: list[int], options: argparse.Namespace) -> None:
-    created_at = datetime.now(timezone.utc).isoformat()
     with path.open("w") as file:
-        file.write("reference,created_at,debtor_account,creditor_account,amount,currency\n")
-        for index, amount in enumerate(amounts):
-            file.write(
-                f"{create_reference(index, options)},{created_at},bank01,bank{2 + index % CREDITOR_COUNT:02},"
-                f"{amount // 100}.{amount % 100:02},EUR\n"
-            )
+        file.writelines(format_csv_rows(amounts, options.numbered_references))
 
 
 def write_xml_file(cluster: Cluster, path: Path, amounts: list[int], options: argparse.Namespace) -> None:
-    bics = [
-        member["bic"] for member in tomllib.loads((cluster.directory / "genesis.toml").read_text())["members"]
-    ]
-
-    def format_party(name: str) -> str:
-        return (
-            f"<{name}><Nm>Company {random.getrandbits(24)}</Nm><PstlAdr>"
-            f"<StrtNm>Street {random.getrandbits(12)}</StrtNm>"
-            f"<TwnNm>Town</TwnNm><Ctry>DE</Ctry></PstlAdr></{name}>"
-            f"<{name}Acct><Id><IBAN>DE{random.getrandbits(64):020}</IBAN></Id></{name}Acct>"
-        )
-
     with path.open("w") as file:
-        file.write(
-            '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf><GrpHdr>'
-            f"<MsgId>M</MsgId><CreDtTm>{datetime.now(timezone.utc).isoformat()}</CreDtTm>"
-            f"<NbOfTxs>{len(amounts)}</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\n"
-        )
-        for index, amount in enumerate(amounts):
-            file.write(
-                f"<CdtTrfTxInf><PmtId><EndToEndId>{index}</EndToEndId><UETR>{uuid.uuid4()}</UETR></PmtId>"
-                f'<IntrBkSttlmAmt Ccy="EUR">{amount // 100}.{amount % 100:02}</IntrBkSttlmAmt>'
-                "<ChrgBr>SLEV</ChrgBr>"
-                f"{format_party('Dbtr')}<DbtrAgt><FinInstnId><BICFI>{bics[0]}</BICFI></FinInstnId></DbtrAgt>"
-                f"<CdtrAgt><FinInstnId><BICFI>{bics[1 + index % CREDITOR_COUNT]}</BICFI>"
-                "</FinInstnId></CdtrAgt>"
-                f"{format_party('Cdtr')}</CdtTrfTxInf>\n"
-            )
-        file.write("</FIToFICstmrCdtTrf></Document>\n")
+        file.writelines(format_pacs008_parts(cluster.list_bics(), amounts))
 
 
 def run_with_peak_memory(command: list[object]) -> tuple[Report, int]:
@@ -161,58 +129,28 @@ def move_key_to_slow_token(cluster: Cluster, delay_ms: int) -> Path:
     subprocess.check_output(["softhsm2-util", "--init-token", *token_options])
     module_path = LEMARK.with_name("libslow_token.so")
     uri = f"pkcs11:token=bank01;object=key?module-path={module_path}&pin-source={directory / 'pin'}"
-    public_path, proposal_path = directory / "public.toml", directory / "proposal.toml"
+    public_path = directory / "public.toml"
     subprocess.check_output(
         [str(LEMARK), "keygen", "member", "--name", "bank01", "--key", uri, "--output", str(public_path)]
     )
-    cluster.run_command("governance", "propose", "--rotate-key", public_path, "--output", proposal_path)
-    for governor in ("governor1", "governor2"):
-        cluster.run_command("governance", "sign", proposal_path, "--as", governor)
-    cluster.run_command("governance", "submit", proposal_path)
+    cluster.change_configuration("--rotate-key", public_path)
     config_text = f'genesis = "genesis.toml"\nname = "bank01"\nkey = "{uri}"\nstate_directory = "state"\n'
     (directory / "bank01.toml").write_text(config_text)
     return directory / "bank01.toml"
 
 
 def measure_gateway(cluster: Cluster, options: argparse.Namespace) -> Report:
-    token_path = cluster.directory / "token"
-    ledger_option = ["--directory", cluster.directory]
+    config_path = None
     if options.token_delay_ms is not None:
-        ledger_option = ["--config", move_key_to_slow_token(cluster, options.token_delay_ms)]
-    command = [
-        LEMARK,
-        "gateway",
-        *ledger_option,
-        "--member",
-        "bank01",
-        "--token-file",
-        token_path,
-        "--port",
-        0,
-    ]
-    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as gateway:
-        try:
-            assert gateway.stdout is not None
-            (url,) = re.findall("http://[^,]+", gateway.stdout.readline())
-            created_at = "none" if options.omit_time else datetime.now(timezone.utc).isoformat()
-            load = [
-                "wrk",
-                "-t4",
-                f"-c{options.connections}",
-                f"-d{options.duration:.0f}",
-                "--timeout",
-                "30",
-                "-s",
-                BENCHMARK_DIRECTORY / "gateway_load.lua",
-                url,
-                "--",
-                token_path.read_text().strip(),
-                created_at,
-                options.request_size,
-            ]
-            report: Report = json.loads(subprocess.check_output(list(map(str, load))).splitlines()[-1])
-        finally:
-            gateway.terminate()
+        config_path = move_key_to_slow_token(cluster, options.token_delay_ms)
+    with cluster.start_gateway(config_path) as (address, token):
+        created_at = "none" if options.omit_time else datetime.now(timezone.utc).isoformat()
+        load = ["wrk", f"-t{min(options.connections, 4)}", f"-c{options.connections}",
+                f"-d{options.duration:.0f}", "--timeout", "30",
+                "-s", BENCHMARK_DIRECTORY / "gateway_load.lua", f"http://{address}",
+                "--", token, created_at, options.request_size,
+                *(cluster.list_bics()[: 1 + CREDITOR_COUNT] if options.pacs008 else ())]
+        report: Report = json.loads(subprocess.check_output(list(map(str, load))).splitlines()[-1])
     # Requests that were unanswered at the end may have settled too.
     require_condition(
         report["settled_count"] <= read_balance(cluster)["sequence"] <= report["sent_count"],
@@ -222,13 +160,11 @@ def measure_gateway(cluster: Cluster, options: argparse.Namespace) -> Report:
 
 
 def measure_python(cluster: Cluster, options: argparse.Namespace) -> Report:
-    sys.path.insert(0, str(BENCHMARK_DIRECTORY.parent / "sdk/python"))
-    import lemark
-
+    lemark = import_client_package()
     created_at = datetime.now(timezone.utc)
     transfers = [
         lemark.Transfer(
-            create_reference(index, options),
+            create_reference(index, options.numbered_references),
             "bank01",
             f"bank{2 + index % CREDITOR_COUNT:02}",
             1,
@@ -247,6 +183,8 @@ def measure_python(cluster: Cluster, options: argparse.Namespace) -> Report:
             future.result() for future in list(map(client.submit_transfer_async, transfers[half_count:]))
         ]
         end_time = time.monotonic()
+        receipt_count = sum(1 for _ in islice(client.watch_transfers(), len(transfers)))
+        feed_seconds = time.monotonic() - end_time
     require_condition(
         all(answer.is_settled for answer in answers) and read_balance(cluster)["sequence"] == len(transfers),
         "each transfer is paid once",
@@ -254,6 +192,7 @@ def measure_python(cluster: Cluster, options: argparse.Namespace) -> Report:
     return {
         "list_transfers_per_second": half_count / (middle_time - start_time),
         "async_transfers_per_second": half_count / (end_time - middle_time),
+        "feed_entries_per_second": receipt_count / feed_seconds,
     }
 
 
@@ -314,12 +253,14 @@ def main() -> None:
     )
     parser.add_argument("--connections", type=int, default=1024, help="gateway: HTTP connections of wrk")
     parser.add_argument("--request-size", type=int, default=1, help="gateway: transfers per request")
+    parser.add_argument("--pacs008", action="store_true", help="gateway: one pacs.008 per request, not JSON")
+    parser.add_argument("--members", type=int, default=40, help="at least 40")
     parser.add_argument("--omit-time", action="store_true", help="gateway: send no created_at")
     parser.add_argument("--token-delay-ms", type=int, help="gateway: sign on SoftHSM, with this added delay")
     options = parser.parse_args()
     runs = []
     for _ in range(options.runs):
-        with start_cluster() as cluster:
+        with start_cluster(options=("--members", options.members)) as cluster:
             runs.append(CASES[options.case](cluster, options))
         print_run(options.case, runs[-1])
     rates = [key for key in runs[0] if key.endswith("per_second")]

@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its
-time. [docs/](../docs/architecture.md) describes the current product.
+time. [docs/](../docs/architecture.md) describes the current product. Some entries end with "Rules in release 1.3.0": the thresholds and cases that the manual leaves to maintainers.
+[The bugs](bugs.md) have an index of their own. [unreleased-features](unreleased-features.md) lists the entries whose code is only in the history.
 
 ## Data path
 
@@ -47,6 +48,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [ledger-time-by-vote](ledger-time-by-vote.md) | One rule for ledger time, deadlines while it lags, and confirmed time across a recovery |
 | [reconfiguration](reconfiguration.md) | Changing the voters, and the configuration history |
 | [many-members](many-members.md) | Polls, signature tables and the history file with 2,000 members |
+| [history-cache](history-cache.md) | A command's start after many governance changes |
 | [governance-over-years](governance-over-years.md) | Small evidence, links outside the manifest, and reused replica IDs |
 | [tls-identity](tls-identity.md) | TLS identity without a CA |
 | [name-resolution](name-resolution.md) | Peer names and idle connections |
@@ -67,6 +69,9 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [storage-identity](storage-identity.md) | Detecting wrong archives and directories |
 | [hung-storage](hung-storage.md) | Archives and disks that do not respond |
 | [liquidity-queue](liquidity-queue.md) | Open payments, a scheduler without hidden state, and netting |
+| [returns-and-recalls](returns-and-recalls.md) | A return proves its original with a receipt, and only partial returns use memory |
+| [delegated-keys](delegated-keys.md) | Several keys per member, their offline proof, and four eyes with one token per file |
+| [configuration-count-in-salts](configuration-count-in-salts.md) | How a final leaf shows the configuration of its opening, for exact payload verdicts |
 | [open-payments-in-clients](open-payments-in-clients.md) | What changes once a receipt need not be final |
 | [one-file-per-operation](one-file-per-operation.md) | Operations in one table, and undo and snapshots written once for all state tables |
 | [memory-corruption](memory-corruption.md) | Checksums of the state in memory |
@@ -82,7 +87,13 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [client-origins](client-origins.md) | How a client selects a replica |
 | [client-streams](client-streams.md) | How the libraries send checked transfers, and keep their signed order |
 | [paused-streams](paused-streams.md) | Pausing streams instead of refusing requests, which failed |
+| [replica-thread](replica-thread.md) | What wakeups, intervals and sends cost, and what limits the leader |
+| [stolen-time](stolen-time.md) | Why the leader leaves a machine whose hypervisor withholds its processors |
 | [three-sites](three-sites.md) | What limits real payments on separate machines |
+| [where-the-time-goes](where-the-time-goes.md) | The stages of a transfer beside their limits, and why the slowest are slow |
+| [slow-origins](slow-origins.md) | Clients leave an origin that is short of CPU |
+| [shared-requests](shared-requests.md) | What a backlog waits for: copies and polls across clients, paced reads, and the origins' shares |
+| [credits-and-balances](credits-and-balances.md) | Credits that cover slow commits, and confirming a busy balance from memory |
 | [client-flow-control](client-flow-control.md) | The clients' window, gradual moves, open read attempts and the cost of the load generator |
 | [client-batching](client-batching.md) | When the client library sends a batch |
 | [request-cost](request-cost.md) | CPU time and packets of one request, a reconnect storm, and why TLS records and signing stay with libraries |
@@ -98,12 +109,15 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [payment-fields-and-resends](payment-fields-and-resends.md) | Which ISO 20022 fields are honoured, and what counts as a resend |
 | [member-feeds](member-feeds.md) | Feeds and statements |
 | [push-feeds](push-feeds.md) | Pushed feeds |
+| [postgres-export](postgres-export.md) | Exporting each entry exactly once, and counting rejections |
 | [state-across-recovery](state-across-recovery.md) | Cursors and receipts from before a disaster recovery |
 | [receipt-formats](receipt-formats.md) | Hashing and encoding of transfers |
 | [proof-confidentiality](proof-confidentiality.md) | Hiding other payments from the holder of a proof |
 | [verifier-rules](verifier-rules.md) | One set of rules for three verifiers |
 | [outside-programs](outside-programs.md) | Load balancers, gRPC clients, schemas and mails; governance with thousands of members |
 | [safe-defaults](safe-defaults.md) | Safe defaults of the scripts and the command line |
+| [gateway-reports](gateway-reports.md) | Statements, the account list and camt.054 over HTTP, and load balancers |
+| [java-library](java-library.md) | A client of the gateway that believes only receipts |
 
 ## Speed
 
@@ -112,6 +126,8 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [bank-traffic](bank-traffic.md) | Measuring what banks send, on several sites |
 | [baseline](baseline.md) | The first complete, untuned version |
 | [release-figures](release-figures.md) | Every figure of release 1.0.0, with its hosts and commits |
+| [figures-of-1.1.0](figures-of-1.1.0.md) | The one-host figures of release 1.1.0 |
+| [interface-speed](interface-speed.md) | Files, the gateway, Python and the audit in 1.3.0, and what still limits them |
 | [one-host-comparison](one-host-comparison.md) | The new data path against 1.0.0 on one host, and a misbehaving member |
 | [throughput](throughput.md) | The first tuning of throughput and latency |
 | [write-path-cost](write-path-cost.md) | The write path's CPU cost |
@@ -122,10 +138,12 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [transfer-cost](transfer-cost.md) | The cost of one transfer on each replica |
 | [execution-speed](execution-speed.md) | The cost of executing a transfer |
 | [execution-thread](execution-thread.md) | Moving work off the replica thread |
+| [serial-time-of-a-payment](serial-time-of-a-payment.md) | The cache misses of a payment with a UUID and an identity |
 | [audit-speed](audit-speed.md) | The speed of auditing one directory |
 | [finality-across-recovery](finality-across-recovery.md) | Which final answers a disaster recovery can keep, and who confirms its time |
 | [recovery-epochs](recovery-epochs.md) | Ordering disaster recoveries, and selecting a branch and its keys |
 | [lost-ranges](lost-ranges.md) | Continuing without entries that a disaster has destroyed |
+| [online-backups](online-backups.md) | Incremental backups of a running replica |
 | [recovery-drills](recovery-drills.md) | Drills, and recoveries that a verifier did not know |
 | [audit-age](audit-age.md) | Audits and recoveries of an old ledger, and the execution model |
 
@@ -154,323 +172,12 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [violation-attribution](violation-attribution.md) | Which replica a violation is charged to |
 | [overlapping-faults](overlapping-faults.md) | Overlapping faults, a power loss of real processes, and ThreadSanitizer's suppressions |
 | [relaxed-tests](relaxed-tests.md) | The strict forms of six relaxed tests |
-| [final-check](final-check.md) | The counts of the final check, and what it left open |
+| [final-check](final-check.md), [final-check-of-release-130](final-check-of-release-130.md) | The counts of the final checks of releases 1.2.0 and 1.3.0, and what they left open |
 | [changed-tests](changed-tests.md) | Independent checks of the tests that fixes have changed |
 | [changed-tests-of-version-4](changed-tests-of-version-4.md) | An independent review of the fault tests that changed since release 1.2.0 |
 | [changed-tests-of-flow-control](changed-tests-of-flow-control.md) | An independent review of later changes of tests, and of the removed known issues |
+| [changed-tests-of-release-130](changed-tests-of-release-130.md) | An independent review of the last changes of tests before release 1.3.0, and the checks that were restored |
 | [changed-tests-of-the-data-path](changed-tests-of-the-data-path.md) | An independent review of the tests that changed with paused streams and the liquidity queue, and of the AVX2 field multiplication |
 | [earlier-bug-scripts](earlier-bug-scripts.md) | Which reproductions of earlier bugs pass, and why the others end in their setup |
 | [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 | [fast-ci](fast-ci.md) | A shorter CI |
-
-## Bugs
-
-Each entry records one bug of release 1.1.0, or of a later fix: who found it, how it showed, its cause, the fix with the attempts that failed, its cost, and its test.
-[cost-of-version-3](cost-of-version-3.md) times the fixes together.
-
-### Storage, rollbacks and upgrades
-
-| Entry | Bug |
-|---|---|
-| [bad-snapshot-discards-log](bug-bad-snapshot-discards-log.md) | One bad snapshot piece cost a replica its intact log |
-| [conditional-batch-during-upgrade](bug-conditional-batch-during-upgrade.md) | An upgraded follower sent release 1.0.0 a message that it cannot read |
-| [damage-in-two-log-files](bug-damage-in-two-log-files.md) | Damage in two log files made a start fail |
-| [lone-replica-confirmed-itself](bug-lone-replica-confirmed-itself.md) | A ledger's only replica confirmed itself |
-| [older-build-destroys-log](bug-older-build-destroys-log.md) | An older build started on an upgraded ledger, and destroyed its log and signer state |
-| [outdated-volatile-record](bug-outdated-volatile-record.md) | A volatile record that had missed saves confirmed a reverted state |
-| [reverted-to-earlier-build](bug-reverted-to-earlier-build.md) | A machine that was reverted to an earlier build counted in quorums |
-| [signer-rollback](bug-signer-rollback.md) | A replica that was rolled back in place voted at once |
-| [snapshot-build-in-replay](bug-snapshot-build-in-replay.md) | A snapshot build at the end of the replay stopped every start |
-| [snapshot-without-version](bug-snapshot-without-version.md) | A replica with only a snapshot assumed format version 1 |
-| [split-format-view](bug-split-format-view.md) | A follower used format version 2 before its leader |
-| [unchecked-start](bug-unchecked-start.md) | A start neither synced nor checked the files that it found |
-| [unreadable-block](bug-unreadable-block.md) | An unreadable block or a full copy-on-write disk stopped a replica without a repair or a message |
-| [full-disks-stop-reads](bug-full-disks-stop-reads.md) | A frame that a majority had no space for stopped all reads (partly open) |
-
-### History and archives
-
-| Entry | Bug |
-|---|---|
-| [adjacent-damaged-manifests](bug-adjacent-damaged-manifests.md) | Two adjacent damaged manifests were never rebuilt from the log |
-| [adoption-blocks-new-volume](bug-adoption-blocks-new-volume.md) | Adopting a new bucket made a replica refuse its new volume |
-| [altered-history-spreads](bug-altered-history-spreads.md) | An edit on one host's disk spread to a correct replica |
-| [archive-fault-outlasts-itself](bug-archive-fault-outlasts-itself.md) | One archive's fault stopped starts and feeds, or outlasted its repair |
-| [backfill-under-message-loss](bug-backfill-under-message-loss.md) | Lost messages slow a backfill |
-| [btrfs-clone-counts](bug-btrfs-clone-counts.md) | A block-level clone of a Btrfs archive counted as the archive |
-| [clone-test-keeps-mount](bug-clone-test-keeps-mount.md) | The test of a cloned Btrfs archive failed now and then |
-| [certification-stops](bug-certification-stops.md) | After a rolling restart, the certified catalog stopped growing |
-| [eviction-after-note](bug-eviction-after-note.md) | A replica evicted the last good copy because of another replica's note |
-| [indexer-without-certificate](bug-indexer-without-certificate.md) | A replica crashed while it indexed skipped commits |
-| [late-archive-write](bug-late-archive-write.md) | A write that had timed out overwrote another archived object |
-| [sealing-delay-fills-disk](bug-sealing-delay-fills-disk.md) | Delayed segments filled a disk's reserve |
-| [local-error-ends-backfill](bug-local-error-ends-backfill.md) | A local disk error counted as a lost archive object |
-| [outage-stops-uploads](bug-outage-stops-uploads.md) | One archive's outage stopped the uploads to the other |
-| [reference-check-reads-archive](bug-reference-check-reads-archive.md) | The check of references read catalog pages from the archives |
-| [refill-ends-with-replicas](bug-refill-ends-with-replicas.md) | A pending refill ended with the replicas that held it |
-| [refill-stalls](bug-refill-stalls.md) | One outage or one unreadable segment stopped the refill of a new archive |
-| [refill-starves-uploads](bug-refill-starves-uploads.md) | A refill made uploads fall behind |
-| [removed-catalog-file](bug-removed-catalog-file.md) | A catalog file that was removed from a running replica stopped its sealing |
-| [replaced-archive-never-filled](bug-replaced-archive-never-filled.md) | Scrubbing never returned to old segments, so a replaced archive stayed incomplete |
-| [s3-listing-and-retries](bug-s3-listing-and-retries.md) | An empty page ended an S3 listing, and some transient failures were not retried |
-| [single-copy-certified](bug-single-copy-certified.md) | The catalog certified segments that one archive held, and adoption trimmed the log unverified |
-| [skipped-history-on-idle-ledger](bug-skipped-history-on-idle-ledger.md) | An idle replica never indexed the commits that it had skipped |
-| [undated-bucket-not-filled](bug-undated-bucket-not-filled.md) | An upgrade did not fill a bucket whose server sends no `Last-Modified` |
-| [unreadable-receipt-lead](bug-unreadable-receipt-lead.md) | One receipt seemed unreadable after the loss of one archive |
-| [unreadable-s3-object](bug-unreadable-s3-object.md) | An object that its S3 server refused to serve was never repaired |
-| [uploader-confirms-own-edit](bug-uploader-confirms-own-edit.md) | A host confirmed the edited segment that it had uploaded |
-| [uploads-out-of-order](bug-uploads-out-of-order.md) | Archives had temporary gaps under plain load |
-| [wrong-storage-counted](bug-wrong-storage-counted.md) | A bare mount point, a copy of an archive or a scratch bucket counted as a copy |
-
-### Disaster recovery and audit
-
-| Entry | Bug |
-|---|---|
-| [audit-lost-entries](bug-audit-lost-entries.md) | The audit misjudged whether a directory had lost entries |
-| [audit-of-archives](bug-audit-of-archives.md) | The audit did not verify `--archive`, and let it hide a rollback |
-| [backup-with-gap-valid](bug-backup-with-gap-valid.md) | The audit called a backup with a gap in its log `VALID` |
-| [damage-read-as-end](bug-damage-read-as-end.md) | Recovery and audit took damage for the end of the ledger |
-| [discarded-reference-tables](bug-discarded-reference-tables.md) | After a recovery, a replica adopted reference tables of discarded entries |
-| [disk-excuses-lost-frames](bug-disk-excuses-lost-frames.md) | A disk without a segment excused its loss in an archive |
-| [expiry-after-recovery](bug-expiry-after-recovery.md) | An expired transfer executed after a disaster recovery |
-| [guard-fails-resumed-audit](bug-guard-fails-resumed-audit.md) | A resumed audit failed every replica during an upgrade |
-| [ids-across-recovery](bug-ids-across-recovery.md) | Transaction IDs across a disaster recovery |
-| [lost-and-found](bug-lost-and-found.md) | Audit and recovery failed on the root of an ext4 volume |
-| [recovery-drops-unreached-snapshot](bug-recovery-drops-unreached-snapshot.md) | A recovery dropped a snapshot that the archives did not reach |
-| [recovery-across-unarchived-gap](bug-recovery-across-unarchived-gap.md) | A recovery across one lost frame served no entry before the snapshot |
-| [recovery-ignores-certified-catalog](bug-recovery-ignores-certified-catalog.md) | A recovery listed no loss although a certified catalog proved one |
-| [snapshot-path-hides-catalog](bug-snapshot-path-hides-catalog.md) | A recovery ignored the catalog beside a snapshot directory |
-| [recovery-drops-pending-change](bug-recovery-drops-pending-change.md) | A recovery kept the governance entry of a freeze, but dropped the freeze |
-| [recovery-repeats-superseded-change](bug-recovery-repeats-superseded-change.md) | A recovery preferred an uncommitted key rotation to the committed one |
-| [recovery-drops-changes-of-snapshot](bug-recovery-drops-changes-of-snapshot.md) | A recovery dropped a freeze that only an unreached snapshot showed |
-| [audit-skips-symbolic-links](bug-audit-skips-symbolic-links.md) | Audit and recovery skipped what was behind a symbolic link |
-| [recovery-skips-disk-beside-log](bug-recovery-skips-disk-beside-log.md) | Audit and recovery skipped a source beside an unrelated `log` directory |
-| [archive-read-on-wrong-branch](bug-archive-read-on-wrong-branch.md) | Audit and recovery followed the wrong branch of an archive |
-| [second-recovery-revives-rotated-key](bug-second-recovery-revives-rotated-key.md) | A second recovery revived a rotated key and a removed auditor |
-| [recovery-copies-revoked-certificate](bug-recovery-copies-revoked-certificate.md) | A recovery copied a snapshot whose certificate an earlier one had revoked |
-| [outdated-history-of-recovery](bug-outdated-history-of-recovery.md) | With an outdated history, `recovery prepare` resumed on a discarded branch |
-| [regressions-of-branch-selection](bug-regressions-of-branch-selection.md) | The fixes for repeated recoveries chose a wrong branch or key, and refused intact files |
-| [audit-of-discarded-recovery](bug-audit-of-discarded-recovery.md) | The audit fails an intact disk of a discarded recovery |
-| [recovery-skips-sources](bug-recovery-skips-sources.md) | Audit and recovery skipped a source below a name of 13 digits |
-| [backfill-drops-started-segments](bug-backfill-drops-started-segments.md) | A backfill never installed the segments after a lost one |
-| [recovery-ignores-newer-manifests](bug-recovery-ignores-newer-manifests.md) | A second recovery across a gap ignored every manifest |
-| [lost-segment-stops-payments](bug-lost-segment-stops-payments.md) | After a recovery without one old segment, no payment with a UUID settled |
-| [overlapping-backup-valid](bug-overlapping-backup-valid.md) | The audit called a backup `VALID` from which no ledger could start |
-| [recovery-by-first-release](bug-recovery-by-first-release.md) | Every entry after a recovery by release 1.0.0 counted as discarded |
-| [recovery-leaves-archive-empty](bug-recovery-leaves-archive-empty.md) | After a disaster recovery, a replaced archive stayed incomplete |
-| [recovery-misses-other-branch](bug-recovery-misses-other-branch.md) | A recovery overlooked proof of another branch |
-| [recovery-revives-revoked-key](bug-recovery-revives-revoked-key.md) | A disaster recovery brought a revoked key back |
-| [recovery-trusts-archive](bug-recovery-trusts-archive.md) | A recovery left entries to a corrupt archive copy |
-| [restore-over-existing-files](bug-restore-over-existing-files.md) | Backups were `INVALID` after a restore over a directory that was not empty |
-| [state-from-before-recovery](bug-state-from-before-recovery.md) | Keys, disks and proofs from before a disaster recovery |
-| [stale-tail-replaces-damage](bug-stale-tail-replaces-damage.md) | A deposed leader's tail passed as the copy of damaged records |
-
-### Payment files and resends
-
-| Entry | Bug |
-|---|---|
-| [csv-comma-before-reference](bug-csv-comma-before-reference.md) | An unquoted comma in an amount paid a wrong amount |
-| [csv-zero-block](bug-csv-zero-block.md) | A block of zero bytes hid rows of a CSV file |
-| [csv-moved-value-date](bug-csv-moved-value-date.md) | A row without its empty payload settled before its value date |
-| [csv-compact-date-in-short-row](bug-csv-compact-date-in-short-row.md) | A short row with the date `31JAN2099` settled before that date |
-| [csv-invoice-number-refused-as-date](bug-csv-invoice-number-refused-as-date.md) | A short row with the payload `MAR123456` was refused |
-| [octal-options](bug-octal-options.md) | An option with a leading zero was read as octal |
-| [csv-error-value-as-reference](bug-csv-error-value-as-reference.md) | A spreadsheet's error value settled as a reference |
-| [database-failure-after-opening](bug-database-failure-after-opening.md) | A database that failed after opening stopped payment files |
-| [final-status-of-resend-changes](bug-final-status-of-resend-changes.md) | The final status of a resend changed |
-| [flagged-messages-block-gateway](bug-flagged-messages-block-gateway.md) | Flagged messages stopped a gateway's payment files for minutes |
-| [flagged-rerun-of-unpaid-file](bug-flagged-rerun-of-unpaid-file.md) | The flagged rerun of an unpaid file pays only one of its similar messages |
-| [flagged-resend-after-incomplete-search](bug-flagged-resend-after-incomplete-search.md) | On a busy account, a flagged resend paid twice |
-| [one-entry-twice-in-report](bug-one-entry-twice-in-report.md) | Two transactions of one message got `ACSC` with one entry |
-| [forged-alias-entry](bug-forged-alias-entry.md) | A payer made another party's lookup report an unpaid reference as settled |
-| [full-state-directory](bug-full-state-directory.md) | A full disk under the state directory stopped every command |
-| [gateway-healthy-with-one-replica](bug-gateway-healthy-with-one-replica.md) | The gateway was healthy while its reads failed |
-| [journal-receipt-of-other-transfer](bug-journal-receipt-of-other-transfer.md) | A rerun gave a transfer the saved receipt of another |
-| [one-row-fails-paid-file](bug-one-row-fails-paid-file.md) | One row's permanent error hid the payments of its file |
-| [original-after-its-resend](bug-original-after-its-resend.md) | An original paid again after its flagged resend |
-| [original-beyond-the-search](bug-original-beyond-the-search.md) | A resend paid again if its original preceded the search |
-| [own-retry-of-file](bug-own-retry-of-file.md) | The first run of a file reported its own payments as replays |
-| [payment-file-parsers](bug-payment-file-parsers.md) | Payment files were read as other payments |
-| [payment-in-flight-at-recovery](bug-payment-in-flight-at-recovery.md) | A payment in flight at a recovery paid beside its resend |
-| [placeholder-message-id-with-other-creditor](bug-placeholder-message-id-with-other-creditor.md) | With the `MsgId` `NONREF`, a resend with a corrected creditor paid twice |
-| [receipt-files-not-synced](bug-receipt-files-not-synced.md) | After a power loss, a complete report had empty receipt files |
-| [rejected-row-of-suspended-member](bug-rejected-row-of-suspended-member.md) | A CSV row that was reported as AM05 was paid by a rerun |
-| [rerun-after-governance](bug-rerun-after-governance.md) | A paid file could not be rerun after a branch's admission or a suspension |
-| [resend-beside-executable-refusal](bug-resend-beside-executable-refusal.md) | A resend paid twice beside a refused resend with another date |
-| [resend-beside-new-doubtful-match](bug-resend-beside-new-doubtful-match.md) | A settled resend got AM05 beside a transaction that resembled its original |
-| [resend-beside-original-with-other-date](bug-resend-beside-original-with-other-date.md) | An expired original hid its settled resend from that resend's copy |
-| [resend-beside-refused-transaction](bug-resend-beside-refused-transaction.md) | A resend paid twice beside a transaction that had got AM05 |
-| [resend-comparisons](bug-resend-comparisons.md) | Flagged resends got a sibling's receipt, or were refused |
-| [resend-date-under-original-message-id](bug-resend-date-under-original-message-id.md) | A resend under its expired original's `MsgId` left no record of its date |
-| [resend-from-another-host](bug-resend-from-another-host.md) | A resend from another host paid twice |
-| [resend-identity](bug-resend-identity.md) | ISO 20022 resends paid twice, or got another payment's answer |
-| [resend-of-renewed-transaction-id](bug-resend-of-renewed-transaction-id.md) | A resend paid twice if an expired attempt of its original had another `TxId` |
-| [resend-paired-with-other-creditor](bug-resend-paired-with-other-creditor.md) | A resend was paired with an equal transaction of another creditor |
-| [resends-across-recovery](bug-resends-across-recovery.md) | Resends paid twice after a disaster recovery |
-| [revoked-copies-cancel-each-other](bug-revoked-copies-cancel-each-other.md) | After a recovery, two flagged copies cancelled each other |
-| [revoked-receipts-in-other-journal](bug-revoked-receipts-in-other-journal.md) | A rerun under a new key named no revoked transfer |
-| [search-from-index-forgotten](bug-search-from-index-forgotten.md) | `--search-from-index` did not hold for later runs |
-| [sibling-claims-original](bug-sibling-claims-original.md) | A resend with a new date paid twice beside another payment with equal values |
-| [flagged-message-quadratic](bug-flagged-message-quadratic.md) | One recurring payment made the time of a flagged message quadratic |
-| [status-after-expired-doubtful-resend](bug-status-after-expired-doubtful-resend.md) | A paid resend had the status `unknown` after an attempt had got DT01 |
-| [status-of-late-uuid-resend](bug-status-of-late-uuid-resend.md) | A settled UUID had the status `expired` |
-| [status-of-resend-without-uetr](bug-status-of-resend-without-uetr.md) | The status of a resend without its UETR went from `expired` to `committed` |
-| [submit-across-recovery](bug-submit-across-recovery.md) | A run that spanned a disaster recovery reported revoked transfers as settled |
-| [submit-claims-unsent-resend](bug-submit-claims-unsent-resend.md) | `submit` claimed to have resent another file's revoked transfer |
-| [two-unused-references](bug-two-unused-references.md) | A payment with two references without an entry paid under both |
-| [uetr-of-resend-pays](bug-uetr-of-resend-pays.md) | The UETR of a resend paid again from another host |
-
-### Clients and requests
-
-| Entry | Bug |
-|---|---|
-| [abandoned-batch-in-transit](bug-abandoned-batch-in-transit.md) | An abandoned batch executed after its limit, because time in transit did not count |
-| [abandoned-batches](bug-abandoned-batches.md) | Abandoned batches executed after the documented limits |
-| [balance-comparison-livelock](bug-balance-comparison-livelock.md) | The balance of a busy account was not read after a short fault |
-| [client-configuration-and-outputs](bug-client-configuration-and-outputs.md) | Clients missed later configurations, and output options replaced proofs |
-| [client-destructor-retries](bug-client-destructor-retries.md) | A callback that always retried blocked the C++ client's destructor |
-| [client-destructor-branching-retries](bug-client-destructor-branching-retries.md) | A callback that retried twice blocked the C++ client's destructor |
-| [client-port-accepts-old-tls](bug-client-port-accepts-old-tls.md) | The client port accepted TLS 1.2 |
-| [client-slow-download](bug-client-slow-download.md) | A client discarded answers that were still arriving |
-| [gateway-after-state-directory-loss](bug-gateway-after-state-directory-loss.md) | A running gateway failed after the loss of its state directory |
-| [only-attempt-reported-as-replay](bug-only-attempt-reported-as-replay.md) | A payment's only attempt was reported as a replay |
-| [outdated-lookup-retries](bug-outdated-lookup-retries.md) | `submit` gave up after ten outdated lookups |
-| [python-resend-order](bug-python-resend-order.md) | The Python client resent its batches in any order |
-| [slow-site-holds-reads](bug-slow-site-holds-reads.md) | A slow site held a client's reads |
-| [slow-link-to-one-site](bug-slow-link-to-one-site.md) | A client on a slow link discarded every answer while it reached only one site |
-| [two-slow-sites](bug-two-slow-sites.md) | Two slow sites held a client's reads |
-| [lookup-group-size](bug-lookup-group-size.md) | A fixed group size hid a slow link |
-| [cancelled-pages-on-slow-link](bug-cancelled-pages-on-slow-link.md) | A feed's page timed out on a slow link that could carry it |
-| [client-slow-link](bug-client-slow-link.md) | A client took its own upload for a replica's silence |
-| [command-contracts](bug-command-contracts.md) | A command's status or answer disagreed with what it had done |
-| [gateway-mismatched-tls-key](bug-gateway-mismatched-tls-key.md) | The gateway started with a TLS key that was not its certificate's |
-| [gateway-outdated-configuration](bug-gateway-outdated-configuration.md) | The gateway judged a request by an outdated configuration |
-| [lagging-replica-refusals](bug-lagging-replica-refusals.md) | A replica that was behind gave final refusals |
-| [one-party-displaces-reads](bug-one-party-displaces-reads.md) | One party's reads displaced those of the others |
-| [own-rejection-as-replay](bug-own-rejection-as-replay.md) | A call marked its own new AM05 entry as a replay |
-| [payload-of-revoked-receipt](bug-payload-of-revoked-receipt.md) | Python returned another payment's payload for a revoked receipt |
-| [payment-missing-from-report](bug-payment-missing-from-report.md) | A client made a payment and reported otherwise |
-| [postdated-transfers-fill-window](bug-postdated-transfers-fill-window.md) | Postdated transfers held up a gateway's other payments |
-| [python-close](bug-python-close.md) | `Client.close()` made other threads raise `ValueError` |
-| [python-far-replicas](bug-python-far-replicas.md) | The Python client could not pay at a round trip above 250 ms |
-| [python-feed-start](bug-python-feed-start.md) | `watch_transfers(None)` skipped payments before its first `next()` |
-| [python-fork](bug-python-fork.md) | A Python client hung after `fork()` |
-| [python-long-list-retry](bug-python-long-list-retry.md) | The repetition of a long Python list never finished |
-| [python-postdated-transfer](bug-python-postdated-transfer.md) | One postdated transfer stopped a Python client |
-| [python-slow-link](bug-python-slow-link.md) | A large Python list never settled on a slow link |
-| [python-slow-lookups](bug-python-slow-lookups.md) | A Python list of archived payments was never answered |
-| [recovery-prepared-again](bug-recovery-prepared-again.md) | A running gateway kept a recovery that had been prepared again |
-| [replay-flag-of-lagging-origin](bug-replay-flag-of-lagging-origin.md) | Two calls each claimed to have made one payment |
-| [retry-in-other-spelling](bug-retry-in-other-spelling.md) | A retry paid twice if its original was stored in another spelling |
-| [status-during-reuse](bug-status-during-reuse.md) | A reference's status returned from `committed` to `pending` |
-| [retry-of-pending-reuse](bug-retry-of-pending-reuse.md) | The retry of a pending reuse paid again in an earlier spelling |
-| [shared-balance-reads](bug-shared-balance-reads.md) | Shared balance reads did not resume, and forgot an index |
-| [signed-transfer-unavailable](bug-signed-transfer-unavailable.md) | A committed transfer's signed form was unavailable for a moment |
-| [stale-lookups](bug-stale-lookups.md) | A backlog of UUID payments never drained |
-| [late-window-activation](bug-late-window-activation.md) | `expired` became `committed` after a longer window took effect late |
-| [status-across-window-changes](bug-status-across-window-changes.md) | Status queries assumed one duplicate window and a horizon that never falls |
-| [stream-order](bug-stream-order.md) | One stream's batches executed out of order |
-| [stale-batch-after-duplicate](bug-stale-batch-after-duplicate.md) | A duplicate let a dropped batch execute after its successors |
-| [stale-batch-during-upgrade](bug-stale-batch-during-upgrade.md) | An upgraded leader dropped a batch that its origin found current |
-| [stream-order-after-upgrade](bug-stream-order-after-upgrade.md) | After an upgrade from 1.0.0, a follower reordered a stream |
-| [uncharged-input](bug-uncharged-input.md) | Input that no limit counted |
-| [used-uuid-pays-again](bug-used-uuid-pays-again.md) | A used UUID paid again when its client overestimated the ledger's retention |
-
-### Browser verifier, statements and feeds
-
-| Entry | Bug |
-|---|---|
-| [failed-export-skips-period](bug-failed-export-skips-period.md) | A failed export advanced its `--previous` file |
-| [feed-from-now-skips-on-failover](bug-feed-from-now-skips-on-failover.md) | A feed from `now` skipped a payment when its replica failed |
-| [overlapping-exports](bug-overlapping-exports.md) | Overlapping exports published a damaged camt.053 |
-| [page-cut-receipt](bug-page-cut-receipt.md) | Half a receipt appeared as authentic under an earlier "Settled" |
-| [page-direction-controls](bug-page-direction-controls.md) | Direction controls changed the payload that the browser displayed |
-| [page-genesis-warning](bug-page-genesis-warning.md) | The warning about a replaced genesis disappeared |
-| [page-older-history](bug-page-older-history.md) | An older history restored a revoked receipt in the browser |
-| [page-pasted-mail](bug-page-pasted-mail.md) | A receipt in a pasted mail was refused |
-| [page-statement-search](bug-page-statement-search.md) | The browser missed a reference that the command line found |
-| [page-stray-toml](bug-page-stray-toml.md) | A stray TOML file discarded the genesis in the browser |
-| [statement-period-bounds](bug-statement-period-bounds.md) | A statement's period ended before transfers that were dated within it |
-| [watch-output-not-synced](bug-watch-output-not-synced.md) | `lemark watch` synced its cursor but not its output |
-
-### Time
-
-| Entry | Bug |
-|---|---|
-| [clock-step-before-first-commit](bug-clock-step-before-first-commit.md) | A clock step stalled a ledger that had lost its only certificate |
-| [clock-steps](bug-clock-steps.md) | A step of a majority's clocks stopped or expired payments |
-| [postdated-transfers-ratchet](bug-postdated-transfers-ratchet.md) | During a clock step, one member moved ledger time ahead by half a window at a time |
-| [restart-forgets-members](bug-restart-forgets-members.md) | After a restart, the first member confirmed a clock step alone |
-| [empty-frames-block-time-reset](bug-empty-frames-block-time-reset.md) | Frames without a transfer prevented a reset of ledger time |
-| [slow-leader-accepts-passed-reset](bug-slow-leader-accepts-passed-reset.md) | A leader with a slow clock executed a reset of ledger time to a time that had passed |
-| [late-time-reset](bug-late-time-reset.md) | A reset of ledger time that committed late revived `expired` transfers |
-| [expired-before-time-reset](bug-expired-before-time-reset.md) | A transfer that was answered `expired` executed after a reset of ledger time |
-| [silent-replicas-delay-reset](bug-silent-replicas-delay-reset.md) | Silent replicas delayed a reset of ledger time until it was too late |
-| [refused-reset-deposes-leader](bug-refused-reset-deposes-leader.md) | A reset of ledger time that was rightly refused deposed the leader |
-| [restart-before-reset-time](bug-restart-before-reset-time.md) | After a restart before a reset's time, one future transfer stopped or expired payments |
-| [recovery-before-reset-time](bug-recovery-before-reset-time.md) | After a recovery before a reset's time, one future transfer expired current ones |
-| [slow-start-on-idle-ledger](bug-slow-start-on-idle-ledger.md) | A voter that started with a slow clock on an idle ledger cannot co-sign (open) |
-| [fake-clock-stops-timers](bug-fake-clock-stops-timers.md) | A fake clock stopped a replica's timers |
-
-### Elections, slow links, governance and bad replicas
-
-| Entry | Bug |
-|---|---|
-| [lagging-reference-check](bug-lagging-reference-check.md) | A lagging replica confirmed a UUID that had been paid |
-| [paused-reference-check](bug-paused-reference-check.md) | After a pause, an isolated replica confirmed a UUID that had been paid |
-| [barrier-outlasts-read](bug-barrier-outlasts-read.md) | With a long election timeout, reads failed after the loss of a site |
-| [checks-without-barriers](bug-checks-without-barriers.md) | UUID payments timed out although others settled |
-| [held-checks-memory](bug-held-checks-memory.md) | One member's waiting reference checks added 1.1 GiB to a replica |
-| [condition-across-reset](bug-condition-across-reset.md) | An attempt that is withheld across a reset of ledger time pays a UUID again (open) |
-| [bad-origin-repeats-payment](bug-bad-origin-repeats-payment.md) | One bad origin or leader paid a UUID twice |
-| [check-stop-ignores-links](bug-check-stop-ignores-links.md) | `check-stop` approved a stop although the remaining voters could not reach each other |
-| [freeze-of-suspended-member](bug-freeze-of-suspended-member.md) | A suspended member's freeze had no effect |
-| [lag-sustains-itself](bug-lag-sustains-itself.md) | A lagging follower or site never caught up under load |
-| [leader-delays-or-omits](bug-leader-delays-or-omits.md) | A leader that delayed batches or omitted snapshots or governance stayed leader |
-| [waiting-demotion](bug-waiting-demotion.md) | A demotion that had to wait made the followers replace a correct leader |
-| [one-replica-forges-answers](bug-one-replica-forges-answers.md) | One replica could forge every answer without a receipt |
-| [removed-replica-keeps-key](bug-removed-replica-keeps-key.md) | A replica that missed its removal kept its key |
-| [replacement-takes-assigned-port](bug-replacement-takes-assigned-port.md) | `cluster replace` chose the port of a stopped process |
-| [reported-margin](bug-reported-margin.md) | Health, an alert and the status page misstated the margin |
-| [revoked-key-reads](bug-revoked-key-reads.md) | A revoked key read later state |
-| [starting-follower-complains](bug-starting-follower-complains.md) | A starting follower complained about its leader at once |
-| [resumed-replica-throttles-leader](bug-resumed-replica-throttles-leader.md) | A replica that resumed after a pause ignored its correct leader |
-| [corrected-clock-never-expires](bug-corrected-clock-never-expires.md) | A replica whose slow clock was corrected at its start never answered `expired` |
-| [slow-link-deposes-leaders](bug-slow-link-deposes-leaders.md) | One large batch on slow links deposed one leader after another |
-| [slow-origin-deposes-leader](bug-slow-origin-deposes-leader.md) | A follower that sent slowly to all peers deposed correct leaders |
-| [slow-origin-shares-blocks](bug-slow-origin-shares-blocks.md) | An origin with a slow uplink sent every block to all peers |
-| [slow-peer-holds-transfer](bug-slow-peer-holds-transfer.md) | One slow peer held a transfer that other peers could serve |
-| [snapshot-on-slow-link](bug-snapshot-on-slow-link.md) | A snapshot transfer on a slow link flooded itself |
-| [unsigned-proposals](bug-unsigned-proposals.md) | Unsigned proposals stopped all payments |
-| [voter-refuses-new-voters](bug-voter-refuses-new-voters.md) | A voter that missed a replacement refused the new voters |
-
-### Traces and verdicts
-
-| Entry | Bug |
-|---|---|
-| [adversary-overloads-itself](bug-adversary-overloads-itself.md) | The adversary's forged co-signatures were dropped unverified |
-| [failed-trace-sync](bug-failed-trace-sync.md) | A failed trace sync charged the replica once the page cache was dropped |
-| [incident-bundle-charges](bug-incident-bundle-charges.md) | Bundles of running replicas charged all but the last one |
-| [kill-before-the-anchor](bug-kill-before-the-anchor.md) | A kill during a start was reported as a lost trace |
-| [late-candidate-charges-voter](bug-late-candidate-charges-voter.md) | A candidate's late trace charged a correct voter |
-| [lost-process-recognised-late](bug-lost-process-recognised-late.md) | A citation of a lost process charged a correct replica |
-| [membership-guessed-from-ids](bug-membership-guessed-from-ids.md) | The validator guessed from its ID whether a replica was removed |
-| [misleading-diagram](bug-misleading-diagram.md) | The diagram marked the wrong step, and outlived its violation |
-| [outdated-validator-checkpoint](bug-outdated-validator-checkpoint.md) | `--accept-pruned` did not cover an outdated checkpoint or an earlier holder of an ID |
-| [power-loss-after-first-vote](bug-power-loss-after-first-vote.md) | A power loss after a new ledger's first vote left the verdict `partial` |
-| [power-loss-before-the-first-save](bug-power-loss-before-the-first-save.md) | A power loss during a new replica's first catch-up left the verdict `partial` |
-| [records-beyond-a-trace-cut](bug-records-beyond-a-trace-cut.md) | A crash during the start after a power loss charged the replica |
-| [reused-id-inherits-charge](bug-reused-id-inherits-charge.md) | The live validator charged the new holder of a replica ID with a process of the earlier one |
-| [reused-id-with-silent-peers](bug-reused-id-with-silent-peers.md) | The live validator charged the new holder of a replica ID while its peers were silent |
-| [restored-machine-is-charged](bug-restored-machine-is-charged.md) | The validator charges a replica whose machine is restored from a snapshot |
-| [restored-validator-lowers-permit](bug-restored-validator-lowers-permit.md) | A restored validator lowered a replica's pruning permit |
-| [rollback-unseen-by-a-link](bug-rollback-unseen-by-a-link.md) | A rollback to 1.0.0 still charged a correct replica |
-| [shortened-trace-edit](bug-shortened-trace-edit.md) | The adversary's edit of a trace's end sometimes removed an event instead |
-| [spec-accepted-invalid-checkpoints](bug-spec-accepted-invalid-checkpoints.md) | The specification accepted `invalid` for checkpoints that stay committed |
-| [stopped-replica-explains-messages](bug-stopped-replica-explains-messages.md) | A stopped replica explained any message while the verdict was `valid` |
-| [trace-directory-replaced](bug-trace-directory-replaced.md) | An unmounted or replaced trace volume got its replica charged |
-| [truncated-and-empty-reasons](bug-truncated-and-empty-reasons.md) | Two commands printed a truncated or an empty reason |
-| [validator-killed-after-replacement](bug-validator-killed-after-replacement.md) | A kill of the validator after a replacement made the verdict `partial` |
-| [unpinned-traces-valid](bug-unpinned-traces-valid.md) | Traces without a pinned key were `valid` |
-| [valid-before-catch-up](bug-valid-before-catch-up.md) | The live verdict was `valid` before the validator had read the traces |
-| [validator-history-outdated](bug-validator-history-outdated.md) | The validator depended on a current `history.txt` |
-| [verdicts-with-a-compromised-replica](bug-verdicts-with-a-compromised-replica.md) | What the validator misses or misjudges with a compromised replica |

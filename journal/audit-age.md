@@ -87,3 +87,38 @@ On that ledger of 5 million entries, the audit used 33 and 36 CPU seconds, again
 The model finds each of 18 bugs in `tests/mutation/execution_mutants.toml`: in the simulator, in an audit from genesis, and in one from a snapshot.
 The model's author wrote them. Two first attempts were replaced, because the replay itself caught them: swapped sequence numbers, and ignored stored references,
 whose effect depends on when a snapshot build ends.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Disaster recovery
+
+`salvaged` gets the snapshot, whose pieces may come from several disks, the certified catalog, and the entries from the first segment that no archive among the
+sources has intact. Older entries stay in the archives, so **configure the new replicas with those archives**. `prepare` checks the digests of the archived objects from
+10 million entries before the oldest surviving log on, and reads nothing earlier. Of an S3 archive, download the numbered
+subdirectories from 20 million entries before that log on. `prepare` warns of a snapshot that is damaged, that the entries before it contradict, or whose certificate no source
+reaches, and then starts at an earlier one or at genesis. `--from-genesis` trusts no snapshot, and verifies and copies every entry.
+
+### Cost by age
+
+`benchmarks/audit_by_age.py --duration 20 --rate 50000` adds one million `xml` transfers per step to one replica, with a duplicate window of 10 s and
+files on tmpfs. The 32-core host was overloaded, so the figures are CPU seconds. Parentheses hold the worst of three runs; the other rows are single runs.
+
+| Transfers in the ledger | 1 million | 2 million | 3 million | 4 million |
+|---|---|---|---|---|
+| `audit` | 26 | 39 | 62 | 90 |
+| `audit --resume`, for the last million | | 27 (27) | 21 (23) | 26 (27) |
+| `recovery prepare --from-genesis` | 50 | 86 | 132 | 170 |
+| `recovery prepare`, which depends on the entries since the snapshot | 12.5 (12.8) | 5.6 (5.9) | 5.0 (5.3) | 2.6 (2.7) |
+
+The table is of release 1.1.0. In version 1.2.0, `recovery prepare` also hashes the archived objects from 10 million entries before the oldest log on.
+That is not measured, and nor are older ledgers. A resumed audit and a recovery each also make about three passes over the snapshot. Extrapolated to a full window
+of 432 GB, a pass takes 7 minutes at 1 GB/s.
+
+### What it checks
+
+The replay uses the replicas' own code. So the **execution model** (`src/execution_model`), a second implementation of the
+[execution rules](../docs/execution.md), also derives each entry's outcome, sequence numbers and recorded balance, and checks that no entry breaks a rule on
+references, [conditions](../docs/execution.md#conditions), markers or streams. It does not check a transfer that got no entry, a batch's `check_time`, or the fingerprints in a marker.
+It may miss a permanent key from before the audit's start, or from more than 67 million entries earlier. The replay checks all of those.

@@ -27,3 +27,24 @@ The reference filter is gone; only the removal of its files remains. The spellin
 - The certified catalog signs the members' patterns, and replicas of 1.2.0 verify them.
 
 A ledger that began at version 4 scans nothing and keeps an empty list.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Spellings
+
+From format version 4 on, execution and the key tables normalise each reference. This section concerns only the entries that a ledger has from before that version.
+
+Release 1.0.0 or a client of your own may have stored references that are not normalised. `<data>/history/spellings` lists, under a MAC, how each member's differ:
+up to 16 *patterns*, such as surrounding spaces, padding to a fixed width or a UUID in upper case, and every other spelling as an *exception*, up to 16 per reference. A lookup tries all that apply.
+
+| After | The replica reads | Until then |
+|---|---|---|
+| An upgrade from release 1.0.0 or 1.1.0, a missing or edited file, or the adoption of a catalog that only such a release has signed | All of those entries | It is not healthy, and answers `UNAVAILABLE` instead of `unknown` or `expired` |
+| An adoption, if the certified catalog names members with patterns | The adopted ones | It gives that answer only for those members |
+| Any other adoption, or a backfill | Nothing more | It gives that answer until those entries have no gap |
+
+Until version 4 is active, a replica also needs the list for [the checks of release 1.2.0](../docs/api.md#checks-of-release-120), and refuses a member's 65,537th exception.
+Meanwhile, a client of release 1.3.0 gets `unavailable` for a retry in another spelling.
+Those checks then search the reference tree if the ledger is older than its duplicate window, so keep the archives reachable during the upgrade.

@@ -99,3 +99,53 @@ The faults of a follower were not run.
 
 In the collapsed runs, 1 to 17 of the 21 generator processes reported a limit, so the storm was weaker than scheduled. They used up to 33 of their 48 cores,
 and 5 to 8 in steady runs at 5,000 to 10,000/s. Three of the six `bank` runs of T5, and the outage, reported a limit too.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Load generator
+
+| Option | Default | Meaning |
+|---|---|---|
+| `--rate`, `--duration` | 1,000, 10 | Transfers per second, and seconds |
+| `--traffic` | `custom` | `bank` or `batched` change the defaults: see [Traffic](../docs/cli.md#traffic) |
+| `--payload` | `xml` | Varied pacs.008.001.08, which compresses 4 to 6 times at 1 KB and less when larger; `random`; or `mixed` |
+| `--payload-bytes` | 1,024 | Up to 61,440; `xml` needs 1,000 |
+| `--transfers-per-signature` | 1,024 | The most transfers in a batch. The report gives the mean |
+| `--read-fraction`, `--read-kind` | 0.05, `mixed` | Reads come in addition to `--rate`: `balance`, `status`, `receipt`, or `old-receipt` for that of a random account's funding |
+| `--accounts` | 10,000 | Accounts in all |
+| `--connections` | One per member | Submitting connections in all. By default an independent member has one per 40,000 transfers/s |
+| `--members` | All with a key | Comma-separated names |
+| `--validator` | That of a local cluster | `host:port` of the live validator |
+| `--metrics` | Those of a local cluster | `host:port` of each replica's `/metrics`, for the stage latencies |
+| `--record F` | | Saves every request and answer |
+| `--workload F` | | Replays a schedule instead |
+
+### Traffic
+
+| Option | `bank` | `batched` | Meaning |
+|---|---|---|---|
+| `--independent-members` | Yes | Yes | Members share no verified certificates or knowledge of the replicas. They share the `--threads`, except a `--surge-member` |
+| `--accounts` | 1,000,000 | 1,000,000 | |
+| `--uuid-references` | Yes | Yes | References are UUIDs. `=false` turns this and the next two off |
+| `--identities` | Yes | Yes | Each transfer signs the identity of a pacs.008 with its own message ID, as the gateway does |
+| `--confirm-reads` | Yes | Yes | A second replica confirms each read, as in the libraries |
+| `--transfers-per-signature` | 1 | | |
+| `--connections` | 2,000 | | `open_connection_count` in the report counts the established sockets |
+| `--payload` | `mixed` | | 150 bytes plus an exponential part, with a mean of `--payload-bytes` and at most 8 times that. Half are pacs.008, half random |
+| `--burst-factor` | 3 | | Poisson arrivals. In a random tenth of the 100 ms slots, a member sends at this multiple of its rate in the others |
+| `--resubmit-interval` | 0.3 | | Seconds until a transfer without a receipt is sent again on the next connection, and its status polled. An attempt is abandoned after four intervals |
+
+These options apply to any traffic:
+
+| Option | Meaning |
+|---|---|
+| `--congestion-control false` | Clients send every new transfer at once, whatever their origin reports, like those of other libraries. Refused batches are resent after the retry delay |
+| `--share-requests false` | Every resubmission and poll is sent, as from separate processes. `--congestion-control false` implies it |
+| `--max-resubmit-ratio` | A member resubmits at most this multiple of its rate, 3 by default. A larger backlog takes turns |
+| `--bulk-transfers N`, `--bulk-interval S` | Every S seconds the next member submits a file of N transfers at once, in batches. `bulk` in the report has their latency, apart from the single payments' |
+| `--surge-rate`, `--surge-start`, `--surge-duration`, `--surge-member` | Further load for a time, from one member or from all |
+| `--feeds` | Every member follows its incoming payments, with payloads. `feeds` in the report has the latency from the scheduled send to the creditor |
+| `--ledger-wide` | Rates, accounts and connections are totals of all the ledger's members, and this process sends the part of `--members`. Its transfers stay among those members |
+| `--coordinated` | Prints `ready` after the setup and `finished` after the load, and reads a line after each. The load starts 1 s after the first. The report has histogram buckets, which [sites.py](../benchmarks/README.md#several-sites) merges |

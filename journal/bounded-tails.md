@@ -57,3 +57,33 @@ Seven replicas on one 32-core host, with a load average of 75 to 115 from other 
 | `validator.py check-profile --duration 8`, share of the replicas' CPU time, median (worst) of three | 2.48% (2.49): streaming 0.88, recording 0.59, step checks 0.31, answer checks 0.64. Lag p99 55 (57) ms |
 | 1.3 million events of release 1.0.0, in million events per CPU second, median (worst) of 21 alternating runs | Release 6.01 (3.47), before this change 6.50 (3.57), after it and the binding of answers 6.31 (3.46) |
 | Highest lag after a SIGKILL of the leader, now that a closed stream is silent at once | 0.42 to 0.54 s at 25,000 transfers/s, and 0.15 to 0.34 s at 2,000. The timeout that applied before is 1 s |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Power loss
+
+A killed process loses no event, because it writes to a shared file mapping. A last record that the kill kept out of the
+anchor is dropped, since its step had no effect yet. The trace is synced in the background at least once a second. The next process tells a
+kill from a power loss by a position that its predecessor kept in `/dev/shm`, and by the anchor. Unless the predecessor stopped cleanly,
+it writes the last two segments again, because after a failed sync their pages may exist only in the cache.
+
+A vote or a co-signature leaves only after a save of the [signer state](../docs/storage.md#signer-state). That save also stores the
+records that are not synced yet, in the same write, and the next process restores them. So a power loss takes only a *bounded tail*:
+events after the last save. The verdict stays `valid`, on all replicas at once too. This holds from a replica's first save at format version 2 on, and also
+before its first co-signature, when each save waits for a sync of the trace.
+
+| In a bounded tail | The validator |
+|---|---|
+| A vote | Accepts only the saved one |
+| A co-signature | Accepts only those of the saved term, up to the saved mark |
+| Winning an election | Replays that step, if a quorum had saved its votes |
+| A leader's frames | Takes them from the replicas that accepted them, if they follow the leader's last recorded entry |
+| An answer to a read barrier, or a denial | Takes it from the receiver. That barrier's reads are not checked for freshness |
+| Answers and receipts for clients, snapshot attestations, and messages that nobody used | Knows nothing. Only the check in the replica covered them |
+
+The restart must also find a signer state that the trace explains. A trace that lacks a step behind a vote or a co-signature is
+therefore never `valid`: it is charged, unless a [restore](../docs/traces.md#restored-machines) can explain that. A host can feign a power loss, so the report lists every bounded tail, and `LemarkTraceLost` warns of it.
+
+If the trace disk falls about 200 saves or 128 KiB behind, a save waits for it, and `lemark_events_total` counts `signer_waited_for_trace`.

@@ -32,3 +32,19 @@ knows when it arrives, and has an age of its own.
 `abandoned_batch_expires_on_follower_with_full_disk`, `passed_on_batch_expires_with_its_original` and
 `delayed_copy_of_abandoned_batch_reaches_no_new_leader` in tests/scenario/scripts/stream_scenarios.cc. Scenarios and attacks that drop
 `ForwardedBatch` drop `AddressedBatch` too.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Limits per party
+
+A batch is abandoned when its stream closes, or shortly before its `timeout_ms`: by a quarter of it, at most 250 ms. The timeout starts when the request
+reaches the replica, and is checked every 10 ms. What can still happen depends on how far the batch has come:
+
+| The batch is | It executes |
+|---|---|
+| At its origin | Never |
+| With the leader | Under that leader only, normally within 0.2 s. A leader that needs over 20 s is [replaced](../docs/trust-model.md#a-leader-that-does-not-serve-clients), unless every majority has [slow disks or links](../docs/architecture.md#slow-and-full-disks) |
+| On its way to the leader | Under that leader only, within 60 s. An origin that alone cannot reach the leader repeats its oldest batch for that long. The leader drops what a slow link delivers later, and copies at other followers expire with the original |
+| In the log | It has executed, and commits unless an election discards it, however long an outage lasts |

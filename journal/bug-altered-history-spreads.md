@@ -37,3 +37,25 @@ These frames are no longer fetched twice. Earlier frames keep the limit above, a
 Their shared setup first waited for the rebuild of entry 1, and timed out in about 1 of 80 runs: the wiped replica had received its first segments by replication, and backfilled the rest.
 It waits for health instead, audits after every wipe, and wipes again until the first segment was requested from the edited replica.
 In 1 of 32 runs the expected failure then passed, since the audit reads a frame from the log if that has it. So a second audit runs without the log's first files.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Backfill and repair
+
+A replica lacks history if it could not adopt all that precedes an installed snapshot, or if files were lost. A segment is damaged if one of its objects has no
+good copy. In both cases the replica votes and serves what it has, but is not healthy until it has rebuilt the range. It tries
+its own log, each archive, and then each peer, those of its own site first. It builds five segments at a time, and pauses while
+its disk is nearly full.
+
+No source is trusted. The replica recomputes the leaves from the frames, and accepts a segment only if its tree ends in the
+frontier where the next segment starts. So it works from the newest segment to the oldest.
+It also verifies the signatures that no leaf covers: the leader's, and those of batches that created no entry. It does not check a frame's version or its embedded certificate.
+
+No leaf covers the result of a skipped transfer either. From format version 4 on, its leader [signs it](../docs/storage.md#frames). In an earlier frame, the replica checks it in three steps:
+
+1. It must agree with the frame's time and configuration.
+2. It is refused if fewer than two peers have it and two agree on another. An archive counts as no peer.
+3. If the peers' copies do not decide, the replica fetches the entry that each retry names, and checks `retry` and `too_old` against the duplicate window.
+   If that window has changed or ledger time was reset, it checks only what every window of the ledger implies.

@@ -23,3 +23,22 @@ The audit cannot check a catalog's MACs. An edited catalog can turn that problem
 until the upload is repeated, unless a disk that awaits it is audited too. So does an interrupted refill of a replaced archive. A receipt that only the archive holds is a problem, unless the archive is given as a directory.
 
 **Tests.** `test_audit_checks_every_object_of_every_archive` and `test_an_archive_does_not_hide_the_rollback_of_a_disk`.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### What it checks
+
+| Files | Verdict |
+|---|---|
+| A damaged log record or object, even if another copy is intact | Problem |
+| A last log record that ends in zeros or has a zeroed sector, as after an interrupted write | Warning |
+| Frames that end before later log records, `log/damaged/` or segments of the same directory | Problem, even if an archive has the missing entries |
+| A gap in the log after the snapshot | Problem, also if an archive fills it, since a replica would discard the later files |
+| Log files that overlap, as after a copy over older files | Problem, since a replica would discard the later files. A warning if the repeated frames are equal and precede the file in which the replay after the snapshot starts |
+| An archived segment that lacks some of its objects | Problem, unless its upload may have been interrupted. So it is a warning for the last segment, and for missing frames that an audited disk holds, if no audited disk's catalog records them as archived |
+| Entries that are absent from a log before its snapshot | Warning if an `--archive` supplies them; otherwise a problem |
+| Entries that are absent from an archive | Warning if any other argument supplies them; otherwise a problem |
+
+A certificate that a frame embeds is not under any root, so a forged one is a warning, and `recovery prepare` removes it from its copy.

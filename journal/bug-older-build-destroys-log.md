@@ -44,3 +44,20 @@ The tester's script waits for `format_version` 2, which an upgrade skips since v
 
 A second independent tester (a model) found that a signer directory whose `identity` is that link passed as another replica's data directory. The link now identifies its kind.
 `test_guarded_signer_directory_is_no_data_directory` shows it.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Older builds
+
+Before a replica stores anything of a [format version](../docs/formats.md#format-versions), it leaves files that make every build that cannot read it
+exit without a change. Until then, the previous build can run again. Do not remove these files. Every start writes those of version 3.
+
+| Version | File | Refused by |
+|---|---|---|
+| 3 and later | The directory `<signer>/trace-anchor.tmp` | 1.0.0: "cannot remove" |
+| | `identity` in the signer and data directories, whose config key ends with "of format version 3" | Every later build that reads less |
+| | The header of each log segment that holds such frames | Both, and their `audit` and `recovery prepare` |
+
+A build also refuses a snapshot whose `certified` or manifest has a later version. Nothing stops release 1.0.0 on a data directory that is paired with a signer directory of its own.

@@ -64,3 +64,24 @@ It causes no commit, because the trace would have to cite its sender. The C++ wi
 
 With the shared source, seed 4 of the overload scenario failed: the small member waited 674 ms, against a limit of 640. With abandoned attempts and changing origins, 5 of 12 seeds failed that way, and 1 of 12 with the survey
 switched off. The survey sends nothing during that load. So that scenario is close to the known issue of small members under overload.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### New connections
+
+Several replicas can be reverted at once, or with their memory. Each then needs new connections. So a new connection carries no vote, co-signature or barrier reply
+until the replica has asked its peers for their last checkpoints:
+
+| The wait ends with | As after | Takes |
+|---|---|---|
+| Replies of a majority that has stayed connected | A peer's restart | One round trip. The other connections stay in use |
+| Replies of a majority of other voters, which have stayed connected to each other | Its own restart | A heartbeat interval or two |
+| Replies of all voters | A restart of all | The same, from the last start |
+| 16 election timeouts (4.8 s) since that peer's first reply | The return of a majority, while a voter stays down | 4.8 s |
+
+Except in the first case, the replica then supports no log that is behind a reply, for 16 election timeouts. A failover opens no connection, and so does not wait.
+A replica whose start takes over two election timeouts repeats its mark while it replays its log. Each repetition counts like such a reply for 32 election timeouts, up to 2,048 in total (10 minutes).
+A reverted replica that finds a forgotten co-signature in the certificate of a peer or a client is `recovering`. A running client sends its latest to one replica per second, in turn.
+No receipt is lost if a replica that kept the entries starts and is elected within these times. The [trust model](../docs/trust-model.md#limits-that-no-design-removes) has the rest.

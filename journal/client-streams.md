@@ -74,3 +74,13 @@ With compact receipts, and slower polls while a link is busy, it takes 10.0 to 1
 | The attacks `report_earlier_format`, `report_early_check_time`, `report_used_references` | Deleted: they falsified `CheckReferences`, which no library calls. `report_false_skips` replaces them in `test_repeated_payments.py`, and a unit test has the false format version |
 | `test_retry_after_the_window_is_a_replay` | It shows that the attack ran by a retry through the adversary, instead of by a false check |
 | `test_lagging_replica_cannot_repeat_a_uuid_that_has_committed` | Renamed. It selects the lagging replica as the origin instead of as a checker |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Order
+
+One client's transfers execute in the order of its calls, so a debit cannot overtake its funding. Each batch signs its position in the client's stream, and execution skips a batch whose predecessor has not executed.
+A replay counts as executed. The library signs skipped batches again, which costs them one more round trip.
+If the origin reports that a whole batch was skipped or has expired, a second replica gets that batch before any later one may pass it.

@@ -18,3 +18,17 @@ The validator keeps about 1 KB for each barrier that was suspended when its repl
 A poll for a committed reference in the tables in memory skips the lookup in the stored references, and needs no job.
 `pending` and `unknown` with a `created_at` still search history: a use that has just left the duplicate window can
 match that time (reference-identity.md), and memory cannot exclude one.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Reads
+
+Reads see committed state and are linearizable on every replica, without leases. The replica asks its peers, with a fresh
+nonce, for the highest checkpoint that each has co-signed, and answers once its commit has reached a majority's replies, and
+[one more](../docs/trust-model.md#reads) if there is one. Such a barrier serves every read that arrived before it, and starts within a millisecond.
+Under load, it starts with the next co-signature, and its messages share the co-signatures' packets. The [probes](../docs/architecture.md#leader-placement) show which peers are silent, so
+reads do not wait for a lost site.
+
+`committed`, `invalid` and a page whose `last_index` is below the commit index are final, and need no barrier. A transfer that has committed since the last snapshot is found in memory by its reference.

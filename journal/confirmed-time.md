@@ -45,3 +45,31 @@ Execution derives a confirmed time that no jump raises and no reset lowers. Ever
 The simulator's checker now requires each `expired` to precede the final horizon. `random_clock_steps_and_resets_change_no_final_answer` mixes steps, resets, restarts, reused references and withheld batches.
 
 The random scenario found one more bug. After a reset, the retention horizon can be after ledger time, but the backfill refused `too_old` for any later `created_at`. So after a restart, no replica could rebuild that segment from its own log.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Final answers
+
+Execution derives more times from the log:
+
+| Time | Value | Effect |
+|---|---|---|
+| Retention horizon | Ledger time minus the duplicate window. Only a reset lowers it | An earlier `created_at` does not execute now |
+| Confirmed time | A frame that advances ledger time by up to 60 s advances it by twice that, up to ledger time. A larger *jump* adds nothing, unless a disaster recovery signs it. It never falls | A reset returns ledger time to it |
+| Final horizon | The retention horizon, less the time that is not confirmed. It never falls | A reset returns the retention horizon to it. Only earlier reference records are dropped |
+| Expiry horizon | The same, but less every jump that is not *proven*. It never falls | Only an earlier `created_at` is answered `expired` |
+
+A jump is proven once the ledger has run for a duplicate window after it, or a disaster recovery signs its time. Jumps during that wait start theirs when it ends.
+So `expired` holds by correct clocks too. A transfer between the expiry and retention horizons gets its receipt, or `UNAVAILABLE` with "can still undo".
+For example, after an outage of an hour, `expired` comes an hour late for the next five days. Transfers inside the window are unaffected.
+An idle leader appends a checkpoint every 30 s, so an idle period is no jump.
+
+### What a follower accepts
+
+A follower holds back a frame that no certificate or signed disaster recovery covers, until both limits permit it:
+
+- **The time** is at most 5 s ahead of its own clock or of a majority's signed clock readings, or adds only the elapsed time to a committed one. Followers sign a reading each second, for one term and configuration.
+  The leader attaches them to a frame that advances ledger time by over 5 s, so that frame still commits if the replicas with those clocks fail.
+- **Confirmed time** advances by at most twice the time on its monotonic clock, plus five minutes. So a leader cannot confirm a jump by splitting it.

@@ -71,3 +71,19 @@ That did not repeat at 0b75f17, whose figures are in `docs/performance.md` of re
 | | CPU seconds of the replicas | 200 (201) | 198 (205) |
 
 With UUIDs, its least delayed run had a median of 14.2 ms and a p99 of 37.1 ms, close to 0b75f17.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Format versions
+
+| Version 3 in replicas | Adds |
+|---|---|
+| [Frames](../docs/storage.md#frames) | Submission IDs, after the layout of version 2 |
+| Groups | Those IDs, a term and deadlines |
+| A batch that a follower [passes on](../docs/operations.md#limits-per-party) | A leader, an age and a send time |
+| Peer messages | Notices and probes of [slow links and lag](../docs/architecture.md#slow-links), and governance proposals that a follower passes on |
+| Messages only to peers that announce version 3 | The votes and co-signatures of [unconfirmed replicas](../docs/architecture.md#unconfirmed-replicas), and proposals for the [certified catalog](../docs/history.md#adoption) with more than 97 entries |
+| The ledger | A governance entry with the freeze of a suspended member, which is no link. [Snapshot manifests](../docs/snapshots.md#files) list such keys |
+| Directories | Files that [stop older builds](../docs/storage.md#older-builds) |

@@ -157,3 +157,28 @@ Offered 1,200,000/s for 5 s on a busier host, eb0937c completed 407,200, 464,100
 
 - Record keys are unkeyed hashes, because all replicas must agree on them. A member that grinds references can crowd one bucket,
   which makes the scan of that bucket linear, or one subtree, which makes its runs larger.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### The duplicate window
+
+References since the last snapshot are in a hash table. Each snapshot writes that table as one run. Runs form a tree over
+key prefixes: with each snapshot, every level merges the records of one child range, in turn, into one run of the next level.
+So runs have about the same size, and a snapshot reads and writes one run per level. A run is deleted once all of its records have expired;
+until then, the runs can take up to twice the space of the retained references. Keys are unkeyed hashes, since all replicas must agree on them, so a member
+that searches for references with one prefix can slow the lookups of that prefix.
+
+Only the filters are in memory, at 2.5 bytes per reference. Pool threads probe them ahead of execution, and read one block
+for a retry. The filter is checked against the manifest when it is loaded and each block against the filter when it is
+read, so an edited file causes an error and never a missed duplicate.
+
+A start does not wait for the filters. Eight threads load them in the background, and a lookup loads any that it needs sooner.
+A snapshot that is installed meanwhile keeps the filters that are already loaded.
+The replay of the log takes a reference as new where the stored result says so, which the certified root then confirms; only a frame
+with a retry or a duplicate is looked up. The uncommitted frames are looked up afterwards, before the replica co-signs anything.
+
+New transfers do need the filters, so a replica keeps up with a high rate only once they are loaded: 250 MB per 100 million references,
+at the speed of the disk or of about 1 GB/s per thread. With a full window of 27 GB, that is 3 s from the page cache and 27 s from a disk
+of 1 GB/s (extrapolated).

@@ -43,3 +43,20 @@ The attacks `split_into_pairs`, `split_unevenly`, `split_completely` and `deny_c
 
 All six correct replicas must be up for 2/2/2: with one down, a pair cannot rule out that it was their third. Most of the outage is the 7.5 s that followers
 wait for a commit.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### A leader that sends several logs
+
+Replicas with conflicting logs of one term neither vote for nor follow each other. If a majority shares one log, it elects a
+leader, and the others drop theirs. Otherwise, as with a split of 2/2/2 or 3/2/1:
+
+1. Followers give up on the leader after 25 election timeouts without a commit, and the term ends.
+2. A replica whose checkpoints stay uncommitted for 2 more sends a sample of them to its peers. A peer denies those that it lacks,
+   once it has saved a later term and so can never co-sign them.
+3. When two peers report conflicting proposals of one leader, one of the two is correct, so that leader is the bad replica. The
+   replica logs its name and counts `leader_equivocated`. Operators should then stop and replace it.
+4. The replica drops a checkpoint that a quorum cannot have co-signed: of seven, four replicas other than that leader must deny it
+   (`branch_abandoned`). A log that three correct replicas hold may have receipts, so it stays, and one of them is elected.

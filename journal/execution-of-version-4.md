@@ -3,7 +3,7 @@
 ## Problem
 
 In 1.2.0, clients and two replicas decided whether a payment was new, before it was signed. That cost round trips, and each race between
-the check and the execution needed its own repair (issue 38). Now execution decides, from state that every replica has:
+the check and the execution needed its own repair. Now execution decides, from state that every replica has:
 permanent keys, the matching horizon and streams. [docs/execution.md](../docs/execution.md) has the rules.
 
 ## State
@@ -65,3 +65,24 @@ If the second resend executes before the first is recorded, the ledger has no li
 | `lemark-sim --streams` | Every second stream signs its order |
 | `PromiseChecker`, `LedgerModel` | They find a leaf's condition by its signature commitment, and apply the new models |
 | `extend_unsigned_tail`, `extend_relayed_tail`, `withhold_checkpoints` | Their frames must be valid, so they have version 4 instead of 1 |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Searches
+
+A new payment needs no search. If it may repeat another, the sender [searches history](../docs/payment-files.md), and execution accepts the result only if nothing related has executed since.
+Equal fingerprints **collide** unless both are weak. Execution keeps identities for the **matching horizon**, the last 4,194,304 entries.
+It keeps message keys permanently, and likewise the fingerprints of a flagged payment that is no duplicate, or is an import (a duplicate without a message digest), so that a withheld original cannot pay after its resend.
+
+| The transfer has | It needs a search if |
+|---|---|
+| No `duplicate_of` | The ledger began before version 4, and the member has no entry with the reference `lemark-message/import`, which ends `import-payments` |
+| No `searched_id` | It is flagged, collides with a permanent fingerprint, or has a held reference. Or its message key has been used, unless only by the same digest, and last within the horizon. Or the ledger began before version 4, and it is dated at most 5 s after the member's last `reconcile` |
+| A `searched_id` | The log lacks that entry, as after a disaster recovery, or its term ended before the horizon |
+| That, and no `duplicate_of` | The ID precedes the horizon, the member's last marker, a hold of its reference, or a colliding entry with another digest |
+
+### Streams
+
+Execution keeps 4,096 streams per member, in 256 sets by `stream_id`. A new stream replaces the least recently used of the 16 in its set, but a batch without an entry only one that is older than its original. An unknown stream has the last sequence 0.

@@ -272,3 +272,63 @@ In run 3 the power loss emptied an unsynced copy of a key, and that replica refu
 Not checked: a real S3 service; a leader that sends several logs; `repeat_transfers` and `alter_relayed_frame`, which were enabled but never attempted; a wipe of one of exactly four signers;
 edited, slow or full disks; the gateway, payment files and statements. The clock steps, upgrade, archive faults, replacement, adversary and disaster ran only at 25,000/s, as did the power loss
 of one leader or site. History lookups and trace recovery changed between the two commits, and runs 1 to 5 were not repeated in full.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### The fault suite
+
+`tests/fault` starts seven real replicas on the loopback interface. Two writers and a reader per replica make single gRPC calls
+without `min_commit_index`, whatever the replica's role, while `lemark bench` adds load. The writers repeat transfers in new
+batches and on other replicas, reuse references, overdraw accounts, and send transfers that are about to expire. After the
+faults, an auditor reads balances, statuses, feeds and consistency proofs. The checker uses the Python SDK's verifier, and none
+of the server's code. Then `lemark audit` re-executes both archives, and every data directory that no fault edited, which it compares with the clients' receipts.
+
+| Check | Requires |
+|---|---|
+| `receipt` | A receipt verifies against `genesis.toml` and the history, and is for the transfer that was sent |
+| `one_history` | One root per tree size, and one leaf per index. Terms and ledger times never fall. Each replica's last checkpoint extends the last checkpoint of every term, and a sample of the others |
+| `durability` | Each member's final feed holds every transfer that had a receipt or the status `committed` |
+| `ledger_time` | The ledger's time is not in the future, and no transfer expires inside the duplicate window |
+| `fresh_read` | A balance, `unknown` or `pending` is no older than any answer that arrived before the read started |
+| `final_status` | No answer contradicts a final one, an ID names one transfer, and the statuses after the faults are final |
+| `majority` | While no majority is available, no new transfer gets a receipt, and no balance is read |
+| `exactly_once` | A reference has one entry, apart from AM05 rejections of other content |
+| `sequence`, `balance`, `zero_sum` | Sequence numbers have no gaps, each balance equals the receipts up to its commit index, and the final balances sum to zero on each replica |
+| `no_forgery` | Every entry of a feed was sent by a client |
+| `answered` | The bench gets an answer to every transfer and read. `--allow-misses` turns this off, because at a high rate its queues overflow in an outage |
+| `stream_order` | The calls of one stream that executed their transfers did so in order |
+| `replay_flag` | At most one call of a transfer gets its receipt without `is_replay`, and an only call does |
+
+`planted_bugs.py` and `planted_stream_bugs.py` edit a real record in one way per bug, and the expected check must fail for each.
+
+| Faults | What happens |
+|---|---|
+| `leader_kill`, `minority_kill`, `majority_kill`, `pause` | SIGKILL of the leader, of three or of four; SIGSTOP of the leader and up to two others |
+| `trace_power_loss` | SIGKILL of all, whose traces lose what was not synced. The verdict must stay `valid` |
+| `cluster_kill` | SIGKILL of all. Three restart and commit nothing; with a fourth, the cluster resumes |
+| `partition`, `three_way_partition`, `one_way_partition`, `random_links` | TCP proxies hold bytes back, and then deliver or discard them |
+| `site_loss` | The leader's site is cut off, and its replicas are killed |
+| `old_data`, `empty_data`, `corrupt_data`, `copied_signer`, `missing_signer_state` | Up to three replicas restart so, and one is killed again at once |
+| `edited_data` | `lemark-adversary` edits the logs of up to three replicas, and repairs the checksums |
+| `bad_replica` | `lemark-adversary` follows, relays and leads with one replica's key. The traces of all others must be valid. It is optional, because the validator checks less after the first violation |
+| `quorum_wipe`, `quorum_rollback`, `quorum_rollback_with_signer` | Exactly four commit. One of them is damaged and joins the other three, who must commit nothing |
+| `leader_transfer`, `replacement`, `archive_outage`, `clock_jump`, `majority_clock_step` | Operator commands; both archives vanish; one wall clock moves by 7 seconds or 10 days; four move by a year |
+
+`tests/fault/test_overlapping_faults.py` runs these faults with the default timeouts. It adds one `Submit` stream per replica, with up to 30 batches in flight
+and no deadline, and sends some transfers through a second replica too. Once the faults end, every call on an open stream must get its final response without a retry.
+
+| Faults | What happens |
+|---|---|
+| `overlap` | Three kinds of partition, a pause, kills, power losses, old or empty data directories and an archive's outage begin in random order. Two or three are active at once, and none waits for a recovery |
+| `quorum_power_loss` | Exactly four commit until all lose power. Two of the four return with the other three |
+| `bare_majority_power_loss` | All lose power. Four return, commit nothing, and resume after `replica confirm-state` |
+| `long_forward_clock_step`, `long_backward_clock_step` | Four clocks are wrong by a year for 30 s, and the leader is killed halfway. Payments must continue throughout |
+
+In these power losses, no sync returns for 300 ms before the SIGKILL. Then half or all of the unsynced pages of the data and signer directories get their earlier contents,
+the trace loses its unsynced tail, and the replica's files in `/dev/shm` are removed.
+
+`tests/fault/test_disasters.py` loses the cluster twice while two gateways, `lemark submit` and three feed consumers keep running.
+After the members have resubmitted, each consumer must have booked every payment once. The live validator must report `valid`
+after each recovery, and the audit must list every lost transfer and name no replica.

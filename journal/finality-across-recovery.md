@@ -1,6 +1,6 @@
 # Final answers and time across a disaster recovery
 
-Six known issues were examined: two outages are fixed, three are limits, and one stays open. The options were compared by reasoning, and only the chosen one was built.
+Six known issues were examined: two outages and a wrong payment are fixed, and three are limits. The options were compared by reasoning, and only the chosen one was built.
 
 ## The time of a recovery
 
@@ -50,7 +50,7 @@ Let W be the duplicate window, and X a transfer that is one minute old. The only
 | C | Settles X, with correct clocks | Its member's retry after the recovery executes X |
 
 The clocks of B are corrected, and B and C are recovered at the same time, from the same source. So no rule meets all three requirements, unless A waits until it has run for W, by when X has really expired.
-A step below W does the same to older transfers, which the known issue had missed: with a step of two days, a four-day-old transfer expires and then executes. `test_expiry_of_lost_clock_step.py` shows both.
+A step below W does the same to older transfers, which the known issue had missed: with a step of two days, a four-day-old transfer expires and then executes.
 
 | Option | Cost |
 |---|---|
@@ -60,7 +60,50 @@ A step below W does the same to older transfers, which the known issue had misse
 | That, and the recovery adds the age of its source to the horizon | Covers the remainder, but gives up C for sources older than W / 2 |
 | Keep a list of jumps, and expire by the ledger time of W of running time ago | Fails only if the clocks are wrong for W. It needs the third option too, and delays `expired` after each outage by up to W |
 
-None was built. The third is the best candidate. The default pays in run B, which is not the safe side, so **this stays a known issue**.
+At first none was built, and the default paid in run B. The fifth is built now, with the third.
+
+**Invariant.** `expired` is answered only for a transfer that has expired by a time that correct clocks have reached. A recovery has a correct time, so it needs to know nothing about the lost ledger, and sequences of recoveries need no rule.
+
+That time is ledger time without the jumps that the ledger has not outlasted by W. Run A pays: `expired` is late by the length of an outage, for W to 2 W after it. No transfer inside the window waits.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| A list of jumps? | One pending sum with its deadline. Later jumps wait for it | A list is unbounded state. One deadline that each jump restarts never passes on a ledger that is off every night |
+| The replica's own monotonic clock? | Advances of up to 60 s in the log | A restart would forget it, and withhold `expired` for W. The log also lets the audit and the simulator check the answer |
+| One horizon for dropping records and for `expired`? | Two | A replay looks up every reference on disk while the dropping horizon lags. That would slow each start for days after an outage |
+| Where does a reset put the retention horizon? | At the final horizon. The proposed time no longer matters to execution | At the proposed time, every payment that was tried during the wrong time could neither execute nor expire for W. Now its retry settles, and new payments no longer wait for confirmed time |
+| A recovery from a source older than W expires everything? | No | It would close the remainder below, but refuse the retries after every restore of an old backup, which is far likelier than five days of wrong clocks |
+
+**Wrong guesses.** The horizons were first confirmed time minus W. A window that grew during an outage then left that outage's transfers undecided for the new window, which `status_uses_horizon_of_late_window_change` found.
+They now subtract the lead from the retention horizon. `prepare` also signed its host's clock as the first term although `--ledger-time` was later, so a slow host confirmed too little.
+
+**What remains.**
+
+- Any rule answers `expired` in A after some running time F. If B's clocks stay wrong for F, it sees the same, and C with a source older than F has the same recovery. So some B pays, or some C is refused. F is W here, by which time X has really expired unless it was created during the step.
+- A [step of up to 60 s](#steps-of-up-to-60-s) that a replica has not run through.
+- Before format version 4, the rule of release 1.2.0 applies.
+- Not built: if the window grew while an outage was unproven, a recovery keeps that outage's expiries only once its own start is confirmed. A reset before that, within the time between `prepare` and the start, can revive them.
+
+**Tests.** `test_finality_across_recovery.py` has steps of two and of ten days, a reset and a recovery. `ledger_time_test.cc` generates steps, outages, resets, and recoveries from any earlier state.
+Three scenarios and two tests of `test_late_time_reset.py` expected `expired` for a transfer that was minutes old. They now use one that has really expired, and the scenarios require the recent one to be undecided and then to execute once.
+`test_status_after_late_activation.py` expected it 200 s early after a step of 400 s. It now expects the refusal, before and after a later use. `status_uses_horizon_of_late_window_change` waits 91 s instead of 61, until its whole outage is confirmed.
+
+## Steps of up to 60 s
+
+**Problem.** An independent test stepped all clocks three times by 50 s within 6 s. A transfer got `expired`, and settled after a recovery. This entry had called that a limit, since such a step looks like an idle period.
+That holds only for the log: a running replica's monotonic clock tells them apart.
+
+`StepFilter` keeps the offset of ledger time from the monotonic clock. A rise counts only once it has lasted for W, with one pending value as in the log. The first offset is that of the replica's own clock at its start.
+`expired` needs both horizons, so the filter can only withhold it, and execution, snapshots and the audit are unchanged.
+
+| Option | Result |
+|---|---|
+| A lower bound for jumps, and more frequent idle checkpoints | More steps do the same |
+| Withhold `expired` for W after each start | Complete, but a restart costs five days of that answer |
+| The leader marks a frame whose advance exceeds its elapsed time | Survives restarts, but changes the frame format, and followers must check the mark. Not built |
+| A filter in each replica | Chosen. A replica that starts with a slow clock answers `expired` late by that much, for W to 2 W |
+
+**What remains.** A replica that starts after the steps does not know them. It is a known issue, since the third option fixes it.
 
 ## Verdicts with a compromised replica
 

@@ -105,3 +105,28 @@ With the storm's handshakes at a low priority, it went from 6 and 5 ms to about 
 | The simulator's `PromiseChecker` | Receipts show no skipped batch. So it gives the model those predecessors whose references all have earlier entries |
 | `GeneratedHistoryTest`, `BatchCannotOvertakeItsPredecessor` | A replay in order now counts as executed |
 | `CongestionWindowTest` | It passes the network's latency, which the window no longer learns |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Limits per party
+
+| Resource | Default | Beyond it |
+|---|---|---|
+| Batches that reach the leader and neither add an entry nor advance their stream, such as expired ones | 2 MiB per second, shared by the members that send any | The member's batches are delayed |
+
+| Resource | Default | Beyond it |
+|---|---|---|
+| Input bytes, with 16 KiB per refusal, and admitted credit | 1 GB per second each | Delayed |
+
+| Resource | Default | Beyond it |
+|---|---|---|
+| Transfers in replayed batches of more than one | About 100,000 per second | Delayed |
+
+| Resource | Default | Beyond it |
+|---|---|---|
+| Waiting batches of up to 20 KiB, while the replica is [overloaded](../docs/architecture.md#overload) | An equal share of what it sends in 50 ms, and twice that for the oldest | The same, for a request with `age_ms` or a member with over 8 streams |
+
+A batch's credit is its size plus 4 KiB for its signature. Admission adds its decompressed size, and 512 bytes per further transfer.
+Execution limits each member's [accounts](../docs/execution.md#limits).

@@ -30,3 +30,15 @@ The audit test no longer waits for an election after the fork. The recovery test
 
 `watch` failed once in a full test run: it timed out after 60 s with "no majority confirmed". If the replicas stop before its first read on the other side, no answer reaches the check of certificates,
 so the client held the proof and never reported it. A read that fails now ends with that proof. The test has a second case in which the replicas have already stopped.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Forks
+
+Each replica compares the certificates of its peers and clients with its committed log, at most one per sender and election timeout. Two certificates conflict if their terms fall as their indexes rise,
+or if the longer tree does not begin with the shorter one. A replica that has such a proof saves it as `<signer>/fork-proof`, and repeats it to its peers. From then on, also after a restart, it does not vote, co-sign or answer.
+
+Both certificates must follow the latest disaster recovery, and each needs a signer that is still a replica. So neither a discarded branch nor the keys of removed replicas can stop a ledger.
+Replicas of release 1.2.0 get no proof.

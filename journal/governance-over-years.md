@@ -64,3 +64,17 @@ a replica instead. Medians of three, on one ledger, with a load average near 90 
 Loading the history file is still linear, at 0.8 ms of CPU time per link. After that run, links became verified in parallel: 922 took 0.39 to 0.59 s instead of
 0.86 to 1.23 s on the same loaded host. Wrong guess: a profile showed 62% in libsodium, whose base64 decoder is constant-time, but Abseil's gained nothing measurable.
 A cache of the verified history would remove the cost, but would make a writable state directory as trusted as genesis.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Growth
+
+With 40 members, a change adds 8 KB to the history file. A change per week and a new key per year for every member, governor and replica make
+1,160 changes in ten years, or 10 MB. Each program verifies the whole file when it starts, at about 1 ms of CPU time per change in C++.
+Each change holds the whole configuration, so with 2,000 members and four currencies it adds 283 KB and 10 ms. Admit many members in one proposal.
+The browser verifier reads at most 64 MiB, and the other programs 4 GiB or more; `lemark` reads 256 MiB from a pipe.
+
+Evidence files and statements need no history file. They grow by about 2.4 KB per change of the voters or governors, and not with other
+changes: 240 KB after those ten years. Replacing several replicas or governors in one proposal counts as one such change.

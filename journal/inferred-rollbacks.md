@@ -42,3 +42,22 @@ Three tests asserted the charge, and now assert `partial` with an unbounded tail
 An independent tester (a model) had a restored replica charged in 7 of 12 runs under load. Its stream connects before its first event, and only the second shows that it is unconfirmed.
 In between, the validator took the trace for complete, and missed a co-signature of the abandoned tail. Such an answer now counts as none. `JudgesARestoredReplicaOnlyAfterItsSecondEvent` fails without that.
 The tester's script passed 6 of 6 runs on my host before the fix, and 12 of 12 after it, so the cause is inferred.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Restored machines
+
+A restore from a snapshot of the disks abandons the events after that snapshot, and leaves the files of a reboot. So each start with an unconfirmed or lost signer state is a possible rollback.
+The validator assumes one only if it needs to:
+
+| Evidence | The validator |
+|---|---|
+| The live stream continues an earlier position than the validator has read | Continues with the new process |
+| The process starts with an earlier signer state than the trace ends with | Replays the start as `roll_back_signer`. The replica is charged unless it is unconfirmed |
+| Another trace cites an abandoned event, or needs a message from one | Rebuilds only what the replica can have sent, by its signer state once it was confirmed |
+
+A trace volume that is restored without the signer directory ends before its anchor. The next process reports that as a lost tail.
+
+The verdict is then `partial`, nobody is charged, and the current period becomes `valid` again. A start that an operator has confirmed with `confirm-state` explains no abandoned event.

@@ -33,3 +33,25 @@ One range is in flight at a time, so a year at 25,000/s would take at least 19 d
   fell back to its snapshot's version and halted. `FrameLog` now remembers the version of evicted frames.
 - Disaster recovery did need one change: `recovery prepare` wrote its checkpoint as a frame of version 1, which execution rejects after version 4. The test of a recovery in mid-import found it.
 - Skipping a range that governors had signed as lost looked like their decision, and was built. A test then lost one segment, upgraded, and paid a UUID of that segment twice. The skip was removed, until the import could read such a segment's index.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Importing the keys of an upgraded ledger
+
+Frames before format version 4 stored no keys. Once every replica announces that version, the ledger imports them while it runs:
+
+1. The leader names the next range of up to 16,384 old entries. Each replica reads it from its own history or archives, and signs its keys and the records of its ISO 20022 markers.
+2. The leader appends a `key import` entry with that content and a majority's signatures. Execution refuses any other, and adds the keys to the state. The leaf holds only a digest.
+3. The first import is the first frame of version 4. A replica signs it only if ledger time is at most 5 s ahead of its clock. Release 1.2.0 cannot run the ledger from then on.
+4. Once the last import commits, replicas report `format_version` 4, and accept its batches. Until then, clients are served at version 3.
+
+The import continues across restarts, elections and disaster recoveries. `lemark_unimported_entries` counts what remains. Three replicas on one host imported 480,000 local entries with small payloads per second; archives and large payloads are slower.
+The log grows by 12 bytes per old transfer, and by about 65 per payment in a marker.
+
+While a majority cannot read a range, the import waits, and their logs name it. A leader that alone cannot read it hands over.
+The [audit](../docs/audit.md#what-it-checks) recomputes each import from the old frames, except in a [lost range](../docs/history.md#lost-ranges) that governors have signed.
+
+Of such a range, the import takes the references that a surviving index has, and those that the duplicate window had at the recovery. Snapshots drop no record until the import has passed the range, so the window's disk and memory grow until then.
+Other keys can be missing, so a member's permanent references then pay only after its [`reconcile`](../docs/history.md#lost-ranges).

@@ -50,3 +50,22 @@ the first suspect, wrongly. Each replica now reports how late its own timers run
 
 A leader whose pool is starved while its replica thread answers promptly is not detected, nor is a slow leader above `max_direct_bytes_per_second`.
 A single broken link to the leader moves nothing; the clients of that origin fail over.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Leader placement
+
+Each replica probes the leader every heartbeat interval and its other peers every third, or less often with over eight replicas, and sends them its round trips and its health.
+From these, it estimates each voter's commit latency as the leader: from the worst origin to it, on to a majority, and back to that origin.
+The leader adds 1 ms per 4% of processor time that the voter's hypervisor steals, and forgives itself 2 ms of that.
+
+| The leader hands over if | For | Except |
+|---|---|---|
+| Another replica's estimate is lower by 2 ms and 12% | 1.2 s | While its own clients have a backlog, or commits wait for slow links or syncs of over 75 ms. For 15 minutes after an operator has transferred leadership to it. A gain that depends on one replica's reports causes one handover an hour at most |
+| Most followers get its replies 15 ms late, and four times as late as each other's | 450 ms | While frames exceed half of `max_direct_bytes_per_second`, or if it has been slow ever since it replaced a slow leader. Both indicate overload |
+
+The successor is the best-placed voter that is not lagging, slow, draining or distrusted. A former leader is excluded for 10 s, and twice
+as long each further time, up to 41 minutes. The times scale with `election_timeout`. Slow syncs alone cause no handover, because no commit
+waits for the leader's own co-signature.

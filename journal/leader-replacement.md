@@ -57,3 +57,29 @@ The client used to reach the successor too early, was refused, and then backed o
 now accepts the probe and queues batches while it stands. The syncs are unchanged: two per commit, and one each for the
 candidate's vote and the voters'. Sending vote requests before the candidate's own sync would save about 1 ms, and was not done.
 Scenario `handover_takes_seven_message_delays` pins the count.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### A leader that does not serve clients
+
+1. An origin watches its own log for each batch that it has sent to the leader. A correct leader gives every origin a share, so the
+   batch gets its turn under any load.
+2. If its oldest batch is not ordered, the origin passes it to the other followers, and each sends it too.
+3. A follower complains 16 election timeouts (4.8 s) after it sent the batch, or four times as long while it sees a load that another
+   leader would not remove: checkpoints that commit slowly, a slow link, or a backlog or late timers of its own. If the log is at its limit of uncommitted entries, each ordered batch restarts that time. A follower whose disk is
+   nearly full does not complain. Once a majority complains, they elect another leader (`leader_ignored_clients`).
+
+A leader could also hold ledger time back, so that every transfer is in the future. A follower complains once the leader's frames have,
+for 64 election timeouts, refused transfers that its own frames would have executed.
+
+| The leader omits | A follower complains |
+|---|---|
+| Snapshot markers or attestations | After 32 election timeouts without a new snapshot, in which four are overdue by its own `snapshot_interval_*` settings, and it has built all that were marked. A correct leader whose own builds fall behind hands over sooner |
+| A governance proposal, such as a freeze | Once it has passed the proposal on three times, and 16 election timeouts after the first. It passes on each proposal that a client repeats, and a promotion once the learner has caught up and has the whole history |
+| The nonce of a rebooted replica | The same. A replica asks the followers to pass its nonce on after three election timeouts |
+
+Load extends these times fourfold too. `lemark governance` sends each attempt to every replica. The freeze of a suspended member has no receipt, so two replicas must confirm it.
+
+A client whose origin is the leader itself first moves to a follower.

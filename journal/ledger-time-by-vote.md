@@ -43,7 +43,7 @@ Rejecting it would give a receipt that contradicts its own ledger time. Advancin
 **A reset revived a transfer that the lost replicas had answered `expired`.** A recovery's resume time was a jump, so it confirmed nothing. The recovery's entry now raises confirmed time to its signed first term, which is the time of `prepare`,
 or to ledger time if that is lower. Confirming ledger time itself would make a wrong jump of the salvaged ledger final. If the clock of `prepare` was ahead by more than the window, only another recovery corrects that.
 If the lost ledger had followed a step of over the window, it expired transfers that were only seconds old, and nothing that survives says so. Expiring everything before the recovery would cover that,
-but would also refuse the retry of every transfer that the recovery has lost. `test_expiry_of_lost_clock_step.py` shows it.
+but would also refuse the retry of every transfer that the recovery has lost. [A later entry](finality-across-recovery.md#an-expiry-during-a-lost-clock-step) delays `expired` instead.
 
 ## Review of the first confirmed time
 
@@ -57,3 +57,18 @@ Now only a transfer that can execute counts. The check also used the clocks of l
 | `postdated_transfers_do_not_raise_their_own_limit`, `only_member_after_restart_does_not_raise_its_own_limit` | Stricter: the transfer that is dated two days ahead had to settle, and must now be refused |
 | `test_clock_that_steps_after_ledger_time_has_followed_expires_nothing` | Its setup needs a second member to cause the jump. The assertions are the same |
 | The disabled `only_member_resumes_ledger_after_most_clocks_are_corrected` | It contradicts `first_member_after_restart_does_not_confirm_clock_step`. `ledger_resumes_after_most_slow_clocks_are_corrected` checks both ways out |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### What a leader selects
+
+There are three sources of time: the majority's clocks, the time that has elapsed since the last commit, and the members' signed `created_at`.
+If the first two differ by up to 5 s, the leader takes the clocks. Otherwise the members that have sent a transfer in the last 10 s decide between them:
+
+- Each votes for the time that is nearer to its latest `created_at`, and abstains if that is far before both. The later time needs more votes than the earlier one, and one of them in that frame.
+- The leader votes against a jump of over half the duplicate window, if some voter's clock has not made it, and its own has not or only while it ran.
+
+The elapsed time includes a restart or a pause of up to half the window. So payments continue during a step in either direction, and the first new
+transfer resumes a ledger that was off for a month. A leader that has started during a backward step may lag, and is [replaced](../docs/trust-model.md#a-leader-that-does-not-serve-clients).

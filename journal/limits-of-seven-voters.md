@@ -32,3 +32,25 @@ The logs conflict, so no ledger has both. The five must therefore wait for D, or
 Signatures of D that a client or B could present would decide it only in the run in which they exist, and their absence proves nothing.
 
 `tests/known_issues/test_compromised_replica.py` shows the fork and the stop. `test_the_ledger_resumes_when_the_replica_that_was_down_during_a_split_returns` shows that D's return ends the stop.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Limits
+
+**With seven voters, the same split can make a read without `min_commit_index` stale.** If the key holder commits with three replicas and denies it
+to the other three, who cannot reach the first three, they see exactly what they would see if those had crashed. Reads must work
+then, so no barrier can tell the two cases apart. Unlike a fork, this leaves no signature as proof, only the traces.
+
+### Who caused a fork
+
+| Evidence | Culprit |
+|---|---|
+| One term's leader proposed conflicting checkpoints | That leader |
+| Two candidates were elected in one term | The replicas that voted for both |
+| A checkpoint is certified in one term, and the next term's leader was elected without it | The one replica that both co-signed and voted |
+
+If other terms lie between the certificate and the election, a leader on a third branch may have released an honest signer.
+If several replicas co-signed and voted, the leader may have released them and asked for their votes afterwards.
+Those replicas are listed as `suspects`; add the other replicas' directories to settle it.

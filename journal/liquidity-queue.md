@@ -1,4 +1,4 @@
-# The liquidity queue (issue 44, stage 1)
+# The liquidity queue
 
 ## Problem
 
@@ -62,11 +62,62 @@ An independent test found three.
 |---|---|---|
 | `import-payments` read no events, so the UETR of an open payment paid twice | It imports the opening event, and skips the final leaf | |
 | A rerun after a recovery paid a cancelled row whose opening was lost | `submit` withholds a row whose revoked receipt is cancelled or open, until it is confirmed | Using up the reference protects other hosts too, but cannot be undone for a row that was only open |
-| A BIC changed while a payment waited, and its message became a mismatch | The verdict is `incomplete` if a configuration since `created_at` agrees. Only a salted leaf can be a final one, so a transfer in a batch of its own keeps the exact verdict. One in a larger batch that is dated before the change does not | The opening's index in the final leaf gives an exact verdict, but changes the leaf of a settled transfer |
+| A BIC changed while a payment waited, and its message became a mismatch | The verdict is `incomplete` if a configuration since `created_at` agrees. Only a salted leaf can be a final one, so a transfer in a batch of its own keeps the exact verdict. One in a larger batch that is dated before the change does not. A [count in the salt](configuration-count-in-salts.md) has replaced this | The opening's index in the final leaf gives an exact verdict, but changes the leaf of a settled transfer |
+
+## A cancellation that is lost with its opening
+
+A recovery paused only members with open payments, and `submit` withheld what its own directory knew. Any other sender paid the cancelled payment.
+
+**Invariant.** After a recovery, a payment with options settles only after a `resume_payments` of its member. If it is dated before the recovery, that command names a pause that began with its opening or later.
+
+| Option | Result |
+|---|---|
+| Refuse payments with options that are dated before the recovery | Misses the commonest resend: `lemark transfer` and the libraries take a new `created_at` for an unknown reference. It also drives members to redate, and leaves the reference unused |
+| Open only those, paused | The same gap |
+| Pause every member until it resumes, also for new and funded payments | Covers any date, but not a host that retries after the resumption |
+| Both, with a new pause ID for each such opening | Chosen. It needs no new state of a payment, outcome or call, and a second cancellation uses the reference up for good |
+| Hold only that payment, and not its member | A held head of a queue needs new rules for the scheduler and for netting, and a command per payment on every interface |
+
+**Cost.** Each member resumes once per recovery, even if it first uses the queue years later. A late resend stops its member's other queued payments until the next resumption. A pause no longer ends with the last open payment,
+since the next resend would pay. Beyond 131,072 waiting payments, a paused member gets AG03.
+
+**What remains.** Take a run in which the lost ledger opened and cancelled P, and one in which it never saw P, or settled it. The sources are equal. A request for P with a new date after the resumption is a new payment in the second run,
+and one without options is the retry that 1.2.0 documents. Both must pay there, unless every payment needs a confirmation forever. Only the member knows the difference, and states it by cancelling again.
+
+`test_rerun_after_a_recovery_withholds_what_may_have_been_cancelled` expected lost rows to settle at once. They now wait for the resumption.
+
+## The pause by construction
+
+An independent test paid a cancelled payment in four ways. The design had paused a list of members at one entry, compared dates with the clock of `prepare`, and used log indexes as pause IDs.
+
+| Find | Cause |
+|---|---|
+| The backup has format version 3 | No table could store the pause |
+| The member's admission is lost, and repeated | It was not on the list |
+| `prepare` is 120 s slow, and the resend follows the resumption | Its date seemed to follow the recovery |
+| Two recoveries from one backup | Both gave a pause the same index |
+
+**Invariant.** After a recovery, a payment with options settles only if its member has resumed with an ID that only this epoch has and that its opening precedes, or if it is dated after a command with such an ID.
+
+The recovery now writes nothing. The configuration history gives the epoch a tag in every format, and a member without a record of that tag is paused. Nobody can sign the tag before the recovery,
+so the member's own clock separates its old payments from its new ones. The rule on the recovery's time stays, since it only adds waits.
+
+| Option | Result |
+|---|---|
+| Each payment signs the epoch | A resend is signed again, in the current epoch. Only an application knows that a payment with its own `created_at` is new, so it would have to store the epoch with each, on every interface |
+| Compare with the new replicas' first ledger time | Trusts other clocks instead of that of `prepare` |
+| Only an applied resumption sets the time | Every opening before it changes the ID, so a member that keeps sending never names the current one |
+| Any resumption with the tag sets it | Chosen. Such a member succeeds at its second attempt |
+
+**Cost.** A member resumes once even if it is admitted years after a recovery, or if the recovery preceded the upgrade. A new payment that is dated before the first resumption and arrives after it needs a second one.
+
+**What remains.** If the member's clock and the lost ledger were ahead by more than the time until the resumption, the cancelled payment is dated after it. Its request equals that of a new payment.
+The first option would separate them, so this is a known issue and no limit.
+
+**Tests.** `test_pause_after_recovery.py` has the four finds. `queue_rules_test.cc` generates recoveries with slow clocks, late payments and old IDs, and `lemark-sim --disasters --queues` resumes and sends a late payment after each recovery.
 
 ## Open
 
-- The results of a frame have one outcome value left. Stage 2 needs a wider encoding.
 - Two replicas must confirm a list of open payments. Under heavy churn they can disagree until the timeout.
 - Netting settles at most 1,024 payments a second, in one currency. A pass that settles nothing sees the same candidates again, so a cycle behind them waits for funds or an amendment.
 - The execution model does not check that no unchecked transfer reuses the reference of one with options after the window.

@@ -56,3 +56,32 @@ the end of the file. ext4 on a virtio disk, 32 cores, other builds running. Two 
 A checksum chained to the previous record is the usual guard against a stale record behind a torn one. It does not work here:
 the leader resends the identical frame, the chain is whole again, and the stale record is valid. The log instead truncates the
 file, syncs, and preallocates again, which costs one more sync per truncation and per start.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Log
+
+A segment is preallocated with `fallocate` to at most 64 MiB. The size differs by replica, so that a majority never starts one at once. It is written through the page cache, and one
+`fdatasync` covers all records that were appended since the last. A segment is synced and trimmed before the next one is created,
+and the directory is synced before a new segment is used. After a failed write or sync, the replica stops.
+
+### Start
+
+`lemarkd` first syncs every file in its three directories, and their ancestors, since a restore may have left them only in the page cache.
+The replica then replays the log from the segment that holds the first entry after its snapshot. If the snapshot is unusable,
+it [waits for a peer's](../docs/snapshots.md#damage).
+
+| Found | Action |
+|---|---|
+| Zeros after the last record | The log continues there |
+| A torn, damaged or unreadable record, or one that the replica rejects | The log ends before it. The rest of the segment and all later segments move to `damaged/`, each with a warning |
+| A segment that does not continue its predecessor | It and all later segments move to `damaged/` |
+| An unknown format version | The replica refuses to start and changes nothing |
+
+### Truncation
+
+Later segments are removed from the highest down, with a directory sync after each. The segment that holds the cut is
+truncated and synced before it is preallocated and written again. So a crash leaves a prefix of the old log or of the new
+one, and a removed record never reappears behind its replacement.

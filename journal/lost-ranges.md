@@ -100,3 +100,32 @@ a forged frame there is consistent with everything else that survives. Three los
 | `Disaster::check_partial_history` | Requires health, and a receipt of every entry outside the signed ranges | It required only those after the last range |
 | `test_failing_local_disk_does_not_end_the_backfill`, `test_outage_of_the_only_archive_does_not_end_the_backfill` | No longer forbid an adoption | Both still require that every segment ends up on the local disk. Their faults were shortened, and last 35 s again since the review |
 | Four tests of `test_key_import.py` with a lost segment, and `assert_flagged_payment_pays_once` | First reconcile, with an empty list | New payments are refused until then, so the tests would fail, or pass without the imported keys |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Lost ranges
+
+A [disaster recovery](../docs/governance.md#disaster-recovery) with `--allow-damage` can pass entries that no source has. Governors then sign a *lost range*: the entries that nothing proves, from the last
+certificate before the damage (its *anchor*) to the next stored frontier. `missing_index` is the last entry that no source had. `prepare` keeps the range's intact frames in `<data>/log/damaged/`, which no replica deletes and a later recovery reads.
+
+A replica backfills a signed range like any other, and keeps every archived segment that its own certificate proves. It *abandons* the rest once every peer has failed twice, and every archive has twice shown its marker but no intact copy.
+An object that gives read errors counts as absent after 30 s. Each start searches again, so restart the replicas after you have restored a copy.
+
+### Disaster recovery
+
+| `prepare` finds | It |
+|---|---|
+| A damaged or missing range that another file has intact: a segment, a log or `log/damaged/` of any source | Takes that copy |
+| Damaged records at the end of a log | Goes on if they are one certificate, or if other files continue the ledger with records of exactly their size, which are committed or recognisable in the damaged bytes. Otherwise stops |
+| A torn last write, or entries that a later term replaced on another source | Warns, and leaves them out |
+| Damage or a gap after the snapshot without an intact copy, or a snapshot whose certificate no source reaches | Stops, and names the entries that would be lost. `--allow-damage` ends the ledger before them |
+| A certified catalog, of a source or a `--snapshot`, with entries that the salvaged ledger lacks | Stops, since the archives should hold them. `--allow-damage` accepts the loss |
+| A certificate of another epoch that is later by its first term or by ledger time | Stops. `--epoch TERM` continues that epoch, and `--allow-damage` discards it |
+| An archived manifest that no known replica has signed | Stops, since a recovery may be missing from all inputs. `--allow-damage` discards it |
+| A range before the snapshot without an intact copy, also if the archives end early or are absent | Stops. `--allow-damage` keeps the snapshot and every later entry, and copies the intact frames around the range. The proposal lists the entries that it cannot prove as [lost ranges](../docs/history.md#lost-ranges). The new replicas take them from an archive if they can, and otherwise continue without them. With `--from-genesis` too, the ledger ends before it |
+| Conflicting certificates of one epoch, or a new replica with a key that any input has | Stops |
+
+The proposal lists each known loss under `losses`, and `governance sign` prints it. The list is part of the proposal's digest, but not of the signed statement.
+The statement does include the ranges before the snapshot that no source has. Releases before 1.3.0 can neither sign it nor read the new history.

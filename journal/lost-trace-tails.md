@@ -44,3 +44,14 @@ The simulator drops random tails at power losses, which found each of these.
 
 Silence uses the same code as loss. The exact alternative is to keep a copy of the history at the stall and replay from it when the
 stream returns. It was not built, because its memory grows with the length of the outage, and the offline run is exact anyway.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Lost tails
+
+A tail is not bounded if the signer state or the anchor is lost with it, if its replica has not restarted, or if the machine kept its memory.
+Only authenticated events are kept. The validator reports the
+window, and rebuilds from the receivers' records only what that replica can have sent by the terms and marks in its signer state.
+An answer to a read barrier is rebuilt only if it cites an event of the lost tail. Any other gap is a violation.

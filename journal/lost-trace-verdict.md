@@ -23,3 +23,19 @@ lost during its run: a lost window stays in the report for good, and would other
   That record is now dropped, at a restart and offline. Accepting it would let a host append one event of its own.
 - The awaited events of a learner that did not stream yet counted as lost, like those of a replaced replica.
 - An incident bundle had no anchors, so it could never be `valid`.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### The current period
+
+`verdict` covers the ledger's whole life, so one destroyed disk leaves it `partial`. `periods` gives a verdict for each stretch of it.
+A `partial` period holds the events that were not fully checked: the first of a process that follows an unbounded or unconfirmed
+tail, those that cite such a tail or need a message from it, and, live, those around a silent replica. It ends once 1,000 events in a row
+are fully checked. Beyond 256 periods, the oldest are merged. The current period starts after the latest such event.
+
+Its verdict is `partial` while a replica is silent, or has not restarted with an intact signer state after a lost tail, unless
+governors have removed it. Learners count too. The validator takes the replicas from the [configuration history](../docs/traces.md#live-operation).
+A violation makes it `invalid`, and it then never ends. `--current-period` takes the exit status from this
+verdict.

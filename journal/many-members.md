@@ -78,4 +78,4 @@ With 2,000 members and four currencies, a change adds 283 KB to the history file
 
 That is still 10 ms per change, so the goal, a cost that follows what changed, is **missed**. Governors sign the whole configuration and the leaf holds it, so every verifier must hash it.
 [Differences in the file](outside-programs.md#governance-with-thousands-of-members) would save bytes but no verification, and a cache of verified links would make a writable directory as trusted as genesis.
-What remains is a proposal that is itself a difference, in a later rules version.
+[A signed cache](history-cache.md) later removed the cost for commands. What remains is a proposal that is itself a difference, in a later rules version.

@@ -38,3 +38,19 @@ over the unchecked tables, which took 82 to 174 ns, in each of three runs. A sec
 
 The guess had been 2 ns for the first version, and then that the multiplications were the cost. Both were wrong: the cost is spread over all the
 checks. The last three rows mostly remove other work, so they offset the checks more than they shorten them. The goal of a few nanoseconds is missed.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Corrupt memory
+
+| State | Checked before it is used by | Also checked every |
+|---|---|---|
+| Accounts: names, both balances, sequence numbers, caps, and their index | Execution and queries | 0.1 s per 2,048 accounts |
+| References, keys and other tables in memory, and their indexes | Execution, queries and snapshots | 0.1 s per 2,048 records |
+| Filters of the duplicate window | Queries and compaction | 0.1 s per 4 to 8 runs: 7 minutes at 10.8 billion references (computed) |
+| Ledger time and the retention horizon | Execution and queries | 0.2 s |
+| Configuration | Snapshots, governance changes, and the caps in answers | 0.2 s |
+| Changes that await a commit or a snapshot, and the snapshot builder's balances and tables | Commit, rollback and snapshots | |
+| The Merkle tree's frontier | | 0.1 s |

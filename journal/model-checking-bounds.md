@@ -51,3 +51,55 @@ Most of the time went into building a program for each of about 60 configuration
 | Generating Rumur's verifier | 27.9 | 24.4 | The same |
 | Compiling it | 21.1 | 13.2 | `-DNDEBUG`, which removes only Rumur's own assertions; measured with field reordering and symmetry code off too |
 | Running it on 60,270 states | 44.7 | 42.6 | |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Model checking
+
+The bounds are small. The [proof](../docs/proof.md) has none, but the searches do not depend on its translator, and they give a
+counterexample. Each search has three replicas unless it says otherwise. The counts of states are of release 1.1.0, except that of `rollbacks`; the second command prints the current ones.
+
+Two reductions apply. Replicas leave term 0 in the order of their numbers, except in a reconfiguration. And a replica that
+takes a step which sends nothing continues alone until it sends, since no other replica can tell when that step happened.
+
+Rumur and a breadth-first search over the generated C++ both run these, and must count the same states and transitions:
+
+| Feature | Terms | Entries | Also | States |
+|---|---|---|---|---|
+| `terms` | 2 | 1 | | 60,270 |
+| `split_votes` | 2 | 0 | Several candidates per term, 1 restart | 38,244 |
+| `unsigned_tails` | 1 | 2 | | 49,822 |
+| `roots` | 1 | 1 | 2 roots | 679 |
+| `restarts` | 1 | 1 | 3 restarts | 37,532 |
+| `signer_loss` | 1 | 1 | 2 restarts or losses | 125,721 |
+| `rollbacks` | 1 | 1 | 2 replicas, 1 restart or rollback | 29,859 |
+| `snapshots` | 1 | 2 | | 58,979 |
+| `reads` | 1 | 1 | 2 replicas, 1 barrier | 4,782 |
+| `all_quorums` | 1 | 1 | 2 replicas, any change of the voters | 101,925 |
+| `reconfiguration` | 1 | 2 | 2 replicas, from {r0} to {r1} | 18,896 |
+
+The generated C++ alone runs these. It identifies a state by a 64-bit hash.
+
+| Feature | Terms | Entries | Also | States |
+|---|---|---|---|---|
+| `three_terms` | 3 | 1 | | 3,539,362 |
+| `two_entries` | 2 | 2 | | 8,790,963 |
+| `split_votes` | 2 | 1 | Several candidates per term | 516,464 |
+| `unsigned_tails` | 1 | 3 | | 3,688,625 |
+| `restarts` | 2 | 1 | 2 restarts | 3,169,617 |
+| `signer_loss` | 2 | 1 | 2 restarts or losses | 26,278,599 |
+| `snapshots` | 2 | 1 | 1 restart | 985,532 |
+| `reads` | 1 | 1 | 1 barrier | 1,001,047 |
+| `concurrent_reads` | 1 | 1 | 2 replicas, 2 barriers in flight | 652,595 |
+| `reconfiguration` | 1 | 2 | From {r0, r1} to {r1, r2} | 441,323 |
+| `denials` | 2 | 1 | 1 restart | 9,925,430 |
+| `recovery` | 2 | 2 | Resumed from entry 1 | 73,518 |
+
+Guided random walks run with 8 terms, 10 entries, 6 restarts and every feature but disaster recovery and rollbacks: 5,000 each with 3, 5
+and 7 replicas, 5,000 in which {r0, r1, r2} changes to {r2, r3, r4}, and 5,000 with 3 replicas of which one is rolled back. Another 5,000 lift every `is_explored_*` bound.
+A walk takes only enabled steps, makes faults rare,
+and lets changing majorities act while the others stand still. A counterexample is shrunk before it is printed.
+
+Every rule must fire: `load_recovery` and `load_earlier_recovery` in their search, and all others in the walks. Each mutant with a configuration must break a promise there.

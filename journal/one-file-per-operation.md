@@ -70,3 +70,19 @@ take every answer for a transfer leaf, and what they should return instead is th
 - Appended entries directly before the checkpoint leave every mapping from results to indexes valid. Entries between requests, as an accepted hold needs, change that mapping in
   `build_frame_leaves`, `list_signed_items`, `list_entry_payments`, `History::read_transfer`, `OpenBatches` and `BatchAnswers`.
 - No root covers a `request_index` in the results, so a backfill must check it against the leaf's fields.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Adding an operation
+
+An operation holds only its business rules. Batches, duplicates, leaves, history, rollback and the command line's reports have no case for it.
+
+[The manual](../docs/architecture.md#adding-an-operation) lists the steps.
+
+For state of its own, define a record as `src/operations/keyed_table.h` describes, list its type in `ResidentTables` (`src/ledger/ledger_tables.h`), and call `state.get_table<Record>()`.
+The table then has rollback, memory checksums and [snapshots](../docs/snapshots.md#files), which the audit recomputes and a disaster recovery keeps. It needs format version 4. `FrameState::roll_back_to` undoes any part of a frame, across accounts and tables.
+
+An operation has the fields of a transfer, and at most one entry. One that moves money must be in `moves_money` and its equivalents in the verifiers, since statements list no other entry. With `is_command`, its entry is an event, and its payload holds its arguments.
+Only the [scheduler](../docs/execution.md#the-scheduler) (`src/ledger/payment_scheduler.h`) appends entries without a request.

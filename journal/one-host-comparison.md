@@ -1,7 +1,7 @@
 # The new data path on one host
 
 The goal was that nothing on one host is slower than release 1.0.0, and that the `replica` thread needs at most 1 us per transfer. Both are missed.
-Commit af8726b alternated with 7c88a75 three times on an idle 32-core virtual machine. [docs/performance.md](../docs/performance.md#one-host) has the commands, and the figures of the second comparison.
+Commit af8726b alternated with 7c88a75 three times on an idle 32-core virtual machine. [figures-of-1.1.0](figures-of-1.1.0.md#one-host) has the commands, and the figures of the second comparison.
 The runs were shorter than [those of the release](release-figures.md). They predate 94ea40e, which changes the origins' windows.
 
 | Runs of 8 s | af8726b | 7c88a75 |

@@ -99,3 +99,26 @@ The simulated clients also bypass the server's `BacklogLimit`, and no run of rea
 - A leader whose own clients have no backlog can still hand over for placement during an overload.
 - A poll of an open transfer still takes history jobs. Pacing bounds their rate.
 - After a step from idle to 200,000 or 250,000 `batched` transfers a second, the first second has a p99 of 170 to 280 ms. The window's start is the suspected cause.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Overload
+
+A backlog waits at its origin, where members take turns and abandoned batches are dropped. The origin measures how long batches wait there, and reports that to its clients.
+
+| Stage | Rule |
+|---|---|
+| Sockets | Each iteration writes its responses first, and then reads for at most 1 ms |
+| Before parsing | Once batches keep waiting for over 50 ms, the queue is limited to what the origin sends in that time, in equal parts per member. The excess gets [`OVERLOADED`](../docs/api.md#flow-control), and a member's youngest requests get it first. A stall, a burst or a slow disk sets no limit |
+| Retries | A retry joins its open original, or is answered from memory. It is ordered only if a successor in its [stream](../docs/execution.md#streams) needs its position. A poll of an open transfer probes the permanent keys, and searches no history |
+| Origin to commit | The origin keeps in flight what it commits in its round trips plus 50 to 100 ms, and at least an equal share of what the ledger commits in that time. Batches that only wait for the quorum's slow syncs do not count, and a member below an equal share never waits |
+| Reads | Parties take turns, in slices between the replica thread's other tasks. They are paced while writes have a backlog. Polls have their own queue, so no other read waits for them |
+
+These controls have limits:
+
+### Flow control
+
+After a refusal, the replica also refuses the stream's later requests with `age_ms` until the delay has passed, since they would be out of order.
+After the delay, a batch whose predecessor was refused or dropped, and not sent again, can get `OUT_OF_ORDER` without being ordered.

@@ -78,3 +78,25 @@ At 17beb3c, 4 of 100,008 seeds failed, all by a timeout:
 | 28874, 90112 | Two of three clocks stepped forward, and one of those replicas failed before its frame committed. The third holds the frame back, as it must for a bad leader. The leader cannot drop it, since a certificate may exist. Not fixed |
 | 52465 | Under message loss, each snapshot took a learner over 2 s, by which time the next was due. Its log made little progress too, so it was not promoted within 30 s. Not fixed |
 | 88331 | The simulator's final audit skipped a term whose leader had crashed within its first task. Fixed in the simulator |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### The path of a transfer
+
+1. The client library signs whatever transfers are waiting as one batch, and streams it to a replica near it. The signature covers the batch's [position in that stream](../docs/api.md#order).
+2. The origin verifies the signature. It answers a retry from its log, or joins it to the open original, without ordering it again.
+3. Up to three times per batching interval, it sends the waiting batches to the leader as one group. Members get equal shares of bytes, and
+   the batches of one client stream stay in order, also across lost messages and elections.
+4. The leader verifies them, puts the waiting groups into a frame and executes it. Origins get equal shares. If several have sent one batch, it keeps one copy, except in [shared blocks](../docs/architecture.md#blocks).
+   At most once per [batching interval](../docs/architecture.md#batching-interval), the frame ends with a checkpoint.
+5. It sends the frame to every follower while it writes its own log. Above `max_direct_bytes_per_second`, it sends only to one relay in each site.
+6. Each follower verifies the members' signatures, executes the frame, and compares the results and the root.
+   The origin finds its batches there, and answers `pending` once a signed checkpoint covers them.
+7. Each replica syncs its log, raises and syncs its mark, and then sends its co-signature to all others.
+8. With a majority's co-signatures, each replica commits, and the origin returns the receipts.
+
+An origin trusts no answer of the leader, so an election does not concern its clients: it sends the new leader what the new term's log
+lacks, unless the client has gone. To keep a stream's order, it refuses a batch instead if a leader has dropped it and ordered a later one, or if a snapshot replaces its log.
+It redirects clients while it drains, recovers, lags behind the quorum by half an election timeout, or has had no leader for three. Except for draining, that includes its open batches.

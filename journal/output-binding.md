@@ -52,3 +52,28 @@ Verifying the signatures of every certificate again would, by estimate, add abou
 
 22 new bugs in `tests/mutation` are each rejected at the expected step: 19 inside the replica, and 3 by the validator. The author of the
 checks wrote them, so they show that each check works, not how many bugs escape.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Answers and signatures
+
+| Output | What its steps check |
+|---|---|
+| Any read | Its state is committed and reaches `min_commit_index`. Unless the answer is final, a barrier started after the read arrived, and the state is at or beyond it |
+| Balance | It equals the committed account |
+| Status | By ID, it is the one that the log implies, or `invalid` for a resume checkpoint that the trace has recorded. By reference, it agrees with the references and leaves in memory |
+| Receipts, also in feeds | Each leaf is one that was requested. Leaves and proof hash to the certificate's root. A quorum co-signed that root, and the replica has committed it. The signatures are verified again for at most one certificate in 20 ms |
+| Feed page | Its entries ascend within its cursors. None is missing among the 16 next to each cursor and after the last entry, if they are in memory |
+| `pending` | The first and last ID of each run name those transfers. On a follower, a checkpoint covers them |
+| Co-signature | Its root is the one that this replica computed, and the one that the leader proposed |
+| Members' signatures | A follower verifies a sample again before it co-signs: 4 at once, then one in 20 ms |
+| Each commit | Ledger time and three accounts are as execution left them, and the same on all replicas |
+| Snapshot attestation | Its entry is committed, and all replicas sign the same digest |
+
+A pool thread sends a commit's receipts under one `send_receipts` step. A receipt that would yield other arguments goes back to the
+replica thread, and takes its own step.
+
+The server encodes an answer after its steps. Each of its threads decodes a sample of the responses again, 16 at once and then one in
+20 ms. One that differs from its answer does not leave, and is an illegal `answer_query`.

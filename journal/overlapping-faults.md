@@ -31,3 +31,11 @@ The ten earlier tests passed 60 of 60 with their two new checks.
 | `called_from_lib` for OpenSSL and nghttp2 | One report is left: copies of an exception share their message, whose count of references is in the uninstrumented libstdc++. It has its own suppression |
 
 With those, the C++ tests and the 28 tests of real processes of c1470e7 report no race. Nor do those 28 and `client_test` at 6d23b66.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Testing
+
+ThreadSanitizer skips only the calls of OpenSSL and nghttp2, which are not instrumented, and the release of an exception's message: see `tests/support/thread_sanitizer_suppressions.txt`.

@@ -77,3 +77,18 @@ The retry then paid twice, only in a cluster mixed with 1.2.0. The spelling test
 ## Frozen keys
 
 A frozen key remains a caller, because `governance freeze` confirms its result with it. The check that every confidential answer already passed after a key rotation now also refuses a frozen key, which covers open streams.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Limits
+
+A search reads the payload of each earlier transaction that it compares, and fails if there are over 1,000,000. Transactions that need a search or have expired, are in different messages
+and have the same amount and identifiers execute one at a time. One that matches over 64 unpaid attempts with other references gets AM05. Each of many equal resends is compared with all their originals, which takes quadratic time. A `TxId` for each avoids both.
+
+### Plain payments
+
+A transfer without an identity is a **plain payment** if its payload is XML with a tag `CdtTrfTxInf`, or in an encoding other than UTF-8, UTF-16, ASCII, ISO 8859 and Windows-125x. History indexes it under its message key, debtor and amount.
+It uses the key of its only `MsgId` if the bytes spell that in literal ASCII. Otherwise the key is *unknown*, and every later identity with a `MsgId` and that debtor and amount needs a search.
+The search finds it for any creditor. If it cannot parse the payment message, it answers AM05.

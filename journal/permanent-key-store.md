@@ -58,3 +58,29 @@ its files from the page cache before every 1,024 lookups. The host may have cach
 
 `full_disk_with_archives_down_refuses_writes_and_resumes` settles over 18,000 transfers on disks of 768 KiB, which their permanent keys alone outgrow. It now runs with the same limits at format version 3.
 `full_disk_with_archives_down_needs_further_space_only_for_keys` runs it at version 4, and adds 28 bytes of disk per transfer after the outage.
+
+That scenario later failed in 3 of 16 seeds, with a replica stopped by a full disk in a build. Unused pieces were removed only after a save, and a lookup in flight at that moment kept the replaced snapshot,
+so the next build wrote a third copy of the keys. A build now starts with a removal, which fixed those seeds. With a backlog of builds, a snapshot that awaits its certificate can still be that third copy.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Permanent keys
+
+A permanent key is 96 bits of the SHA-256 of a member and a name, and is never removed. One set holds references and message keys, and another the fingerprints of flagged payments.
+A plain transfer adds one key, and an ISO 20022 payment in a message of its own adds two.
+
+Each set is a tree of levels, whose runs have disjoint key ranges. A snapshot adds its keys to level 0. A level above its capacity moves keys to the next one, in key order from where it last stopped.
+So the work of a snapshot follows its new keys: on each level after the first, it stops once it has rewritten 64 keys per new key.
+
+| Levels | Capacity in keys | Full at 50,000 keys/s after | Memory | Page reads for a new key |
+|---|---|---|---|---|
+| 0 to 4 | 1 million to 4.3 billion, each eight times the last | 27 hours | Filters, 7.5 GB in all | 0.024 in all |
+| 5 | 137 billion | 33 days | 2 KB per run of 3 million keys | 2 |
+| 6 | 4.4 trillion | 2.9 years | The same | 2 |
+| 7 | Unlimited | | The same | 2 |
+
+Every page is checked against its parent when it is read, up to the certified manifest, so an edited file causes an error and never a missed key. The reads of up to 32 keys overlap.
+Summaries load in the background after a start, like the window's filters. [performance.md](../docs/performance.md#permanent-keys) has the measured costs.
+At a billion keys, a snapshot writes 300 MB before it frees any. From then on, raise `min_available_disk_bytes` to 4 GiB, or a full disk can stop a replica in a merge.

@@ -104,3 +104,28 @@ The last row needs write access to the signer directory. A host that also remove
 The new events moved a test's random cut, and exposed two false violations with pruned traces. Both need a replica that restarts from
 an older snapshot than the first one that the validator has seen. `assume_appended` now rebuilds that term, and `assume_proposed` no
 longer lowers the start of the known history.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### What is not modelled
+
+- **Execution.** An entry has no content. Balances, duplicate detection (P7) and the Merkle tree appear only as a root and as digests
+  of state, of which traces hold 64 bits. So a bug on which all replicas agree passes. The simulator and `lemark audit` check them.
+- **Cryptography and bad replicas.** A signature is the fact that its step happened. The searches have only crash faults.
+  So they show that true denials are safe, but not how the code excludes a false one; `adversary_test` does that.
+- **Time and liveness.** Timeouts, pre-vote, check-quorum, leader transfer, relays and flow control only choose among legal
+  steps. The simulator checks progress.
+- **Storage.** A restart empties the log, and reading it back is `accept_frame`, so every loss of a suffix is covered.
+  A log that an omitted sync has lost is therefore legal too; the simulator finds that bug. Segments, archives and the content of snapshots are not modelled.
+- **Searches on disk.** `expired` must follow a search that found nothing. A search that misses an entry passes, unless memory
+  still holds that entry. The simulator checks searches.
+- **The content of answers.** `answer_inspector.cc` computes the arguments `matches_ledger`, `matches_request` and `proves_root`,
+  so that a trace holds no balance or reference. No step covers the decoding of a request, or the ID that pairs it with its response.
+- **What lies between samples.** Encoded responses, signatures, feed pages and accounts are [checked by sample](../docs/specification.md#answers-and-signatures). That finds a frequent bug,
+  and can miss a single occurrence.
+- **The indexes of the history.** `confirm_absence` requires that each committed range was searched or excluded. It trusts the filter and the time ranges
+  that exclude one, and the search within one. A search that reaches into the duplicate window, or looks for a conflicting use, has no step; if it omits a range, the answer is `unavailable`.
+- **Reused replica IDs.** The validator checks the holders of an ID as one replica whose state starts again. Only a unit test checks that a new holder counts toward no old quorum.
+- **History before a disaster recovery.** Governors vouch for it.

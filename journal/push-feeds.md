@@ -63,3 +63,12 @@ The parts were not measured one by one. On a host that gave the whole cluster ab
   It now reports the loss, unless it still has another gap before the entry.
 - Python restarted its 0.3 s confirmation timeout in each call, so a source that delivered slowly was kept, 10.7 s behind. The timeout now runs from the arrival of the oldest
   unconfirmed index. It counts only the time blocked on the streams, or a reader's pause would exclude a healthy replica.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Watching transfers
+
+Replicas push each new entry when they commit it. A client that is behind, or whose stream fails, fetches pages of up to 2,048 entries
+instead, so a slow consumer affects nobody. `watch` and `statement export` split a backlog among the replicas, with up to seven pages in flight.

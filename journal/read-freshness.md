@@ -26,3 +26,13 @@ take 150 ms. The cost in read latency was not measured separately.
 The libraries already sent the index, but each run of the command line was a new client. It now shares the index through
 a mapped file. A file written at exit would have missed a gateway that is killed, and needed a lock for concurrent commands.
 The file's name is the digest of genesis or of the latest disaster recovery, since a recovery can lower the commit index.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Reads
+
+Without the index, a read relies on the barrier. A majority's replies suffice against crashes. Against one false reply, the
+barrier waits for one more voter, such as five of seven. It settles for the majority only if no further voter has confirmed it
+for half an election timeout, or half of `read_timeout_ms` if that is shorter, and at most one reports a later checkpoint.

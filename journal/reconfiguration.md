@@ -82,3 +82,20 @@ receipts: the lost majority may have certified a checkpoint that the surviving d
 last entry as a checkpoint, which needed special cases wherever a checkpoint has a frame with a proposal. The tool now
 appends a real checkpoint entry without a signature, and governors sign its root. In the spec this is one step,
 `load_recovery`, which exempts the earlier terms from the guards on history, because their traces are gone.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Changing the configuration
+
+From format version 3 on, a member that governors have already suspended can freeze its key too. That creates no configuration: the ledger records the key, and `submit` refuses a resumption with it.
+
+### How a change commits
+
+Transfers wait between the two entries, for one commit. That keeps the rule for receipts simple: a majority of the
+configuration that the checkpoint names. The leader begins a change only if the new voters can finish it at once.
+A read barrier during which the voters change starts again.
+
+A replica that replays old entries meets quorums whose IDs now belong to other replicas. It counts such an ID toward no election, read
+barrier or co-signature until the removal of the earlier holder has committed in its own log.

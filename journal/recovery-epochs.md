@@ -77,3 +77,51 @@ The rule uses only the revocations of the user's history, not those of other fil
 | The tests of `test_lost_configurations.py` that expected a warning about a kept key or an unrepeated change | The key must now be refused |
 | `test_recovery_by_first_release.py` | Reads a fixture that 1.0.0 wrote, in `test_format_fixtures.py`. It has one replica instead of three, and that one restores its snapshot but does not commit |
 | The tests that drew replica keys until the first term suited them | Run an ordinary recovery |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Epochs
+
+An epoch is the ledger from one recovery to the next. Governors sign its first term, which is the Unix time of `prepare` in milliseconds. If that is not 2^20 above
+every term of every input, `prepare` takes a term that is. So transaction IDs order epochs, also two that did not know of each other.
+
+`prepare` finds earlier recoveries in logs, segments, snapshots and `--history`, by default `history.txt` beside genesis. None of these inputs has precedence, so an outdated history loses nothing.
+Pass the latest one anyway: it may be the only input with a revocation.
+
+| Two epochs | The later one is |
+|---|---|
+| One follows from the other | The one that follows |
+| Otherwise | The one with the higher first term |
+| One is from a release before 1.3.0, which signed no first term | The other |
+| Both are | The one whose last entry has the later ledger time. If no source shows that, the proposal keeps only the keys that both have |
+
+A wrong clock can give an epoch a lower first term than an earlier one of which `prepare` had no trace. So can a recovery within 17 to 35 minutes of two others. A later `prepare` that has entries of both
+notices that from their ledger times and stops. So it does if replaced replicas have committed after those that replaced them, as after a rehearsal without `--drill`.
+`--epoch` then names the first term of the one to continue, or 0 for the original ledger.
+
+### Lost configuration changes
+
+The proposal copies the last configuration of the highest epoch of any input. Other branches only restrict it. The governors of the last salvaged configuration sign it.
+If the salvaged ledger ends between a governance entry and its configuration entry, that change counts as the last of its epoch, unless an input shows that another one committed instead.
+
+| An input shows | In the proposal |
+|---|---|
+| That a member's key was revoked or frozen | The member is suspended and gets an unusable key, unless the highest epoch has given it another one. The ledger lacks such a freeze, so never rotate back to that key |
+| That another party's key was revoked | The party is removed, which can lower the threshold. If no governor would remain, those who sign stay |
+| A key that only an earlier branch has | It is omitted, since a lost change may have revoked it |
+| A suspension | It stays, unless governors have lifted it in a later epoch. A member that the salvaged ledger has suspended is never resumed with the same key |
+| A member or currency that only the salvaged branch has | It stays, and the member is suspended |
+| Another debit cap | The lower one applies, unless a later epoch has had the other branch's cap, and changed it |
+| Another duplicate window | The window is no longer than any lost one, since that would revive expired transfers |
+| A reset of ledger time | It is only listed, so propose it again |
+
+`losses` names each omitted key and each restriction. `prepare` takes the options of `governance propose` for members, parties and parameters, such as `--rotate-key` and `--resume-member`, so one signing can restore them.
+It refuses to activate a frozen key or an unsupported rules version, and to exceed a shorter duplicate window that the salvaged ledger lacks.
+
+### After a disaster recovery
+
+An archive keeps the segments of every branch. Before the replay, the audit joins the links of all inputs into one tree by their digests, and assigns each segment and disk to the
+[epoch](../docs/governance.md#epochs) whose replicas have signed its root. A disk is replayed along its own branch, and an archive along the current one.
+The segments of other branches are checked against their digests and certificates, and are a warning.

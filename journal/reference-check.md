@@ -98,3 +98,41 @@ A new replica now builds its filter from the certified tables of level 1: about 
 - A search takes more than two rounds if it lacks a layout or a catalog page, reads a bad copy, finds over eight blocks in one table, or spans over 128 tables and segments.
 - A filter beyond the page cache costs a disk read per run, on a pool thread. That was not measured.
 - A restart discards a merge in progress.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Checks of release 1.2.0
+
+A batch of version 4 needs none of these. They keep a program that signs earlier versions from paying a reference twice, however short the duplicate window is.
+The origin applies a request's `reference_checks`:
+
+1. Set `ANY_AGE` for a UUID, an ISO 20022 payment and a `created_at` that the client chose, and `SPELLINGS` otherwise.
+2. If the replica cannot exclude an earlier use, it lists those transfers in `used_references`. Look each one up with `any_spelling`.
+3. Send an unused one with `NONE`, and with that answer's `commit_index` as `lookup_index`.
+4. If another attempt may have used a reference since its check or lookup, the response has `is_lookup_stale`. Repeat that check or lookup.
+
+Those fields are not signed, so only `CheckReferences` protects against a bad origin. For each transfer with `ANY_AGE` or a `lookup_index`:
+
+1. Send the batch's references to two replicas. Each answers from its own state, with `used_references` and a `check_time`. It waits for a majority only if none has confirmed that state within the last second.
+2. If a call fails or is slow, or the answers disagree, ask another replica.
+3. Leave out each transfer that fewer than two have confirmed, and look it up. If two replicas find it unused, check it again, with the lower `commit_index` as its `lookup_index`.
+4. Sign a [batch of version 3](../docs/formats.md#transfers-and-batches) with the lower `check_time`. After `is_lookup_stale`, repeat the check.
+
+A replica answers `UNAVAILABLE` while it would refuse a batch with `NOT_LEADER`, and `RESOURCE_EXHAUSTED` while 262,144 of the member's references wait for a majority. A ledger with one voter needs only that one.
+
+### GetBalance, GetStatus and Read
+
+With `allow_stale_absence`, a query by reference alone can get `UNKNOWN` without the majority's confirmation. That answer holds only
+through its `commit_index`, which suffices as the `lookup_index` of a submission.
+
+### Conditions
+
+In a batch of version 3, a checked reference is also retained until the horizon passes the ledger time of its entry.
+So it stays retained while another attempt with an earlier `check_time` can execute.
+
+### Submit
+
+A batch of an earlier version that reuses such a reference gets the receipt of an exact retry, AM05 inside the duplicate window, or `expired` for a `created_at` before it.
+Otherwise it gets the refusal of [its check](../docs/api.md#checks-of-release-120), or `INVALID_ARGUMENT` without one. So does its retry in another spelling than the entry's.

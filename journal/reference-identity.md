@@ -79,3 +79,45 @@ a check, and paid again. An exact spelling now loses its precedence when its use
 
 The spelling patterns also missed segments that 1.0.0 had evicted before the upgrade. Each replica now reads the leaves of 1.0.0's segments once, in the
 background, which delays its reference filter; that cost was not measured. Sampling them would miss a rare spelling.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Exactly once
+
+A transfer's identity is `(member, reference)`. Submitting the same fields again, from any process, returns
+the original receipt. The same reference with any other field, `created_at` included, is rejected with AM05.
+If `created_at` precedes the duplicate window, there is no entry, and an `invalid_argument` error names the original.
+Store `created_at` with the payment, or call `submit_by_reference`, which recovers it on a retry.
+
+An answer has `is_replay` if an earlier call executed the transfer, so that this one moved no money. The library's own retry
+after a lost connection is no replay; it tells the two apart by the batch signature that the entry commits to.
+
+| Request without `created_at` | Result |
+|---|---|
+| The reference is new | It executes with the current time |
+| The reference's latest use is inside the duplicate window | A replay, or AM05 if the content differs |
+| That use precedes the window | `invalid_argument`, which names it. Send its `created_at` to get its receipt. To pay again, send a new reference or, unless it is a UUID, the current time |
+
+A reference is normalised on every interface: surrounding white space and zero-width characters are removed, and a UUID, such
+as a UETR, is put in lower case (`normalize_reference`). Other letter case is significant.
+
+Replicas store whatever is signed, so another client can have stored a reference with spaces or in upper case. The libraries' retries and status queries find that transfer
+in [any spelling](../docs/history.md#spellings), and its receipt has the stored one. If several spellings have a use, the caller's own takes precedence inside the duplicate window, and otherwise the latest.
+
+A UUID names one payment at any age. The same content with any `created_at` is a replay. Other content gets AM05 or, once the original
+has left the window, `invalid_argument`. The libraries send such a duplicate with no later `created_at` than the original's, so that it cannot settle
+whatever the client's clock, the duplicate window or a reset of ledger time. Its AM05 receipt has that time.
+
+A new payment takes one round trip. One with a UUID, with an identity or without `created_at` is *checked*: [execution](../docs/execution.md) skips it if its reference has ever been used,
+and only then does the library read the original. Checked transfers need format version 4. Before it is active they wait, with the client's later transfers behind them, and the timeout's error says so.
+
+`overloaded` means that the call never sent the transfer. After an `unavailable` error the outcome is unknown. Submit the same transfer again, or query its reference.
+A `permission_denied` error refers to the last attempt: if the key was suspended or replaced during the retries, an earlier
+attempt may have committed.
+
+### GetBalance, GetStatus and Read
+
+A reference also finds a transfer that is stored in another spelling. Below `format_version` 4, set `any_spelling` for that.
+If an uncommitted use in one spelling would supersede a committed one in another, the replica waits for its commit, or answers `UNAVAILABLE`.

@@ -28,3 +28,13 @@ shuffle it. The layer test checks the modules, that the components' includes hav
 
 The first run failed every reconfiguration scenario, and the new chain of configurations looked guilty. The cause was an unrelated
 check of weak keys, which refused the simulator's digest keys.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Modules
+
+A replica is a set of components, each constructed from earlier ones, so their calls have no cycle. After every event they act on the
+current state until nothing changes; the simulator shuffles their order. An earlier component learns of a later one only through a status struct with one writer
+(`runtime/local_status.h`). `runtime/timeouts.h` has the timeouts that scale with `election_timeout`.

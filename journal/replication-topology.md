@@ -40,3 +40,23 @@ On a set of machines whose uplink stopped at 250 to 265 MB/s, 200,000/s collapse
 
 `site_relays` is now the default. `chain` makes one remote site depend on the other for little more gain. The collapse itself was a feedback loop, see
 [overload-elections.md](overload-elections.md).
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Replication
+
+A follower subscribes to one source with a description of its log, and the source streams frames from the last common entry.
+The source is the leader, the site's relay, another voter if the follower [lags](../docs/architecture.md#catching-up-under-load), or any peer if it is recovering and there is no leader.
+A source needs no trust: a term's first frame holds the leader's votes, and each checkpoint holds its signature.
+The leader replaces a relay that is silent or slower than its site, but not one that lags because the leader's uplink is full.
+A follower leaves a relay that sends an invalid frame, or nothing for 1.5 election timeouts. If the leader sends an invalid frame, or
+stalls while nothing commits, the follower stops supporting it, and once a majority agrees, another replica is elected.
+No timeout counts the time in which the replica itself did not run.
+
+### Catching up under load
+
+A follower *lags* once it has lacked a committed entry for an election timeout, and until it is within two heartbeat intervals. It tells its peers, and origins then send it no blocks,
+so it receives each batch once. Of several lagging followers, the one with the lowest ID stays with the leader, and the others subscribe to different healthy voters.
+One whose lag has not shrunk after 16 election timeouts moves to the next source, and gives that twice as long. They return to the leader once no replica has lagged for 16 election timeouts.

@@ -60,3 +60,29 @@ Huge pages for the whole heap (`MALLOC_CONF=thp:always`) gave 80 us against 92 a
 
 Beside each of 12 misbehaviours of one member, the others' p99 at 2,000/s was 34 to 196 ms, against 25 ms without one, and the leader grew by at most 237 MB.
 Goodput at three times the capacity is not measured: on this machine the load generator saturated first.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Limits per party
+
+A proposal's signatures are verified on a worker thread, in the caller's share, before anything else reads it. A read's caller is checked again
+against the configuration that its answer comes from.
+
+A client with an unknown key gets `PERMISSION_DENIED` before any message is read. All such clients share 256 connections, 8 MiB and
+20 MB/s. Handshakes have their own threads. Incomplete ones may use a quarter of the file descriptors, up to 4,096, and established connections half, up
+to 32,768; beyond that, the IP address or party with the most loses its oldest. A flood of handshakes can still delay new connections, so admit only the
+consortium's networks. The validator's port has the same rules, with 32 connections, 32 calls and 16 MiB per party.
+
+The memory that clients can make a replica allocate is bounded by the sum of these:
+
+| Part | At most |
+|---|---|
+| Each party: messages, waiting batches and calls | 220 MiB |
+| Admitted batches of all members | 128 MiB, plus 12 MiB per member and RPC thread |
+| Recent resubmissions | 16 MiB |
+| Each connection | About 200 KiB |
+
+So one misbehaving member with 2,048 connections can add about 700 MiB, and 40 members with 2,000 connections about 10 GiB if all misbehave at once. The ledger's
+[own memory](../docs/deployment.md#capacity) and up to 1 GiB of uncommitted frames are additional.

@@ -137,3 +137,91 @@ zstd on the blocks was 7% of a replica's samples at 450,000 transfers/s, and 0.7
 fields that differ from its predecessor's. An index with empty payloads takes 54 bytes per transfer. I did not time the encoder by itself.
 Uploads also hashed the log's frames twice, and now do so once. Sealing and snapshot builds start after a random delay of up to half their
 interval, so that a majority is not slow at once; its effect on latency was not measured by itself.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Life of a segment
+
+| Step | What happens | After a crash |
+|---|---|---|
+| Index | Committed leaves are encoded and indexed in memory, off the replica thread | Rebuilt from the log |
+| Seal | After a random delay of up to 2 s, or once the next segment is complete, the index and the manifest are written, and then a catalog record. The frames stay in the log | Repeated |
+| Upload | Each archive gets the objects that it lacks, oldest segment first, and they are verified. A segment that fails is passed over until the later ones are done, or an archive returns | Repeated |
+| Certify | A majority, each of which has just verified two copies, signs the segment's digest into the [certified catalog](../docs/history.md#adoption) | Repeated |
+| Evict | Beyond `local_retention_bytes`, or below twice `min_available_disk_bytes` of free space, two archives are verified again, and the local files are deleted | The files are restored, and evicted again |
+| Trim | Log segments go when all their entries are evicted and precede the certified snapshot. Adopted entries, and those evicted before a restart, are first verified in two archives | Repeated |
+| Scrub | Every copy is read and verified, and a bad one is rewritten from a good one. A failed read moves its segment to the front | Continues at a random segment |
+
+Each replica reads the objects back in full by itself. While one archive is down, the other still gets every segment.
+You may delete `claims/` and `checks-*/`. A `.tmp` file that a crash has left in a directory archive is removed by an upload a day later.
+
+### Lookups
+
+| Request | Reads |
+|---|---|
+| Receipt by transaction ID | The manifest, unless it is in the cache of 64 MiB; one page; one or two blocks |
+| By reference, inside the duplicate window | The window gives the index; then as above |
+| By reference and `created_at`, past the window | One bucket in each segment whose creation times span that time, usually one or two; then the page of a match, with its blocks |
+| By reference and date, past the window | One bucket in each of the largest tables of the reference tree that cover the date, oldest first, until one names the block; then as above. That is 1 to 9 buckets on average, at any size |
+| An unused reference | The snapshot's [permanent keys](../docs/snapshots.md), on the local disk. No archive |
+| By reference alone, past the window | Two parallel rounds, with [layouts](../docs/history.md#layouts). First the manifest and about 64 KiB of each of the largest tables, and of the segments after them. Then the manifest and the page, with its blocks (about 250 KB), of each match |
+| A reference's first use | The same. No archive if the use is a checked transfer whose segment is still local |
+| [`FindPayments`](../docs/api.md#findpayments) | The same tables and segments: one bucket per fingerprint, each once per call. Then the frames of each matching block |
+| A page of a feed | Per segment, the manifest and the bucket of the member or account. Then the blocks that it names: from an archive, at most two reads per 16,384 entries. A segment of release 1.0.0 has no member keys, so all its blocks are read |
+| Consistency proof | A page and a block at each of the two sizes, and a manifest per tree level |
+
+A read takes the local copy, and otherwise the archive that answered last, and then the others. After a read of over 0.1 s,
+the next one tries the others first. An archive that has not answered
+within 0.5 s is *stalled* until its next response. Reads skip it unless it has the only readable copy, and then at most four wait for it.
+
+Lookups run on `lookup_thread_count` threads of their own. Each caller's lookups, each of its feeds and each peer have a queue,
+and the queues take turns. Up to 16,384 lookups wait, for at most 5 s; beyond that the answer is `OVERLOADED`, to the longest queue, or `UNAVAILABLE`.
+A `Read` stream has at most 1,024 of them, and a submitted batch 32, so retries do not multiply the load.
+Feeds that are catching up share a sixth of the threads, live feeds another sixth, and a member gets at most two of each.
+Searches for payments share a third, and a caller gets at most a quarter.
+While the replica's own clients have a backlog of writes, the lookups of auditors, feeds that are catching up and the backfills of peers together get half of one thread, and its own backfill builds one segment at a time.
+
+**What an answer rests on.** The replica builds each segment from leaves that hash to a certified root, or adopts one that a majority has verified. It records the
+manifest's SHA-256 in its catalog, under a MAC whose key derives from the signer's key. The manifest has the digest of every page,
+bucket and run of frames, and a page has the digest of every block. So a host or an archive can withhold data but not change it.
+`expired` and `unknown` are given only if the permanent keys lack the reference, or the catalog has no gap and every bucket that could hold it was read and
+verified. `FindPayments` needs every bucket too. Otherwise the answer is `UNAVAILABLE`, and clients ask another replica.
+
+### The reference tree
+
+The tree, in `<data>/history/references/`, finds a reference without its time. A table of level 1 maps each
+reference and payment key of 2,097,152 entries to its block. Each higher level covers 16 times more entries, and is split by hash
+prefix into tables of the same size. Tables are stored, archived and scrubbed like segments without frames, within an eighth of
+`local_retention_bytes`. A missing or unreadable table only widens the search.
+
+### Layouts
+
+`<data>/history/layouts/` and `references/layouts/` hold, for each evicted segment and table, the digest of its index and the offsets of its pages and of every eighth bucket.
+A search therefore reads a manifest in parallel with the bytes that it authenticates. A layout is untrusted and not synced: a missing or wrong one costs one more round of reads, and is then rewritten.
+
+### Limits
+
+- A new replica lacks the layouts and catalog pages of adopted history. A search by reference alone takes one more round for each that it meets first.
+
+### Sizing for ten years
+
+| Traffic of each archive, with seven replicas | Rate |
+|---|---|
+| Uploads | 14 MB/s; more if replicas are behind, and upload one object at once |
+| Reading back, after the upload and before the eviction | 196 MB/s |
+| Scrubbing, at the default interval | 29 MB/s |
+| Building the upper levels of the reference tree | up to 35 MB/s |
+| A feed that is catching up | up to 60 bytes per entry of the ledger |
+
+| Resource | Per transfer | One year | Ten years |
+|---|---|---|---|
+| Frames | 228 bytes | 180 TB | 1.8 PB |
+| Indexes, and seven replicas' manifests | 86 bytes, and up to 32 for payment keys | 93 TB | 930 TB |
+| Reference tree | Up to 40 bytes per level | 160 TB (5 levels) | 1.9 PB (6 levels) |
+| **Each of the two archives** | | **430 TB** | **4.6 PB** |
+| Segments and tables | | 7.9 million | 83 million |
+| Catalog pages on a replica's disk, at 82 bytes each | | 0.65 GB | 6.8 GB |
+| Layouts on its disk | | 7 GB | 75 GB |
+| Catalog in its memory, with the cache of pages | | under 30 MB | under 30 MB |

@@ -33,3 +33,16 @@ On 7 virtual machines with 2 cores each, in 3 sites that were 5, 10 and 15 ms ap
 - Under ThreadSanitizer, uninstrumented gRPC and OpenSSL caused over 1,000 false reports. Suppressing them by library
   name made the tests exceed 100 s. Ignoring the accesses of interceptors works, but hides races that only `memcpy` or
   `free` would show.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Threads
+
+| Name | Count | Work |
+|---|---|---|
+| `rpc` | `rpc_thread_count` | The clients' HTTP/2 connections. Each iteration writes the responses, reads the ready sockets, admits the members' batches in turn by [credit](../docs/operations.md#limits-per-party), verifies the small ones together, and posts one task to `replica` |
+| `handshake` | 2 x `rpc_thread_count` | The clients' TLS handshakes. Beyond a burst of 512, and 20 a second, they run on the half that has a low priority |
+| `transport` | `transport_thread_count` | Peer connections. Control messages, frames and bulk data have one each, so that frames delay no vote. Both replicas connect, and then share the first two of the lower ID |
+| `pool` | `worker_thread_count` | Signature checks of peers' batches, compression, leaves and receipts. The last two stay on `replica` for a small frame |

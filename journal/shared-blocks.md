@@ -59,3 +59,18 @@ So e8c26c8 made blocks direct, removed the leader's sharing, and doubled `max_di
 | One shared block per checkpoint interval, up to 256 KB | A busy origin closed one per millisecond, and each costs every voter a message and a job |
 
 The noise between runs was larger than any of their separate gains.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Blocks
+
+A follower whose clients exceed `min_sharing_bytes_per_second` closes one group per batching interval, and also sends its block to every other voter, which verifies it on
+arrival. The leader puts those bytes into its frame unchanged, and sends the frame with their digests instead. A follower rebuilds the whole
+frame before it executes, stores or co-signs it, so blocks are only a cache, with a quota per sender. A follower that lacks a block after 10 ms
+asks its source, which then leaves a silent origin's blocks in its frames for 3 s. Learners and lagging followers get whole frames, and no blocks.
+An origin shares nothing for 32 election timeouts after the leader has reported it as a [slow sender](../docs/architecture.md#slow-links).
+
+With `relay_blocks`, the origin sends one copy per site, and the replicas there take turns passing it on.
+A relay forwards a block before it verifies it, so each pair of origin and relay has its own quota.

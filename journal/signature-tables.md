@@ -96,3 +96,13 @@ each refusal, only a libsodium that becomes stricter could disagree with `check_
 
 Each backend ran against libsodium for an hour, with no disagreement: 30.8 million verdicts for the scalar one, 31.7 for AVX2 and 33.5 for IFMA.
 Between 20 and 44% were valid signatures. All three ran on one CPU that has IFMA.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Signature verification
+
+Replicas and C++ clients verify the signatures of frequently used keys with Lemark's own Ed25519 code, `src/crypto/ed25519_*`. It handles only public data,
+and accepts exactly what libsodium accepts. It keeps a table of 396 KB for each of at most 256 configured keys, and uses AVX2 with FMA, or AVX-512 IFMA, if the CPU has them.
+libsodium signs, confirms each refusal, and verifies for all other keys, for the audit and for the offline commands.

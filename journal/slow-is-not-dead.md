@@ -82,3 +82,51 @@ is indistinguishable from an omission, so a promotion replaces at most one leade
 | `election_succeeds_although_every_sync_takes_seconds`, `false_backlog_notice_delays_complaints_about_a_large_batch_within_the_limit` | 15 s instead of 90, and 8 s instead of 42 | Stricter |
 | `test_followers_replace_a_leader_that_omits_a_promotion` | It waits up to 100 s for the promotion itself, instead of 10 s for a complaint | A loaded host makes replication busy, which quadruples that timeout. The scenario `leader_that_omits_a_promotion_is_replaced` has a limit of 8 s |
 | `test_repeated_large_batches.py` | Now the scenario `repeated_large_frames_on_slow_links_depose_no_leader` | It takes minutes on real processes |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Slow and full disks
+
+A commit or an election needs two syncs in sequence, and each can queue behind another. So a replica whose syncs exceed a heartbeat interval tells its peers (`StorageNotice`),
+and each derives *S*: the sync duration of the slowest voter in the fastest majority. With normal disks, *S* is zero.
+
+| Timeout | Is extended by |
+|---|---|
+| The leader's and the followers' wait for a commit, a handover, and the leader's own stalled disk | 5 *S* |
+| An election, while a voter is saving its vote | 5 *S*, up to 64 election timeouts |
+| A read | 5 *S*, up to 256 election timeouts |
+
+While every majority needs a disk below half of `min_available_disk_bytes`, the leader stays and refuses writes. Reads wait for the frames in flight, so the full voters
+store those in the rest of that reserve, or of their preallocated log segment. If that is not enough, reads fail, and every replica's health names the disks.
+
+### Slow links
+
+Timeouts count the bytes that arrive, and not only whole messages. Each 4 KiB of an incomplete message restarts the timeout that waits for it,
+so a sender counts as silent below about 9 KB/s. A replica tells its peers while a message on a frames channel takes over a heartbeat interval (`BacklogNotice`).
+The sender decides how slowly it sends, so each extension has a limit:
+
+| Timeout | Is extended while | Limit |
+|---|---|---|
+| A subscription's stall | The next frame, its blocks, or frames of an earlier subscription arrive | 20 MiB per frame, and twice as much after each stall |
+| The wait for a commit, and followers' complaints about omissions | Nothing commits, and every majority of the responding voters includes one that reports a slow message | 20 MiB from one sender without a commit, or a faster candidate |
+| An origin's resend and complaint | It has sent over 32 KiB, and a link between it and the leader is slow | Twice the time that those bytes would need to its fastest follower |
+| A snapshot chunk or a history reply | Bytes from that peer arrive on the bulk channel | 512 election timeouts per message |
+
+Once commits have waited for slow frames for 16 election timeouts (4.8 s), each follower sends a probe to all peers at once, as a leader sends a frame. Four seconds with commits restore one second of that time.
+A follower complains only if the probes of most peers arrive four times as fast as the leader's frames, or if every majority needs a follower that complains. Each such replacement in a row doubles the 4.8 s.
+So a leader that trickles its frames is replaced, and one on links that are slow for everybody stays.
+
+A full link drops packets, and TCP then pauses. So a frame that has begun to arrive slowly may pause for eight election timeouts, and `peer_timeout_ms` is eight times as long while any message progresses slowly.
+Heartbeats get no such allowance: if a majority misses them, raise `election_timeout_ms`. From 32 replicas on, `peer_timeout_ms` is doubled, and from 48 tripled.
+
+If only one peer's link is slow, a replica uses another peer:
+
+| Transfer | Moves when |
+|---|---|
+| Frames from a relay | A frame exceeds the stall timeout. A relay's partial frames count only for 128 election timeouts after another source was as slow |
+| A snapshot chunk or a backfill | It exceeds its timeout, and another peer delivers 128 KiB four times as fast |
+| An origin's oldest batch | It has waited three election timeouts, and a follower acknowledges 32 KiB within half of one. That follower gets a copy |
+
+The last two use a `BandwidthProbe`. The pause after a probe is 16 times its duration, so it takes little of a link that is slow for every peer.

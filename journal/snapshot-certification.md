@@ -64,3 +64,43 @@ Between machines, one connection carried 230 MB/s, so a snapshot of 2.1 GB took 
 
 On an idle host with three replicas, and so one sender, a replica 20 million behind votes after 2.6 (3.1) s. The earlier 9.3 s came from a
 saturated host, so the difference does not measure this change.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Taking a snapshot
+
+1. The leader appends a `snapshot` entry, the **marker**. Its body is one byte, the format version of the log, or empty for version 1. That selects the version of the manifest. The next checkpoint is the snapshot point.
+2. When that checkpoint commits, every replica builds the snapshot on a background thread, from the changes since the
+   previous one, and sends the leader its signature of the digest. Each starts after a random delay of up to 2 s, so that
+   they do not all load their disks at once.
+3. The leader appends a `snapshot` entry with the digest and a majority's signatures, the **attestation**. A follower
+   refuses the entry without them, so one bad replica cannot misstate a snapshot.
+4. The commit of that entry **certifies** the snapshot. Each replica stores the entry's receipt and deletes older pieces.
+   A replica whose own digest differs from a majority's [reloads](../docs/storage.md#corrupt-memory).
+
+No frame or co-signature waits for these steps, unless a follower's disk is four snapshots behind.
+
+### Catching up
+
+Replicas announce their certified snapshot to each other. A replica fetches one that is at least
+`snapshot_catch_up_entry_count` entries beyond its log, or any later one if its commit index has not moved for three
+election timeouts in which no frame was arriving. It prefers a source in its own site, then one that does not lead.
+
+It first fetches any links that it lacks, 256 KiB at a time. It verifies the manifest's configuration against them, the certificate that covers the attestation, and the
+attestation's signatures. It then pauses replication and requests the pieces that it lacks, the key directory first, in chunks, from the source
+and up to three other followers. Pieces are verified and stored in parallel as they arrive, so after a timeout, a corrupt piece or a restart, the transfer resumes from any peer.
+A request is repeated only after two election timeouts [without bytes](../docs/architecture.md#slow-links) from that peer. If chunks begin to arrive and never end, the next transfer requests smaller ones, down to 16 KiB.
+After the installation the replica replicates and votes again. It reports itself healthy once the
+[history](../docs/history.md) below the snapshot is adopted or backfilled.
+
+### Damage
+
+| Found | Action |
+|---|---|
+| A corrupt or missing run, filter or key run, during a lookup, a compaction or the loading of filters | The replica fetches the piece from a peer while it runs, or a later snapshot if the peers have compacted the piece away. Meanwhile it is not healthy, frames that need the piece wait, and such reads get `UNAVAILABLE`. A leader resigns after two election timeouts |
+| A corrupt run that the replay needs, for a frame or to build a snapshot | The replica renames the piece, leaves its log as it is, and executes itself again. That start finds a missing piece |
+| A missing piece, a corrupt manifest, key directory or account piece, or an invalid `certified`, at a start | The replica replays its log from genesis, which rebuilds the snapshot. If the log does not reach back that far, the replica waits for the missing pieces or a later snapshot from a peer, and replays the log from there. It moves the log to `damaged/` only if none arrives within 20 election timeouts in which a leader, or a peer with all that this replica co-signed, is present |
+| A corrupt key run, or piece of accounts, links or the key directory, while the replica runs. It verifies one key run and one other piece per `scrub_interval_ms` | It fetches the piece in the same way as a run |
+| A corrupt piece from a peer | The replica continues with another source |

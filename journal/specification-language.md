@@ -32,3 +32,38 @@ The equal counts became the test of the generator. Rumur's own `murphi2c` could 
   found in 0.3 s.
 - The prototype overstated Rumur's speed. On the real specification it explores 2,000 to 3,500 states a second ([model-checking-bounds](model-checking-bounds.md)).
 - Rumur has no prover. The [proof](unbounded-proof.md) needed a second translator, from the same syntax tree to SMT.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Specification
+
+| File | Holds |
+|---|---|
+| `spec/generator/` | The translation to C++, from the syntax tree that `murphi2xml` prints. The build runs it |
+
+| File | Holds |
+|---|---|
+| `spec/proof/` | The inductive invariant, and the translation to SMT |
+
+| File | Holds |
+|---|---|
+| `tests/model/` | The explorer over the generated C++, and the checks |
+
+### Conventions
+
+The generator enforces these, and refuses any Murphi construct that it does not know.
+
+| In a rule | May use | Runs in |
+|---|---|---|
+| Ordinary conjuncts and statements | `replicas[self]` only | The replica itself, the validator and the searches |
+| `was_*` conjuncts: "this message was sent" | `history`, with the rule's parameters as arguments | The validator and the searches |
+| `record_*` statements, whose assertions are the promises with constant work per event | The same | The validator and the searches |
+| `is_explored_*` conjuncts: bounds and feature switches | Anything, if the `ENABLE_*` constants can make the conjunct always true | The searches only |
+
+So the searches and the traces have the same guards: with every bound lifted, a search takes exactly the steps that a trace may.
+
+For traces, terms, indexes, roots and nonces have 64 bits. An array that they index becomes a sorted table in which an
+absent element reads as zeros, and whose old elements are pruned. A `forall` over such a type visits the keys of one
+table, and any other loop over it is refused.

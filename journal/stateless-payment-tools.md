@@ -66,3 +66,22 @@ The double payment in [execution-of-version-4.md](execution-of-version-4.md) is 
 | The flagged rerun of an unpaid message that equals a later payment | It is a replay of that payment, instead of AM05 |
 | A resend beside its original | It keeps its replay, instead of changing to AM05 |
 | Those of the database, of writing markers, of `--search-from-index`, and of records without an entry | Deleted, or expected failures |
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Payments of earlier releases and other programs
+
+| Entry | Effect |
+|---|---|
+| A *marker*: an `open_account` with the reference `lemark-message/<hash of the MsgId>/<number>` | Its transactions need no import. Each stops its resends even if it has no entry, and can then still pay under its own UETR |
+| An *alias entry*, with the amount 0 and a payload that starts with `lemark-alias/1` | It has used up the UETR of a resend, which keeps its answer. The status of a refused one is `unknown` |
+
+If the payload's UETR is an unused reference, a second AM05 entry reserves it. An imported payment counts as flagged if its payload has a flag, or has no `MsgId`, in which case
+release 1.2.0 stored no flag. A flag that your own program omitted from the payload is unknown.
+
+### Markers
+
+Release 1.2.0 recorded each message in `open_account` entries whose references begin with `lemark-message/`. A marker uses its message key, and makes the fingerprints of its flagged new payments permanent.
+A member's first entry with an identity ends its markers, since those programs would not see that payment. An imported payment, which has `duplicate_of` and the digest 0, does not.

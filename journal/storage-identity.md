@@ -67,3 +67,49 @@ The default fails safe where the histories first differ. The marker is replaced 
 (`test_original_bucket_is_refused_after_an_eviction_to_its_replica`).
 
 The expected failure `test_bucket_replica.py` replaced the mock's objects by an equal dictionary, and required that eviction stop. Only a replica that never evicts could pass it, so that test replaces it.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Identity of an archive
+
+At its first upload or scrub, a replica writes a marker with a random name under `identity/` in each archive. It records the name in
+the file `archives` of its signer directory, with properties that no copy of the marker has:
+
+| Archive | Recorded properties |
+|---|---|
+| A bucket | The marker's `Last-Modified` |
+| A directory | The marker's inode, the creation times of the marker and the directory, and the volume's persistent ID. That is the ID of the block device, of the Btrfs subvolume and its devices or of the ZFS dataset, or the name of the NFS or SMB server |
+| A directory on a file system without creation times | The change time instead, so `chown` or `chmod` of a marker makes the archive look like a copy |
+
+The replica looks for its marker before each write, and before and after it counts a copy. A directory must be on the same volume for every access in between.
+After each archived segment, and before its local copy goes, a new marker under `generations/` replaces it. So a clone that lacks an evicted segment lacks the marker too.
+
+| The location holds | The replica |
+|---|---|
+| Its marker | Uses the archive |
+| Not its marker: an empty mount point, another volume or bucket, or a copy of the archive | Treats it as an outage: writes nothing, keeps its local copies, and sets `has_archive_error` |
+| The same storage as another of its archives | Counts one copy |
+| Markers or segments of another ledger only | Treats it as an outage |
+| At the first use, markers or segments of this ledger | Registers it. So an archive can be copied or moved to a new location |
+| At the first use, nothing, on the file system of `/` or of the data directory | Treats it as unmounted, unless `history.allow_local_archives` is set, as `lemark cluster up` does |
+| At the first use, nothing, at the root of a mounted volume | Writes only a claim under `claims/`, and registers the archive once it shows the claims of a majority. So storage that a minority reaches by mistake never counts |
+| At the first use, nothing, in a bucket, or beside unrelated files | Treats it as mistyped. With `history.allow_local_archives`, a bucket on a loopback address that holds nothing unrelated counts like a mounted volume |
+| At the first use, nothing, in any other directory | Treats it as unmounted |
+| Nothing, and the replica has joined a running ledger, has lost an archive from its configuration, or has used that location before markers existed | Treats it as an outage |
+
+To accept an empty location in the last three rows, run this for one replica, as its user. To replace an archive by an empty one, a copy or a backup at the same location, run it for each.
+The replica may be running. Keep the other archive until `history_unarchived_segments` is 0 again.
+
+Reads need no marker, because each is checked against a digest. A complete clone under the original's identity, such as
+a replicated bucket at the same URL, [is the archive](../docs/trust-model.md#limits-that-no-design-removes), and the original is refused from the next segment on.
+
+### Filling an archive
+
+A replica makes one pass over an archive that is added, adopted or returns to the configuration. It does so for every archive when one leaves the configuration, and after a disaster recovery.
+The pass reads the archive's whole history and the certified catalog, and copies what is absent or damaged, also from archives that are full or read-only. It continues after a restart,
+and returns later to a segment that it cannot copy. Each archive has its own. Uploads and evictions come first: while they have a backlog, a pass gets one step in 65.
+A pass records its start and its end under `refills/`. A new replica that finds the latest one unfinished makes a pass too, so the replicas may be replaced meanwhile.
+
+A segment needs only two copies. So one of three archives gets the segments of its outage only from such a pass, or from scrubbing.

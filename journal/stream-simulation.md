@@ -20,3 +20,21 @@ A planted bug shows that the rule can fail: with the mutant `abandoned_batch_rea
 
 `lemark-sim --conditions` is a further mode for the same reason. Its first version was not repeatable, because the salt seed of such a batch is random, so the test helper derives it from the content.
 Six of its first 300 seeds failed by a race in the checker: in the one that was examined, a withheld batch expired in a frame after the audited end of the ledger. The audit repeats until no entry has followed.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Streams
+
+`lemark-sim --streams` keeps up to 30 batches in flight on each stream under the same faults, abandons streams, and sends some batches through a second origin. Each batch must get a final
+answer, and each stream's unrefused batches execute in order. At most one call of a transfer is no replay, and its only call is none. An abandoned batch executes under no later leader.
+Every second stream [signs its order](../docs/execution.md#streams).
+The mutant `abandoned_batch_reaches_new_leader` fails that rule in about two seeds of five. The test suite runs 300 seeds.
+
+Those faults are shorter than the time limit on abandoned batches. So `lemark-sim --outages` abandons every stream early in an outage of over a minute, in which followers' disks are full and forwarded batches are lost.
+No abandoned batch may execute more than 60 s later. The test suite runs 100 seeds.
+
+### Submit
+
+Below `format_version` 3, two replicas that have both sent that batch to the leader can each omit it.

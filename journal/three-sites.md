@@ -52,7 +52,7 @@ So the window fell to its floor of 1 MiB, batches waited at the origin, admissio
 | 75 ms, in a later build | 82,600; 88,700 | 3,359; 215 | 516,000; 2,000 |
 
 **50 ms was chosen.** With 75, `controlled_surge_keeps_goodput_and_starves_no_transfer` fails with one of its two seeds, because one origin's batches wait 1.2 s.
-That weakness exists with every value: the scenario fails in 3 of 40 seeds with 25 ms, in 2 of 40 with 50, and in 2 of 12 with 75. Its cause is not found.
+That weakness exists with every value: the scenario fails in 3 of 40 seeds with 25 ms, in 2 of 40 with 50, and in 2 of 12 with 75. [Its cause](shared-requests.md#the-origins-window) was found later.
 
 The cost is a longer queue beyond the origins during an overload, which small members share. `BacklogUsesCapacityWithBoundedLatency` states that bound, and now allows 70 ms instead of 45.
 
@@ -79,7 +79,30 @@ Refusals keep the goodput, but not the waits. In the surges, 107,000 and 237,000
 
 ## The result
 
-[docs/performance.md](../docs/performance.md#version-130) has the runs beside 1.2.0 and etcd. The machines were the least contended 13 of 22. One member host then kept losing 4 cores, so it was removed and the series began again.
+Commit e4f32f4 and release 1.2.0 ran `bank` with UUIDs alternately, each with its own clients, in three sites with five member hosts: three runs of 20 s with 1,000,000 accounts and a timeout of 10 s.
+All balances and traces were correct. The machines had AVX2, and other tenants took 1 to 5 of the 8 cores of each run's worst one, which varies the p99 more than most changes do.
+The load generators reported a limit in five of the nine runs of 1.3.0, and in all of 1.2.0. Times are in ms.
+
+| Offered/s | Version | Receipts/s | p50 | p99; goal 50 | Echo's p99 | Missed | Cores per replica |
+|---|---|---|---|---|---|---|---|
+| 25,000 | 1.3.0 | All | 36 (38) | **146 (151)**; 73 at best | 33 (46) | 0 (0) | 1.9 |
+| | 1.2.0 | All | 107 (121) | 4,915 (5,440) | 43 (45) | 0 (0) | 3.1 |
+| 50,000 | 1.3.0 | 50,300 (50,300) | 63 (81) | **700 (6,554)**; 82 at best | 25 (37) | 0 (42) | 2.8 |
+| | 1.2.0 | 32,800 (29,600) | 5,210 (7,668) | 12,124 (12,452) | 26 (34) | 147,000 (220,000) | 3.7 |
+| 75,000 | 1.3.0 | **66,400 (65,000)** | 414 (1,270) | **11,338 (11,469)** | 112 (136) | 36,000 (42,000) | 3.7 |
+| 384 outstanding puts | etcd | 15,500 (15,000) | 28 (29) | 61 (62) | 13 (15) | 0 (0) | |
+
+So no rate met the goal. 66,400/s is 35% of these machines' roofline of 190,000/s. These runs had 15 or 16 s and 100,000 accounts:
+
+| Case | Figure | Goal | Result |
+|---|---|---|---|
+| The leader's site is paused at 25,000/s | Longest wait | 500 | **505 (7,912)** |
+| Every member follows its feed at 25,000/s | p99 of the creditor; of the payer | 10 more, plus the distance | **246 (254)**; 212 (249). At best 78; 43 |
+| 2,000 members at 10,000/s; one run | p99; that of the smallest members | 50 at 25,000/s | 37; 49 |
+| 195,000/s are offered for 8 s; one run | Receipts/s; p99 of the smallest members | 90% of the peak; 100 | 76,600; **2,769** |
+| The same without congestion control | | | **29,600; 6,586** |
+
+The machines were the least contended 13 of 22. One member host then kept losing 4 cores, so it was removed and the series began again.
 Before that, 25,000, 50,000 and 75,000/s had p99s of 119, 729 and 338 ms, without a miss. Commit 467c7203 alternated with the result, in three runs each:
 
 | Median (worst) | 467c7203 | e4f32f4b |

@@ -56,3 +56,39 @@ Not charged are a replica that never starts again, one that has made no save in 
 - `sync_trace_before_send` must seal before it syncs, or the cut after a power loss would remove synced events.
 - On separate machines, the live verdict stayed `incomplete` for ever after a dead replica was replaced. The missing events of a
   replica that is no longer a voter now count as a lost window.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### What an edit can do
+
+Seals, signed with the replica's key, cover a trace up to its last seal. The *anchor*, the file `trace-anchor` in the signer
+directory, covers the rest. It holds the position through which the trace is synced, and the position and a MAC of the last record.
+The replica compares the files with it at each start and before it streams them, and `lemark trace validate` does so with `--signers`.
+From format version 2 on, the signer state also holds the synced position, and only a starting replica checks that one.
+
+| The host | Verdict |
+|---|---|
+| Edits, reorders or replays records, segments or checkpoints, or removes any but the last, with or without a restart | `invalid` |
+| Removes synced events at the end, as a restore of the trace volume does | Offline `invalid`, unless `--lost` names the replica. `partial` once the replica has started |
+| Removes unsynced events, at most those of about a second, or edits them so that the trace gets shorter, and restarts the replica | The replica restores those before its last save. `partial`, or, if the host feigns a power loss in full, `valid` with a bounded tail |
+| Removes the anchor or restores a copy of it | `partial`: the events are checked, but the end of that process is unconfirmed |
+| Removes events from before the last save of the signer state, and removes, replaces or rolls back the anchor | `partial` until the replica starts. It then restores the unsynced events, and any other missing one is `invalid` |
+| Does that, and also removes the signer state | `partial`, like a destroyed machine. The replica signs nothing until the cluster has certified its nonce |
+| Restores the trace and the signer directory together, and reboots | `partial`, or `valid` if no other trace needs an abandoned event and the validator has read none beyond a bounded tail |
+
+With the key, deleting, duplicating or reordering an event, or editing its state or stamp, is still rejected. An edited
+argument survives only where the result is another legal run, which was 5% of random argument edits in simulated traces:
+
+| Edit | Why it is legal |
+|---|---|
+| Other `signers` or `voters` | Those replicas also signed |
+| The nonce, requester, checkpoint or catalog of a send | Nobody used that message |
+| The entry of a status, a receipt, a read or a barrier answer | That answer is also true |
+| The certificate that justifies a truncation, a higher `stored_index`, the barrier of a read, or the times of an expiry | Another reason was sufficient |
+| The reference of a search of history, or the nonce of a resumed barrier | No answer used it |
+| The digest of a snapshot that is attested only once | Nothing contradicts it |
+| A higher mark at a restart | It is a stronger promise |
+
+Removing the last event of a process survives if nobody cites it, like a kill just before it. Wall times are not checked.

@@ -95,3 +95,61 @@ less than 500 us apart now go through the I/O thread, which coalesces them: 17,9
 - **`expired` for a transfer that history holds.** No step described the answer. Now a search that finds nothing is `confirm_absence`,
   and `answer_expired` must follow it. The second event is derived from the answer as it is finished, not recorded beside the decision, since a bug
   in the decision would skip it.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Rules, events and code
+
+A rule, its event (`Step::name`) and the method `Consensus::name` that records it have one name. The event's arguments are
+the rule's parameters after `self`. `Consensus` only changes state; the callers in `src/protocol/` decide when.
+Those of the last six rules are in `src/service/`, and call through `AnswerSteps`. Two more rules, `answer_read` and
+`issue_receipts`, accept the traces of release 1.0.0. `roll_back_signer` is a fault: a start with any signer state. Only the searches and the
+simulator take it, and the validator rejects it in a replica's trace.
+
+| Rule, event and method | The replica | In `src/consensus/` | Called from |
+|---|---|---|---|
+| `restart` | starts with intact signer state and an empty log | `consensus.cc` | `durable_signer.cc` |
+| `lose_signer` | finds its signer state missing or stale | `consensus.cc` | `durable_signer.cc` |
+| `suspect_signer` | has no volatile record, and is [unconfirmed](../docs/architecture.md#unconfirmed-replicas) | `consensus.cc` | `durable_signer.cc` |
+| `confirm_signer` | counts in a bare majority again, because its nonce has committed | `consensus.cc` | `durable_signer.cc` |
+| `vouch_for_signer` | does so on an operator's word | `consensus.cc` | `durable_signer.cc` |
+| `load_configuration` | reads the genesis voters | `consensus.cc` | `replica.cc` |
+| `load_recovery` | reads the checkpoint from which governors resumed the ledger | `consensus.cc` | `disaster_recovery.cc` |
+| `load_earlier_recovery` | reads that of the recovery before, or that there is none | `consensus.cc` | `disaster_recovery.cc` |
+| `save_signer` | has synced its signer state | `consensus.cc` | `durable_signer.cc` |
+| `forward_nonce` | takes a peer's nonce in order to pass it to the leader | `consensus.cc` | `protocol_log.h` |
+| `append_nonce` | as leader, appends the nonce of a replica whose signer state is lost or unconfirmed | `consensus.cc` | `protocol_log.cc` |
+| `find_nonce` | finds its nonce in its log | `consensus.cc` | `durable_signer.cc` |
+| `restore_signer` | votes again, because the others certified its nonce | `consensus.cc` | `durable_signer.cc` |
+| `reject_message` | refuses a peer's message | `consensus.cc` | `messenger.cc` |
+| `observe_term` | learns of a later term | `election_steps.cc` | `election.cc`, `heartbeat_handler.cc`, `protocol_log.cc`, `disaster_recovery.cc` |
+| `step_down` | becomes a follower within its term | `election_steps.cc` | `leadership_handover.cc`, `heartbeat_handler.cc`, `protocol_log.cc`, `branch_resolver.cc` |
+| `start_election` | stands in the next term | `election_steps.cc` | `election.cc` |
+| `grant_vote` | chooses its one candidate of the term | `election_steps.cc` | `election.cc` |
+| `send_vote` | sends its vote or its request, once that is durable | `election_steps.cc` | `election.cc` |
+| `become_leader` | has a quorum of votes, and drops its unsigned tail | `election_steps.cc` | `protocol_log.cc` |
+| `stage_quorum` | learns the voters of its next checkpoint | `log_steps.cc` | `protocol_log.cc` |
+| `append_frame` | as leader, appends a frame | `log_steps.cc` | `protocol_log.cc` |
+| `accept_frame` | appends a frame from a peer or from its disk | `log_steps.cc` | `protocol_log.cc` |
+| `recheck_signature` | has verified a member's signature in that frame a second time | `log_steps.cc` | `protocol_log.h` |
+| `sync_log` | has synced its log, as the log store confirms | `log_steps.cc` | `protocol_log.cc` |
+| `lower_mark` | is released from an entry that can never commit | `log_steps.cc` | `protocol_log.cc` |
+| `deny_checkpoint` | tells a peer that it lacks a checkpoint, and will never co-sign it | `log_steps.cc` | `branch_resolver.cc` |
+| `abandon_checkpoints` | is released from checkpoints that no quorum can have co-signed | `log_steps.cc` | `branch_resolver.cc` |
+| `truncate_log` | rolls back to a checkpoint | `log_steps.cc` | `protocol_log.cc` |
+| `install_snapshot` | replaces its log by a committed snapshot | `log_steps.cc` | `protocol_log.cc` |
+| `raise_mark` | promises to hold a checkpoint | `commit_steps.cc` | `certifier.cc` |
+| `cosign_checkpoint` | sends its co-signature | `commit_steps.cc` | `certifier.cc` |
+| `advance_commit` | has a certificate for its own checkpoint | `commit_steps.cc` | `protocol_log.cc` |
+| `report_state` | has committed its ledger, and hashes a sample of that state | `commit_steps.cc` | `protocol_log.cc` |
+| `attest_snapshot`, `attest_catalog` | signs the digest of a snapshot, or of a catalog of the archives | `commit_steps.cc` | `durable_signer.cc` |
+| `start_barrier`, `answer_barrier`, `confirm_barrier`, `finish_barrier` | asks, answers, counts an answer, and has a quorum for a read | `read_steps.cc` | `read_barrier.cc` |
+| `suspend_barrier`, `resume_barrier` | switches between its barriers in flight | `read_steps.cc` | `read_barrier.cc` |
+| `answer_query` | answers a read | `read_steps.cc` | `answer_gate.cc` |
+| `answer_status` | reports the status of a transaction ID | `read_steps.cc` | `answer_gate.cc` |
+| `answer_pending` | reports submitted transfers as `pending` | `read_steps.cc` | `answer_gate.cc` |
+| `confirm_absence` | has searched history in vain for a transfer from before the [final horizon](../docs/architecture.md#final-answers). If the search omitted a committed index, `horizon` is 0 and the step is illegal | `read_steps.cc` | `receipt_lookup.cc` |
+| `answer_expired` | reports that transfer as `expired` | `read_steps.cc` | `answer_gate.cc` |
+| `send_receipts` | sends receipts under one certificate | `read_steps.cc` | `answer_gate.cc` |

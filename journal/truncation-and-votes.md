@@ -41,3 +41,37 @@ A heartbeat or a frame proves its term with votes. A vote request or a refusal d
 would have to be stored, or a restarted replica could not show why its term is higher. Instead an unproven claim moves the term
 by at most 1,024, once per half election timeout and peer, and never on a follower whose leader is live. A leader that hears of a higher
 term stands again at once, at most once per 20 election timeouts.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Elections
+
+When no heartbeat arrives for three quarters of `election_timeout`, or the connection to the leader closes, the [best-placed](../docs/architecture.md#leader-placement) follower asks for
+pre-votes and then stands. Each further one waits half a heartbeat interval longer, and later attempts wait a random time.
+Voters compare last checkpoints. A vote signs the term, the candidate and the candidate's checkpoint,
+and the request proves that this checkpoint is genuine and extends what the voter may have helped to commit.
+The winner drops its unsigned tail and appends a term-start entry with its votes, then a checkpoint.
+
+A leader steps down if no majority responds. It hands over on request, on SIGTERM, and when its disk stalls or fills: it stops
+appending, waits for everything to commit, and tells the successor to stand. The successor queues batches, and the followers
+subscribe to it, before its votes arrive. It also resigns if its thread pool stalls for 2.4 s, or if it cannot read the frames that a follower needs.
+Followers also replace a leader that [does not serve clients](../docs/trust-model.md#a-leader-that-does-not-serve-clients).
+
+A follower truncates below its mark only with one of three proofs:
+
+- an inclusion proof that the tree which the leader was elected with has another entry there, after which it lowers the mark;
+- a certificate beyond the mark, once the mark's term has ended, after which it is recovering until its log passes the mark; or
+- its peers' denials of a [log that a bad leader sent to too few replicas](../docs/trust-model.md#a-leader-that-sends-several-logs), after which it lowers the mark.
+
+### Unconfirmed replicas
+
+A reverted virtual machine looks like one that has rebooted, but may have forgotten votes and co-signatures. So until a rebooted replica is confirmed:
+
+- A pre-vote, election or certificate that counts it must remain a quorum without it: five of seven, or three of three. During a change of the voters, that applies to each set.
+- It answers no read, read barrier or branch request, and is not healthy.
+- As a candidate, it counts only votes that were granted to its current process, because it may have led that term before.
+
+It has the leader append a fresh nonce. It is confirmed once that entry has committed and its saved mark covers it, or by
+[an operator](../docs/operations.md#after-a-power-loss). This withstands the rollback of one replica's disks at a time.

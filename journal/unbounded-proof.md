@@ -54,3 +54,39 @@ Two expected lemmas were dropped, because working through the proof on paper gav
 
 Most lists are unsatisfiable cores from z3 5, which found them in about a minute; seven were written by hand. All failures on the way
 were missing triggers or small missing facts. None was a fault in the protocol.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### How it works
+
+| File in `spec/proof/` | Holds |
+|---|---|
+| `ghost.m` | Extra state that records the past, its updates, and two assertions about answers. No rule reads it |
+| `invariant.m` | The inductive invariant, as Murphi functions |
+| `lemmas.m` | Intermediate results for the solver |
+| `hints.txt` | The hypotheses that each obligation needs. Generated |
+| `sets.smt2` | Seven axioms about sets of replicas and majorities |
+| `translator.py`, `loops.py`, `obligations.py`, `smt.py` | Symbolic execution of the generator's syntax tree. No rule is rewritten by hand |
+
+The obligations say that the start state meets the invariant, that each rule keeps it and passes its own assertions, and that it
+implies the invariants of `lemark.m`. The argument has five parts:
+
+- **Viability.** An entry is viable until a leader is elected without it or a replica abandons it. A replica's mark covers each
+  viable checkpoint that it has co-signed. The highest certified checkpoint of a term stays viable, so every later leader holds it.
+- **Changes of the voters.** Between two checkpoints whose quorums need not intersect lies a certified joint checkpoint that shares
+  voters with the lower one. Its signers defeat any election or read barrier that is based on the lower one.
+- **Signer loss.** Whatever a replica promised before the loss precedes its nonce. A certificate for the nonce therefore defeats every
+  ballot whose vote the replica can forget.
+- **Rollback.** A stale replica is treated as one whose state is lost. Its votes and co-signatures are ignored, and every quorum that has them is one without them.
+  As a candidate it needs votes that were granted to its current process, so it leads no term twice.
+- **Disaster recovery.** The resume checkpoint takes the role of genesis.
+
+### What it rests on
+
+- **Reused replica IDs.** In the specification an ID is one replica for ever, and no rule gives it to another. A
+  [new holder](../docs/governance.md) starts with an unused signer state, so from the first reuse on, after 64 replicas, a run does not meet the
+  assumption above. With a fresh ID for each holder it would, provided that no holder counts toward a quorum that names an earlier one.
+  The code ensures that by checking signatures against the named configuration, and by `get_ambiguous_replicas`. That argument is not proved, and
+  neither the simulator nor the trace check tests it.

@@ -39,3 +39,33 @@ lost message. A build whose replicas start at random times and ignore their peer
 Such a commit cited no message. If a peer's trace lacked the co-signature that it counted, the validator charged the counting replica too, although that was correct.
 `test_a_trace_that_is_dropped_before_a_restart_is_never_valid` showed it in 7 of 48 parallel runs, whenever a follower synced before the leader. The commit now cites the latest peer's co-signature, and 48 of 48 runs passed.
 No test forces that order.
+
+## Rules in release 1.3.0
+
+The manual has what users need. These are the details for maintainers.
+
+### Commands
+
+Copy a running replica's files with `lemark incident collect`, which ends each segment at a whole record. Later copies cite events that an earlier one lacks,
+so its end counts as a [lost tail](../docs/traces.md#lost-tails). So does that of a stopped replica that restarts before the last copy. If copies give `partial`, the violations in the validator's
+checkpoint are reported too, so an early copy cannot hide them.
+
+### Order
+
+No clock orders the events. An event's local part is checked on arrival. Its global part waits until the event that it cites
+and the messages that it needs have been replayed. A nonce entry whose forwarder's event is lost also waits for the requester's trace. Every such order is a behaviour of the specification. An event is judged
+only when every other trace has been read to an end that is later than the event's arrival.
+
+No clock decides a verdict either. Wall times serve only the lag and the display. Lamport times restart with each process, and a
+bad replica can raise them to 2^62, above which replicas ignore each other's. So they only identify a cited event and sort diagrams
+and attempts.
+
+A violation stalls the replay, and the other traces soon wait too. The validator then charges only what the citations prove:
+
+| The next event of a trace | Result |
+|---|---|
+| Cites an event that has another Lamport time, or that its sender's whole trace lacks | Charged to the sender |
+| Needs a message that no waiting trace can supply. A trace cannot if it waits for this one, or if the event cites its replayed part | Charged to the only replica that could have sent the message, or else to the sender |
+| Cites an event that is not read yet, because 250,000 events of its sender wait | Judged once that trace has been read to its end |
+| Has another digest of the state or of a snapshot than another replica at that index, or another chain of disaster recoveries | An unattributed violation, which names both |
+| None of these, in every trace, as in a cycle of citations | An *unattributed* violation, which lists the waiting events. The verdict is `invalid`, nobody is charged, and each replica is `partial`. It is withdrawn if the sender of such an unread event is charged later |

@@ -1,15 +1,17 @@
-// Adds random references to the duplicate window of a stopped cluster of one replica, and signs the resulting
-// snapshot with that replica's key. Prints the number of references and of runs as JSON.
+// Adds random references to the duplicate window of a stopped cluster of one replica, or random permanent
+// keys, and signs the resulting snapshot with that replica's key. Prints their number as JSON.
 
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <random>
 #include <thread>
 
+#include "../references/synthetic_keys.h"
 #include "common/bucket_sort.h"
 #include "common/codec.h"
 #include "common/text.h"
 #include "crypto/key_file.h"
+#include "ledger/permanent_keys.h"
 #include "receipt/leaf.h"
 #include "snapshot/snapshot_store.h"
 #include "testing/simulated_file_system.h"
@@ -26,6 +28,7 @@ struct Options {
   std::filesystem::path overflow_directory;
   uint64_t max_local_bytes = UINT64_MAX;
   uint64_t reference_count = 0;
+  uint64_t key_count = 0;
   std::vector<std::string> known_references;
   size_t thread_count = 4;
 };
@@ -129,23 +132,47 @@ SnapshotProof sign_proof(SnapshotProof proof, const PieceId& manifest, std::stri
   return proof;
 }
 
-void synthesize_window(const Options& options) {
+// Returns the report.
+std::string add_references(const Options& options, const std::filesystem::path& directory,
+                           Manifest& manifest) {
+  RunTreeDescriptor tree = write_runs(options, directory, manifest.summary.time.ledger_time);
+  uint64_t record_bytes = 0;
+  for (const RunDescriptor& run : tree.runs) record_bytes += run.records.size;
+  std::ranges::copy(manifest.references.runs, std::back_inserter(tree.runs));
+  manifest.references = tree;
+  return fmt::format(R"({{"reference_count": {}, "run_count": {}}})", record_bytes / sizeof(ReferenceRecord),
+                     tree.runs.size());
+}
+
+// Returns the report. The replica's own keys stay in level 0.
+std::string add_permanent_keys(const Options& options, const PieceStore& pieces, Manifest& manifest) {
+  std::vector<PermanentKey> known_keys;
+  for (const std::string& reference : options.known_references)
+    known_keys.push_back(compute_permanent_reference_key("bank01", reference));
+  std::vector<KeyRunDescriptor> runs = *manifest.keys.runs;
+  std::ranges::copy(
+      write_key_runs(pieces, version_4_key_limits, 1, options.key_count, known_keys, options.thread_count),
+      std::back_inserter(runs));
+  std::ranges::stable_sort(runs, {}, &KeyRunDescriptor::set);
+  manifest.keys = write_key_directory(pieces, KeyLevels(pieces, runs, manifest.keys.cursors), manifest.keys);
+  uint64_t key_count = 0;
+  for (const KeyRunDescriptor& run : runs) key_count += run.key_count;
+  return fmt::format(R"({{"key_count": {}, "run_count": {}}})", key_count, runs.size());
+}
+
+void synthesize_snapshot(const Options& options) {
   const Configuration genesis = load_genesis(options.cluster_directory / "genesis.toml");
   const std::filesystem::path directory = options.cluster_directory / "data/r0/snapshots";
   SnapshotStore store(get_posix_file_system(), directory);
   const CertifiedSnapshot original = store.read_certified(genesis).value();
   Manifest manifest = original.snapshot->manifest;
-  RunTreeDescriptor tree = write_runs(options, directory / "pieces", manifest.summary.time.ledger_time);
-  uint64_t record_bytes = 0;
-  for (const RunDescriptor& run : tree.runs) record_bytes += run.records.size;
-  std::ranges::copy(manifest.references.runs, std::back_inserter(tree.runs));
-  manifest.references = tree;
+  const std::string report = options.key_count > 0 ? add_permanent_keys(options, store.get_pieces(), manifest)
+                                                   : add_references(options, directory / "pieces", manifest);
   const Bytes encoded = encode_manifest(manifest);
   const SnapshotProof proof = sign_proof(original.proof, compute_piece_id(encoded), genesis.origin,
                                          load_signing_key(options.cluster_directory / "signers/r0/key.pem"));
   store.save_certified(store.add_manifest(ConfigurationHistory(genesis), proof, encoded));
-  fmt::print(R"({{"reference_count": {}, "run_count": {}}})", record_bytes / sizeof(ReferenceRecord),
-             tree.runs.size());
+  fmt::print("{}", report);
 }
 
 }  // namespace
@@ -153,16 +180,17 @@ void synthesize_window(const Options& options) {
 
 int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   lemark::Options options;
-  CLI::App application("Fills the duplicate window of a stopped benchmark cluster of one replica");
+  CLI::App application("Fills the snapshot of a stopped benchmark cluster of one replica");
   application.add_option("--directory", options.cluster_directory, "The cluster's directory")->required();
-  application.add_option("--references", options.reference_count, "The number to add")
-      ->required()
-      ->check(CLI::PositiveNumber);
+  CLI::Option_group& counts = *application.add_option_group("What to add");
+  counts.add_option("--references", options.reference_count, "References")->check(CLI::PositiveNumber);
+  counts.add_option("--keys", options.key_count, "Permanent keys")->check(CLI::PositiveNumber);
+  counts.require_option(1);
   application.add_option("--known-references", options.known_references, "References of bank01 to include");
   CLI::Option* overflow = application.add_option("--overflow-directory", options.overflow_directory,
                                                  "Holds the records beyond --max-local-bytes");
   application.add_option("--max-local-bytes", options.max_local_bytes)->needs(overflow);
   application.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(application, argument_count, arguments);
-  lemark::synthesize_window(options);
+  lemark::synthesize_snapshot(options);
 }

@@ -1,8 +1,10 @@
 """A temporary Lemark cluster on this host, and `lemark bench` runs against it."""
 
 import json
+import re
 import subprocess
 import tempfile
+import tomllib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -78,6 +80,34 @@ class Cluster:
     def run_command(self, *arguments: object) -> None:
         command = [LEMARK, *arguments, "--directory", self.directory]
         subprocess.run([str(word) for word in command], stdout=subprocess.DEVNULL, check=True)
+
+    def change_configuration(self, *actions: object) -> None:
+        """`actions` are options of `lemark governance propose`."""
+        proposal_path = self.directory / "proposal.toml"
+        self.run_command("governance", "propose", *actions, "--output", proposal_path)
+        for governor in ("governor1", "governor2"):
+            self.run_command("governance", "sign", proposal_path, "--as", governor)
+        self.run_command("governance", "submit", proposal_path)
+        proposal_path.unlink()
+
+    def list_bics(self) -> list[str]:
+        genesis = tomllib.loads((self.directory / "genesis.toml").read_text())
+        return [member["bic"] for member in genesis["members"]]
+
+    @contextmanager
+    def start_gateway(self, config_path: Path | None = None) -> Iterator[tuple[str, str]]:
+        """Yields the address and the token of bank01's gateway."""
+        token_path = self.directory / "token"
+        ledger_option = ("--config", config_path) if config_path else ("--directory", self.directory)
+        command = [LEMARK, "gateway", *ledger_option, "--member=bank01", "--port=0",
+                   "--token-file", token_path]
+        with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as gateway:
+            try:
+                assert gateway.stdout is not None
+                (address,) = re.findall("http://([^,]+)", gateway.stdout.readline())
+                yield address, token_path.read_text().strip()
+            finally:
+                gateway.terminate()
 
     def get_replicas(self) -> list[Report]:
         status = run_json_command(LEMARK, "cluster", "status", "--directory", self.directory, "--json")

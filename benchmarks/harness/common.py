@@ -1,6 +1,7 @@
 """Options, subprocesses and summaries of the benchmark scripts."""
 
 import argparse
+import importlib
 import json
 import os
 import re
@@ -17,8 +18,14 @@ from typing import Any
 
 Report = dict[str, Any]
 
-DEFAULT_BIN_DIRECTORY = Path(__file__).resolve().parents[2] / "build/release/bin"
-BIN_DIRECTORY = Path(os.environ.get("LEMARK_BIN_DIRECTORY", DEFAULT_BIN_DIRECTORY))
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+BIN_DIRECTORY = Path(os.environ.get("LEMARK_BIN_DIRECTORY", SOURCE_DIRECTORY / "build/release/bin"))
+PYTHON_DIRECTORY = Path(os.environ.get("LEMARK_PYTHON_DIRECTORY", SOURCE_DIRECTORY / "sdk/python"))
+
+
+def import_client_package() -> Any:
+    sys.path.insert(0, str(PYTHON_DIRECTORY))
+    return importlib.import_module("lemark")
 
 
 def create_parser(description: str | None, duration_seconds: float) -> argparse.ArgumentParser:
@@ -39,15 +46,20 @@ def run_json_command(*command: object) -> Report:
     return report
 
 
-def fetch_metrics(address: str) -> dict[str, float]:
-    """Returns the samples without labels of a /metrics page, or none if the server does not answer."""
+def fetch_metrics_page(address: str) -> str:
+    """Returns "" if the server does not answer."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
         with opener.open(f"http://{address}/metrics", timeout=1) as response:
-            page = response.read().decode()
+            return str(response.read().decode())
     except OSError:
-        return {}
-    return {name: float(value) for name, value in re.findall(r"(?m)^(\w+) (\S+)$", page)}
+        return ""
+
+
+def fetch_metrics(address: str) -> dict[str, float]:
+    """Returns the samples without labels of a /metrics page, or none if the server does not answer."""
+    samples = re.findall(r"(?m)^(\w+) (\S+)$", fetch_metrics_page(address))
+    return {name: float(value) for name, value in samples}
 
 
 def wait_until(get_value: Callable[[], Any], description: str, timeout_seconds: float) -> Any:

@@ -15,13 +15,14 @@ def read_peak_memory_mb(pid: int) -> int:
     return read_proc_field(pid, "status", "VmHWM") // 1024
 
 
-def read_thread_seconds(pid: int) -> dict[tuple[str, str], float]:
-    """Maps the (ID, name) of each thread to its CPU time."""
+def read_thread_seconds(pid: int, state: str = "running") -> dict[tuple[str, str], float]:
+    """Maps the (ID, name) of each thread to its time as `running`, or as `runnable` without a core."""
+    column = ("running", "runnable").index(state)
     seconds = {}
     for task in Path(f"/proc/{pid}/task").iterdir():
         try:
             name = (task / "comm").read_text().strip()
-            seconds[task.name, name] = int((task / "schedstat").read_text().split()[0]) / 1e9
+            seconds[task.name, name] = int((task / "schedstat").read_text().split()[column]) / 1e9
         except (FileNotFoundError, ProcessLookupError):
             continue  # The thread has exited.
     return seconds

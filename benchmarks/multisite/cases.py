@@ -50,10 +50,11 @@ CASES = {
        for target in ("leader", "follower", "site") for fault in ("killed", "paused")},
     "T5-handover": replace(FAILOVER, fault="handover"),
     **{f"T6-{target}-{fault}": replace(FAILOVER, target=target, fault=fault)
-       for target in ("leader", "follower") for fault in ("slow-sync", "starved")},
+       for target in ("leader", "follower") for fault in ("slow-sync", "starved", "preempted")},
     "T7-all-members": OVERLOAD,
     "T7-one-member": replace(OVERLOAD, bench_options=(("surge-member", "bank01"),)),
     "T7-burst": Case(duration=30, fault_start=10, fault_duration=2, burst_factor=10),
+    "T7-chain": Case(duration=90, fault_start=5, fault_duration=2, burst_factor=10, fault="chain"),
     "T7-outage": replace(OUTAGE, fault_duration=10),
     "T7-leader-killed": Case(fault="killed", fault_start=10),
     "T8-restart": replace(OUTAGE, duration=30, fault_duration=2),

@@ -94,7 +94,7 @@ class Replica:
         if self._process is not None:
             return self.send_signal(signal.SIGCONT)
         environment = dict(os.environ)
-        if run.point.case.fault == "slow-sync":
+        if run.point.case.fault in ("slow-sync", "chain"):
             environment["LD_PRELOAD"] = str((run.options.tools / "libslow_sync.so").resolve(strict=True))
             environment["LEMARK_SLOW_SYNC_FILE"] = str(self.slow_sync_path)
         self._process = run.start_process(run.host.name, run.get_program("lemarkd"), "--config",

@@ -2,8 +2,10 @@
 
 import json
 import math
+import random
 import signal
 import time
+from collections.abc import Callable
 from datetime import datetime
 
 from harness.common import Report, fetch_metrics, wait_until
@@ -16,6 +18,9 @@ SELECTION_SECONDS = 0.5
 # A starved replica runs for a fifth of the time, as under a CPU quota.
 STARVED_RUN_SECONDS = 0.02
 STARVED_PAUSE_SECONDS = 0.08
+# A preempted one runs for half of the time, in random slices, as beside other tenants.
+MEAN_PREEMPTION_SECONDS = 0.01
+CHAIN_INTERVAL_SECONDS = 20
 # Below the default election timeout, so that the leader keeps appending.
 TAIL_GROWTH_SECONDS = 0.25
 
@@ -66,16 +71,25 @@ def delay_syncs(run: Run, replica: Replica) -> None:
     replica.slow_sync_path.unlink()
 
 
-def starve_replica(run: Run, replica: Replica) -> None:
+def repeat_pauses(run: Run, replica: Replica, draw_seconds: Callable[[], tuple[float, float]]) -> None:
+    """`draw_seconds` returns the lengths of the next pause, and of the time after it."""
     while time.monotonic() < run.start_time + run.point.case.get_fault_end():
-        replica.send_signal(signal.SIGSTOP)
-        time.sleep(STARVED_PAUSE_SECONDS)
-        replica.send_signal(signal.SIGCONT)
-        time.sleep(STARVED_RUN_SECONDS)
+        for number, seconds in zip((signal.SIGSTOP, signal.SIGCONT), draw_seconds()):
+            replica.send_signal(number)
+            time.sleep(seconds)
+
+
+def starve_replica(run: Run, replica: Replica) -> None:
+    repeat_pauses(run, replica, lambda: (STARVED_PAUSE_SECONDS, STARVED_RUN_SECONDS))
+
+
+def preempt_replica(run: Run, replica: Replica) -> None:
+    repeat_pauses(run, replica, lambda: (random.expovariate(1 / MEAN_PREEMPTION_SECONDS),
+                                         random.expovariate(1 / MEAN_PREEMPTION_SECONDS)))
 
 
 ACTIONS = {"killed": kill_replica, "paused": pause_replica, "handover": transfer_leadership,
-           "slow-sync": delay_syncs, "starved": starve_replica}
+           "slow-sync": delay_syncs, "starved": starve_replica, "preempted": preempt_replica}
 
 
 def kill_leader_with_tail(run: Run, replica: Replica, leader: str) -> None:
@@ -118,6 +132,24 @@ def measure_catch_up(run: Run, replica: Replica, leader: str, commit_index: floa
     return figures
 
 
+def inject_fault_chain(run: Run, replica: Replica) -> None:
+    """After the burst, kills two leaders, and then a leader's site beside a survivor with slow syncs."""
+    for step, target in enumerate(("leader", "leader", "site"), 1):
+        start_seconds = run.point.case.fault_start + step * CHAIN_INTERVAL_SECONDS
+        run.sleep_until(start_seconds - SELECTION_SECONDS)
+        leader = find_leader(share_statuses(run, replica, f"chain {step}"))
+        leader_site = run.layout.get_host(leader).site
+        run.sleep_until(start_seconds)
+        if is_target(run, target, leader):
+            replica.kill_process()
+        elif target == "site" and run.host == next(
+                host for host in run.layout.replica_hosts if host.site != leader_site):
+            replica.slow_sync_path.touch()
+        run.sleep_until(start_seconds + CHAIN_INTERVAL_SECONDS / 2)
+        replica.slow_sync_path.unlink(missing_ok=True)
+        replica.start_process()
+
+
 def inject_fault(run: Run, replica: Replica) -> Report:
     """Returns the figures that this host measured."""
     case = run.point.case
@@ -132,6 +164,8 @@ def inject_fault(run: Run, replica: Replica) -> Report:
         return measure_catch_up(run, replica, leader, statuses[leader]["commit_index"]) if is_lagging else {}
     if case.fault == "long-tail":
         kill_leader_with_tail(run, replica, leader)
+    elif case.fault == "chain":
+        inject_fault_chain(run, replica)
     elif is_target(run, case.target, leader) and not replica.is_stopped():
         ACTIONS[case.fault](run, replica)
     return {"fault_leader": leader, "fault_term": statuses[leader]["term"]}

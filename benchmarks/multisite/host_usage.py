@@ -16,6 +16,7 @@ from multisite.run import Run
 PROFILE_START_SECONDS = 5
 PROFILE_SECONDS = 3
 MIN_REPORTED_CORES = 0.02
+THREAD_STATE_KEYS = {"running": "thread_cores", "runnable": "thread_runnable_cores"}
 
 
 def read_cpu_seconds() -> dict[str, float]:
@@ -25,19 +26,20 @@ def read_cpu_seconds() -> dict[str, float]:
     return {name: count / os.sysconf("SC_CLK_TCK") for name, count in ticks.items()}
 
 
-def read_all_thread_seconds() -> dict[tuple[str, str], float]:
-    """Maps the (ID, name) of each thread of this host to its CPU time."""
+def read_all_thread_seconds(state: str) -> dict[tuple[str, str], float]:
+    """Maps the (ID, name) of each thread of this host to its time in `state`."""
     seconds: dict[tuple[str, str], float] = {}
     for directory in Path("/proc").glob("[0-9]*"):
         with suppress(FileNotFoundError, ProcessLookupError):
-            seconds |= read_thread_seconds(int(directory.name))
+            seconds |= read_thread_seconds(int(directory.name), state)
     return seconds
 
 
-def measure_thread_cores(initial_seconds: dict[tuple[str, str], float], elapsed_seconds: float) -> Report:
+def measure_thread_cores(state: str, initial_seconds: dict[tuple[str, str], float],
+                         elapsed_seconds: float) -> Report:
     """Maps each thread name to [the cores of all its threads, those of the busiest one]."""
     loads = defaultdict(list)
-    for thread, seconds in read_all_thread_seconds().items():
+    for thread, seconds in read_all_thread_seconds(state).items():
         loads[thread[1]].append((seconds - initial_seconds.get(thread, 0)) / elapsed_seconds)
     return {name: [round(sum(cores), 2), round(max(cores), 2)] for name, cores in sorted(loads.items())
             if sum(cores) >= MIN_REPORTED_CORES}
@@ -74,15 +76,16 @@ def measure_host_usage(run: Run) -> Report:
     initial_counts = read_socket_counts(run.host.address)
     run.sleep_until(0)
     initial_cpu_seconds = read_cpu_seconds()
-    initial_thread_seconds = read_all_thread_seconds()
+    initial_thread_seconds = {state: read_all_thread_seconds(state) for state in THREAD_STATE_KEYS}
     if run.options.profile:
         record_profile(run)
     seconds = run.point.case.fault_start or run.point.case.duration
     run.sleep_until(max(seconds - 1, seconds / 2))
     elapsed_seconds = time.monotonic() - run.start_time
-    cores = {f"{name}_cores": round((total - initial_cpu_seconds[name]) / elapsed_seconds, 1)
-             for name, total in read_cpu_seconds().items()}
-    thread_cores = measure_thread_cores(initial_thread_seconds, elapsed_seconds)
+    cores: Report = {f"{name}_cores": round((total - initial_cpu_seconds[name]) / elapsed_seconds, 1)
+                     for name, total in read_cpu_seconds().items()}
+    cores |= {key: measure_thread_cores(state, initial_thread_seconds[state], elapsed_seconds)
+              for state, key in THREAD_STATE_KEYS.items()}
     if not run.point.case.fault_start:
         # Listing tens of thousands of sockets competes with the load. They stay open until the next barrier.
         run.sleep_until(seconds + 0.5)
@@ -96,4 +99,4 @@ def measure_host_usage(run: Run) -> Report:
             continue
         service = next((known.name for known in Port if str(known.value) in (port, peer_port)), "other")
         packet_rates[f"{service.lower()}_{name}"] += round(count / elapsed_seconds)
-    return {**cores, "thread_cores": thread_cores, "byte_rates": byte_rates, "packet_rates": packet_rates}
+    return {**cores, "byte_rates": byte_rates, "packet_rates": packet_rates}

@@ -10,6 +10,7 @@ from multisite.faults import inject_fault, measure_tail, stop_lagging_replica
 from multisite.generators import START_DELAY_SECONDS, Generators, build_fill_options, build_load_options
 from multisite.host_usage import measure_host_usage
 from multisite.run import Run
+from multisite.time_table import sample_host
 
 # A replica host whose process starts again after one of these barriers has lost power during the load.
 LOAD_BARRIERS = ("start", "finished")
@@ -58,10 +59,11 @@ def apply_load(run: Run, replica: Replica | None, generators: Generators) -> Rep
               f"led by {find_leader(statuses)}", file=sys.stderr, flush=True)
     with ThreadPoolExecutor() as pool:
         usage = pool.submit(measure_host_usage, run)
+        samples = pool.submit(sample_host, run)
         figures = inject_fault(run, replica) if replica else {}
     run.sleep_until(run.point.case.duration)
     generators.wait_for_state("finished")
-    return {"initial_statuses": statuses, "figures": figures} | usage.result()
+    return {"initial_statuses": statuses, "figures": figures} | usage.result() | samples.result()
 
 
 def run_lemark(run: Run, is_resumed: bool) -> Report:

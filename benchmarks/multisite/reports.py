@@ -9,6 +9,7 @@ from itertools import accumulate
 from harness.common import Report
 from multisite.cases import Case
 from multisite.deployment import find_leader
+from multisite.time_table import build_time_table
 
 # A second is normal if its p99 is at most this multiple of the p99 before the fault.
 NORMAL_P99_FACTOR = 2
@@ -28,7 +29,7 @@ def merge_latencies(histograms: Iterable[Report]) -> Report:
     ranks = list(accumulate(counts[bound] for bound in bounds))
     return {"count": ranks[-1]} | {
         name: round(bounds[bisect_left(ranks, math.ceil(fraction * ranks[-1]))] / 1000, 1)
-        for name, fraction in (("p50_ms", 0.5), ("p99_ms", 0.99), ("max_ms", 1))}
+        for name, fraction in (("p50_ms", 0.5), ("p90_ms", 0.9), ("p99_ms", 0.99), ("max_ms", 1))}
 
 
 class Timeline:
@@ -119,7 +120,7 @@ def merge_generator_reports(case: Case, generators: list[Report]) -> Report:
     report = {"goodput": timeline.summarize_range(0, case.duration)["goodput"],
               "final_goodput": timeline.summarize_range(final_start, case.duration)["goodput"]}
     report |= {key: max(site[key] for site in sites.values())
-               for key in ("p50_ms", "p99_ms", "max_ms", "read_p99_ms", "read_max_ms")}
+               for key in ("p50_ms", "p90_ms", "p99_ms", "max_ms", "read_p99_ms", "read_max_ms")}
     if case.fault_start:
         report |= summarize_fault(case, generators, list(map(Timeline, generators_by_site.values())))
     if (bulk := merge_latencies(generator["bulk"] for generator in generators))["count"]:
@@ -171,5 +172,6 @@ def merge_lemark_results(case: Case, results: Report) -> Report:
         "new_term_count": int(max(status["term"] for status in final.values())
                               - max(status["term"] for status in initial.values())),
         "replica_memory_mb": round(max(status["peak_resident_bytes"] for status in final.values()) / 1e6),
+        "time_table": build_time_table(results, generators),
         "verdict": verdict["verdict"], "event_count": verdict["event_count"],
         "errors": list_errors(case, generators, verdict)}

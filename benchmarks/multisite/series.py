@@ -55,7 +55,7 @@ def measure_point(run: Run, is_resumed: bool) -> Report:
         return {}
     report = merge_etcd_results(results) if is_etcd else merge_lemark_results(run.point.case, results)
     paths = {f"{name}>{peer}": path for name, part in results.items() for peer, path in part["echo"].items()}
-    for key in ("busy_cores", "stolen_cores", "thread_cores", "packet_rates"):
+    for key in ("busy_cores", "stolen_cores", "thread_cores", "thread_runnable_cores", "packet_rates"):
         report[key] = {name: part[key] for name, part in results.items() if key in part}
     return report | {"echo_p99_ms": max(path["p99_ms"] for path in paths.values()), "echo": paths,
                      "max_stolen_cores": max(report["stolen_cores"].values())}

@@ -5,9 +5,9 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "common/bucket_sort.h"
 #include "snapshot/key_directory.h"
 #include "snapshot/key_page.h"
+#include "synthetic_keys.h"
 #include "usage.h"
 
 namespace lemark {
@@ -25,24 +25,9 @@ class KeyBenchmark {
   KeyBenchmark(const std::filesystem::path& directory, const KeyTreeLimits& limits)
       : directory_(directory), limits_(limits), pieces_(get_posix_file_system(), directory) {}
 
-  // Fills the levels in order, directly, since merges would write each key about 20 times.
   void fill_levels(uint64_t key_count) {
-    std::vector<KeyRunDescriptor> runs;
-    for (uint8_t level = 0; key_count > 0; ++level) {
-      const uint64_t level_key_count = std::min(key_count, limits_[level].capacity_key_count);
-      key_count -= level_key_count;
-      // A merged run has half of the maximum size to all of it.
-      const uint64_t run_count = level_key_count / (uint64_t{limits_[level].max_run_key_count} * 3 / 4) + 1;
-      // In a full level, the density falls linearly from the cursor on.
-      const auto get_bound = [&](uint64_t index) {
-        const long double fraction = static_cast<long double>(index) / run_count;
-        return static_cast<uint64_t>((key_count > 0 ? 1 - std::sqrt(1 - fraction) : fraction) * UINT64_MAX);
-      };
-      for (uint64_t index = 0; index < run_count; ++index)
-        runs.push_back(
-            write_run(level, level_key_count / run_count, get_bound(index), get_bound(index + 1) - 1));
-    }
-    tree_ = KeyLevels(pieces_, runs, {});
+    present_keys_ = draw_random_keys(random_, key_count / sample_interval_key_count);
+    tree_ = KeyLevels(pieces_, write_key_runs(pieces_, limits_, 0, key_count, present_keys_, 4), {});
   }
 
   nlohmann::json measure_loading() {
@@ -74,7 +59,9 @@ class KeyBenchmark {
     Usage usage;
     double max_written_bytes = 0;
     for (size_t index = 0; index < snapshot_count; ++index) {
-      const KeyLists keys{draw_keys(snapshot_key_count, 0, UINT64_MAX)};
+      const KeyLists keys{draw_random_keys(random_, snapshot_key_count)};
+      std::ranges::sample(keys[KeySet::names], std::back_inserter(present_keys_),
+                          snapshot_key_count / sample_interval_key_count, random_);
       const double written_bytes = usage.written_bytes;
       usage.measure_operation([&] { tree_.add_keys(pieces_, keys, limits_); });
       max_written_bytes = std::max(max_written_bytes, usage.written_bytes - written_bytes);
@@ -91,8 +78,7 @@ class KeyBenchmark {
     std::ranges::shuffle(present_keys_, random_);
     std::vector<PermanentKey> keys = present_keys_;
     keys.resize(are_present ? std::min(max_lookup_count, keys.size()) : max_lookup_count);
-    if (!are_present)
-      std::ranges::generate(keys, [&] { return PermanentKey{random_(), static_cast<uint32_t>(random_())}; });
+    if (!are_present) keys = draw_random_keys(random_, max_lookup_count);
     Usage usage;
     Usage cached_usage;
     for (size_t offset = 0; offset < keys.size(); offset += lookup_batch_size) {
@@ -117,23 +103,6 @@ class KeyBenchmark {
             {"cpu_us_per_key", 1e6 * usage.cpu_seconds / divisor},
             {"read_pages_per_key", usage.read_bytes / key_page_bytes / divisor},
             {"written_bytes_per_key", usage.written_bytes / divisor}};
-  }
-
-  std::vector<PermanentKey> draw_keys(size_t key_count, uint64_t min_high, uint64_t max_high) {
-    std::uniform_int_distribution<uint64_t> distribution(min_high, max_high);
-    std::vector<PermanentKey> keys(key_count);
-    for (PermanentKey& key : keys) key = {distribution(random_), static_cast<uint32_t>(random_())};
-    for (size_t index = 0; index < key_count; index += sample_interval_key_count)
-      present_keys_.push_back(keys[index]);
-    return keys;
-  }
-
-  KeyRunDescriptor write_run(uint8_t level, uint32_t key_count, uint64_t min_high, uint64_t max_high) {
-    const std::vector<PermanentKey> keys = sort_by_buckets(draw_keys(key_count, min_high, max_high),
-                                                           std::identity(), std::mem_fn(&PermanentKey::high));
-    return {KeySet::names, level,
-            keys.front(),  keys.back(),
-            key_count,     SortedKeyRun(pieces_, keys, limits_[level].filter_block_key_count).get_piece()};
   }
 
   void evict_pieces() const {

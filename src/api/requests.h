@@ -98,6 +98,14 @@ struct BalanceQuery {
   std::string account;
   std::string currency;
   LogIndex min_commit_index = 0;
+  LogIndex earlier_index = 0;  // Unless it is 0, the commit index for BalanceAnswer::earlier.
+};
+
+struct EarlierBalance {
+  int64_t balance_minor = 0;
+  uint64_t sequence = 0;
+
+  bool operator==(const EarlierBalance&) const = default;
 };
 
 struct BalanceAnswer {
@@ -105,6 +113,9 @@ struct BalanceAnswer {
   uint64_t debit_cap_minor = 0;
   uint64_t sequence = 0;
   LogIndex commit_index = 0;
+  // The account at earlier_index, if that is recent. The library uses it to confirm answers, and returns
+  // none.
+  std::optional<EarlierBalance> earlier;
 };
 
 struct ReferenceKey {

@@ -14,6 +14,11 @@ constexpr size_t max_page_range_count = 512;
 constexpr Duration max_watch_wait = std::chrono::seconds(1);
 // As the member of a query, which only an auditor may send, it selects the entries of every member.
 constexpr std::string_view all_members = "*";
+// Follows "cursor" in the refusal of one that a discarded recovery has issued.
+constexpr std::string_view unknown_recovery_cursor_text =
+    "follows a disaster recovery that the history lacks. If the history is current, the entries since that "
+    "recovery are revoked: resume from the cursor of the last saved receipt that still verifies. If the "
+    "cursor is from a recovery DRILL, nothing is revoked";
 
 struct WatchQuery {
   std::string member;

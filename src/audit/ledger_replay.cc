@@ -19,7 +19,7 @@ class LedgerReplay {
         ends_(ends),
         ledger_(context.genesis, std::random_device()()),
         snapshots_(ledger_, result_, start),
-        records_(context, source, ledger_.get_stored_references()),
+        records_(context, source, ledger_.get_stored_references(), ledger_.get_preparation_basis()),
         signatures_(context.pool, result_) {
     result_.directory = source.directory;
     result_.branch = source.branch;
@@ -207,7 +207,7 @@ class LedgerReplay {
     for (LedgerDelta& delta : ledger_.take_deltas()) {
       snapshots_.start_build({checkpoint, election, terms_}, std::move(delta));
     }
-    records_.set_references(snapshots_.poll_builds());
+    records_.set_execution_state(snapshots_.poll_builds(), ledger_.get_preparation_basis());
     ledger_.prune_tree_below(checkpoint.get_tree_size());
     if (const auto end = ends_.find(checkpoint.id.index);
         end != ends_.end() && end->second->get_checkpoint() == checkpoint) {

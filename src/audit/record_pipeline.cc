@@ -33,7 +33,7 @@ SharedBatch remove_payloads(const SignedBatch& batch) {
 }
 
 PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
-                              const SharedStoredReferences& references) {
+                              const SharedStoredReferences& references, const PreparationBasis& basis) {
   PreparedRecord prepared{.record = record, .references = references};
   if (const auto* frame = std::get_if<SharedFrame>(&record)) {
     FramePreparation& preparation = prepared.preparation;
@@ -43,6 +43,7 @@ PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
     for (SharedBatch& batch : preparation.batches) {
       if (batch->rules_version < queue_rules_version) batch = remove_payloads(*batch);
     }
+    preparation.transfers = prepare_transfers(basis, preparation.batches);
   }
   return prepared;
 }
@@ -50,10 +51,11 @@ PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
 }  // namespace
 
 RecordPipeline::RecordPipeline(const AuditContext& context, LedgerSource source,
-                               SharedStoredReferences references)
+                               SharedStoredReferences references, PreparationBasis basis)
     : context_(context),
       epoch_(source.branch.get_epoch()),
       references_(std::move(references)),
+      basis_(std::move(basis)),
       thread_([this, source = std::move(source)] {
         try {
           read_ledger_records(
@@ -76,15 +78,17 @@ bool RecordPipeline::queue_record(const LogRecord& record) {
   if (is_stopping_) return false;
   std::vector<PendingRecord> used_records = std::exchange(used_records_, {});
   SharedStoredReferences references = references_;
+  PreparationBasis basis = basis_;
   lock.unlock();
   used_records.clear();
   const auto* frame = std::get_if<SharedFrame>(&record);
   const std::string_view origin = epoch_ != nullptr && frame != nullptr
                                       ? epoch_->history.get_origin((*frame)->header.first_index)
                                       : context_.genesis.origin;
-  PendingRecord pending = run_on_pool(context_.pool, [record, origin, references = std::move(references)] {
-    return prepare_record(record, origin, references);
-  });
+  PendingRecord pending = run_on_pool(
+      context_.pool, [record, origin, references = std::move(references), basis = std::move(basis)] {
+        return prepare_record(record, origin, references, basis);
+      });
   lock.lock();
   queued_records_.push_back(std::move(pending));
   changed_.notify_all();
@@ -107,9 +111,10 @@ const PreparedRecord* RecordPipeline::take_record() {
   return taken_records_.empty() ? nullptr : &taken_records_.front().get();
 }
 
-void RecordPipeline::set_references(SharedStoredReferences references) {
+void RecordPipeline::set_execution_state(SharedStoredReferences references, PreparationBasis basis) {
   const std::lock_guard lock(mutex_);
   references_ = std::move(references);
+  basis_ = std::move(basis);
 }
 
 const ReadOutcome& RecordPipeline::finish_reading() {

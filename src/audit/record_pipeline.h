@@ -30,14 +30,15 @@ struct ReadOutcome {
 // Reads a directory's records on its own thread, and prepares them on the pool, ahead of execution.
 class RecordPipeline {
  public:
-  RecordPipeline(const AuditContext& context, LedgerSource source, SharedStoredReferences references);
+  RecordPipeline(const AuditContext& context, LedgerSource source, SharedStoredReferences references,
+                 PreparationBasis basis);
   ~RecordPipeline();
 
   // Returns the next record, which is valid until the next call, or nullptr after the last one. Throws the
   // Error of that record's preparation.
   const PreparedRecord* take_record();
-  // Later records are looked up in `references`.
-  void set_references(SharedStoredReferences references);
+  // Later records are looked up in `references`, and prepared for `basis`.
+  void set_execution_state(SharedStoredReferences references, PreparationBasis basis);
   // Stops reading.
   const ReadOutcome& finish_reading();
 
@@ -56,6 +57,7 @@ class RecordPipeline {
   // The reading thread frees them, which keeps that work out of the serial execution.
   std::vector<PendingRecord> used_records_;
   SharedStoredReferences references_;
+  PreparationBasis basis_;
   bool is_stopping_ = false;
   bool is_finished_ = false;
   ReadOutcome outcome_;  // The reading thread owns it until is_finished_.

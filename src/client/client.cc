@@ -3,9 +3,11 @@
 #include <future>
 
 #include "client/balance_merger.h"
+#include "client/configuration_refresher.h"
 #include "client/feeds.h"
 #include "client/payment_commands.h"
 #include "client/reference_resolver.h"
+#include "client/status_polls.h"
 
 namespace lemark {
 namespace {
@@ -71,6 +73,8 @@ Client::Client(std::shared_ptr<ClientContext> context, std::string name, const S
       reader_(std::make_unique<Reader>(*connections_)),
       feeds_(std::make_unique<Feeds>(*connections_, *reader_)),
       balance_merger_(std::make_unique<BalanceMerger>(*connections_, *reader_)),
+      status_polls_(std::make_unique<StatusPolls>(*connections_, *reader_)),
+      refresher_(std::make_unique<ConfigurationRefresher>(*connections_, *reader_)),
       submitter_(std::make_unique<Submitter>(*connections_, *reader_)),
       resolver_(std::make_unique<ReferenceResolver>(*connections_, *reader_, *submitter_)) {}
 
@@ -179,6 +183,7 @@ ConsistencyAnswer Client::get_consistency_proof(const ConsistencyQuery& query, R
 
 void Client::get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica) {
   if (!admit_request(callback)) return;
+  if (replica == no_replica) return status_polls_->read_status(std::move(query), std::move(callback));
   reader_->read_status(std::move(query), {.replica = replica}, std::move(callback));
 }
 
@@ -271,14 +276,9 @@ Timestamp Client::resolve_created_at(std::string reference) {
       [&](auto callback) { resolve_created_at_async(std::move(reference), std::move(callback)); });
 }
 
-// The latest certificate verifies only once the context has the configuration that signed it.
 void Client::refresh_configuration_async(Callback<std::shared_ptr<const Configuration>> callback) {
   if (!admit_request(callback)) return;
-  reader_->read_consistency({}, no_replica,
-                            [this, callback = std::move(callback)](const Result<ConsistencyAnswer>& result) {
-                              if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
-                              callback(context_->get_configuration());
-                            });
+  refresher_->refresh_configuration(std::move(callback));
 }
 
 std::shared_ptr<const Configuration> Client::refresh_configuration() {

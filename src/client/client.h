@@ -15,10 +15,12 @@
 namespace lemark {
 
 class BalanceMerger;
+class ConfigurationRefresher;
 class Connections;
 class Feeds;
 class Reader;
 class ReferenceResolver;
+class StatusPolls;
 class Submitter;
 
 // A connection of one member or auditor to the ledger. Thread-safe.
@@ -64,7 +66,8 @@ class Client {
   void get_balance_async(BalanceQuery query, Callback<BalanceAnswer> callback,
                          ReplicaId replica = no_replica);
   BalanceAnswer get_balance(BalanceQuery query, ReplicaId replica = no_replica);
-  // A second replica confirms `invalid` and `expired`, even with `replica`.
+  // A second replica confirms `invalid` and `expired`, even with `replica`. Without `replica`, a query with
+  // created_at about a transfer that the context is submitting first waits briefly for its receipt.
   void get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica = no_replica);
   TransferAnswer get_status(StatusQuery query, ReplicaId replica = no_replica);
   // Reads one page of a member's feed. Repeating it with the page's next_cursor gives no gap and no repeat.
@@ -133,6 +136,8 @@ class Client {
   std::unique_ptr<Reader> reader_;
   std::unique_ptr<Feeds> feeds_;
   std::unique_ptr<BalanceMerger> balance_merger_;
+  std::unique_ptr<StatusPolls> status_polls_;
+  std::unique_ptr<ConfigurationRefresher> refresher_;
   std::unique_ptr<Submitter> submitter_;
   std::unique_ptr<ReferenceResolver> resolver_;
 };

@@ -2,6 +2,7 @@
 
 #include "client/certificate_cache.h"
 #include "client/fork_detector.h"
+#include "client/open_transfers.h"
 #include "client/replica_tracker.h"
 #include "common/atomic.h"
 #include "common/file.h"
@@ -41,22 +42,6 @@ bool has_new_recovery(const ConfigurationHistory& history, const ConfigurationHi
   return false;
 }
 
-// The history in the file at `path`. The leading links that equal those of `known` are not verified again.
-ConfigurationHistory reload_history_file(const ConfigurationHistory& known,
-                                         const std::filesystem::path& path) {
-  const std::string text = normalize_text_file(read_text_file(path, max_history_file_bytes));
-  std::string_view links = std::string_view(text).substr(text.find('\n') + 1);
-  uint64_t number = 0;
-  while (known.find_configuration(number + 1) != nullptr && links.starts_with(known.get_link(number + 1)))
-    links.remove_prefix(known.get_link(++number).size());
-  ConfigurationHistory history = known.copy_prefix(number);
-  // Only the parser checks that the file is that of a drill.
-  if (history.is_drill() != known.get_genesis().expects_drill)
-    return parse_configuration_history(known.get_genesis(), text);
-  history.append_file_text(text);
-  return history;
-}
-
 std::vector<ClientThread> start_client_threads(size_t thread_count) {
   std::vector<ClientThread> threads;
   while (threads.size() < thread_count) threads.push_back(start_client_thread());
@@ -78,6 +63,7 @@ ClientContext::ClientContext(ConfigurationHistory history, std::vector<ClientThr
     : view_{std::make_shared<const ConfigurationHistory>(std::move(history)), std::move(commit_index),
             std::make_shared<CertificateCache>(), std::make_shared<ForkDetector>()},
       tracker_(std::make_unique<ReplicaTracker>(group_voters_by_site(view_.history->get_latest()))),
+      open_transfers_(std::make_unique<OpenTransfers>()),
       threads_(std::move(threads)) {
   if (threads_.empty()) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
   tracker_->set_member_count(view_.history->get_latest().members.size());
@@ -105,9 +91,10 @@ void ClientContext::extend_configurations(uint64_t first_number, const LinkPage&
   describe_failure([this] { replace_file(cache_path_, format_configuration_history(*view_.history)); });
 }
 
-void ClientContext::cache_configurations(std::filesystem::path path) {
+void ClientContext::cache_configurations(std::filesystem::path path, bool is_loaded) {
   const std::lock_guard lock(configurations_mutex_);
   cache_path_ = std::move(path);
+  if (is_loaded) return;
   ConfigurationHistory history = *view_.history;
   describe_failure([&] { history.append_file_text(read_text_file(cache_path_, max_history_file_bytes)); });
   // Governors may have replaced a cached recovery with another.
@@ -127,10 +114,20 @@ void ClientContext::adopt_configurations(ConfigurationHistory history) {
   view_.history = std::make_shared<const ConfigurationHistory>(std::move(history));
 }
 
-void ClientContext::follow_history_file(std::filesystem::path path, IndexFactory create_index) {
+std::optional<ClientContext::FileVersion> ClientContext::read_file_version(
+    const std::filesystem::path& path) {
+  std::error_code error;
+  const FileVersion version{std::filesystem::last_write_time(path, error),
+                            std::filesystem::file_size(path, error)};
+  return error ? std::nullopt : std::optional(version);
+}
+
+void ClientContext::follow_history_file(std::filesystem::path path, IndexFactory create_index,
+                                        FileVersion loaded_version) {
   const std::lock_guard lock(configurations_mutex_);
   history_path_ = std::move(path);
   create_index_ = std::move(create_index);
+  history_file_version_ = loaded_version;
   next_reload_time_ = TimePoint();
 }
 
@@ -139,17 +136,15 @@ void ClientContext::reload_configurations() {
   if (now < next_reload_time_.load()) return;
   next_reload_time_ = now + configuration_reload_interval;
   const std::lock_guard lock(configurations_mutex_);
-  std::error_code error;
-  const std::pair version{std::filesystem::last_write_time(history_path_, error),
-                          std::filesystem::file_size(history_path_, error)};
-  if (error || version == history_file_version_) return;
+  const std::optional<FileVersion> version = read_file_version(history_path_);
+  if (!version || version == history_file_version_) return;
   auto result = capture_error([&] { return reload_history_file(*view_.history, history_path_); });
   auto* history = std::get_if<ConfigurationHistory>(&result);
   if (history == nullptr) {  // The file may be incomplete, or not yet readable.
     next_reload_time_ = now + history_retry_interval;
     return;
   }
-  history_file_version_ = version;
+  history_file_version_ = *version;
   // After an idle period, none of the known replicas may be left to report later configurations.
   const bool is_extension = history->get_latest().number > view_.history->get_latest().number &&
                             !has_new_recovery(*view_.history, *history);
@@ -174,6 +169,13 @@ std::shared_ptr<const CommitCertificate> ClientContext::verify_certificate(
 
 std::optional<ForkProof> ClientContext::get_fork_proof() const { return get_fork_detector()->get_proof(); }
 
+bool ClientContext::is_receipt_valid(const Receipt& receipt) const {
+  const LedgerView view = get_view();
+  const Checkpoint& checkpoint = receipt.get_range().receipts.certificate->checkpoint;
+  return !view.fork_detector->get_proof() &&
+         describe_failure([&] { view.history->get_certifying_configuration(checkpoint); }).empty();
+}
+
 LogIndex ClientContext::get_commit_index() const {
   const std::lock_guard lock(configurations_mutex_);
   return *view_.commit_index;
@@ -192,6 +194,10 @@ std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange
   return std::make_shared<const VerifiedRange>(VerifiedRange{std::move(range), std::move(configuration)});
 }
 
-http2::EventLoop& ClientContext::assign_event_loop() { return *threads_[client_count_++ % threads_.size()]; }
+http2::EventLoop& ClientContext::assign_event_loop() {
+  const size_t client_index = client_count_++;
+  if (client_index == 1) open_transfers_->enable_sharing();
+  return *threads_[client_index % threads_.size()];
+}
 
 }  // namespace lemark

@@ -1,5 +1,6 @@
 #include "client/cursor_codec.h"
 
+#include "api/watch.h"
 #include "common/text.h"
 #include "receipt/recovery.h"
 
@@ -10,6 +11,9 @@ namespace {
 // exactly.
 constexpr uint64_t slot_size = uint64_t{1} << 47;
 constexpr uint64_t hashed_slot_count = 47;
+// A discarded recovery can have the slot of one in the history, and its cursors then decode to indexes of up
+// to 2^46. Such a cursor must not get the resume cursor of that epoch, which would skip entries.
+constexpr uint64_t max_revoked_entry_count = uint64_t{1} << 32;
 
 }  // namespace
 
@@ -30,7 +34,11 @@ size_t CursorCodec::find_epoch(FeedCursor cursor) const {
   const auto has_cursor = [cursor](const Epoch& epoch) {
     return cursor / slot_size == epoch.offset / slot_size && cursor >= epoch.offset + epoch.first_index;
   };
-  return std::ranges::find_if(epochs_, has_cursor) - epochs_.begin();
+  const size_t number = std::ranges::find_if(epochs_, has_cursor) - epochs_.begin();
+  const bool is_beyond_epoch =
+      number > 0 && number + 1 < epochs_.size() &&
+      cursor - epochs_[number].offset >= epochs_[number + 1].first_index + max_revoked_entry_count;
+  return is_beyond_epoch ? epochs_.size() : number;
 }
 
 std::optional<FeedCursor> CursorCodec::find_resume_cursor(FeedCursor cursor) const {
@@ -49,14 +57,8 @@ LogIndex CursorCodec::decode_cursor(FeedCursor cursor) const {
         "a cursor of its own",
         cursor);
   }
-  if (number == epochs_.size()) {
-    throw_error(
-        ErrorCode::invalid_argument,
-        "cursor {} follows a disaster recovery that the history lacks. If the history is current, the "
-        "entries since that recovery are revoked: resume from the cursor of the last saved receipt "
-        "that still verifies. If the cursor is from a recovery DRILL, nothing is revoked",
-        cursor);
-  }
+  if (number == epochs_.size())
+    throw_error(ErrorCode::invalid_argument, "cursor {} {}", cursor, unknown_recovery_cursor_text);
   const LogIndex index = cursor - epochs_[number].offset;
   const auto resume_cursor = find_resume_cursor(cursor);
   if (!resume_cursor) return index;

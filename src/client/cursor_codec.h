@@ -16,6 +16,8 @@ class CursorCodec {
 
   FeedCursor encode_index(LogIndex index) const;
   // Throws Error(invalid_argument) if a recovery has revoked `cursor`, or if the history lacks its recovery.
+  // One in 47 of the latter has the slot of the latest epoch, and decodes to an index beyond the commit
+  // index. Only a replica knows that index, and gives the same refusal.
   LogIndex decode_cursor(FeedCursor cursor) const;
   // If a recovery has revoked `cursor`, returns the cursor of the last entry that it did not revoke.
   std::optional<FeedCursor> find_resume_cursor(FeedCursor cursor) const;

@@ -7,17 +7,19 @@
 
 namespace lemark {
 
-inline bool moves_same_money(const TransferRequest& transfer, const TransferFields& original) {
+// In these, `transfer` is a TransferRequest or a Transfer.
+bool moves_same_money(const auto& transfer, const TransferFields& original) {
   return transfer.operation == original.operation && transfer.debtor_account == original.debtor_account &&
          transfer.creditor_account == original.creditor_account &&
          transfer.amount_minor == original.amount_minor && transfer.currency == original.currency;
 }
 
-inline bool has_same_payload(const TransferRequest& transfer, const TransferFields& original) {
-  return original.payload_digest == compute_sha256({to_byte_view(transfer.payload)});
+bool has_same_payload(const auto& transfer, const TransferFields& original) {
+  const ByteView payload(reinterpret_cast<const uint8_t*>(transfer.payload.data()), transfer.payload.size());
+  return original.payload_digest == compute_sha256({payload});
 }
 
-inline bool has_same_content(const TransferRequest& transfer, const TransferFields& original) {
+bool has_same_content(const auto& transfer, const TransferFields& original) {
   return moves_same_money(transfer, original) && has_same_payload(transfer, original);
 }
 

@@ -482,7 +482,8 @@ void Reader::finish_read(ReadType& read, Value result) {
 }
 
 void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica,
-                           const BalanceAnswer& answer) {
+                           BalanceAnswer answer) {
+  if (!read->is_verified_by_caller || replica == read->options.unconfirmed_replica) answer.earlier.reset();
   if (!needs_confirmation(*read)) return finish_read(*read, answer);
   std::erase_if(read->answers, [replica](const auto& entry) { return entry.first == replica; });
   read->answers.emplace_back(replica, answer);
@@ -493,10 +494,7 @@ void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId r
 void Reader::compare_balances(const std::shared_ptr<BalanceRead>& read, size_t end_offset) {
   if (read->is_finished) return;
   const auto [replica, answer] = read->answers.back();
-  if (end_offset > 0) {
-    return advance_comparison(read, end_offset - 1,
-                              {read->query, read->answers[end_offset - 1].second, answer});
-  }
+  if (end_offset > 0) return start_comparison(read, end_offset - 1);
   // While the receipts were read, a busy account may have moved as far again, so two new answers are needed.
   const auto has_other_sequence = [sequence = answer.sequence](const auto& entry) {
     return entry.second.sequence != sequence;
@@ -504,6 +502,33 @@ void Reader::compare_balances(const std::shared_ptr<BalanceRead>& read, size_t e
   if (std::ranges::any_of(read->answers, has_other_sequence)) read->answers.clear();
   read->is_comparing_balances = false;
   request_confirmation(read, replica, create_unconfirmed_error(replica, "balance"));
+}
+
+// If the newer answer is a bad replica's, the older one shows that its index is recent enough, and the
+// further replica that its balance is right.
+void Reader::start_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset) {
+  auto older = read->answers[offset];
+  auto newer = read->answers.back();
+  const BalanceComparison comparison(read->query, older.second, newer.second);
+  if (older.second.commit_index > newer.second.commit_index) std::swap(older, newer);
+  if (older.second.sequence >= newer.second.sequence ||
+      older.second.commit_index == newer.second.commit_index ||
+      older.second.debit_cap_minor != newer.second.debit_cap_minor)
+    return advance_comparison(read, offset, comparison);
+  auto handle_answer = [=, this, expected = newer.second](const Result<BalanceAnswer>& result) {
+    if (read->is_finished) return;
+    const auto* answer = std::get_if<BalanceAnswer>(&result);
+    if (answer != nullptr && answer->earlier == EarlierBalance{expected.balance_minor, expected.sequence})
+      return finish_read(*read, expected);
+    advance_comparison(read, offset, comparison);
+  };
+  admit_read(std::make_shared<BalanceRead>(BalanceRead{.query = {.account = read->query.account,
+                                                                 .currency = read->query.currency,
+                                                                 .earlier_index = newer.second.commit_index},
+                                                       .options = {.unconfirmed_replica = newer.first},
+                                                       .callback = std::move(handle_answer),
+                                                       .deadline = read->deadline,
+                                                       .is_verified_by_caller = true}));
 }
 
 void Reader::advance_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset,

@@ -105,14 +105,16 @@ class Reader {
 
   // Compares the latest answer with those before `end_offset`, from the last, until one agrees.
   void compare_balances(const std::shared_ptr<BalanceRead>& read, size_t end_offset);
+  // Asks a further replica for the account at the later commit index of the two answers.
+  void start_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset);
+  // Without that, it reads the receipts between them.
   void advance_comparison(const std::shared_ptr<BalanceRead>& read, size_t offset,
                           BalanceComparison comparison);
 
   // Each throws an Error if `answer` is wrong.
   void accept_answer(const std::shared_ptr<ConsistencyRead>& read, ReplicaId replica,
                      ConsistencyAnswer answer);
-  void accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica,
-                     const BalanceAnswer& answer);
+  void accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica, BalanceAnswer answer);
   void accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId replica, StatusAnswer answer);
   void accept_answer(const std::shared_ptr<FeedRead>& read, ReplicaId replica, WatchAnswer answer);
   void accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId replica,

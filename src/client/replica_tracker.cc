@@ -319,9 +319,14 @@ ReplicaId ReplicaTracker::select_nearest_replica(uint64_t spread_index, ReplicaS
       near_voters |= site;
   }
   if (excluded_replicas == 0) near_voters_ = near_voters;
+  // The leader saturates first, and its site's clients can afford a further hop if other sites are remote.
+  const ReplicaSet near_followers = near_voters & candidates & ~to_excluded_set(confirmed_leader_);
+  const ReplicaSet targets = near_voters != voters_ && std::popcount(near_followers) >= 2
+                                 ? near_followers
+                                 : near_voters & candidates;
   const ReplicaId replica = select_member(near_voters, spread_index);
-  if (contains_replica(candidates, replica)) return replica;
-  return select_member(near_voters & candidates, spread_index / std::popcount(near_voters));
+  if (contains_replica(targets, replica)) return replica;
+  return select_member(targets, spread_index / std::popcount(near_voters));
 }
 
 ReplicaId ReplicaTracker::select_replica(ReplicaSet excluded_replicas, TimePoint now) {

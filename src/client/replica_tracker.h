@@ -84,6 +84,7 @@ class ReplicaTracker {
 
   // A healthy voter of the nearest site that has one outside `excluded_replicas`, or no_replica. Sites at
   // about the same distance count as one. A failure within a site moves only the clients of that replica.
+  // While some voters are remote, it is the leader only if fewer than two followers are as near.
   // `spread_index` 0 is among the last to avoid a slow replica.
   ReplicaId find_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas, TimePoint now);
   // The next voter in turn, preferring those that have not failed lately. Returns one of

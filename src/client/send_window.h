@@ -35,6 +35,10 @@ class SendWindow {
     requests_[request_id] = {requests_.size() + 1, now};
   }
   void record_response(uint64_t request_id, const Response& response, TimePoint now);
+  // Whether requests are unanswered, and the origin has answered none for `duration`.
+  bool is_silent(Duration duration, TimePoint now) const {
+    return !requests_.empty() && now - answer_time_ >= duration;
+  }
   // The stream was replaced.
   void clear_requests() {
     requests_.clear();

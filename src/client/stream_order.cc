@@ -11,7 +11,9 @@ void StreamOrder::add_waiting_batch(uint64_t batch_id) {
 
 bool StreamOrder::follows_failed_attempt(uint64_t batch_id) const {
   const auto position = sequences_.find(batch_id);
-  if (position == sequences_.end() || position == sequences_.begin()) return false;
+  if (position == sequences_.end()) return false;
+  if (lost_range_.first < position->second && position->second <= lost_range_.second) return true;
+  if (position == sequences_.begin()) return false;
   return (!waiting_ids_.empty() && *waiting_ids_.begin() < batch_id) ||
          std::prev(position)->second > position->second;
 }
@@ -27,6 +29,11 @@ StreamPosition StreamOrder::assign_position(uint64_t batch_id) {
   waiting_ids_.erase(batch_id);
   sequences_[batch_id] = ++last_sequence_;
   return {stream_id_, last_sequence_, /*follows_previous=*/sequences_.begin()->first != batch_id};
+}
+
+void StreamOrder::record_lost_batch(uint64_t batch_id) {
+  if (const auto position = sequences_.find(batch_id); position != sequences_.end())
+    lost_range_ = {position->second, last_sequence_};
 }
 
 void StreamOrder::remove_batch(uint64_t batch_id) {

@@ -28,6 +28,9 @@ class StreamOrder {
   std::optional<uint64_t> find_next_batch() const;
   // Requires that find_next_batch returns `batch_id`.
   StreamPosition assign_position(uint64_t batch_id);
+  // The latest attempt of `batch_id` has probably not executed, and is not sent again. So the attempts that
+  // follow it have failed too.
+  void record_lost_batch(uint64_t batch_id);
   // Later batches may pass `batch_id` from now on.
   void remove_batch(uint64_t batch_id);
   // An attempt of `batch_id` has created an entry, which proves that the earlier batches have executed.
@@ -42,6 +45,8 @@ class StreamOrder {
 
   const uint64_t stream_id_;
   uint64_t last_sequence_ = 0;
+  // The attempts after the first of these sequences, through the second, follow a lost one.
+  std::pair<uint64_t, uint64_t> lost_range_;
   SequenceMap sequences_;  // Of each batch's latest attempt, by batch ID.
   std::set<uint64_t> waiting_ids_;
 };

@@ -3,7 +3,9 @@
 #include <map>
 #include <set>
 
+#include "client/abandoned_requests.h"
 #include "client/batch_pacer.h"
+#include "client/copy_delay.h"
 #include "client/origin_stream.h"
 #include "client/reader.h"
 #include "client/send_window.h"
@@ -37,13 +39,17 @@ class Submitter {
   void close_stream() { stream_.close_stream(); }
 
  private:
+  // A replica executes a transfer that is up to 5 s ahead of ledger time. One that it has refused further
+  // ahead of this host's clock than this is sent again only rarely.
+  static constexpr Duration min_postdating = std::chrono::seconds(5);
+
   struct Batch {
     // The next attempt, or the one that is in flight or to be resent. Exactly one of the two is set, except
     // while the signing thread has the attempt.
     std::optional<BatchBuilder> builder;
     SharedBatch signed_batch;
     bool has_checked_transfer = false;
-    std::vector<Callback<TransferAnswer>> callbacks;  // One per transfer; null once it is answered.
+    std::vector<TransferCall> calls;  // One per transfer.
     size_t byte_count = 0;
     TimePoint submission_time;  // Of its oldest transfer.
     TimePoint deadline;
@@ -66,12 +72,20 @@ class Submitter {
   void advance_state();
   void schedule_wakeup(TimePoint time);
   void cancel_wakeup();
+  Error create_batch_timeout_error(const std::string& cause) const;
   void fail_overdue_batches(TimePoint now);
+  // Fails the waiting batches that would reach the origin too late for an answer.
   void drop_late_batches(TimePoint now);
+  bool is_in_flight(BatchMap::const_iterator position) const;
+  void abandon_batch(BatchMap::iterator position, const Error& error, TimePoint now);
   void check_deadlines(TimePoint now);
   void send_batches(TimePoint now);
   void resend_attempts(TimePoint now);
   void send_waiting_transfers(TimePoint now);
+  // Returns the next batch to send, without the transfers whose receipts other clients have had.
+  std::optional<TransferBatch> take_queued_batch(TimePoint now);
+  // Answers those transfers, and removes them from `batch`.
+  void deliver_shared_receipts(TransferBatch& batch);
   TimePoint get_next_partial_time() const;
   void send_ordered_batches(TimePoint now);
   // Signs and sends `builder`. Returns false if it must wait for its retry_time, or for a format version,
@@ -92,7 +106,7 @@ class Submitter {
   // Answers the transfers that have a receipt in `update`. Throws an Error if `update` is wrong.
   Skips deliver_update(BatchMap::iterator position, ReplicaId replica, SubmitUpdate& update);
   void deliver_receipts(BatchMap::iterator position, ReceiptRun run, Skips& skips);
-  void deliver_opening_event(TransferAnswer answer, Callback<TransferAnswer>& callback, TimePoint deadline);
+  void deliver_opening_event(TransferAnswer answer, TransferCall& call, TimePoint deadline);
   bool needs_confirmation(BatchMap::iterator position, const Skips& skips) const;
   // Sends the attempt to another replica, which executes it if the origin has only claimed `skips`.
   void start_confirmation(BatchMap::iterator position, const Skips& skips, Duration timeout);
@@ -122,6 +136,8 @@ class Submitter {
   size_t postdated_batch_count_ = 0;
   size_t postdated_bytes_ = 0;  // A part of in_flight_bytes_.
   BatchPacer pacer_;
+  CopyDelay copy_delay_;
+  AbandonedRequests abandoned_requests_;
   TimePoint last_batch_time_;
   TimePoint next_check_time_;
   TimePoint wakeup_time_ = TimePoint::max();

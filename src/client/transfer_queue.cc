@@ -22,13 +22,26 @@ size_t estimate_transfer_bytes(const Transfer& transfer) {
          transfer.creditor_account.size() + transfer.payload.size();
 }
 
+void TransferCall::deliver_result(Result<TransferAnswer> result) noexcept {
+  if (is_answered()) return;
+  const auto* answer = std::get_if<TransferAnswer>(&result);
+  const bool is_final = answer != nullptr && answer->receipt && !answer->is_open();
+  transfer.release_entry(is_final ? &*answer->receipt : nullptr);
+  take_callback()(std::move(result));
+}
+
+Callback<TransferAnswer> TransferCall::take_callback() {
+  transfer = {};
+  return std::exchange(callback, nullptr);
+}
+
 TransferQueue::TransferQueue(std::string member, const ClientOptions& options, bool has_external_key)
     : member_(std::move(member)),
       options_(options),
       full_batch_bytes_(has_external_key ? external_full_batch_bytes : full_batch_bytes) {}
 
 Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const TransferCondition& condition,
-                                          Callback<TransferAnswer>& callback, TimePoint deadline) {
+                                          TransferCall& call, TimePoint deadline) {
   const size_t byte_count = estimate_transfer_bytes(transfer);
   std::unique_lock lock(mutex_);
   if (unanswered_bytes_ > 0 && unanswered_bytes_ + byte_count > options_.max_queue_bytes) {
@@ -39,15 +52,16 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const Transf
   }
   const bool was_empty = batches_.empty();
   const bool was_ready = !was_empty && is_first_batch_ready();
-  if (was_empty || batches_.back().callbacks.size() == options_.max_batch_size ||
+  if (was_empty || batches_.back().calls.size() == options_.max_batch_size ||
       batches_.back().byte_count >= full_batch_bytes_ ||
       std::chrono::abs(deadline - batches_.back().first_deadline) > max_deadline_extension) {
-    const size_t expected_bytes = was_empty ? last_batch_bytes_ * 3 / 2 : batches_.back().byte_count;
+    size_t expected_bytes = was_empty ? last_batch_bytes_ * 3 / 2 : batches_.back().byte_count;
+    if (options_.max_batch_size == 1) expected_bytes = byte_count;
     batches_.push_back({.builder = {member_, expected_bytes}, .first_deadline = deadline});
   }
   TransferBatch& batch = batches_.back();
   batch.builder.add_transfer(transfer, condition);
-  batch.callbacks.push_back(std::move(callback));
+  batch.calls.push_back(std::move(call));
   batch.byte_count += byte_count;
   batch.has_checked_transfer |=
       condition.is_checked || get_operation_definition(transfer.operation).is_command;
@@ -61,13 +75,15 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const Transf
 
 bool TransferQueue::is_first_batch_ready() const {
   const TransferBatch& batch = batches_.front();
-  return batches_.size() > 1 || batch.callbacks.size() == options_.max_batch_size ||
+  return batches_.size() > 1 || batch.calls.size() == options_.max_batch_size ||
          batch.byte_count >= full_batch_bytes_;
 }
 
-std::optional<TransferBatch> TransferQueue::take_batch(bool accept_partial) {
+std::optional<TransferBatch> TransferQueue::take_batch(
+    bool accept_partial, const std::function<bool(const TransferBatch&)>& should_wait) {
   const std::lock_guard lock(mutex_);
   if (batches_.empty() || (!accept_partial && !is_first_batch_ready())) return std::nullopt;
+  if (should_wait && should_wait(batches_.front())) return std::nullopt;
   return pop_batch();
 }
 
@@ -95,9 +111,9 @@ size_t TransferQueue::get_queued_bytes() const {
   return queued_bytes_;
 }
 
-bool TransferQueue::is_empty() const {
+size_t TransferQueue::get_batch_count() const {
   const std::lock_guard lock(mutex_);
-  return batches_.empty();
+  return batches_.size();
 }
 
 }  // namespace lemark

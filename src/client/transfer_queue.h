@@ -5,18 +5,30 @@
 #include <vector>
 
 #include "client/backoff.h"
-#include "client/types.h"
+#include "client/open_transfers.h"
 
 namespace lemark {
 
 // The size that a transfer counts for in a batch and in the client's limits. At least its encoded size.
 size_t estimate_transfer_bytes(const Transfer& transfer);
 
+// One call's transfer, until its answer.
+struct TransferCall {
+  Callback<TransferAnswer> callback;
+  OpenTransfers::Handle transfer;
+
+  bool is_answered() const { return !callback; }
+  // Does nothing if it is answered. An exception of the callback must not pass for an error in a response.
+  void deliver_result(Result<TransferAnswer> result) noexcept;
+  // The caller answers the call, which counts as answered from now on.
+  Callback<TransferAnswer> take_callback();
+};
+
 // A batch that is not signed yet.
 struct TransferBatch {
   BatchBuilder builder;
-  std::vector<Callback<TransferAnswer>> callbacks;  // One per transfer.
-  size_t byte_count = 0;                            // The sum of estimate_transfer_bytes.
+  std::vector<TransferCall> calls;  // One per transfer.
+  size_t byte_count = 0;            // The sum of estimate_transfer_bytes.
   TimePoint first_deadline;
   TimePoint deadline;  // That of the last transfer.
   bool has_checked_transfer = false;
@@ -31,18 +43,21 @@ class TransferQueue {
  public:
   TransferQueue(std::string member, const ClientOptions& options, bool has_external_key);
 
-  // Moves from `callback`. Returns true if the consumer must be woken: the queue was empty, or its first
+  // Moves from `call`. Returns true if the consumer must be woken: the queue was empty, or its first
   // batch has become ready. At max_queue_bytes it changes nothing and returns Error(overloaded), which is
   // much quicker than throwing it.
-  Result<bool> push_transfer(const Transfer& transfer, const TransferCondition& condition,
-                             Callback<TransferAnswer>& callback, TimePoint deadline);
-  // Removes the first batch, if it is large enough to be sent without pacing, or if `accept_partial`.
-  std::optional<TransferBatch> take_batch(bool accept_partial);
+  Result<bool> push_transfer(const Transfer& transfer, const TransferCondition& condition, TransferCall& call,
+                             TimePoint deadline);
+  // Removes the first batch, if it is large enough to be sent without pacing, or if `accept_partial`,
+  // unless `should_wait` returns true for it.
+  std::optional<TransferBatch> take_batch(bool accept_partial,
+                                          const std::function<bool(const TransferBatch&)>& should_wait = {});
   // Removes the first batch, if its deadline is at or before `time`.
   std::optional<TransferBatch> take_overdue_batch(TimePoint time);
   // A transfer counts against max_queue_bytes from push_transfer until this call.
   void release_bytes(size_t byte_count);
-  bool is_empty() const;
+  size_t get_batch_count() const;
+  bool is_empty() const { return get_batch_count() == 0; }
   // Of the batches that have not been taken.
   size_t get_queued_bytes() const;
 

@@ -89,6 +89,9 @@ struct ClientOptions {
   bool compress_batches = true;
   // Without it, as for a load test, the client sends every transfer at once however slow the answers are.
   bool uses_congestion_control = true;
+  // Without it, as for a load test, a transfer or its status query is sent although another client of the
+  // context has that transfer in flight.
+  bool shares_requests = true;
   // Without it, as for a load test, a read believes one replica, except about `invalid` and `expired`.
   bool confirms_reads = true;
   // The limit on the size of the batches that are sent and unanswered.

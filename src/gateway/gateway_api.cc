@@ -12,6 +12,7 @@
 #include "gateway/transfer_json.h"
 #include "payload/payload_report.h"
 #include "payments/branch_admissions.h"
+#include "payments/member_directory.h"
 #include "payments/payment_import.h"
 #include "payments/payment_payload.h"
 #include "payments/payment_reader.h"
@@ -132,6 +133,8 @@ GatewayApi::GatewayApi(Client& client, const GatewayMonitor& monitor, TaskRunner
       timeout_(timeout),
       file_options_(std::move(file_options)) {
   file_options_.member = client.get_name();
+  file_options_.precedes_branch_admission =
+      std::bind_front(&BranchAdmissions::precedes_admission, BranchAdmissions(client));
 }
 
 void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respond) const {
@@ -322,16 +325,25 @@ void GatewayApi::post_payment_file(const Call& call) const {
       });
 }
 
+std::shared_ptr<const MemberDirectory> GatewayApi::get_member_directory(
+    const std::shared_ptr<const Configuration>& configuration) const {
+  const std::lock_guard lock(mutex_);
+  if (configuration != directory_configuration_) {
+    member_directory_ = std::make_shared<MemberDirectory>(*configuration, file_options_.bic_aliases);
+    directory_configuration_ = configuration;
+  }
+  return member_directory_;
+}
+
 void GatewayApi::submit_payment_file(const Call& call) const {
   const auto configuration = client_.get_context().get_configuration();
   PaymentFileOptions options = file_options_;
+  options.members = get_member_directory(configuration);
   options.condition =
       parse_queue_options({call.get_text("mode"), call.get_text("priority"), call.get_text("expires_at")});
   options.max_created_at = get_max_created_at();
   options.min_duplicate_window_seconds =
-      find_min_duplicate_window(*client_.get_context().get_configurations());
-  options.precedes_branch_admission =
-      std::bind_front(&BranchAdmissions::precedes_admission, BranchAdmissions(client_));
+      client_.get_context().get_configurations()->find_min_duplicate_window();
   std::istringstream input(call.request.body);
   const auto instructions = std::make_shared<Instructions>();
   const auto summary =

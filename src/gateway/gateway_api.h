@@ -29,6 +29,8 @@ class GatewayApi {
   void post_payment_file(const Call& call) const;
   void submit_payment_file(const Call& call) const;
   void check_ledger_support() const;
+  std::shared_ptr<const MemberDirectory> get_member_directory(
+      const std::shared_ptr<const Configuration>& configuration) const;
   void get_transfer(const Call& call) const;
   void get_transaction(const Call& call) const;
   void get_receipt(const Call& call) const;
@@ -58,9 +60,11 @@ class GatewayApi {
   TaskRunner run_task_;
   Duration timeout_;
   PaymentFileOptions file_options_;
+  mutable std::mutex mutex_;  // Guards the next three.
   // The history with which check_iso20022_support has passed. A disaster recovery can revoke an import.
-  mutable std::mutex mutex_;
   mutable std::shared_ptr<const ConfigurationHistory> checked_history_;
+  mutable std::shared_ptr<const Configuration> directory_configuration_;
+  mutable std::shared_ptr<const MemberDirectory> member_directory_;
 };
 
 }  // namespace lemark

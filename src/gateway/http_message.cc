@@ -62,6 +62,12 @@ HttpStatus to_http_status(ErrorCode code) {
 
 }  // namespace
 
+std::string remove_target_origin(std::string target) {
+  if (absl::StartsWithIgnoreCase(target, "http://") || absl::StartsWithIgnoreCase(target, "https://"))
+    target.erase(0, target.find_first_of("/?", target.find("//") + 2));
+  return target;
+}
+
 RequestTarget parse_request_target(std::string_view target) {
   using TextPair = std::pair<absl::string_view, absl::string_view>;
   const TextPair path_and_query =

@@ -63,6 +63,9 @@ struct RequestTarget {
   bool has_empty_component = false;  // `components` omits it.
 };
 
+// Removes the scheme and the host of a target in absolute form, which RFC 9112 requires a server to accept.
+std::string remove_target_origin(std::string target);
+
 // Throws Error(invalid_argument) for a malformed escape or a repeated parameter.
 RequestTarget parse_request_target(std::string_view target);
 

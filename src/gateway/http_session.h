@@ -102,10 +102,14 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     beast::http::async_write(stream_, response_, bind_step(&HttpSession::read_body));
   }
 
+  std::string get_target() const { return remove_target_origin(std::string(parser_->get().target())); }
+
   bool is_public_request() const {
-    const std::string_view target(parser_->get().target().data(), parser_->get().target().size());
-    return parser_->is_done() &&
-           (target == health_target || (target == metrics_target && id_.first.is_loopback()));
+    // A proxy on this host connects from a loopback address, wherever its caller is.
+    const bool is_forwarded = parser_->get().count("Forwarded") + parser_->get().count("X-Forwarded-For") > 0;
+    const std::string target = get_target();
+    return parser_->is_done() && (target == health_target ||
+                                  (target == metrics_target && id_.first.is_loopback() && !is_forwarded));
   }
 
   TokenScopes find_token_scopes() const {
@@ -142,18 +146,17 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
       });
     };
     run_or_report_error([&] {
-      context_.handler({get_routed_method(), std::string(message.target()), std::move(media_type),
-                        std::move(message.body()), scopes},
-                       respond);
+      context_.handler(
+          {get_routed_method(), get_target(), std::move(media_type), std::move(message.body()), scopes},
+          respond);
     });
   }
 
   // HEAD is GET without the body. OPTIONS is the default method of HAProxy's health check.
   std::string get_routed_method() const {
     const auto& message = parser_->get();
-    const bool is_get =
-        message.method() == beast::http::verb::head ||
-        (message.method() == beast::http::verb::options && std::string(message.target()) == health_target);
+    const bool is_get = message.method() == beast::http::verb::head ||
+                        (message.method() == beast::http::verb::options && get_target() == health_target);
     return is_get ? "GET" : std::string(message.method_string());
   }
 

@@ -24,11 +24,15 @@ class FeedScanner {
  public:
   explicit FeedScanner(const FeedScan& scan) : scan_(scan), page_{{}, scan.range.first_index - 1} {}
 
-  FeedPage read_page(const History& history) {
+  FeedPage read_page(const History& history) try {
     for (size_t count = 0; count < max_segment_count && page_.ranges.empty() && !is_finished(); ++count) {
       scan_segment(*history.open_segment(page_.last_index + 1));
     }
     return std::move(page_);
+  } catch (const LostObjectError&) {
+    // The catalog can still have the record of an abandoned segment.
+    history.reject_abandoned_entry(page_.last_index + 1);
+    throw;
   }
 
  private:

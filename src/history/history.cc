@@ -97,9 +97,13 @@ std::unique_ptr<SegmentReader> History::open_segment(LogIndex index) const {
   }
   const auto record = store_.get_catalog().find_record_from(index);
   if (record && record->range.contains_index(index)) return store_.open_reader(*record);
+  reject_abandoned_entry(index);
+  throw_error(ErrorCode::unavailable, "entry {} is not in this replica's history yet", index);
+}
+
+void History::reject_abandoned_entry(LogIndex index) const {
   if (const auto range = get_lost_ranges().find_abandoned_range({index, index}))
     throw_lost_entries_error(range->first_index, range->last_index);
-  throw_error(ErrorCode::unavailable, "entry {} is not in this replica's history yet", index);
 }
 
 void History::read_surviving_segments(IndexRange range,
@@ -143,8 +147,7 @@ ReceiptRange History::read_receipts(LogIndex first_index, uint64_t max_count) co
 std::vector<SharedFrame> History::read_frames(LogIndex index) const try {
   return open_segment(index)->read_frames(index);
 } catch (const LostObjectError&) {
-  if (const auto range = get_lost_ranges().find_abandoned_range({index, index}))
-    throw_lost_entries_error(range->first_index, range->last_index);
+  reject_abandoned_entry(index);
   throw;
 }
 

@@ -47,6 +47,8 @@ class History {
   NodeReader open_node_reader() const;
   // Opens the segment, sealed or not, that holds `index`.
   std::unique_ptr<SegmentReader> open_segment(LogIndex index) const;
+  // Throws the error of api/lost_entries.h if entry `index` is in an abandoned range.
+  void reject_abandoned_entry(LogIndex index) const;
   // Passes each segment that overlaps `range` to `read_segment`. It skips the abandoned entries that have no
   // segment, or whose segment has lost an object that `read_segment` reads.
   void read_surviving_segments(IndexRange range,

@@ -97,12 +97,10 @@ class AccountTable {
     return find_account(hash_account(name, currency), name, currency);
   }
   // The two cache misses of find_account, to be started in this order.
-  void prefetch_slot(uint64_t hash) const { index_.prefetch_slot(hash); }
-  void prefetch_account(uint64_t hash) const {
+  void prefetch_slot(uint64_t hash, PrefetchList& list) const { index_.prefetch_slot(hash, list); }
+  void prefetch_account(uint64_t hash, PrefetchList& list) const {
     const AccountId id = index_.find_position(hash, [](AccountId) { return true; });
-    if (id >= accounts_.size()) return;
-    prefetch_address(&accounts_[id]);
-    prefetch_address(&accounts_[id].name.back());
+    if (id < accounts_.size()) list.add_object(accounts_[id]);
   }
 
   // Requires that the account does not exist.

@@ -10,8 +10,10 @@
 namespace lemark {
 namespace {
 
-// Prefetches are issued back to back for this many transfers, so that their page walks overlap.
-constexpr size_t prefetch_group_size = 32;
+// In transfers. Each stage reads what the previous one has prefetched. Longer distances, and prefetches in
+// groups, were slower (journal/serial-time-of-a-payment.md).
+constexpr size_t input_prefetch_distance = 6;
+constexpr size_t slot_prefetch_distance = 2;
 
 TransferResult make_retry_result(LogIndex index) {
   return {Disposition::retry, {.detail = static_cast<int64_t>(index)}};
@@ -141,30 +143,38 @@ void FrameExecutor::finish_frame() {
   state_.uncommitted.push_back(std::move(changes_));
 }
 
-std::optional<uint64_t> FrameExecutor::find_first_stream_key(size_t offset) const {
+inline std::optional<uint64_t> FrameExecutor::find_first_stream_key(size_t offset) const {
   const PreparedBatch* batch = prepared_->transfers[offset].batch;
   if (!batch->stream || (offset > 0 && prepared_->transfers[offset - 1].batch == batch)) return std::nullopt;
   return get_first_slot_key(state_.tables.limits, lookup_->transfer_keys[offset].member_key.high,
                             batch->stream->stream_id);
 }
 
-void FrameExecutor::prefetch_slots(size_t offset) const {
-  const OperationFields& fields = prepared_->transfers[offset].fields;
-  const TransferKeys& keys = lookup_->transfer_keys[offset];
-  references_.prefetch_slot(references_.hash_key(keys.reference_key));
-  if (has_version_4_) get_guard().prefetch_slots(keys);
-  state_.accounts.prefetch_slot(fields.debtor_account.hash);
-  state_.accounts.prefetch_slot(fields.creditor_account.hash);
-  if (const auto key = find_first_stream_key(offset))
-    state_.tables.resident.get_table<StreamSlot>().prefetch_slot(*key);
+void FrameExecutor::prefetch_input(size_t offset) const {
+  if (offset >= prepared_->transfers.size()) return;
+  prefetch_bytes(get_object_bytes(std::span(&prepared_->transfers[offset], 1)));
+  prefetch_bytes(get_object_bytes(std::span(&lookup_->transfer_keys[offset], 1)));
 }
 
-void FrameExecutor::prefetch_records(size_t offset) const {
+[[gnu::flatten]] void FrameExecutor::prefetch_slots(size_t offset, PrefetchList& list) const {
+  if (offset >= prepared_->transfers.size()) return;
   const OperationFields& fields = prepared_->transfers[offset].fields;
-  state_.accounts.prefetch_account(fields.debtor_account.hash);
-  state_.accounts.prefetch_account(fields.creditor_account.hash);
+  const TransferKeys& keys = lookup_->transfer_keys[offset];
+  references_.prefetch_slot(references_.hash_key(keys.reference_key), list);
+  if (has_version_4_) get_guard().prefetch_slots(keys, list);
+  state_.accounts.prefetch_slot(fields.debtor_account.hash, list);
+  state_.accounts.prefetch_slot(fields.creditor_account.hash, list);
   if (const auto key = find_first_stream_key(offset))
-    state_.tables.resident.get_table<StreamSlot>().prefetch_record(*key);
+    state_.tables.resident.get_table<StreamSlot>().prefetch_slot(*key, list);
+}
+
+[[gnu::flatten]] void FrameExecutor::prefetch_records(size_t offset, PrefetchList& list) const {
+  if (offset >= prepared_->transfers.size()) return;
+  const OperationFields& fields = prepared_->transfers[offset].fields;
+  state_.accounts.prefetch_account(fields.debtor_account.hash, list);
+  state_.accounts.prefetch_account(fields.creditor_account.hash, list);
+  if (const auto key = find_first_stream_key(offset))
+    state_.tables.resident.get_table<StreamSlot>().prefetch_record(*key, list);
 }
 
 void FrameExecutor::execute_transfers() {
@@ -174,21 +184,21 @@ void FrameExecutor::execute_transfers() {
   prefetch_bytes(get_object_bytes(prepared_->batches));
   prefetch_bytes(get_object_bytes(prepared_->texts));
   size_t batch_offset = 0;  // Of the current batch's first transfer.
-  for (size_t begin = 0; begin < transfers.size(); begin += prefetch_group_size) {
-    const size_t end = std::min(begin + prefetch_group_size, transfers.size());
-    const size_t next_count = std::min(prefetch_group_size, transfers.size() - end);
-    prefetch_bytes(get_object_bytes(transfers.subspan(end, next_count)));
-    prefetch_bytes(get_object_bytes(keys.subspan(end, next_count)));
-    for (size_t offset = begin; offset < end; ++offset) prefetch_slots(offset);
-    for (size_t offset = begin; offset < end; ++offset) prefetch_records(offset);
-    for (size_t offset = begin; offset < end; ++offset) {
-      const PreparedBatch* batch = transfers[offset].batch;
-      if (offset > 0 && batch != transfers[offset - 1].batch) batch_offset = offset;
-      output_.results.push_back(
-          execute_transfer(transfers[offset], keys[offset], lookup_->identity_keys[offset]));
-      if (batch != ordered_batch_ && (offset + 1 == transfers.size() || transfers[offset + 1].batch != batch))
-        finish_skipped_batch(*batch, keys[offset], std::span(output_.results).subspan(batch_offset));
-    }
+  PrefetchList list;
+  for (size_t offset = 0; offset < input_prefetch_distance; ++offset) prefetch_input(offset);
+  for (size_t offset = 0; offset < slot_prefetch_distance; ++offset) prefetch_slots(offset, list);
+  list.issue_prefetches();
+  for (size_t offset = 0; offset < transfers.size(); ++offset) {
+    prefetch_input(offset + input_prefetch_distance);
+    prefetch_slots(offset + slot_prefetch_distance, list);
+    prefetch_records(offset + 1, list);
+    list.issue_prefetches();
+    const PreparedBatch* batch = transfers[offset].batch;
+    if (offset > 0 && batch != transfers[offset - 1].batch) batch_offset = offset;
+    output_.results.push_back(
+        execute_transfer(transfers[offset], keys[offset], lookup_->identity_keys[offset]));
+    if (batch != ordered_batch_ && (offset + 1 == transfers.size() || transfers[offset + 1].batch != batch))
+      finish_skipped_batch(*batch, keys[offset], std::span(output_.results).subspan(batch_offset));
   }
 }
 

@@ -23,8 +23,10 @@ class FrameExecutor {
   void execute_transfers();
   // These take the offset of a transfer in the frame. Only the first of a batch has a stream key.
   std::optional<uint64_t> find_first_stream_key(size_t offset) const;
-  void prefetch_slots(size_t offset) const;
-  void prefetch_records(size_t offset) const;
+  // These ignore an offset beyond the frame.
+  void prefetch_input(size_t offset) const;
+  void prefetch_slots(size_t offset, PrefetchList& list) const;
+  void prefetch_records(size_t offset, PrefetchList& list) const;
   // `results` are those of `batch`, which has created no entry.
   void finish_skipped_batch(const PreparedBatch& batch, const TransferKeys& keys,
                             std::span<TransferResult> results);

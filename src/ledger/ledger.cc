@@ -57,6 +57,7 @@ void commit_first_frame(LedgerState& state) {
       state.accounts.prefetch_movement(movements[offset + prefetch_distance]);
     state.accounts.commit_movement(movements[offset]);
   }
+  state.recent_movements.add_frame(state.committed.last_id.index, changes.end.last_id.index, movements);
   state.open_delta.checksum += changes.movement_checksum;
   if (!changes.movements.empty()) state.open_delta.movements.push_back(std::move(changes.movements));
   for (size_t id = state.committed.account_count; id < changes.end.account_count; ++id) {
@@ -370,6 +371,16 @@ std::optional<AccountState> Ledger::find_committed_account(std::string_view name
   // The two differ while a change of the cap is uncommitted.
   if (debit_cap_minor != account.debit_cap_minor) committed.verify_configuration();
   return AccountState{account.committed.balance_minor, debit_cap_minor, account.committed.sequence};
+}
+
+std::optional<AccountState> Ledger::find_earlier_account(std::string_view name, std::string_view currency,
+                                                         LogIndex index) const {
+  const AccountId id = state_->accounts.find_account(name, currency);
+  if (id >= state_->committed.account_count) return std::nullopt;
+  const std::optional<AccountBalance> balance = state_->recent_movements.find_balance(
+      id, state_->accounts.get_account(id).committed, state_->committed.last_id.index, index);
+  if (!balance) return std::nullopt;
+  return AccountState{.balance_minor = balance->balance_minor, .sequence = balance->sequence};
 }
 
 }  // namespace lemark

@@ -167,6 +167,10 @@ class Ledger {
   Timestamp get_committed_time() const;
   Timestamp get_committed_retention_horizon() const;
   std::optional<AccountState> find_committed_account(std::string_view name, std::string_view currency) const;
+  // Omits the debit cap. Nothing unless the account exists now, and a recently committed frame ends at
+  // `index`.
+  std::optional<AccountState> find_earlier_account(std::string_view name, std::string_view currency,
+                                                   LogIndex index) const;
 
   // Nothing unless the transfer is an open payment.
   std::optional<PaymentState> find_committed_payment_state(const TransferFields& fields) const;

@@ -9,6 +9,7 @@
 #include "ledger/configuration_state.h"
 #include "ledger/ledger.h"
 #include "ledger/ledger_tables.h"
+#include "ledger/recent_movements.h"
 #include "ledger/recent_variants.h"
 
 namespace lemark {
@@ -65,8 +66,8 @@ struct LedgerState {
   const FrameBoundary& get_latest() const { return uncommitted.empty() ? committed : uncommitted.back().end; }
   // Searches the segments, newest first, and then `lookup`, whose source is stored_references. It skips the
   // segments' records of entries after `max_index`.
-  const ReferenceRecord* find_record(const BatchLookup& lookup, const RecordKey& key,
-                                     LogIndex max_index = UINT64_MAX) const {
+  [[gnu::flatten]] const ReferenceRecord* find_record(const BatchLookup& lookup, const RecordKey& key,
+                                                      LogIndex max_index = UINT64_MAX) const {
     const ReferenceRecord* record =
         tables.references.find_record(tables.references.hash_key(key), key, max_index);
     return record != nullptr ? record : lookup.find_record(key);
@@ -95,6 +96,7 @@ struct LedgerState {
   // These cover committed entries only.
   LedgerDelta open_delta;  // The accounts and movements since the last snapshot point.
   std::vector<LedgerDelta> closed_deltas;
+  RecentMovements recent_movements;
 };
 
 }  // namespace lemark

@@ -50,8 +50,9 @@ LedgerTables::LedgerTables(uint64_t hash_seed)
   keys[set].store_new_record({widen_key(key), index});
 }
 
-[[gnu::flatten]] void LedgerTables::prefetch_key(KeySet set, const PermanentKey& key) const {
-  keys[set].prefetch_slot(keys[set].hash_key(widen_key(key)));
+[[gnu::flatten]] void LedgerTables::prefetch_key(KeySet set, const PermanentKey& key,
+                                                 PrefetchList& list) const {
+  keys[set].prefetch_slot(keys[set].hash_key(widen_key(key)), list);
 }
 
 LedgerTables::Savepoints LedgerTables::get_savepoints() const {

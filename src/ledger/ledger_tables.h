@@ -45,7 +45,7 @@ struct LedgerTables {
   // Returns nullptr unless an entry through `max_index` has stored `key` in a segment.
   const KeyRecord* find_key(KeySet set, const PermanentKey& key, LogIndex max_index = UINT64_MAX) const;
   void store_key(KeySet set, const PermanentKey& key, LogIndex index);
-  void prefetch_key(KeySet set, const PermanentKey& key) const;
+  void prefetch_key(KeySet set, const PermanentKey& key, PrefetchList& list) const;
 
   Savepoints get_savepoints() const;
   void roll_back_to(const Savepoints& savepoints);

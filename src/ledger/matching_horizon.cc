@@ -37,11 +37,12 @@ bool MatchingHorizon::has_other_use_after(uint64_t key, ShortDigest message_dige
   return false;
 }
 
-void MatchingHorizon::record_use(uint64_t key, ShortDigest message_digest, LogIndex index) {
+[[gnu::flatten]] void MatchingHorizon::record_use(uint64_t key, ShortDigest message_digest, LogIndex index) {
   const uint64_t hash = table_.hash_key(key);
   RecentUse use{key, message_digest, index};
-  if (const RecentUse* previous = table_.get_segment(0).find_record(hash, key))
-    use.other_index = previous->message_digest == message_digest ? previous->other_index : previous->index;
+  const RecentUse* previous = table_.get_segment(0).find_record(hash, key);
+  if (previous == nullptr) return table_.insert_record(hash, use);
+  use.other_index = previous->message_digest == message_digest ? previous->other_index : previous->index;
   table_.store_record(hash, use);
 }
 

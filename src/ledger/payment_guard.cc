@@ -24,14 +24,14 @@ bool has_colliding_key(const TransferKeys& keys, const auto& is_present) {
 
 }  // namespace
 
-void PaymentGuard::prefetch_slots(const TransferKeys& keys) const {
-  const auto prefetch_use = [&uses = tables_.recent_uses](uint64_t key) {
-    uses.get_segment(0).prefetch_slot(uses.hash_key(key));
+void PaymentGuard::prefetch_slots(const TransferKeys& keys, PrefetchList& list) const {
+  const auto prefetch_use = [&list, &uses = tables_.recent_uses](uint64_t key) {
+    uses.get_segment(0).prefetch_slot(uses.hash_key(key), list);
   };
-  tables_.prefetch_key(KeySet::names, to_permanent_key(keys.reference_key));
+  tables_.prefetch_key(KeySet::names, to_permanent_key(keys.reference_key), list);
   for (const PermanentKey& flag_key : keys.get_flag_keys()) prefetch_use(get_fingerprint_key(flag_key));
   if (!keys.message_key) return;
-  tables_.prefetch_key(KeySet::names, *keys.message_key);
+  tables_.prefetch_key(KeySet::names, *keys.message_key, list);
   if (keys.has_identity()) prefetch_use(keys.message_key->high);
 }
 
@@ -73,8 +73,7 @@ bool PaymentGuard::is_search_required(const TransferKeys& keys, const TransferCo
   if (!keys.has_identity()) return false;
   // The first test spares a new payment the cache miss of reading `condition`.
   if (!keys.has_searched_id || !condition.searched_id) {
-    return keys.is_flagged || collides_with_flag_key(keys) || is_reference_held(keys) ||
-           (keys.unknown_message_flag_key && has_key(KeySet::flags, *keys.unknown_message_flag_key)) ||
+    return keys.is_flagged || has_related_flag_key(keys) ||
            (keys.message_key && is_message_key_reused(*keys.message_key, keys.message_digest, index));
   }
   const EntryId searched_id = *condition.searched_id;
@@ -82,6 +81,13 @@ bool PaymentGuard::is_search_required(const TransferKeys& keys, const TransferCo
   if (condition.duplicate_of) return false;
   return searched_id.index < horizon_.get_start_index(index - 1) ||
          has_related_entry_after(keys, searched_id.index);
+}
+
+bool PaymentGuard::has_related_flag_key(const TransferKeys& keys) const {
+  // The usual case, which saves up to eight lookups.
+  if (tables_.keys.flags.is_empty() && stored_keys_.flags.empty()) return false;
+  return collides_with_flag_key(keys) || is_reference_held(keys) ||
+         (keys.unknown_message_flag_key && has_key(KeySet::flags, *keys.unknown_message_flag_key));
 }
 
 bool PaymentGuard::collides_with_flag_key(const TransferKeys& keys) const {

@@ -14,7 +14,7 @@ class PaymentGuard {
   PaymentGuard(LedgerTables& tables, const KeyLists& stored_keys, EntryId previous_id, Term term)
       : tables_(tables), stored_keys_(stored_keys), previous_id_(previous_id), term_(term) {}
 
-  void prefetch_slots(const TransferKeys& keys) const;
+  void prefetch_slots(const TransferKeys& keys, PrefetchList& list) const;
   bool is_reference_used(const TransferKeys& keys) const;
   bool is_reference_held(const TransferKeys& keys) const;
   bool is_marker_refused(const TransferKeys& keys) const;
@@ -40,6 +40,7 @@ class PaymentGuard {
 
  private:
   bool has_key(KeySet set, const PermanentKey& key) const;
+  bool has_related_flag_key(const TransferKeys& keys) const;
   bool collides_with_flag_key(const TransferKeys& keys) const;
   // True unless the message key is new, or only this message has used it, and last within the horizon.
   bool is_message_key_reused(const PermanentKey& key, ShortDigest message_digest, LogIndex index) const;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <bit>
 #include <optional>
 #include <utility>
 
@@ -11,18 +10,25 @@
 
 namespace lemark {
 
-uint64_t hash_record_key(const RecordKey& key, uint64_t seed);
-uint64_t hash_record_key(uint64_t key, uint64_t seed);
+// Two folded multiplications, since a payment hashes about 20 keys. Members influence a key only through
+// SHA-256 or within a small range, and do not know `seed`.
+inline uint64_t hash_record_key(const RecordKey& key, uint64_t seed) {
+  const auto fold_product = [](uint64_t value, uint64_t factor) {
+    const __uint128_t product = __uint128_t{value} * factor;
+    return static_cast<uint64_t>(product ^ product >> 64);
+  };
+  return fold_product(fold_product(key.high ^ seed, 0x9e37'79b9'7f4a'7c15) ^ key.low, 0xd6e8'feb8'6659'fd93);
+}
+inline uint64_t hash_record_key(uint64_t key, uint64_t seed) {
+  return hash_record_key(RecordKey{key, 0}, seed);
+}
 
 // The XOR of the 16-bit words of `record`. A wider checksum would cost more in page faults than in
 // arithmetic.
 template <typename Record>
 uint16_t compute_record_checksum(const Record& record) {
   static_assert(std::has_unique_object_representations_v<Record>);
-  uint64_t bits = 0;
-  for (const uint64_t word : std::bit_cast<std::array<uint64_t, sizeof record / sizeof bits>>(record))
-    bits ^= word;
-  return fold_word(bits);
+  return fold_word(xor_words(record));
 }
 
 // Records in memory, indexed by their field `key`, and in insertion order unless one was erased. Const
@@ -32,16 +38,19 @@ class RecordTable {
  public:
   using Key = decltype(Record::key);
 
-  explicit RecordTable(uint64_t hash_seed) : hash_seed_(hash_seed) {}
+  // `expected_record_count` only saves time.
+  explicit RecordTable(uint64_t hash_seed, size_t expected_record_count = 0)
+      : hash_seed_(hash_seed), index_(expected_record_count) {}
 
   uint64_t hash_key(const Key& key) const { return hash_record_key(key, hash_seed_); }
   void prefetch_slot(uint64_t hash) const { index_.prefetch_slot(hash); }
+  void prefetch_slot(uint64_t hash, PrefetchList& list) const { index_.prefetch_slot(hash, list); }
   // The remaining cache misses of find_record, once those of prefetch_slot have ended.
-  void prefetch_record(uint64_t hash) const {
+  void prefetch_record(uint64_t hash, PrefetchList& list) const {
     const uint32_t position = index_.find_position(hash, [](uint32_t) { return true; });
     if (position >= records_.size()) return;
-    prefetch_address(&records_[position]);
-    prefetch_address(&checksums_[position]);
+    list.add_object(records_[position]);
+    list.add_address(&checksums_[position]);
   }
   // It reads both sizes, so that one corrupt size cannot hide the records.
   bool is_empty() const { return records_.size() == 0 && checksums_.size() == 0; }

@@ -26,9 +26,11 @@ class ResidentTable final : public KeyedTable<Record> {
     return change->erased_flag == 0 ? change : nullptr;
   }
   // The two stages of the cache misses of find_record, for a record that changes often.
-  void prefetch_slot(const Key& key) const { changes_.get_segment(0).prefetch_slot(changes_.hash_key(key)); }
-  void prefetch_record(const Key& key) const {
-    changes_.get_segment(0).prefetch_record(changes_.hash_key(key));
+  void prefetch_slot(const Key& key, PrefetchList& list) const {
+    changes_.get_segment(0).prefetch_slot(changes_.hash_key(key), list);
+  }
+  void prefetch_record(const Key& key, PrefetchList& list) const {
+    changes_.get_segment(0).prefetch_record(changes_.hash_key(key), list);
   }
   void store_record(const Record& record) override { changes_.store_record({record}); }
   void erase_record(const Key& key) override { changes_.store_record({{.key = key}, /*erased_flag=*/1}); }

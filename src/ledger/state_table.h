@@ -37,6 +37,9 @@ class StateTable {
   void prefetch_slot(uint64_t hash) const {
     for (const auto& segment : segments_) segment->prefetch_slot(hash);
   }
+  void prefetch_slot(uint64_t hash, PrefetchList& list) const {
+    for (const auto& segment : segments_) segment->prefetch_slot(hash, list);
+  }
   bool is_empty() const { return std::ranges::all_of(segments_, &Segment::is_empty); }
   // Returns the newest record of `key`, or nullptr.
   const Record* find_record(uint64_t hash, const Key& key) const {
@@ -54,7 +57,7 @@ class StateTable {
     }
     return nullptr;
   }
-  void store_record(uint64_t hash, const Record& record) {
+  [[gnu::flatten]] void store_record(uint64_t hash, const Record& record) {
     if (const auto replaced = segments_.back()->store_record(hash, record)) {
       const size_t segment_count = count_all_segments();
       replaced_records_.push_back(
@@ -62,6 +65,8 @@ class StateTable {
     }
   }
   void store_record(const Record& record) { store_record(hash_key(record.key), record); }
+  // Requires that the newest segment has no record with its key.
+  void insert_record(uint64_t hash, const Record& record) { segments_.back()->insert_record(hash, record); }
   // Changes nothing if the newest segment has a record with its key.
   void store_new_record(const Record& record) {
     const uint64_t hash = hash_key(record.key);
@@ -78,7 +83,7 @@ class StateTable {
   }
   // Starts a segment, and returns the previous one.
   SharedSegment<Record> seal_segment() {
-    segments_.push_back(std::make_shared<Segment>(hash_seed_));
+    segments_.push_back(std::make_shared<Segment>(hash_seed_, get_segment(0).get_records().size()));
     return share_segment(1);
   }
   // The oldest segments, which are sealed in the committed state.

@@ -2,8 +2,9 @@
 
 namespace lemark {
 
-StreamSlot find_stream_slot(const ResidentTable<StreamSlot>& table, const ExecutionLimits& limits,
-                            uint64_t member_key, uint64_t stream_id) {
+[[gnu::flatten]] StreamSlot find_stream_slot(const ResidentTable<StreamSlot>& table,
+                                             const ExecutionLimits& limits, uint64_t member_key,
+                                             uint64_t stream_id) {
   const uint64_t first_key = get_first_slot_key(limits, member_key, stream_id);
   StreamSlot oldest{.index = UINT64_MAX};
   for (uint64_t key = first_key; key != first_key + limits.streams_per_set; ++key) {

@@ -14,6 +14,8 @@
 
 namespace lemark {
 
+class MemberDirectory;
+
 enum class PaymentFormat : uint8_t { csv, iso20022 };
 
 // What a header says about earlier transmissions: nothing, PssblDplct, or CpyDplct with the code DUPL.
@@ -89,6 +91,8 @@ struct PaymentFileOptions {
   DateOrder date_order = DateOrder::unspecified;
   absl::TimeZone time_zone = absl::UTCTimeZone();  // Of times that state no UTC offset.
   std::map<std::string, std::string> bic_aliases;  // From a BIC to a member name.
+  // If set, it must be of the file's configuration, and of bic_aliases.
+  std::shared_ptr<const MemberDirectory> members;
   uint32_t instant_timeout_seconds = 7;     // From the acceptance of an instant payment to its deadline.
   bool allow_control_sum_mismatch = false;  // Makes it a warning instead of an error.
   std::vector<std::string> ignored_columns;

@@ -11,19 +11,6 @@
 #include "payload/payload_check.h"
 
 namespace lemark {
-namespace {
-
-constexpr size_t branch_bic_size = 11;
-
-std::string to_uppercase(std::string_view text) { return absl::AsciiStrToUpper({text.data(), text.size()}); }
-
-}  // namespace
-
-std::string normalize_bic(std::string_view bic) {
-  std::string key = to_uppercase(bic);
-  if (key.size() == branch_bic_size && key.ends_with("XXX")) key.resize(institution_bic_size);
-  return key;
-}
 
 void check_unreserved_reference(std::string_view reference) {
   if (!normalize_reference(reference).starts_with(marker_reference_prefix)) return;
@@ -41,52 +28,20 @@ void check_due_time(std::string_view field_name, std::string_view text, Timestam
 
 InstructionChecker::InstructionChecker(const Configuration& configuration, const PaymentFileOptions& options,
                                        InstructionHandler handler)
-    : configuration_(configuration), options_(options), handler_(std::move(handler)) {
-  // A key that two members share identifies neither.
-  const auto add_member = [](MemberMap& members, const std::string& key, const MemberRecord& member) {
-    if (!members.emplace(key, &member).second) members[key] = nullptr;
-  };
-  for (const MemberRecord& member : configuration.members) {
-    members_by_name_[member.name] = &member;
-    add_member(members_by_uppercase_name_, to_uppercase(member.name), member);
-    if (!member.bic.empty()) add_member(members_by_bic_, normalize_bic(member.bic), member);
-  }
-  for (const auto& [bic, name] : options.bic_aliases) {
-    const MemberRecord* member = configuration.find_member(name);
-    if (member == nullptr) {
-      throw_error(ErrorCode::invalid_argument, "BIC {} is mapped to {}, which is not a member", bic, name);
-    }
-    members_by_bic_[normalize_bic(bic)] = member;
-  }
-  for (const auto& [bic, member] : members_by_bic_) {
-    const auto position = members_by_institution_.emplace(bic.substr(0, institution_bic_size), member).first;
-    if (position->second != member) position->second = nullptr;
-  }
+    : configuration_(configuration),
+      options_(options),
+      handler_(std::move(handler)),
+      members_(options.members ? options.members
+                               : std::make_shared<MemberDirectory>(configuration, options.bic_aliases)) {
+  LEMARK_CHECK(&members_->get_configuration() == &configuration,
+               "options.members is of another configuration");
 }
 
 const MemberRecord* InstructionChecker::find_member(std::string_view name_or_bic) const {
-  if (const auto match = members_by_name_.find(std::string(name_or_bic)); match != members_by_name_.end()) {
-    return match->second;
-  }
-  const std::string bic = normalize_bic(name_or_bic);
-  auto match = members_by_bic_.find(bic);
-  if (current_transfer_ != nullptr && options_.precedes_branch_admission && bic.size() == branch_bic_size) {
-    const auto primary = members_by_bic_.find(bic.substr(0, institution_bic_size));
-    const bool is_alias = match != members_by_bic_.end() &&
-                          (match->second == nullptr || normalize_bic(match->second->bic) != bic);
-    if (primary != members_by_bic_.end() && !is_alias &&
-        options_.precedes_branch_admission(primary->first, *current_transfer_))
-      return primary->second;
-  }
-  // An unlisted branch belongs to the member that has the BIC of its primary office. If another member is a
-  // branch of that institution, the code can as well be that member's, mistyped.
-  if (match == members_by_bic_.end() && bic.size() == branch_bic_size) {
-    const std::string institution = bic.substr(0, institution_bic_size);
-    if (members_by_bic_.contains(institution)) return members_by_institution_.at(institution);
-  }
-  if (match != members_by_bic_.end()) return match->second;
-  match = members_by_uppercase_name_.find(to_uppercase(name_or_bic));
-  return match == members_by_uppercase_name_.end() ? nullptr : match->second;
+  return members_->find_member(name_or_bic, [this](std::string_view institution_bic) {
+    return current_transfer_ != nullptr && options_.precedes_branch_admission &&
+           options_.precedes_branch_admission(institution_bic, *current_transfer_);
+  });
 }
 
 std::string InstructionChecker::resolve_account(std::string_view column_name, std::string_view text) const {
@@ -100,7 +55,8 @@ std::string InstructionChecker::resolve_account(std::string_view column_name, st
 }
 
 const CurrencyRecord& InstructionChecker::resolve_currency(std::string_view text) const {
-  const CurrencyRecord* currency = configuration_.find_currency(to_uppercase(text));
+  const CurrencyRecord* currency =
+      configuration_.find_currency(absl::AsciiStrToUpper({text.data(), text.size()}));
   if (currency == nullptr) {
     throw_error(ErrorCode::invalid_argument, "currency {} is not a currency of this ledger",
                 quote_text(text));

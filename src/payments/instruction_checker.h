@@ -1,21 +1,16 @@
 #pragma once
 
-#include <unordered_map>
 #include <vector>
 
 #include "payments/control_sum.h"
 #include "payments/file_diagnostics.h"
 #include "payments/instruction.h"
-#include "receipt/configuration.h"
+#include "payments/member_directory.h"
 
 namespace lemark {
 
 // The duplicate check holds 20 bytes per transfer.
 constexpr size_t max_file_transfer_count = 10'000'000;
-constexpr size_t institution_bic_size = 8;
-
-// Converts to upper case, and removes the branch code XXX, which names the primary office.
-std::string normalize_bic(std::string_view bic);
 
 // Throws Error(invalid_argument) if `reference` can be that of a marker. After the duplicate window, the
 // transfer would hide that marker from every lookup.
@@ -50,7 +45,6 @@ class InstructionChecker : public FileDiagnostics {
   std::vector<std::string> finish_file();
 
  private:
-  using MemberMap = std::unordered_map<std::string, const MemberRecord*>;
   // The 128-bit hash of a reference, and its line number.
   using ReferenceRecord = std::pair<std::array<uint32_t, 4>, uint32_t>;
 
@@ -59,10 +53,7 @@ class InstructionChecker : public FileDiagnostics {
   const Configuration& configuration_;
   const PaymentFileOptions& options_;
   InstructionHandler handler_;
-  MemberMap members_by_name_;
-  MemberMap members_by_uppercase_name_;
-  MemberMap members_by_bic_;
-  MemberMap members_by_institution_;  // By the first 8 characters of a BIC.
+  std::shared_ptr<const MemberDirectory> members_;
   const TransferRequest* current_transfer_ = nullptr;
   std::vector<ReferenceRecord> references_;
   ControlSum amount_sum_;

@@ -24,13 +24,6 @@ PaymentFormat detect_format(std::istream& input) {
 
 }  // namespace
 
-uint64_t find_min_duplicate_window(const ConfigurationHistory& history) {
-  uint64_t seconds = UINT64_MAX;
-  for (const Configuration* configuration : history.list_configurations())
-    seconds = std::min<uint64_t>(seconds, configuration->duplicate_window_seconds);
-  return seconds;
-}
-
 PaymentFileSummary read_payment_file(std::istream& input, const Configuration& configuration,
                                      const PaymentFileOptions& options, InstructionHandler handler) {
   const PaymentFormat format = detect_format(input);

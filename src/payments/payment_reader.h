@@ -12,9 +12,6 @@ struct PaymentFileSummary {
   std::vector<std::string> warnings;
 };
 
-// Returns the value for PaymentFileOptions::min_duplicate_window_seconds.
-uint64_t find_min_duplicate_window(const ConfigurationHistory& history);
-
 // Reads a pacs.008, pacs.009 or CSV file, recognised by its content, from the seekable stream `input`.
 // Passes the instructions to `handler` in file order. The caller must send none of them before this
 // function returns: it throws Error(invalid_argument), with one line per error, if any part of the

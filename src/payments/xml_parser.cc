@@ -35,6 +35,14 @@ std::string_view to_text(const xmlChar* text) {
 // libxml2 would print encoding errors, which it also reports to the parser, to the standard error.
 void discard_message(void* /*context*/, const char* /*format*/, ...) {}
 
+using ParserContext = std::unique_ptr<xmlParserCtxt, decltype(&xmlFreeParserCtxt)>;
+
+// libxml2 creates and frees each context under a global lock, which would serialize the threads of a gateway.
+// So a thread keeps the context of its latest well-formed document, unless that has many names.
+thread_local ParserContext reusable_context{nullptr, xmlFreeParserCtxt};
+constexpr size_t max_reused_name_count = 500;
+constexpr size_t max_reused_name_bytes = size_t{64} << 10;
+
 // Parses one root element.
 class DocumentParser {
  public:
@@ -42,28 +50,33 @@ class DocumentParser {
                  uint64_t first_line_number)
       : input_(input), handler_(handler), diagnostics_(diagnostics), first_line_number_(first_line_number) {
     xmlSetGenericErrorFunc(nullptr, discard_message);
-    xmlSAXHandler callbacks{};
+    if (!context_) context_.reset(xmlNewParserCtxt());
+    LEMARK_CHECK(context_ != nullptr, "xmlNewParserCtxt failed");
+    inherited_name_count_ = xmlDictSize(context_->dict);
+    context_->userData = this;
+    xmlSAXHandler& callbacks = *context_->sax = {};
     callbacks.initialized = XML_SAX2_MAGIC;
     callbacks.startElementNs = handle_start_tag;
     callbacks.endElementNs = handle_end_tag;
     callbacks.characters = callbacks.ignorableWhitespace = callbacks.cdataBlock = handle_text;
     callbacks.internalSubset = handle_document_type;
     callbacks.serror = handle_error;
-    context_.reset(
-        xmlCreateIOParserCtxt(&callbacks, this, read_input, nullptr, this, XML_CHAR_ENCODING_NONE));
-    LEMARK_CHECK(context_ != nullptr, "xmlCreateIOParserCtxt failed");
-    xmlCtxtUseOptions(context_.get(), XML_PARSE_NONET);
   }
 
   // Returns the number of bytes before the next root element, if there is one.
   std::optional<std::streamoff> parse_document() {
-    xmlParseDocument(context_.get());
+    // Without the callbacks that build one, the result is no document.
+    xmlCtxtReadIO(context_.get(), read_input, nullptr, this, nullptr, nullptr, XML_PARSE_NONET);
     if (exception_) std::rethrow_exception(exception_);
     if (!next_document_offset_ && !is_root_closed_) {
       diagnostics_.throw_fatal_error(get_line_number(), "malformed XML: the root element is incomplete");
     }
-    if (!next_document_offset_) check_end_of_input();
-    return next_document_offset_;
+    if (next_document_offset_) return next_document_offset_;
+    check_end_of_input();
+    if (static_cast<size_t>(xmlDictSize(context_->dict)) <= max_reused_name_count &&
+        xmlDictGetUsage(context_->dict) <= max_reused_name_bytes)
+      reusable_context = std::move(context_);
+    return std::nullopt;
   }
   uint64_t get_next_line_number() const { return next_line_number_; }
 
@@ -110,7 +123,8 @@ class DocumentParser {
             self.last_tag_line_number_,
             fmt::format("a tag or text exceeds {} bytes", max_bytes_between_tags));
       }
-      self.check_limit(xmlDictSize(self.context_->dict), max_distinct_name_count, "distinct names");
+      self.check_limit(xmlDictSize(self.context_->dict) - self.inherited_name_count_, max_distinct_name_count,
+                       "distinct names");
       size = static_cast<int>(self.input_.read(buffer, capacity).gcount());
       self.bytes_since_tag_ += size;
     });
@@ -205,7 +219,8 @@ class DocumentParser {
   uint64_t first_line_number_;
   uint64_t last_tag_line_number_ = 1;
   uint64_t next_line_number_ = 0;
-  std::unique_ptr<xmlParserCtxt, decltype(&xmlFreeParserCtxt)> context_{nullptr, xmlFreeParserCtxt};
+  ParserContext context_ = std::move(reusable_context);
+  size_t inherited_name_count_ = 0;
   std::vector<XmlAttribute> attributes_;
   std::string text_;
   std::string_view last_uri_;  // libxml2 stores each namespace name once.

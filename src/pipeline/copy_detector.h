@@ -13,6 +13,8 @@ class CopyDetector {
 
   // `pending_frame_count` earlier frames are not yet executed.
   void start_frame(size_t pending_frame_count, LogIndex commit_index);
+  // Overlaps the cache misses of try_add_batch for `batches`, which another core has parsed.
+  void prefetch_slots(std::span<const SharedBatch> batches) const;
   // Returns false if `batch` is a copy of an uncommitted one. A batch that `may_be_dropped` counts only once
   // it has executed.
   bool try_add_batch(const SignedBatch& batch, bool may_be_dropped);
@@ -23,6 +25,8 @@ class CopyDetector {
     uint64_t frame_number = 0;
   };
   static constexpr size_t slot_count = 4096;
+
+  static size_t get_slot_index(const Digest& key) { return BatchKeyHash()(key) % slot_count; }
 
   const Ledger& ledger_;
   std::vector<Slot> slots_ = std::vector<Slot>(slot_count);  // Direct-mapped.

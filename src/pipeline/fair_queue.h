@@ -15,8 +15,6 @@ class FairQueue {
  public:
   bool empty() const { return queues_by_start_tag_.empty(); }
   size_t get_byte_count() const { return byte_count_; }
-  // The keys that have a value.
-  size_t get_key_count() const { return queues_by_start_tag_.size(); }
 
   void push_value(const Key& key, size_t byte_count, Value value) {
     KeyQueue& queue = queues_[key];

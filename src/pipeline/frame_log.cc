@@ -40,8 +40,14 @@ FrameLog::FrameLog(Runtime& runtime, LogStatus& status, Ledger& ledger, const Co
 }
 
 const LogFrame* FrameLog::find_frame(LogIndex index) const {
-  const auto frame = std::ranges::lower_bound(
-      frames_, index, {}, [](const LogFrame& entry) { return entry.frame->header.get_last_id().index; });
+  const auto get_last_index = [](const LogFrame& entry) { return entry.frame->header.get_last_id().index; };
+  // Most calls ask for the log's end, and each step of a search of all frames would be a cache miss.
+  auto begin = frames_.end();
+  for (ptrdiff_t step = 1; begin != frames_.begin(); step *= 2) {
+    begin -= std::min(step, begin - frames_.begin());
+    if (get_last_index(*begin) < index) break;
+  }
+  const auto frame = std::ranges::lower_bound(begin, frames_.end(), index, {}, get_last_index);
   return frame != frames_.end() && frame->frame->header.first_index <= index ? &*frame : nullptr;
 }
 

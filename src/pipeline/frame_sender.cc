@@ -31,6 +31,20 @@ Result<std::vector<SharedFrame>> read_committed_frames(const LogStore& store, co
   return archived_frames;
 }
 
+SharedBytes copy_without_blocks(const Frame& frame, std::span<const BlockReference> blocks) {
+  size_t byte_count = frame.encoded.size();
+  for (const BlockReference& block : blocks) byte_count -= block.size;
+  Bytes rest;
+  rest.reserve(byte_count);
+  const uint8_t* next_byte = frame.encoded.data();
+  for (const BlockReference& block : blocks) {
+    rest.insert(rest.end(), next_byte, frame.batches.data() + block.offset);
+    next_byte = frame.batches.data() + block.offset + block.size;
+  }
+  rest.insert(rest.end(), next_byte, frame.encoded.data() + frame.encoded.size());
+  return SharedBytes(std::move(rest));
+}
+
 }  // namespace
 
 FrameSender::FrameSender(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
@@ -133,6 +147,7 @@ void FrameSender::make_progress() {
       }
     }
   }
+  compact_tails_.clear();
 }
 
 void FrameSender::send_frame(ReplicaId peer, Subscription& subscription, const Frame& frame,
@@ -150,16 +165,17 @@ void FrameSender::send_frame(ReplicaId peer, Subscription& subscription, const F
     return messenger_.send_message(peer, FrameDelivery{subscription.id, frame.encoded});
 
   compact.batches_offset = frame.batches.data() - frame.encoded.data();
-  Bytes rest;
-  const uint8_t* next_byte = frame.encoded.data();
   for (const BlockReference& block : compact.blocks) {
-    rest.insert(rest.end(), next_byte, frame.batches.data() + block.offset);
-    next_byte = frame.batches.data() + block.offset + block.size;
     subscription.requestable_bytes =
         std::min<uint64_t>(subscription.requestable_bytes + block.size, max_window_bytes);
   }
-  rest.insert(rest.end(), next_byte, frame.encoded.data() + frame.encoded.size());
-  compact.tail = SharedBytes(std::move(rest));
+  if (compact.blocks.size() < shared_blocks.size()) {
+    compact.tail = copy_without_blocks(frame, compact.blocks);
+  } else {
+    SharedBytes& tail = compact_tails_[frame.header.first_index];
+    if (tail.empty()) tail = copy_without_blocks(frame, compact.blocks);
+    compact.tail = tail;
+  }
   messenger_.send_message(peer, std::move(compact));
 }
 

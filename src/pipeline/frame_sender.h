@@ -64,6 +64,8 @@ class FrameSender : public Component, public FrameObserver {
   const BacklogMonitor& backlog_monitor_;
 
   std::map<ReplicaId, Subscription> subscriptions_;
+  // During make_progress: frames without their shared blocks, by first index. Most subscribers need the same.
+  std::map<LogIndex, SharedBytes> compact_tails_;
   Duration next_handover_time_{};
   ReplicaSet reading_peers_ = 0;  // Each peer has at most one disk read in progress.
 };

@@ -161,6 +161,7 @@ bool Proposer::should_close_frame() const {
 
 // The followers already have a shared block, and the leader would have to send them what remains of it.
 void Proposer::remove_copies(QueuedGroup& group) {
+  copy_detector_.prefetch_slots(group.batches);
   for (ptrdiff_t offset = 0; offset < std::ssize(group.batches);) {
     const SignedBatch& batch = *group.batches[offset];
     if (copy_detector_.try_add_batch(batch, is_full_lookup(group.lookup_indexes[offset])) ||

@@ -271,7 +271,8 @@ Digest compute_signature_commitment(const PublicKey& public_key, uint32_t tree_s
 }
 
 BatchBuilder::BatchBuilder(std::string_view member, size_t reserved_bytes) {
-  encoded_.reserve(max_encoded_fields_bytes + reserved_bytes);
+  constexpr size_t header_and_trailer_bytes = 384;
+  encoded_.reserve(header_and_trailer_bytes + reserved_bytes);
   key_offset_ = write_unsigned_header(encoded_, member);
 }
 
@@ -281,6 +282,23 @@ void BatchBuilder::add_transfer(const Transfer& transfer, const TransferConditio
   ByteWriter(encoded_conditions_).write_fields(condition);
   has_conditions_ |= condition.is_checked;
   ++transfer_count_;
+}
+
+void BatchBuilder::remove_transfers(
+    const std::function<bool(const Transfer&, const TransferCondition&)>& should_remove) {
+  const size_t header_bytes = key_offset_ + sizeof(PublicKey) + sizeof(Signature) + sizeof(uint32_t);
+  const BatchBuilder original = std::move(*this);
+  encoded_.assign(original.encoded_.data(), original.encoded_.data() + header_bytes);
+  encoded_conditions_.clear();
+  has_conditions_ = false;
+  transfer_count_ = 0;
+  ByteReader transfers(ByteView(original.encoded_).subspan(header_bytes));
+  ByteReader conditions{ByteView(original.encoded_conditions_)};
+  for (uint32_t offset = 0; offset < original.transfer_count_; ++offset) {
+    const auto transfer = transfers.read_value<Transfer>();
+    const auto condition = conditions.read_value<TransferCondition>();
+    if (!should_remove(transfer, condition)) add_transfer(transfer, condition);
+  }
 }
 
 SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& key,

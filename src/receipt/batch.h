@@ -10,6 +10,7 @@
 // tree size, root. Signature commitment: SHA-256 of "lemark/signature/v1", public key, u32 tree size, root,
 // signature.
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -125,6 +126,8 @@ class BatchBuilder {
 
   // Copies `transfer`, which must have passed validate_transfer.
   void add_transfer(const Transfer& transfer, const TransferCondition& condition = {});
+  // Keeps the transfers for which `should_remove` returns false. It is called once for each, in order.
+  void remove_transfers(const std::function<bool(const Transfer&, const TransferCondition&)>& should_remove);
   // `format_version` is the latest that the ledger accepts. From 4 on, the batch has version 4.
   // Below 4, `stream` is omitted, and a condition throws Error(invalid_argument).
   // `salt_seed` replaces the random one, for repeatable simulations.

@@ -11,9 +11,9 @@ constexpr size_t min_copy_bytes = 24;
 
 }  // namespace
 
-std::vector<DeltaPart> compute_delta(ByteView base, ByteView target) {
+std::vector<DeltaPart> compute_delta(ByteView base, ByteView target, size_t stride) {
   std::unordered_map<std::string_view, size_t> base_offsets;
-  for (size_t offset = 0; offset + min_copy_bytes <= base.size(); ++offset)
+  for (size_t offset = 0; offset + min_copy_bytes <= base.size(); offset += stride)
     base_offsets.try_emplace(to_string_view(base.subspan(offset, min_copy_bytes)), offset);
   std::vector<DeltaPart> parts;
   for (size_t position = 0; position + min_copy_bytes <= target.size();) {

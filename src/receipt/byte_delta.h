@@ -17,8 +17,8 @@ struct DeltaPart {
   static auto tie_fields(auto& self) { return std::tie(self.literal, self.offset, self.size); }
 };
 
-// The literals point into `target`.
-std::vector<DeltaPart> compute_delta(ByteView base, ByteView target);
+// The literals point into `target`. A copy starts at a multiple of `stride`, which trades size for time.
+std::vector<DeltaPart> compute_delta(ByteView base, ByteView target, size_t stride = 1);
 // Throws Error(invalid_argument) if a copy is outside `base`, or the result exceeds `max_bytes`.
 Bytes apply_delta(ByteView base, std::span<const DeltaPart> parts, size_t max_bytes);
 

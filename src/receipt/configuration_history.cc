@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <future>
+#include <mutex>
 
 #include "common/codec.h"
 #include "common/file.h"
@@ -118,25 +119,83 @@ ConfigurationHistory require_expected_drill(ConfigurationHistory history) {
 
 }  // namespace
 
+struct ConfigurationHistory::DeferredLink {
+  uint64_t number = 0;
+  uint64_t duplicate_window_seconds = 0;
+  std::function<Bytes()> load_link;
+  std::once_flag link_flag;
+  std::once_flag configuration_flag;
+};
+
+uint64_t ConfigurationHistory::SharedRecord::get_number() const {
+  return deferred ? deferred->number : pointer->configuration.number;
+}
+
+uint64_t ConfigurationHistory::SharedRecord::get_duplicate_window() const {
+  return deferred ? deferred->duplicate_window_seconds : pointer->configuration.duplicate_window_seconds;
+}
+
+const Bytes& ConfigurationHistory::SharedRecord::load_link() const {
+  if (deferred) std::call_once(deferred->link_flag, [this] { pointer->link = deferred->load_link(); });
+  return pointer->link;
+}
+
+ConfigurationHistory::Record& ConfigurationHistory::SharedRecord::load_record() const {
+  if (!deferred) return *pointer;
+  std::call_once(deferred->configuration_flag, [this] {
+    pointer->configuration = parse_link_configuration(to_string_view(load_link()));
+    LEMARK_CHECK(pointer->configuration.number == deferred->number,
+                 "the link to configuration {} has number {}", deferred->number,
+                 pointer->configuration.number);
+  });
+  return *pointer;
+}
+
 ConfigurationHistory::ConfigurationHistory(Configuration genesis)
     : records_{share_record({std::move(genesis), {}, std::nullopt})} {}
 
 ConfigurationHistory::RecordIterator ConfigurationHistory::find_lower_bound(uint64_t number) const {
-  if (number < records_.size() && records_[number]->configuration.number == number)
+  if (number < records_.size() && records_[number].get_number() == number)
     return records_.begin() + static_cast<ptrdiff_t>(number);
   return std::ranges::lower_bound(records_, number, {},
-                                  [](const SharedRecord& record) { return record->configuration.number; });
+                                  [](const SharedRecord& record) { return record.get_number(); });
 }
 
 const Configuration* ConfigurationHistory::find_configuration(uint64_t number) const {
   const auto record = find_lower_bound(number);
-  return record != records_.end() && (*record)->configuration.number == number ? &(*record)->configuration
-                                                                               : nullptr;
+  return record != records_.end() && record->get_number() == number ? &(*record)->configuration : nullptr;
 }
 
 std::string_view ConfigurationHistory::get_link(uint64_t number) const {
-  LEMARK_CHECK(find_configuration(number) != nullptr, "the history lacks configuration {}", number);
-  return to_string_view((*find_lower_bound(number))->link);
+  const auto record = find_lower_bound(number);
+  LEMARK_CHECK(record != records_.end() && record->get_number() == number,
+               "the history lacks configuration {}", number);
+  return to_string_view(record->load_link());
+}
+
+ConfigurationHistory::LinkSummary ConfigurationHistory::get_link_summary(uint64_t number) const {
+  const SharedRecord& record = records_.at(number);
+  LEMARK_CHECK(record.get_number() == number, "the history has a gap before configuration {}", number);
+  return {record.get_duplicate_window(), record.get_resume_checkpoint()};
+}
+
+std::vector<uint64_t> ConfigurationHistory::list_recovery_numbers() const {
+  std::vector<uint64_t> numbers;
+  for (const SharedRecord& record : records_) {
+    if (record.get_resume_checkpoint()) numbers.push_back(record.get_number());
+  }
+  return numbers;
+}
+
+uint64_t ConfigurationHistory::find_min_duplicate_window() const {
+  return std::ranges::min_element(records_, {}, &SharedRecord::get_duplicate_window)->get_duplicate_window();
+}
+
+uint64_t ConfigurationHistory::count_shared_links(const ConfigurationHistory& other) const {
+  const auto links = std::span(records_).subspan(1);
+  const auto other_links = std::span(other.records_).subspan(1);
+  return std::ranges::mismatch(links, other_links, {}, &SharedRecord::pointer, &SharedRecord::pointer).in1 -
+         links.begin();
 }
 
 std::vector<const Configuration*> ConfigurationHistory::list_configurations() const {
@@ -170,7 +229,7 @@ const Configuration& ConfigurationHistory::get_certifying_configuration(const Ch
   const Configuration* configuration = find_configuration(checkpoint.configuration_number);
   if (configuration == nullptr) {
     const bool has_recovery = std::ranges::any_of(
-        records_, [](const SharedRecord& record) { return record->resume_checkpoint.has_value(); });
+        records_, [](const SharedRecord& record) { return record.get_resume_checkpoint().has_value(); });
     throw_error(ErrorCode::not_found,
                 "checkpoint names configuration {}, but the history {} {}; `lemark history export` "
                 "writes a newer one{}",
@@ -180,7 +239,7 @@ const Configuration& ConfigurationHistory::get_certifying_configuration(const Ch
                 has_recovery ? ", unless a disaster recovery has discarded that configuration" : "");
   }
   for (auto record = find_lower_bound(configuration->number) + 1; record != records_.end(); ++record) {
-    const std::optional<Checkpoint>& resume = (*record)->resume_checkpoint;
+    const std::optional<Checkpoint>& resume = record->get_resume_checkpoint();
     if (resume && is_discarded(checkpoint.id, resume->id) && checkpoint != *resume) {
       if ((*record)->configuration.origin != configuration->origin) {
         throw_error(
@@ -201,8 +260,8 @@ const Configuration& ConfigurationHistory::get_certifying_configuration(const Ch
 const Checkpoint* ConfigurationHistory::find_resume_checkpoint(uint64_t number) const {
   if (number >= get_latest().number) return nullptr;
   const SharedRecord& next = *find_lower_bound(number + 1);
-  return next->resume_checkpoint && next->configuration.number == number + 1 ? &*next->resume_checkpoint
-                                                                             : nullptr;
+  const std::optional<Checkpoint>& resume = next.get_resume_checkpoint();
+  return resume && next.get_number() == number + 1 ? &*resume : nullptr;
 }
 
 bool ConfigurationHistory::is_resume_checkpoint(const Checkpoint& checkpoint) const {
@@ -213,7 +272,7 @@ bool ConfigurationHistory::is_resume_checkpoint(const Checkpoint& checkpoint) co
 std::string_view ConfigurationHistory::get_origin(LogIndex index) const {
   if (is_drill()) {
     for (auto record = records_.rbegin(); record != records_.rend(); ++record) {
-      const std::optional<Checkpoint>& resume = (*record)->resume_checkpoint;
+      const std::optional<Checkpoint>& resume = record->get_resume_checkpoint();
       if (resume && resume->id.index < index) return (*record)->configuration.origin;
     }
   }
@@ -245,6 +304,15 @@ void ConfigurationHistory::append_link(std::string_view link, bool accepts_drill
   records_.push_back(
       share_record({std::move(signed_proposal.proposal.configuration), to_bytes(to_byte_view(text)),
                     resume != nullptr ? std::optional(*resume) : std::nullopt}));
+}
+
+void ConfigurationHistory::append_verified_link(LinkSummary summary, std::function<Bytes()> load_link) {
+  SharedRecord record = share_record({.resume_checkpoint = summary.resume_checkpoint});
+  record.deferred = std::make_shared<DeferredLink>();
+  record.deferred->number = records_.back().get_number() + 1;
+  record.deferred->duplicate_window_seconds = summary.duplicate_window_seconds;
+  record.deferred->load_link = std::move(load_link);
+  records_.push_back(std::move(record));
 }
 
 void ConfigurationHistory::append_file_text(std::string_view text) {
@@ -309,7 +377,7 @@ LinkPage ConfigurationHistory::get_page(uint64_t first_number, size_t target_byt
   size_t byte_count = 0;
   for (uint64_t number = std::max<uint64_t>(first_number, 1);
        number < records_.size() && byte_count < target_bytes; ++number) {
-    byte_count += page.links.emplace_back(records_[number]->link).size();
+    byte_count += page.links.emplace_back(records_[number].load_link()).size();
   }
   return page;
 }
@@ -363,6 +431,21 @@ ConfigurationHistory load_history_file(Configuration genesis, const std::filesys
   const size_t max_bytes =
       std::filesystem::is_regular_file(path, error) ? max_history_bytes : max_history_stream_bytes;
   return parse_configuration_history(std::move(genesis), read_text_file(path, max_bytes));
+}
+
+ConfigurationHistory reload_history_file(const ConfigurationHistory& known,
+                                         const std::filesystem::path& path) {
+  const std::string text = normalize_text_file(read_text_file(path, max_history_bytes));
+  std::string_view links = std::string_view(text).substr(text.find('\n') + 1);
+  uint64_t number = 0;
+  while (number < known.get_latest().number && links.starts_with(known.get_link(number + 1)))
+    links.remove_prefix(known.get_link(++number).size());
+  ConfigurationHistory history = known.copy_prefix(number);
+  // Only the parser checks that the file is that of a drill.
+  if (history.is_drill() != known.get_genesis().expects_drill)
+    return parse_configuration_history(known.get_genesis(), text);
+  history.append_file_text(text);
+  return history;
 }
 
 ConfigurationHistory load_optional_history(Configuration genesis, const std::filesystem::path& path) {

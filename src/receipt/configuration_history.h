@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -22,6 +23,16 @@ struct LinkPage {
 // governance entry, or a recovery proposal that governors signed. Copies share their records.
 class ConfigurationHistory {
  public:
+  // What most programs need of every link.
+  struct LinkSummary {
+    uint64_t duplicate_window_seconds = 0;
+    std::optional<Checkpoint> resume_checkpoint;
+
+    static auto tie_fields(auto& self) {
+      return std::tie(self.duplicate_window_seconds, self.resume_checkpoint);
+    }
+  };
+
   ConfigurationHistory() = default;  // Only as the target of decoding.
   explicit ConfigurationHistory(Configuration genesis);
 
@@ -31,8 +42,14 @@ class ConfigurationHistory {
   const Configuration& get_genesis() const { return records_.front()->configuration; }
   // The link that proves configuration `number`, which is from 1 to get_latest().number.
   std::string_view get_link(uint64_t number) const;
+  LinkSummary get_link_summary(uint64_t number) const;
   // In order of their numbers.
   std::vector<const Configuration*> list_configurations() const;
+  // The numbers of the configurations that a disaster recovery has created, in order.
+  std::vector<uint64_t> list_recovery_numbers() const;
+  uint64_t find_min_duplicate_window() const;
+  // The number of leading links that both have from the same copy.
+  uint64_t count_shared_links(const ConfigurationHistory& other) const;
   // If a disaster recovery ended configuration `number`, returns the checkpoint that it resumed from.
   const Checkpoint* find_resume_checkpoint(uint64_t number) const;
   bool is_resume_checkpoint(const Checkpoint& checkpoint) const;
@@ -56,6 +73,9 @@ class ConfigurationHistory {
   // Verifies `link` and appends the configuration that it proves. On an Error, nothing changes.
   // The link of a drill needs `accepts_drill`, or a genesis that expects one.
   void append_link(std::string_view link, bool accepts_drill = false);
+  // Appends a link that the caller has verified for this very history. Only its first use calls `load_link`,
+  // on any thread, and decodes it.
+  void append_verified_link(LinkSummary summary, std::function<Bytes()> load_link);
   // Appends the links of a history file that are beyond the latest configuration. Those before an Error stay.
   void append_file_text(std::string_view text);
   // Adds configuration `number` if the voters and the governors of the nearest earlier known one have signed
@@ -84,12 +104,22 @@ class ConfigurationHistory {
     }
   };
 
-  // Only decoding changes the record.
+  struct DeferredLink;
+
+  // Only decoding and the first use of a deferred link change the record.
   struct SharedRecord {
     std::shared_ptr<Record> pointer = std::make_shared<Record>();
+    std::shared_ptr<DeferredLink> deferred;
 
-    const Record* operator->() const { return pointer.get(); }
-    static auto tie_fields(auto& self) { return std::tie(*self.pointer); }
+    const Record* operator->() const { return &load_record(); }
+    Record& load_record() const;
+    // These decode no deferred link.
+    uint64_t get_number() const;
+    uint64_t get_duplicate_window() const;
+    const Bytes& load_link() const;
+    const std::optional<Checkpoint>& get_resume_checkpoint() const { return pointer->resume_checkpoint; }
+
+    static auto tie_fields(auto& self) { return std::tie(self.load_record()); }
   };
   using RecordIterator = std::vector<SharedRecord>::const_iterator;
 
@@ -112,7 +142,10 @@ Configuration parse_link_configuration(std::string_view link);
 std::string format_configuration_history(const ConfigurationHistory& history);
 ConfigurationHistory parse_configuration_history(Configuration genesis, std::string_view text);
 ConfigurationHistory load_history_file(Configuration genesis, const std::filesystem::path& path);
-// The same, but a missing file means that no later configuration is known.
+// The same, but the leading links that equal those of `known` are not verified again.
+ConfigurationHistory reload_history_file(const ConfigurationHistory& known,
+                                         const std::filesystem::path& path);
+// Like load_history_file, but a missing file means that no later configuration is known.
 ConfigurationHistory load_optional_history(Configuration genesis, const std::filesystem::path& path);
 // history.txt in the directory of `genesis_path`.
 std::filesystem::path get_default_history_path(const std::filesystem::path& genesis_path);

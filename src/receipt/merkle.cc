@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <optional>
 
 #include "common/error.h"
 #include "common/text.h"
@@ -94,6 +95,19 @@ void check_root(const Digest& computed_root, const Digest& expected_root) {
   }
 }
 
+// The receipts of one commit share most of their paths, so each thread keeps its last node of each height.
+Digest hash_path_node(LeafRange subtree, const Digest& left, const Digest& right) {
+  struct Node {
+    Digest left;
+    Digest right;
+    Digest hash;
+  };
+  thread_local std::array<std::optional<Node>, 65> last_nodes;
+  std::optional<Node>& node = last_nodes.at(std::bit_width(subtree.get_size() - 1));
+  if (!node || node->left != left || node->right != right) node = {left, right, hash_node(left, right)};
+  return node->hash;
+}
+
 // Recomputes a root from a range and its proof, and collects the inclusion proofs of `traced_range`.
 class RangeEvaluator {
  public:
@@ -126,7 +140,7 @@ class RangeEvaluator {
       const bool is_left = subtree.get_left_child().contains_index(index);
       inclusion_proofs_[index - traced_range_.begin].push_back(is_left ? right : left);
     }
-    return hash_node(left, right);
+    return range_.contains_range(subtree) ? hash_node(left, right) : hash_path_node(subtree, left, right);
   }
 
   std::span<const Digest> leaf_hashes_;

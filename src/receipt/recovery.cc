@@ -25,11 +25,8 @@ Recovery make_recovery(const Proposal& proposal) {
 
 std::vector<Recovery> list_recoveries(const ConfigurationHistory& history) {
   std::vector<Recovery> recoveries;
-  for (const Configuration* configuration : history.list_configurations()) {
-    const uint64_t number = configuration->number;
-    if (number > 0 && history.find_resume_checkpoint(number - 1) != nullptr)
-      recoveries.push_back(make_recovery(parse_recovery_link(history.get_link(number)).proposal));
-  }
+  for (const uint64_t number : history.list_recovery_numbers())
+    recoveries.push_back(make_recovery(parse_recovery_link(history.get_link(number)).proposal));
   return recoveries;
 }
 

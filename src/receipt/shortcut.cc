@@ -21,20 +21,6 @@ struct Shortcut {
   }
 };
 
-struct SplitLink {
-  ByteView prefix;
-  Bytes content;  // The leaf of a receipt, or the proposal of a recovery.
-  ByteView suffix;
-};
-
-// The content is the last word of the second line.
-SplitLink split_link(std::string_view link) {
-  const size_t end = link.find('\n', link.find('\n') + 1);
-  const size_t begin = link.find_last_of(" \n", end - 1) + 1;
-  return {to_byte_view(link.substr(0, begin)), parse_base64(link.substr(begin, end - begin)),
-          to_byte_view(link.substr(end))};
-}
-
 Bytes encode_signers(const Configuration& configuration) {
   Bytes encoded = encode_fields(configuration.governor_threshold, configuration.governors);
   for (const ReplicaRecord& replica : configuration.replicas) {
@@ -44,6 +30,19 @@ Bytes encode_signers(const Configuration& configuration) {
 }
 
 }  // namespace
+
+// The content is the last word of the second line.
+SplitLink split_link(std::string_view link) {
+  const size_t end = link.find('\n', link.find('\n') + 1);
+  const size_t begin = link.find_last_of(" \n", end - 1) + 1;
+  return {to_byte_view(link.substr(0, begin)), parse_base64(link.substr(begin, end - begin)),
+          to_byte_view(link.substr(end))};
+}
+
+std::string join_link(const SplitLink& link) {
+  return fmt::format("{}{}{}", to_string_view(link.prefix), to_base64(link.content),
+                     to_string_view(link.suffix));
+}
 
 SignedProposal get_link_proposal(const ConfigurationHistory& history, uint64_t number) {
   const Bytes content = split_link(history.get_link(number)).content;
@@ -87,9 +86,8 @@ void apply_shortcut(ConfigurationHistory& history, ByteView encoded) {
                 "the shortcut to configuration {} needs the unknown configuration {}", shortcut.number,
                 shortcut.base_number);
   }
-  const Bytes content = apply_delta(encode_fields(*base), shortcut.parts, max_receipt_bytes);
-  history.add_shortcut(shortcut.number, fmt::format("{}{}{}", to_string_view(shortcut.prefix),
-                                                    to_base64(content), to_string_view(shortcut.suffix)));
+  Bytes content = apply_delta(encode_fields(*base), shortcut.parts, max_receipt_bytes);
+  history.add_shortcut(shortcut.number, join_link({shortcut.prefix, std::move(content), shortcut.suffix}));
 }
 
 }  // namespace lemark

@@ -7,6 +7,16 @@
 
 namespace lemark {
 
+struct SplitLink {
+  ByteView prefix;
+  Bytes content;  // The leaf of a receipt, or the proposal of a recovery.
+  ByteView suffix;
+};
+
+// `link` must be one of a ConfigurationHistory. The result points into it.
+SplitLink split_link(std::string_view link);
+std::string join_link(const SplitLink& link);
+
 // The proposal of the link to configuration `number`.
 SignedProposal get_link_proposal(const ConfigurationHistory& history, uint64_t number);
 // Whether `history` has the link of `proposal`. Two resets of ledger time create equal configurations.

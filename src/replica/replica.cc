@@ -109,6 +109,10 @@ void Replica::handle_unauthenticated_message(const SharedBytes& message) {
 
 bool Replica::has_write_backlog() const { return components_->has_write_backlog(); }
 
+Duration Replica::get_sync_allowance() const {
+  return components_->runtime.status.storage.get_sync_allowance();
+}
+
 FormatVersion Replica::get_format_version() const { return components_->frame_log.get_format_version(); }
 
 void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {

@@ -42,6 +42,8 @@ class Replica {
   // Whether a submission with `may_forward` would be served now, and not redirected.
   bool accepts_batches(bool may_forward) const;
   bool has_write_backlog() const;
+  // See StorageStatus.
+  Duration get_sync_allowance() const;
   FormatVersion get_format_version() const;
   // Moves from `submissions`. One call with many costs less than many calls.
   void submit_batches(std::span<Submission> submissions);

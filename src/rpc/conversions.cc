@@ -236,13 +236,14 @@ v1::GetBalanceRequest to_proto(const BalanceQuery& query) {
   message.set_account(query.account);
   message.set_currency(query.currency);
   message.set_min_commit_index(query.min_commit_index);
+  message.set_earlier_index(query.earlier_index);
   return message;
 }
 
 BalanceQuery from_proto(const v1::GetBalanceRequest& message) {
   validate_text_field("account", message.account(), max_account_name_bytes);
   validate_currency_code(message.currency());
-  return {message.account(), message.currency(), message.min_commit_index()};
+  return {message.account(), message.currency(), message.min_commit_index(), message.earlier_index()};
 }
 
 v1::GetBalanceResponse to_proto(const BalanceAnswer& answer) {
@@ -251,11 +252,19 @@ v1::GetBalanceResponse to_proto(const BalanceAnswer& answer) {
   message.set_debit_cap_minor(answer.debit_cap_minor);
   message.set_sequence(answer.sequence);
   message.set_commit_index(answer.commit_index);
+  if (answer.earlier) {
+    message.mutable_earlier()->set_balance_minor(answer.earlier->balance_minor);
+    message.mutable_earlier()->set_sequence(answer.earlier->sequence);
+  }
   return message;
 }
 
 BalanceAnswer from_proto(const v1::GetBalanceResponse& message) {
-  return {message.balance_minor(), message.debit_cap_minor(), message.sequence(), message.commit_index()};
+  BalanceAnswer answer{message.balance_minor(), message.debit_cap_minor(), message.sequence(),
+                       message.commit_index()};
+  if (message.has_earlier())
+    answer.earlier = EarlierBalance{message.earlier().balance_minor(), message.earlier().sequence()};
+  return answer;
 }
 
 v1::GetStatusRequest to_proto(const StatusQuery& query) {

@@ -12,8 +12,9 @@ using ExtensionSteps = std::chrono::duration<int64_t, std::ratio<1, 4000>>;
 constexpr Duration max_load_extension = std::chrono::milliseconds(8);
 constexpr int scheduling_delays_per_interval = 8;
 // Threads can also wait at a low load, where longer intervals save nothing. So the limit of the saturation
-// interval is proportional to the entries per second: 3 ms at 75,000.
+// interval is proportional to the load: 3 ms at 75,000 entries per second, or at 25,000 batches of one.
 constexpr std::chrono::nanoseconds interval_per_entry_rate{40};
+constexpr std::chrono::nanoseconds interval_per_batch_rate{80};
 constexpr Duration max_saturation_interval = std::chrono::milliseconds(12);
 
 }  // namespace
@@ -33,7 +34,8 @@ void BatchingInterval::update_interval(Duration elapsed_time, Duration schedulin
   const std::chrono::duration<double, std::milli> extension(
       batches_per_second_ / static_cast<double>(options_.batch_rate_per_interval_millisecond));
   load_extension_ = std::min<Duration>(std::chrono::floor<ExtensionSteps>(extension), max_load_extension);
-  const auto rate_limit = std::chrono::duration_cast<Duration>(interval_per_entry_rate * entries_per_second_);
+  const auto rate_limit = std::chrono::duration_cast<Duration>(interval_per_entry_rate * entries_per_second_ +
+                                                               interval_per_batch_rate * batches_per_second_);
   saturation_interval_ =
       std::min({scheduling_delay * scheduling_delays_per_interval, rate_limit, max_saturation_interval});
 }

@@ -36,7 +36,7 @@ struct ReplicaOptions {
   // The batching interval of an idle ledger. See BatchingInterval.
   Duration checkpoint_interval = std::chrono::milliseconds(3);
   // The batching interval grows by a millisecond for this many batches per second.
-  uint64_t batch_rate_per_interval_millisecond = 25'000;
+  uint64_t batch_rate_per_interval_millisecond = 50'000;
   // A read that no majority confirms within this time fails with `unavailable`.
   Duration read_timeout = std::chrono::seconds(2);
 

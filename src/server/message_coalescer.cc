@@ -2,13 +2,24 @@
 
 namespace lemark {
 
-void MessageCoalescer::send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
+void MessageCoalescer::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
                                     FormatVersion version) {
-  std::vector<Bytes> earlier_messages;
+  if (peer >= max_replica_count) return;
+  PeerWrite write{peer, channel,         version,        get_connection_generation(peer),
+                  {},   std::move(head), std::move(tail)};
   // A message of a later version may be dropped, along with those in its write.
   if (channel == Channel::control && version == min_peer_protocol_version)
-    earlier_messages.swap(deferred_messages_[peer].messages);
-  transport_.send_message(peer, channel, head, std::move(tail), earlier_messages, version);
+    write.earlier_messages.swap(deferred_messages_[peer].messages);
+  send_queue_.send_messages(std::move(write), loop_.has_backlog());
+}
+
+void MessageCoalescer::perform_write(const PeerWrite& write) {
+  // CheckpointSurvey has not verified a connection that has opened meanwhile.
+  if (write.channel == Channel::control &&
+      write.connection_generation != get_connection_generation(write.peer))
+    return;
+  transport_.send_message(write.peer, write.channel, write.head, write.tail, write.earlier_messages,
+                          write.version);
 }
 
 void MessageCoalescer::defer_message(ReplicaId peer, Bytes message, Duration max_delay) {
@@ -27,9 +38,9 @@ void MessageCoalescer::send_overdue_messages() {
       next_deadline = std::min(next_deadline, deferred.deadline);
       continue;
     }
-    const Bytes last_message = std::move(deferred.messages.back());
+    Bytes last_message = std::move(deferred.messages.back());
     deferred.messages.pop_back();
-    send_message(peer, Channel::control, last_message, {}, min_peer_protocol_version);
+    send_message(peer, Channel::control, std::move(last_message), {}, min_peer_protocol_version);
   }
   is_timer_scheduled_ = next_deadline != Clock::time_point::max();
   if (is_timer_scheduled_) loop_.schedule_task(next_deadline - now, [this] { send_overdue_messages(); });

@@ -23,11 +23,11 @@ void ReadScheduler::run_slice() {
     const Read read = queue_.pop_value();
     const bool is_overdue = now - read.arrival_time >= timeout_;
     read.start(is_overdue ? &timeout_error : nullptr);
-    if (is_paced && !is_overdue && ++started_count == paced_read_count) break;
+    if (is_paced && !is_overdue && ++started_count == paced_count_) break;
   }
   is_slice_scheduled_ = started_count > 0 || !queue_.empty();
   if (!is_slice_scheduled_) return;
-  dependencies_.schedule_task(pacing_interval * started_count / paced_read_count, [this] { run_slice(); });
+  dependencies_.schedule_task(pacing_interval * started_count / paced_count_, [this] { run_slice(); });
 }
 
 }  // namespace lemark

@@ -10,7 +10,8 @@
 namespace lemark {
 
 // Starts the clients' reads on the replica thread, in short slices between its other tasks. Parties take
-// turns. Members poll most when writes are slow, so reads are paced while writes have a backlog.
+// turns, and reads are paced while writes have a backlog. Members poll their transfers most when writes are
+// slow, so those polls have a scheduler of their own, with a lower rate, and no other read waits for them.
 class ReadScheduler {
  public:
   using TimePoint = std::chrono::steady_clock::time_point;
@@ -27,12 +28,14 @@ class ReadScheduler {
   };
 
   static constexpr size_t slice_read_count = 128;
-  static constexpr size_t paced_read_count = 8;
+  // Per pacing_interval.
+  static constexpr size_t paced_poll_count = 8;
+  static constexpr size_t paced_read_count = 64;
   static constexpr Duration pacing_interval = std::chrono::milliseconds(4);
 
   // A read that has waited for `timeout` fails with `overloaded`.
-  ReadScheduler(Dependencies dependencies, Duration timeout)
-      : dependencies_(std::move(dependencies)), timeout_(timeout) {}
+  ReadScheduler(Dependencies dependencies, Duration timeout, size_t paced_count)
+      : dependencies_(std::move(dependencies)), timeout_(timeout), paced_count_(paced_count) {}
 
   void add_reads(std::span<Read> reads);
 
@@ -41,6 +44,7 @@ class ReadScheduler {
 
   const Dependencies dependencies_;
   const Duration timeout_;
+  const size_t paced_count_;
   FairQueue<const void*, Read> queue_;
   bool is_slice_scheduled_ = false;
 };

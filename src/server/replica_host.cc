@@ -150,7 +150,7 @@ void ReplicaHost::schedule_callback(Duration delay, Completion callback) {
 void ReplicaHost::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail,
                                FormatVersion version) {
   trace_sink_.prepare_send();
-  coalescer_.send_message(peer, channel, head, std::move(tail), version);
+  coalescer_.send_message(peer, channel, std::move(head), std::move(tail), version);
 }
 
 void ReplicaHost::defer_message(ReplicaId peer, Bytes message, Duration max_delay) {

@@ -25,7 +25,9 @@ bool should_check_response() {
 }
 
 Bytes serialize_answer(const BalanceAnswer& answer) {
-  return encode_fields(answer.balance_minor, answer.debit_cap_minor, answer.sequence, answer.commit_index);
+  const EarlierBalance earlier = answer.earlier.value_or(EarlierBalance());
+  return encode_fields(answer.balance_minor, answer.debit_cap_minor, answer.sequence, answer.commit_index,
+                       earlier.balance_minor, earlier.sequence);
 }
 
 Bytes serialize_answer(const StatusAnswer& answer) {

@@ -28,11 +28,14 @@ struct ServiceContext {
   // The replica's, as of its latest request.
   std::atomic<FormatVersion> format_version = min_peer_protocol_version;
   // Only for the replica thread.
-  ReadScheduler read_scheduler{
-      {.get_time = &std::chrono::steady_clock::now,
-       .schedule_task = std::bind_front(&ReplicaHost::schedule_callback, &host),
-       .has_write_backlog = [this] { return host.get_replica().has_write_backlog(); }},
-      config.replica.read_timeout};
+  const ReadScheduler::Dependencies read_dependencies{
+      .get_time = &std::chrono::steady_clock::now,
+      .schedule_task = std::bind_front(&ReplicaHost::schedule_callback, &host),
+      .has_write_backlog = [this] { return host.get_replica().has_write_backlog(); }};
+  ReadScheduler read_scheduler{read_dependencies, config.replica.read_timeout,
+                               ReadScheduler::paced_read_count};
+  ReadScheduler poll_scheduler{read_dependencies, config.replica.read_timeout,
+                               ReadScheduler::paced_poll_count};
   // Gets each status before a client does, so that the monitoring pages never show an older one.
   std::function<void(const ReplicaStatus&)> record_status;
 

@@ -21,12 +21,13 @@ class ServiceLoop {
   template <typename Query, typename Answer>
   void post_read(const Caller& caller, void (Replica::*method)(Query, Callback<Answer>), Query query,
                  std::type_identity_t<Callback<Answer>> callback) {
+    auto& reads = is_poll(query) ? get_handoff().polls : get_handoff().reads;
     auto start_read = [&host = context_.host, method, query = std::move(query),
                        callback = std::move(callback)](const Error* error) mutable {
       if (error != nullptr) return callback(*error);
       (host.get_replica().*method)(std::move(query), std::move(callback));
     };
-    get_handoff().reads.push_back({caller.usage.get(), std::move(start_read)});
+    reads.push_back({caller.usage.get(), std::move(start_read)});
   }
   // The first `arrival_time` of each iteration is a sample of the stage `intake`.
   void post_submission(Submission submission, http2::TimePoint arrival_time);
@@ -36,9 +37,16 @@ class ServiceLoop {
     std::vector<Submission> submissions;
     std::vector<ReplicaHost::Request> requests;
     std::vector<ReadScheduler::Read> reads;
+    std::vector<ReadScheduler::Read> polls;
     http2::TimePoint arrival_time;
   };
 
+  // Only the sender of a transfer knows its created_at.
+  static bool is_poll(const StatusQuery& query) {
+    const auto* key = std::get_if<ReferenceKey>(&query.key);
+    return key != nullptr && key->created_at;
+  }
+  static bool is_poll(const BalanceQuery& /*query*/) { return false; }
   Handoff& get_handoff();
 
   ServiceContext& context_;

@@ -3,6 +3,11 @@
 #include <utility>
 
 namespace lemark {
+namespace {
+
+constexpr auto min_backlog_duration = std::chrono::milliseconds(2);
+
+}  // namespace
 
 void TaskLoop::append_task(Task task) {
   const std::scoped_lock lock(mutex_);
@@ -45,7 +50,10 @@ void TaskLoop::defer_wakeups(Clock::duration delay, Task task) {
   timers_.emplace(end_time, [this, task = std::move(task)]() mutable { append_task(std::move(task)); });
 }
 
+bool TaskLoop::has_backlog() const { return Clock::now() - min_backlog_duration >= busy_start_time_; }
+
 void TaskLoop::run_loop() {
+  busy_start_time_ = Clock::now();
   std::vector<Task> tasks;
   while (wait_for_tasks(tasks)) {
     run_due_timers();
@@ -60,9 +68,11 @@ void TaskLoop::run_loop() {
 bool TaskLoop::wait_for_tasks(std::vector<Task>& tasks) {
   const auto deadline = timers_.empty() ? Clock::time_point::max() : timers_.begin()->first;
   std::unique_lock lock(mutex_);
-  if (Clock::now() < deadline)
-    task_condition_.wait_until(lock, deadline,
-                               [this] { return is_stopping_ || has_urgent_task_ || !tasks_.empty(); });
+  const auto has_work = [this] { return is_stopping_ || has_urgent_task_ || !tasks_.empty(); };
+  if (!has_work() && Clock::now() < deadline) {
+    task_condition_.wait_until(lock, deadline, has_work);
+    busy_start_time_ = Clock::now();
+  }
   tasks.swap(tasks_);
   return !is_stopping_;
 }

@@ -29,6 +29,8 @@ class TaskLoop {
   void schedule_task(Clock::duration delay, Task task);
   // Only on the loop's thread. After `delay`, `task` follows the tasks that are queued by then.
   void defer_wakeups(Clock::duration delay, Task task);
+  // Only on the loop's thread. Whether it has been running tasks for milliseconds without waiting for one.
+  bool has_backlog() const;
   // Returns after stop_loop.
   void run_loop();
 
@@ -39,6 +41,7 @@ class TaskLoop {
   void run_due_timers();
 
   std::multimap<Clock::time_point, Task> timers_;
+  Clock::time_point busy_start_time_ = Clock::time_point::max();
   std::mutex mutex_;
   std::condition_variable task_condition_;
   std::vector<Task> tasks_;

@@ -35,14 +35,19 @@ void CongestionWindow::update_limit(const Sample& sample) {
   const Seconds queueing_delay =
       std::clamp(min_queueing_delay * ledger_bytes_per_second_ / max_low_delay_bytes_per_second,
                  sample.has_several_members ? min_queueing_delay : max_queueing_delay, max_queueing_delay);
-  const auto compute_bytes = [&](Seconds delay) {
-    return static_cast<size_t>(bytes_per_second_ * (Seconds(sample.network_latency) + delay).count());
+  const double share_bytes_per_second = ledger_bytes_per_second_ / sample.voter_count;
+  const auto compute_bytes = [&](double bytes_per_second, Seconds delay) {
+    return static_cast<size_t>(bytes_per_second * (Seconds(sample.network_latency) + delay).count());
   };
   const auto recovered_bytes =
       static_cast<size_t>(static_cast<double>(floor_bytes_) * (1 + elapsed_time / floor_recovery_time));
-  floor_bytes_ = std::clamp(std::max(compute_bytes(max_queueing_delay), is_congested_ ? 0 : recovered_bytes),
-                            min_floor_bytes, max_floor_bytes);
-  limit_bytes_ = std::max(floor_bytes_, compute_bytes(queueing_delay));
+  // Some voters may be no origins, so the floor assumes a majority.
+  const int majority_count = sample.voter_count / 2 + 1;
+  const size_t congested_bytes = compute_bytes(ledger_bytes_per_second_ / majority_count, max_queueing_delay);
+  floor_bytes_ = std::clamp(std::max(congested_bytes, is_congested_ ? 0 : recovered_bytes), min_floor_bytes,
+                            max_floor_bytes);
+  limit_bytes_ = std::max(floor_bytes_,
+                          compute_bytes(std::max(bytes_per_second_, share_bytes_per_second), queueing_delay));
   const double demand_ratio = static_cast<double>(sample.demand_bytes) / static_cast<double>(limit_bytes_);
   mean_demand_ratio_ +=
       (demand_ratio - mean_demand_ratio_) * (elapsed_time / (demand_smoothing_time + elapsed_time));

@@ -8,6 +8,9 @@ namespace lemark {
 
 // An origin's limit on its sent and uncommitted bytes. By Little's law, it keeps the time from sending to
 // commit near the network's round trips plus a queueing delay, so that a backlog stays at the origin.
+//
+// A limit in proportion to the origin's own rate would let the origin with the least latency displace the
+// others, whose rate falls with their limit. So each gets at least an equal share of the ledger's rate.
 class CongestionWindow {
  public:
   // The floor of the limit. It falls towards min_floor_bytes only while the queue beyond the origin is long.
@@ -21,6 +24,7 @@ class CongestionWindow {
     uint64_t ledger_bytes = 0;     // That all origins have added to the log.
     size_t demand_bytes = 0;       // Now queued or in flight.
     bool has_several_members = true;
+    int voter_count = 1;
   };
 
   // Call it every few milliseconds.

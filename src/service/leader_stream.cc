@@ -147,7 +147,7 @@ OpenBatches::SharedOpenBatch LeaderStream::dequeue_batch() {
   const size_t limit_bytes = congestion_window.get_limit_bytes();
   const bool has_capacity =
       used_bytes < limit_bytes || congestion_window.is_burst(used_bytes + queue_.get_byte_count());
-  const size_t share_bytes = limit_bytes / (queue_.get_member_count() + 1);
+  const size_t share_bytes = limit_bytes / (open_batches_.get_member_count() + 1);
   return queue_.pop_batch([&](const MemberUsage& usage) {
     return (has_capacity || usage.in_flight_bytes < share_bytes) &&
            usage.repayment_time <= last_tick_time_ + max_waste_debt;

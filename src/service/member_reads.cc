@@ -2,12 +2,22 @@
 
 #include "history/feed_scan.h"
 #include "history/payment_finder.h"
+#include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
 
 // A feed that is further behind the commit index is catching up.
 constexpr uint64_t max_live_lag_entry_count = 8192;
+
+// The cursor of a discarded recovery can decode to such an index, in any client.
+Error create_cursor_error(const ConfigurationHistory& configurations, LogIndex cursor,
+                          LogIndex commit_index) {
+  std::string message = fmt::format("cursor {} is beyond the ledger's commit index {}", cursor, commit_index);
+  if (!list_recoveries(configurations).empty())
+    message += fmt::format(". If a feed has returned it, it {}", unknown_recovery_cursor_text);
+  return {ErrorCode::invalid_argument, message};
+}
 
 // No entry through the result is in the feed of `member`.
 LogIndex find_admission_index(const ConfigurationHistory& configurations, std::string_view member) {
@@ -55,9 +65,8 @@ void MemberReads::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
         const LogIndex commit_index = consensus_.get_commit_id().index;
         watch.query.cursor = watch.query.cursor.value_or(commit_index);
         if (*watch.query.cursor > commit_index) {
-          return watch.callback(Error(ErrorCode::invalid_argument,
-                                      fmt::format("cursor {} is beyond the ledger's commit index {}",
-                                                  *watch.query.cursor, commit_index)));
+          return watch.callback(
+              create_cursor_error(*configurations_.get_configurations(), *watch.query.cursor, commit_index));
         }
         advance_watch(std::move(watch));
       });

@@ -129,6 +129,7 @@ OpenBatches::SharedOpenBatch OpenBatches::add_batch(const QueuedBatch& queued) {
       batches_.emplace(key, std::make_shared<OpenBatch>(OpenBatch{queued, runtime_.get_time(), usage, key}));
   LEMARK_CHECK(is_new, "a batch of {} is already open", queued.batch->member);
   ++batch_counts_.at(queued.sender);
+  if (usage.batch_count++ == 0) ++member_count_;
   count_batch(*entry->second, 1);
   return entry->second;
 }
@@ -202,6 +203,7 @@ void OpenBatches::finish_batch(OpenBatch& open) {
   count_batch(open, -1);
   open.is_finished = true;
   --batch_counts_[open.queued.sender];
+  if (--open.usage.batch_count == 0) --member_count_;
   batches_.erase(open.key);
   open.queued.batch = nullptr;
   LEMARK_CHECK(!batches_.empty() || totals_.in_flight_bytes == 0,
@@ -364,7 +366,8 @@ void OpenBatches::handle_tick() {
        .committed_bytes = committed_bytes_,
        .ledger_bytes = ledger_bytes_,
        .demand_bytes = totals_.waiting_bytes - totals_.sent_bytes + count_window_bytes(),
-       .has_several_members = now < other_member_deadline_});
+       .has_several_members = now < other_member_deadline_,
+       .voter_count = std::popcount(ledger_.get_configuration_state()->configuration.get_voters())});
   // Only charge_wasted_bytes adds a debt, so a tick normally visits no member.
   if (indebted_member_count_ == 0) return;
   indebted_member_count_ = std::ranges::count_if(

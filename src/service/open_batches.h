@@ -32,6 +32,7 @@ struct OpenBytes {
 constexpr Duration max_waste_debt = std::chrono::seconds(1);
 
 struct MemberUsage : OpenBytes {
+  size_t batch_count = 0;
   Duration repayment_time{};  // When its allowance has covered the bytes that were sent in vain.
 };
 
@@ -114,6 +115,8 @@ class OpenBatches : public Component, public FrameObserver {
 
   size_t get_waiting_bytes(std::string_view member) const;
   const OpenBytes& get_totals() const { return totals_; }
+  // Of those that have an open batch.
+  size_t get_member_count() const { return member_count_; }
   // The bytes in flight, apart from those that may only be waiting for the quorum's disks.
   size_t count_window_bytes() const;
   uint64_t get_committed_bytes() const { return committed_bytes_; }
@@ -156,6 +159,7 @@ class OpenBatches : public Component, public FrameObserver {
   size_t reported_batch_count_ = 0;               // The first of those, whose `pending` answers are sent.
   std::unordered_map<std::string, MemberUsage> usages_;  // The empty name has the batches from peers.
   OpenBytes totals_;
+  size_t member_count_ = 0;
   // The stream ID and the sequence of each batch in totals_.sent_bytes that has a position. Only clients that
   // have had a refusal need it, so it exists until a tick interval has passed without a read.
   std::optional<std::multiset<std::pair<uint64_t, uint64_t>>> sent_positions_;

@@ -13,7 +13,6 @@ class OriginQueue {
 
   bool empty() const { return turns_.empty(); }
   size_t get_byte_count() const { return turns_.get_byte_count(); }
-  size_t get_member_count() const { return turns_.get_key_count(); }
 
   void push_batch(const SharedOpenBatch& open, uint8_t stream_number) {
     open->queue_number = stream_number;

@@ -2,12 +2,17 @@
 
 #include "api/reference.h"
 #include "ledger/permanent_keys.h"
+#include "ledger/recent_movements.h"
 #include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
 
 constexpr uint64_t microseconds_per_day = Duration(std::chrono::days(1)).count();
+// The scans for earlier balances pass each committed entry at most this often on average. At about 1 ns each,
+// that is a fraction of its execution time.
+constexpr uint64_t max_scans_per_entry = 256;
+constexpr uint64_t max_scan_debt = 65'536;  // In committed entries.
 
 TransferStatus to_transfer_status(EntryStatus status) {
   switch (status) {
@@ -84,8 +89,19 @@ void Queries::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
                                 fmt::format("there is no account {} in {}", query.account, query.currency)));
         }
         callback(BalanceAnswer{account->balance_minor, account->debit_cap_minor, account->sequence,
-                               consensus_.get_commit_id().index});
+                               consensus_.get_commit_id().index, find_earlier_balance(query)});
       });
+}
+
+std::optional<EarlierBalance> Queries::find_earlier_balance(const BalanceQuery& query) {
+  const LogIndex commit_index = consensus_.get_commit_id().index;
+  if (query.earlier_index == 0 || query.earlier_index > commit_index ||
+      scan_repayment_index_ > commit_index + max_scan_debt)
+    return std::nullopt;
+  const uint64_t entry_count = std::min(commit_index - query.earlier_index, RecentMovements::max_entry_count);
+  scan_repayment_index_ = std::max(scan_repayment_index_, commit_index) + entry_count / max_scans_per_entry;
+  const auto account = ledger_.find_earlier_account(query.account, query.currency, query.earlier_index);
+  return account ? std::optional(EarlierBalance{account->balance_minor, account->sequence}) : std::nullopt;
 }
 
 bool Queries::can_answer_final_status(const StatusQuery& query) const {

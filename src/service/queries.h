@@ -34,6 +34,8 @@ class Queries {
   struct ReferenceRead;
   using SharedRead = std::shared_ptr<ReferenceRead>;
 
+  // Returns nothing beyond a rate limit, and the client then reads receipts instead.
+  std::optional<EarlierBalance> find_earlier_balance(const BalanceQuery& query);
   // True if a status that never changes may be answered without a barrier.
   bool can_answer_final_status(const StatusQuery& query) const;
   void read_entry_status(StatusQuery query, Callback<StatusAnswer> callback);
@@ -83,6 +85,7 @@ class Queries {
   HistoryQueries& history_queries_;
   ReceiptLookup& receipt_lookup_;
   WindowHistory windows_;
+  LogIndex scan_repayment_index_ = 0;  // The commit index that covers the scans for earlier balances.
 };
 
 }  // namespace lemark

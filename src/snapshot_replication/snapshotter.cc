@@ -20,6 +20,13 @@ constexpr size_t max_candidate_count = 8;
       fmt::format("this replica's state at index {} differs from the majority's snapshot", id.last_id.index));
 }
 
+Job create_removal_job(SnapshotStore& store, const LogWriter& log_writer) {
+  return [&store, has_space = log_writer.has_space_for_writes()] {
+    if (!has_space || store.is_removal_due()) store.remove_unused_pieces();
+    return Completion();
+  };
+}
+
 }  // namespace
 
 Snapshotter::Snapshotter(Runtime& runtime, SnapshotBuildStatus& status, Ledger& ledger,
@@ -148,7 +155,10 @@ void Snapshotter::record_attestations(const LogFrame& frame) {
 
 void Snapshotter::start_build() {
   is_building_ = true;
-  runtime_.submit_job(JobQueue::snapshot, [this, input = build_queue_.front()]() -> Completion {
+  // A lookup in flight can have kept the replaced snapshot's pieces through the removal after the last save.
+  const Job run_removal = certified_ ? create_removal_job(store_, log_writer_) : Job();
+  runtime_.submit_job(JobQueue::snapshot, [this, run_removal, input = build_queue_.front()]() -> Completion {
+    if (run_removal) run_removal();
     return [this, result = capture_error([&] { return store_.build_snapshot(input->log, input->delta); })] {
       is_building_ = false;
       if (const auto* error = std::get_if<Error>(&result)) {
@@ -270,10 +280,7 @@ void Snapshotter::save_latest_certified() {
       is_saving_ = false;
       if (certified.snapshot->id.last_id.index > get_certified_index()) certified_ = certified;
       runtime_.environment.increment_counter("snapshot_certified");
-      runtime_.submit_job(JobQueue::snapshot, [this, has_space = log_writer_.has_space_for_writes()] {
-        if (!has_space || store_.is_removal_due()) store_.remove_unused_pieces();
-        return Completion();
-      });
+      runtime_.submit_job(JobQueue::snapshot, create_removal_job(store_, log_writer_));
     };
   });
 }

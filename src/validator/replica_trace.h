@@ -72,6 +72,11 @@ enum class CitationStatus : uint8_t {
 struct ReplicaTrace {
   bool is_next_event_late() const { return queue.get_replayed_count() < late_end_number; }
   bool expects_late_events() const { return complete_poll < late_end_poll; }
+  // Whether the replay has every event that it may wait for before an event that arrived during
+  // `arrival_poll`.
+  bool has_all_events_before(uint64_t arrival_poll) const {
+    return complete_poll > arrival_poll || is_silent || is_rejected;
+  }
   // Declares that an event which arrived during `arrival_poll` was replayed without this replica's events.
   // Those that can precede it are then late.
   void mark_events_late(uint64_t arrival_poll);

@@ -63,7 +63,7 @@ bool Validator::resolve_stall() {
   // More events of a stalled replica cannot end the stall, but they can reveal a lost tail.
   bool can_reject = true;
   for (const ReplicaTrace* trace : traces_) {
-    if (trace->complete_poll > *newest_poll || trace->is_silent || trace->is_rejected) continue;
+    if (trace->has_all_events_before(*newest_poll)) continue;
     if (trace->queue.get_pending_count() == 0) return try_rebuild_earliest_event();
     can_reject &= trace->queue.get_pending_count() >= max_pending_event_count;
   }
@@ -74,7 +74,7 @@ bool Validator::resolve_stall() {
   std::ranges::sort(stalled_traces, {},
                     [this](const ReplicaTrace* trace) { return get_attempt_order(*trace); });
   for (ReplicaTrace* trace : stalled_traces) {
-    if (try_rebuild(*trace)) return true;
+    if (!may_precede_nonce_draw(*trace) && try_rebuild(*trace)) return true;
   }
   if (can_reject) judge_stalled_traces(stalled_traces);
   return can_reject;
@@ -83,7 +83,8 @@ bool Validator::resolve_stall() {
 // Lamport times only order the attempts. They are no evidence: they restart with each process, and a bad
 // replica can raise them until the others ignore them.
 std::tuple<bool, uint64_t, ReplicaId> Validator::get_attempt_order(const ReplicaTrace& trace) {
-  return {is_waiting_for_cause(trace), trace.queue.get_next_event().order_time, trace.id};
+  return {is_waiting_for_cause(trace) || may_precede_nonce_draw(trace),
+          trace.queue.get_next_event().order_time, trace.id};
 }
 
 // While the other traces advance, one of them always has a new event that waits for the next poll. So a
@@ -97,13 +98,11 @@ bool Validator::try_rebuild_earliest_event() {
     if (earliest == nullptr || get_attempt_order(*trace) < get_attempt_order(*earliest)) earliest = trace;
   }
   if (earliest == nullptr) return false;
-  const auto has_all_causes = [poll =
-                                   earliest->queue.get_next_event().arrival_poll](const ReplicaTrace* trace) {
-    return trace->complete_poll > poll || trace->is_silent || trace->is_rejected;
-  };
+  const auto has_all_causes = [poll = earliest->queue.get_next_event().arrival_poll](
+                                  const ReplicaTrace* trace) { return trace->has_all_events_before(poll); };
   if (!std::ranges::all_of(traces_, has_all_causes)) return false;
   for (ReplicaTrace* trace : traces_) end_replayed_gaps(global_state_, *trace);
-  return try_rebuild(*earliest);
+  return !may_precede_nonce_draw(*earliest) && try_rebuild(*earliest);
 }
 
 void Validator::judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_traces) {
@@ -118,6 +117,10 @@ void Validator::judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_t
   }
   for (const ReplicaTrace* trace : stalled_traces) {
     if (try_assume_rollbacks(*trace)) return;
+  }
+  // The draw of the nonce cannot be replayed first, so its guard is checked against the entry.
+  for (ReplicaTrace* trace : stalled_traces) {
+    if (may_precede_nonce_draw(*trace) && try_rebuild(*trace)) return;
   }
   for (ReplicaTrace* trace : stalled_traces) {
     if (can_judge_next_event(*trace)) return reject_next_event(*trace);

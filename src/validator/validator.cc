@@ -135,17 +135,23 @@ void Validator::replay_global_parts() {
   while (trace.queue.get_pending_count() > 0) {
     const TraceEvent& event = trace.queue.get_next_event().record.event;
     const CitationStatus status = match_cause(event);
-    if (status != CitationStatus::replayed && status != CitationStatus::lost) break;
+    if (status != CitationStatus::replayed &&
+        (find_uncited_requester(event) != nullptr || status != CitationStatus::lost))
+      break;
     if (!is_global_guard_true(trace, event)) break;
     replay_next_event(trace, status == CitationStatus::replayed || is_cause_checked(event));
   }
   return trace.queue.get_replayed_count() != initial_count;
 }
 
+ReplicaTrace& Validator::get_cited_trace(ReplicaId replica) {
+  if (!traces_by_id_[replica]) set_silent(replica, options_.is_live);
+  return *traces_by_id_[replica];
+}
+
 CitationStatus Validator::match_cause(const TraceEvent& event) {
   if (event.cause.sender == no_replica) return CitationStatus::replayed;
-  if (!traces_by_id_[event.cause.sender]) set_silent(event.cause.sender, options_.is_live);
-  ReplicaTrace& sender = *traces_by_id_[event.cause.sender];
+  ReplicaTrace& sender = get_cited_trace(event.cause.sender);
   const CitationStatus status = sender.match_citation(event.cause.stamp);
   return sender.is_charged && status != CitationStatus::pending ? CitationStatus::lost : status;
 }

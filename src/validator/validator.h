@@ -117,6 +117,8 @@ class Validator {
                                                                  : create_trace(replica);
   }
   [[gnu::noinline]] ReplicaTrace& create_trace(ReplicaId replica);
+  // Creates the trace if the replica has none, as a silent one in a live validator.
+  ReplicaTrace& get_cited_trace(ReplicaId replica);
   bool is_replaced(ReplicaId replica) const { return contains_replica(removed_replicas_, replica); }
   void check_locally(ReplicaTrace& trace, const TraceEvent& event);
 
@@ -169,6 +171,12 @@ class Validator {
   // Returns false unless events that rollbacks may have abandoned explain the next event.
   bool try_assume_rollbacks(const ReplicaTrace& trace);
   bool can_rollbacks_explain(const ReplicaTrace& trace, std::span<const TraceRollback> rollbacks) const;
+
+  // These are in nonce_order.cc. The first returns nullptr unless `event` is an append_nonce whose
+  // forwarder's cited event is absent.
+  const ReplicaTrace* find_uncited_requester(const TraceEvent& event);
+  // Whether the next event has such a requester, whose step that draws the nonce is pending or may be unread.
+  bool may_precede_nonce_draw(const ReplicaTrace& trace);
 
   // These are in owed_cosignatures.cc.
   void record_owed_cosignatures(const ReplicaTrace& trace);

@@ -74,9 +74,11 @@ def test_bulk_files_are_measured_apart_from_single_payments(shared_cluster):
     assert sum(member["count"] for member in report["members"].values()) == 100
 
 
-def test_resubmitted_transfers_are_paid_once(cluster):
+@pytest.mark.parametrize("shares_requests", ["true", "false"])
+def test_resubmitted_transfers_are_paid_once(cluster, shares_requests):
     process = cluster.start_command("bench", "--traffic", "bank", "--rate", 100, "--duration", 4, "--json",
-                                    "--accounts", 40, "--connections", 8, "--timeout", TIMEOUT_SECONDS)
+                                    "--accounts", 40, "--connections", 8, "--timeout", TIMEOUT_SECONDS,
+                                    "--share-requests", shares_requests)
     wait_for_load(process)
     for name in cluster.get_replica_names():
         cluster.pause_replica(name)

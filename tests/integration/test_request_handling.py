@@ -156,6 +156,21 @@ def test_read_stream_answers_each_query_once_and_refuses_bad_counts(connect_part
             client.read_queries([query] * query_count)
 
 
+def test_balance_at_an_earlier_commit_index(connect_party):
+    client = connect_party("bank01")
+
+    def pay_and_read(reference, **fields):
+        assert client.submit_batches(client.sign_transfer(reference, "bank02"))[0].receipts
+        return client.start_call("GetBalance", account="bank01", currency="EUR", **fields).result()
+
+    older = pay_and_read("before-earlier-index")
+    assert not older.HasField("earlier")
+    newer = pay_and_read("after-earlier-index", earlier_index=older.commit_index)
+    assert newer.sequence == older.sequence + 1
+    assert (newer.earlier.balance_minor, newer.earlier.sequence) == (older.balance_minor, older.sequence)
+    assert not pay_and_read("future-earlier-index", earlier_index=2**64 - 1).HasField("earlier")
+
+
 def test_only_members_submit_and_only_operators_operate(shared_cluster, connect_party):
     batch = connect_party("bank01").sign_transfer("relayed")
     stranger = connect_party("bank01", Ed25519PrivateKey.generate())

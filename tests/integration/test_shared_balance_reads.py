@@ -3,8 +3,12 @@
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import MagicMock
+
+import pytest
 
 import lemark.balance
+from lemark.call_pair import CallPair
 from lemark.connections import Connections
 from support.gateway import Gateway
 from support.history import submit_history
@@ -31,12 +35,15 @@ def test_waiting_read_refuses_an_index_that_a_recovery_has_revoked(cluster, tmp_
         assert future.result()[0] == 400
 
 
-def test_python_reads_a_balance_that_outruns_the_comparison(cluster, monkeypatch):
+@pytest.mark.parametrize("is_paired", [False, True])
+def test_python_reads_a_balance_that_outruns_the_comparison(cluster, monkeypatch, is_paired):
     """After the first answer, and during a comparison, the account gains more transfers than are read."""
     payer, numbers = cluster.connect_client("bank01"), itertools.count()
     client = cluster.connect_client("bank02", timeout=20)
     read_page, call_replica = lemark.balance.read_page, Connections.call_replica
+    start_unary_call, tracker = Connections.start_unary_call, client._connections.tracker
     initial_transfers = create_transfers("initial", 32)
+    pairs = []
 
     def read_short_page(connections, request, *arguments, **options):
         payer.submit_transfers(create_transfers(f"page{next(numbers)}-", 2))
@@ -50,9 +57,34 @@ def test_python_reads_a_balance_that_outruns_the_comparison(cluster, monkeypatch
             payer.submit_transfers(initial_transfers)
         return response
 
+    def select_second_replica(excluded):
+        """A new client has not polled yet, so it knows no healthy replica."""
+        monkeypatch.delattr(tracker, "find_nearest_replica")
+        return next(replica for replica in client.configuration.replicas if replica not in excluded)
+
+    def pay_between_paired_calls(connections, replica, method, *arguments):
+        """The first replica answers before the transfers, and the second gets its call after them."""
+        call = start_unary_call(connections, replica, method, *arguments)
+        if method != "GetBalance":
+            return call
+        monkeypatch.setattr(Connections, "start_unary_call", start_unary_call)
+        responses = list(call)
+        payer.submit_transfers(initial_transfers)
+        monkeypatch.setattr(tracker, "find_nearest_replica", select_second_replica)
+        return MagicMock(wraps=call, __iter__=lambda _: iter(responses))
+
+    def create_pair(connections):
+        pairs.append(pair := CallPair(connections, is_enabled=is_paired))
+        return pair
+
+    monkeypatch.setattr(lemark.balance, "CallPair", create_pair)
     monkeypatch.setattr(lemark.balance, "read_page", read_short_page)
-    monkeypatch.setattr(Connections, "call_replica", pay_after_first_balance)
+    if is_paired:
+        monkeypatch.setattr(Connections, "start_unary_call", pay_between_paired_calls)
+    else:  # As when the client knows no second healthy replica.
+        monkeypatch.setattr(Connections, "call_replica", pay_after_first_balance)
     assert client.get_balance("bank02", "EUR").sequence == 64
+    assert [pair._second_call is not None for pair in pairs] == [is_paired]
 
 
 def test_reads_resume_after_an_outage_that_outlasts_their_timeout(cluster, tmp_path):

@@ -54,7 +54,7 @@ def test_invalid_case_is_refused(tmp_path, case, message):
 def test_merged_percentiles_weigh_every_sample(reports):
     merged = reports.merge_latencies([{"buckets": [[1000, 980], [5000, 5]]},
                                       {"buckets": [[5000, 5], [9000, 10]]}])
-    assert merged == {"count": 1000, "p50_ms": 1, "p99_ms": 5, "max_ms": 9}
+    assert merged == {"count": 1000, "p50_ms": 1, "p90_ms": 1, "p99_ms": 5, "max_ms": 9}
 
 
 @pytest.mark.parametrize("generator_edit, verdict_edit, message", [

@@ -229,6 +229,12 @@ def test_window_benchmark_gives_the_replica_real_references():
     assert result["reference_count"] == pytest.approx(2_000_000, rel=0.05)
 
 
+def test_key_benchmark_gives_the_replica_real_permanent_keys():
+    """The script fails if a synthesized UUID settles, or a new one does not."""
+    result = run_old_ledger_benchmark("keys", "--keys=2000000", "--rate=200", "--duration=2")
+    assert result["key_count"] == pytest.approx(2_000_000, rel=0.05)
+
+
 def test_age_model_adopts_and_starts_without_reading_history():
     result = run_old_ledger_benchmark("age", "--days=30")["30_days"]
     assert result["segment_count"][0] > 490_000

@@ -16,7 +16,11 @@ class ScenarioTest : public testing::TestWithParam<std::string> {};
 // The seed varies the latencies and the timeouts, and selects the crash point where a script has several.
 TEST_P(ScenarioTest, Passes) {
   const Scenario& scenario = get_scenarios().at(GetParam());
-  for (uint64_t seed = 1; seed <= std::min<uint64_t>(scenario.seed_count, LEMARK_MAX_SEED_COUNT); ++seed) {
+  const char* selected_seed = std::getenv("LEMARK_SCENARIO_SEED");  // NOLINT(concurrency-mt-unsafe)
+  const uint64_t first_seed = selected_seed != nullptr ? std::stoull(selected_seed) : 1;
+  const uint64_t last_seed =
+      selected_seed != nullptr ? first_seed : std::min<uint64_t>(scenario.seed_count, LEMARK_MAX_SEED_COUNT);
+  for (uint64_t seed = first_seed; seed <= last_seed; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Script script(seed);
     script.run_scenario(scenario);

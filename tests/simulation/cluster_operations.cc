@@ -148,6 +148,12 @@ Result<StatusAnswer> query_status(SimulatedCluster& cluster, ReplicaId replica, 
   });
 }
 
+Result<WatchAnswer> query_feed(SimulatedCluster& cluster, ReplicaId replica, const WatchQuery& query) {
+  return wait_for_answer<WatchAnswer>(cluster, [&](Callback<WatchAnswer> callback) {
+    cluster.read_feed(replica, query, std::move(callback));
+  });
+}
+
 void audit_ledger(SimulatedCluster& cluster) {
   wait_until_converged(cluster, cluster.get_replicas());
   LogIndex last_index = cluster.get_host(cluster.find_leader()).get_status().commit_index;

@@ -29,6 +29,7 @@ SubmitUpdate commit_batch(SimulatedCluster& cluster, const SharedBatch& batch, R
 // Each sends one request. A replica that stays silent past its read timeout yields Error(unavailable).
 Result<BalanceAnswer> query_balance(SimulatedCluster& cluster, ReplicaId replica, const BalanceQuery& query);
 Result<StatusAnswer> query_status(SimulatedCluster& cluster, ReplicaId replica, const StatusQuery& query);
+Result<WatchAnswer> query_feed(SimulatedCluster& cluster, ReplicaId replica, const WatchQuery& query);
 
 // Waits for convergence, fetches a receipt for every committed entry, and checks all earlier answers
 // against that ledger.

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from weakref import WeakValueDictionary
 
 from .answers import Balance
+from .call_pair import CallPair
 from .configuration import Replica
 from .connections import Connections
 from .errors import InvalidArgumentError, NotFoundError, UnavailableError
@@ -61,14 +62,11 @@ def _advance_balance(
 def _read_balance(connections: Connections, account: str, currency: str, deadline: float) -> Balance:
     """If two answers differ in `sequence`, the receipts between them must lead from one to the other."""
     balances: dict[Replica, Balance] = {}
+    pair = CallPair(connections)
 
     def read_replica(replica: Replica, timeout: float) -> Balance:
-        request = ledger_pb2.GetBalanceRequest(
-            account=account, currency=currency, min_commit_index=connections.commit_index
-        )
-        response = connections.call_replica(
-            replica, "GetBalance", request, ledger_pb2.GetBalanceResponse, timeout
-        )
+        request = ledger_pb2.GetBalanceRequest(account=account, currency=currency)
+        response = pair.call_replica(replica, "GetBalance", request, ledger_pb2.GetBalanceResponse, timeout)
         if response.commit_index < request.min_commit_index:
             raise UnavailableError(
                 f"commit_index {response.commit_index} is below {request.min_commit_index}"
@@ -95,7 +93,8 @@ def _read_balance(connections: Connections, account: str, currency: str, deadlin
             balances.clear()
         return None
 
-    return read_with_confirmation(connections, deadline, read_replica, confirm_balance)
+    with pair:
+        return read_with_confirmation(connections, deadline, read_replica, confirm_balance, pair=pair)
 
 
 @dataclass

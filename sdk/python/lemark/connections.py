@@ -124,7 +124,7 @@ class Connections:
         # The highest index that a verified certificate covers. Every read is at least this fresh.
         self.commit_index = 0
         self.fork_detector = ForkDetector()
-        self.tracker = ReplicaTracker(self._poll_statuses)
+        self.tracker = ReplicaTracker(self._poll_statuses, lambda: len(self.verifier.configuration.members))
         self._identity = create_tls_identity(key)
         self._lock = threading.Lock()
         self._history_lock = threading.Lock()
@@ -235,15 +235,40 @@ class Connections:
         work_seconds: float = 0,
     ) -> Response:
         """`response_bytes` is the size to allow for, and `work_seconds` the replica's time."""
+        call = self.start_unary_call(
+            replica, method, request, response_type, timeout + work_seconds, response_bytes
+        )
+        wait_seconds = work_seconds + getattr(request, "wait_ms", 0) / 1000
+        response: Response = self.wait_for_response(replica, call, None, wait_seconds, response_bytes)
+        return response
+
+    def start_unary_call(
+        self,
+        replica: Replica,
+        method: str,
+        request: object,
+        response_type: Any,
+        timeout: float,
+        response_bytes: int = 0,
+    ) -> Any:
         # Unlike a blocking unary call, this one can be cancelled.
         stream_method = self.get_method(replica, "unary_stream", method, response_type)
-        timeout += work_seconds + self.tracker.estimate_transfer_seconds(response_bytes)
-        call = self.start_call(stream_method, request, timeout, self.get_metadata())
-        wait_seconds = work_seconds + getattr(request, "wait_ms", 0) / 1000
-        with self.tracker.track_call(replica, call, wait_seconds, response_bytes):
-            responses: list[Response] = list(itertools.islice(call, 2))
+        timeout += self.tracker.estimate_transfer_seconds(response_bytes)
+        return self.start_call(stream_method, request, timeout, self.get_metadata())
+
+    def wait_for_response(
+        self,
+        replica: Replica,
+        call: Any,
+        start_time: float | None,
+        wait_seconds: float = 0,
+        response_bytes: int = 0,
+    ) -> Any:
+        """`call` is a result of start_unary_call. The other arguments are those of track_call."""
+        with self.tracker.track_call(replica, call, wait_seconds, response_bytes, start_time=start_time):
+            responses = list(itertools.islice(call, 2))
         if len(responses) != 1:
-            raise UnavailableError(f"{method} did not return exactly one response")
+            raise UnavailableError("the call did not return exactly one response")
         return responses[0]
 
     def get_metadata(self) -> tuple[tuple[str, str]]:

@@ -8,6 +8,8 @@ from .errors import InvalidArgumentError, RevokedCursorError
 
 _SLOT_SIZE = 1 << 47
 _HASHED_SLOT_COUNT = 47
+# A cursor further beyond the end of an epoch is that of a discarded recovery with the same slot.
+_MAX_REVOKED_ENTRY_COUNT = 1 << 32
 
 
 class _Epoch(NamedTuple):
@@ -43,7 +45,8 @@ class CursorCodec:
                 continue
             if next_epoch is None or index < next_epoch.first_index:
                 return index
-            if not self.is_drill:
+            is_beyond_epoch = epoch.offset > 0 and index >= next_epoch.first_index + _MAX_REVOKED_ENTRY_COUNT
+            if not self.is_drill and not is_beyond_epoch:
                 raise self._create_revocation_error(cursor, range(next_epoch.first_index, index + 1))
         if self.is_drill:
             raise InvalidArgumentError(

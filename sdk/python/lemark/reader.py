@@ -15,6 +15,7 @@ from typing import TypeVar
 import grpc
 
 from .answers import Answer, Status
+from .call_pair import CallPair
 from .configuration import Replica
 from .connections import AttemptTimeoutError, Connections, RetrySchedule
 from .encoding import to_microseconds
@@ -40,10 +41,12 @@ def read_with_retries(
     deadline: float,
     read_replica: Callable[[Replica, float], Value],
     unconfirmed_replicas: Sequence[Replica] = (),
+    pair: CallPair | None = None,
 ) -> Value:
     """Calls `read_replica(replica, timeout)` until it succeeds, or two replicas refuse it for one reason.
 
     It avoids `unconfirmed_replicas` while another replica is healthy, and always the last of them.
+    It prefers the replica that `pair` has already called.
     """
     schedule = RetrySchedule(deadline, connections.is_closed)
     excluded = unconfirmed_replicas[-1] if unconfirmed_replicas else None
@@ -55,7 +58,9 @@ def read_with_retries(
     refusing_replicas: dict[type, Replica] = {}
     for attempt_count, timeout in enumerate(schedule, 1):
         connections.reload_history_file()
-        replica = connections.select_replica(failed_replicas, excluded)
+        replica = pair.second_replica if pair else None
+        if replica is None or replica not in connections.verifier.configuration.replicas:
+            replica = connections.select_replica(failed_replicas, excluded)
         configuration_number = connections.verifier.configuration.number
         try:
             with exclude_alternative(excluded):
@@ -86,6 +91,7 @@ def read_with_confirmation(
     read_replica: Callable[[Replica, float], Value],
     confirm_answer: Callable[[Replica, Value], Value | None],
     first_source: Replica | None = None,
+    pair: CallPair | None = None,
 ) -> Value:
     """Asks one replica after another, until `confirm_answer` returns a value. `first_source` has answered."""
 
@@ -94,7 +100,7 @@ def read_with_confirmation(
 
     sources = [first_source] if first_source else []
     while True:
-        source, answer = read_with_retries(connections, deadline, read_with_source, sources)
+        source, answer = read_with_retries(connections, deadline, read_with_source, sources, pair)
         confirmed = answer if has_one_voter(connections) else confirm_answer(source, answer)
         if confirmed is not None:
             return confirmed
@@ -155,6 +161,13 @@ def _is_status_proved(request: ledger_pb2.GetStatusRequest, answer: Answer) -> b
         is_same_use = to_microseconds(transfer.created_at) == request.reference.created_at
         return is_same_use and transfer.outcome != Outcome.DUPLICATE
     return answer.is_settled and is_uuid(normalize_reference(transfer.reference))
+
+
+def _can_prove_status(request: ledger_pb2.GetStatusRequest) -> bool:
+    """False if _is_status_proved holds for no answer to `request`."""
+    if request.HasField("transaction_id") or request.reference.HasField("created_at"):
+        return True
+    return is_uuid(normalize_reference(request.reference.reference))
 
 
 def _confirm_status(
@@ -300,12 +313,10 @@ def read_status(
     """`first_source` has already answered EXPIRED."""
     request.include_receipt = True
     request.any_spelling = request.HasField("reference")
+    pair = CallPair(connections, is_enabled=first_source is None and not _can_prove_status(request))
 
     def read_replica(replica: Replica, timeout: float) -> Answer:
-        request.min_commit_index = connections.commit_index
-        response = connections.call_replica(
-            replica, "GetStatus", request, ledger_pb2.GetStatusResponse, timeout
-        )
+        response = pair.call_replica(replica, "GetStatus", request, ledger_pb2.GetStatusResponse, timeout)
         answer = _verify_status(connections, replica, request, response)
         key = request.transaction_id
         is_discarded = connections.verifier.is_resume_checkpoint_id(key.term, key.index)
@@ -316,7 +327,8 @@ def read_status(
     def confirm_answer(replica: Replica, answer: Answer) -> Answer | None:
         return _confirm_status(answers, request, replica, answer)
 
-    return read_with_confirmation(connections, deadline, read_replica, confirm_answer, first_source)
+    with pair:
+        return read_with_confirmation(connections, deadline, read_replica, confirm_answer, first_source, pair)
 
 
 def read_reference(

@@ -19,6 +19,7 @@ from typing import Any
 
 from .configuration import Replica
 from .errors import LemarkError
+from .poll_share import PollShare
 from .v1 import ledger_pb2
 
 # A replica, its status or None for a failure, and the duration of the call in seconds.
@@ -26,6 +27,7 @@ PollResult = tuple[Replica, ledger_pb2.GetReplicaStatusResponse | None, float]
 
 _MIN_POLL_SECONDS = 0.025
 _MAX_POLL_SECONDS = 0.5
+_MAX_URGENT_POLL_SECONDS = 1.0  # However small the member's share is.
 _INITIAL_POLL_COUNT = 4
 _IDLE_SECONDS = 2.0
 _MIN_TIMEOUT_SECONDS = 0.08
@@ -94,9 +96,14 @@ class _Slowness:
 class ReplicaTracker:
     """Affects only where requests go, never whether an answer is accepted. Thread-safe."""
 
-    def __init__(self, poll_replicas: Callable[[float], Iterator[PollResult]]) -> None:
+    def __init__(
+        self,
+        poll_replicas: Callable[[float], Iterator[PollResult]],
+        get_member_count: Callable[[], int] = lambda: 1,
+    ) -> None:
         """`poll_replicas` takes a timeout, asks all replicas at once, and yields results as they arrive."""
         self._poll_replicas = poll_replicas
+        self._poll_share = PollShare(get_member_count)
         self._lock = threading.RLock()
         self._is_polling = False
         self._activity_time = self._poll_time = self._smoothed_latency = 0.0
@@ -219,12 +226,13 @@ class ReplicaTracker:
         wait_seconds: float = 0,
         byte_count: int = 0,
         is_upload: bool = False,
+        start_time: float | None = None,
     ) -> Iterator[None]:
         """`wait_seconds` is how long a healthy replica may hold the call, and `byte_count` is its size.
 
         With `is_upload`, polls observe whether the bytes of a large call are moving, in either direction.
         """
-        start_time = time.monotonic()
+        start_time = start_time or time.monotonic()
         with self._lock:
             end_time = start_time + self.estimate_transfer_seconds(byte_count)
             self._calls[call] = _TrackedCall(
@@ -235,6 +243,7 @@ class ReplicaTracker:
                 threading.Thread(target=self._run_polls, name="lemark-tracker", daemon=True).start()
         try:
             yield
+            self._poll_share.record_answer()
             seconds = time.monotonic() - start_time
             if not wait_seconds:
                 self._smoothed_latency += (seconds - self._smoothed_latency) / 4
@@ -258,12 +267,18 @@ class ReplicaTracker:
                         return
                     delay = max((now - item.due_time for item in self._calls.values()), default=0)
                 timeout = max(_MIN_TIMEOUT_SECONDS, 3 * self._smoothed_latency)
-                if delay < min(timeout / 2, _MAX_SUSPICION_SECONDS) and not self._has_backlog:
+                is_urgent = delay >= min(timeout / 2, _MAX_SUSPICION_SECONDS) or self._has_backlog
+                if not is_urgent:
                     self._progress_count = 0
-                    if self._poll_count >= _INITIAL_POLL_COUNT and now < self._poll_time + _MAX_POLL_SECONDS:
-                        continue
+                if now < self._poll_time + self._compute_poll_interval(is_urgent, now):
+                    continue
                 self._measure_replicas()
                 self._cancel_calls(now - timeout)
+
+    def _compute_poll_interval(self, is_urgent: bool, now: float) -> float:
+        if is_urgent or self._poll_count < _INITIAL_POLL_COUNT:
+            return min(self._poll_share.scale_interval(_MIN_POLL_SECONDS, now), _MAX_URGENT_POLL_SECONDS)
+        return self._poll_share.scale_interval(_MAX_POLL_SECONDS, now)
 
     def _measure_replicas(self) -> None:
         start_time = time.monotonic()

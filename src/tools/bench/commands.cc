@@ -40,7 +40,10 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
   add_bounded_option(command, "--max-resubmit-ratio", options.max_resubmit_ratio, 0, 1e6,
                      "Limits a member's resubmissions per second to this multiple of its rate");
   command.add_option("--congestion-control", options.uses_congestion_control,
-                     "With false, clients do not slow down under overload, like those of other libraries");
+                     "With false, clients do not slow down under overload, like those of other libraries. "
+                     "It implies --share-requests false");
+  command.add_option("--share-requests", options.shares_requests,
+                     "With false, every resubmission and status poll is sent, as from separate processes");
   add_bounded_option(command, "--surge-rate", options.surge_rate, 0, 1e8,
                      "Further transfers per second during the surge");
   add_bounded_option(command, "--surge-start", options.surge_start_seconds, 0, max_bench_seconds,

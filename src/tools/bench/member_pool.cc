@@ -159,13 +159,15 @@ void MemberPool::create_contexts(const BenchOptions& options, const Configuratio
 void MemberPool::create_clients(const BenchOptions& options, const std::vector<Identity>& identities) {
   const auto create_client = [&](size_t index, Duration timeout, size_t max_batch_size) {
     const auto& [name, key] = identities[index];
-    ClientOptions client_options{.timeout = timeout,
-                                 .max_batch_size = max_batch_size,
-                                 .pipeline_depth = options.pipeline_depth,
-                                 .compress_batches = !options.send_uncompressed,
-                                 .uses_congestion_control = options.uses_congestion_control,
-                                 .confirms_reads = options.confirms_reads,
-                                 .max_queue_bytes = SIZE_MAX};  // LoadRunner limits the memory.
+    ClientOptions client_options{
+        .timeout = timeout,
+        .max_batch_size = max_batch_size,
+        .pipeline_depth = options.pipeline_depth,
+        .compress_batches = !options.send_uncompressed,
+        .uses_congestion_control = options.uses_congestion_control,
+        .shares_requests = options.shares_requests && options.uses_congestion_control,
+        .confirms_reads = options.confirms_reads,
+        .max_queue_bytes = SIZE_MAX};  // LoadRunner limits the memory.
     if (recorder_) client_options.on_pending = std::bind_front(&Recorder::record_pending, &*recorder_, name);
     return std::make_unique<Client>(members_[index].context, name, key, client_options);
   };

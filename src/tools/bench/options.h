@@ -23,6 +23,7 @@ struct BenchOptions {
   size_t pipeline_depth = ClientOptions().pipeline_depth;
   bool send_uncompressed = false;
   bool uses_congestion_control = true;
+  bool shares_requests = true;
   double read_fraction = 0.05;
   ReadKind read_kind = ReadKind::mixed;
   size_t account_count = 10'000;

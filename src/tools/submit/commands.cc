@@ -175,7 +175,7 @@ void run_check(SubmitCommandOptions& options) {
                "local history\n");
   }
   options.submission.file.min_duplicate_window_seconds =
-      find_min_duplicate_window(*client->get_context().get_configurations());
+      client->get_context().get_configurations()->find_min_duplicate_window();
   const Json summary = summarize_file(options.submission, *client->get_context().get_configuration());
   options.use_json ? print_json(summary) : print_file_summary(summary);
   if (summary["unpayable_count"] != 0) throw CLI::RuntimeError(rejected_exit_status);

@@ -15,6 +15,7 @@
 #include "receipt/recovery.h"
 #include "tools/common/progress_line.h"
 #include "tools/submit/instruction_spool.h"
+#include "tools/submit/key_pipeline.h"
 #include "tools/submit/ordered_submitter.h"
 #include "tools/submit/own_entries.h"
 #include "tools/submit/receipt_journal.h"
@@ -276,11 +277,12 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
   const auto configuration = fetch_configuration(client);
   const auto history = client.get_context().get_configurations();
   const uint64_t recovery_salt = get_recovery_salt(client);
-  options.file.min_duplicate_window_seconds = find_min_duplicate_window(*history);
+  options.file.min_duplicate_window_seconds = history->find_min_duplicate_window();
   InstructionSpool spool(directory.get_path());
   const PaymentFormat format = check_payment_file(
       options, *configuration,
-      [&](const PaymentInstruction& instruction) { spool.append_instruction(instruction); });
+      [&](const PaymentInstruction& instruction) { spool.append_instruction(instruction); },
+      /*computes_keys=*/true);
   if (format == PaymentFormat::iso20022) check_ledger_support(client);
 
   summary.transfer_count = spool.get_instruction_count();
@@ -323,20 +325,22 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
 }  // namespace
 
 PaymentFormat check_payment_file(const SubmissionOptions& options, const Configuration& configuration,
-                                 const InstructionHandler& handler) {
+                                 const InstructionHandler& handler, bool computes_keys) {
   const std::string path = options.input_path.string();
   std::ifstream input = open_input_file(path);
   PaymentFileSummary summary;
   try {
     ProgressLine progress;
     size_t checked_count = 0;
+    KeyPipeline key_pipeline(handler);
     summary =
         read_payment_file(input, configuration, options.file, [&](const PaymentInstruction& instruction) {
-          handler(instruction);
+          computes_keys ? key_pipeline.add_instruction(instruction) : handler(instruction);
           if (++checked_count % transfers_per_progress_update == 0) {
             progress.update_text(fmt::format("{} transfers checked", checked_count));
           }
         });
+    key_pipeline.flush_instructions();
   } catch (const Error& error) {
     throw_error(error.get_code(), "{} is refused, and nothing was sent:\n{}", path, error.what());
   }

@@ -31,9 +31,10 @@ struct SubmissionSummary {
   std::filesystem::path receipt_directory;  // Empty if no receipt files were written.
 };
 
-// Reads options.input_path with read_payment_file, and prints progress and warnings.
+// Reads options.input_path with read_payment_file, and prints progress and warnings. With `computes_keys`,
+// each ISO 20022 transaction has its keys.
 PaymentFormat check_payment_file(const SubmissionOptions& options, const Configuration& configuration,
-                                 const InstructionHandler& handler);
+                                 const InstructionHandler& handler, bool computes_keys = false);
 
 // Checks the whole file, submits the transfers that have no saved receipt, and writes the results.
 SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDirectory& directory,

@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include "common/codec.h"
-#include "payments/payment_payload.h"
 
 namespace lemark {
 namespace {
@@ -16,7 +15,8 @@ BufferedFile open_unlinked_file(const std::filesystem::path& directory) {
   return file;
 }
 
-auto tie_derived_fields(auto& instruction, TransactionKeys& keys) {
+auto tie_derived_fields(auto& instruction) {
+  auto& keys = instruction.keys;
   return std::tie(instruction.message_index, instruction.has_early_expiry, instruction.transfer.condition,
                   keys, keys.has_instruction_id, keys.has_end_to_end_id, keys.has_placeholder_message_id);
 }
@@ -31,9 +31,8 @@ void InstructionSpool::append_instruction(const PaymentInstruction& instruction)
   ByteWriter(record_).write_fields(instruction.transfer.get_view(), instruction.identifiers);
   // The digest is part of a journal's name, so its input must not change.
   digest_ = XXH3_64bits_withSeed(record_.data(), record_.size(), digest_);
-  TransactionKeys keys;
+  const TransactionKeys& keys = instruction.keys;
   if (instruction.is_iso20022()) {
-    keys = compute_transaction_keys(instruction.transfer);
     if (std::exchange(message_index_, instruction.message_index) != instruction.message_index &&
         instruction_count_ > 0)
       key_file_.write_record(encode_fields(false));
@@ -41,7 +40,7 @@ void InstructionSpool::append_instruction(const PaymentInstruction& instruction)
         encode_fields(true, instruction.transfer.reference, keys, keys.has_instruction_id));
   }
   std::apply([this](const auto&... fields) { ByteWriter(record_).write_fields(fields...); },
-             tie_derived_fields(instruction, keys));
+             tie_derived_fields(instruction));
   file_.write_record(record_);
   ++instruction_count_;
 }
@@ -72,8 +71,7 @@ PaymentInstruction InstructionSpool::read_instruction() {
   ByteReader reader(*record);
   PaymentInstruction instruction{TransferRequest::from_view(reader.read_value<Transfer>()),
                                  reader.read_value<MessageIdentifiers>()};
-  std::apply([&reader](auto&... fields) { reader.read_fields(fields...); },
-             tie_derived_fields(instruction, instruction.keys));
+  std::apply([&reader](auto&... fields) { reader.read_fields(fields...); }, tie_derived_fields(instruction));
   if (!instruction.is_iso20022()) return instruction;
   if (std::exchange(message_index_, instruction.message_index) != instruction.message_index || !message_)
     read_next_message();

@@ -11,6 +11,7 @@ class InstructionSpool {
  public:
   explicit InstructionSpool(const std::filesystem::path& directory);
 
+  // An ISO 20022 transaction must have its keys.
   void append_instruction(const PaymentInstruction& instruction);
   // Ends the appending, and starts the reading.
   void rewind_spool();

@@ -13,7 +13,7 @@ struct BalanceOptions : ReadOptions {
 };
 
 void run_balance_command(const BalanceOptions& options) {
-  const auto& [account, currency, min_commit_index] = options.query;
+  const auto& [account, currency, min_commit_index, earlier_index] = options.query;
   const auto client = connect_client(options.connection, get_account_owner(account));
   const uint8_t minor_digits = fetch_minor_digits(*client, currency);
   const BalanceAnswer answer = client->get_balance(options.query, options.get_replica());

@@ -4,6 +4,8 @@
 #include "scenario/scripts/script.h"
 #include "service/congestion_window.h"
 #include "simulation/resubmitting_client.h"
+#include "testing/test_batch.h"
+#include "testing/test_genesis.h"
 
 namespace lemark::simulation {
 namespace {
@@ -221,6 +223,46 @@ LEMARK_SCENARIO(controlled_overload_spares_small_member, 2) {
   workload.require_service_under_overload(2s, peak_rate / replica_count / member_count / 2);
   workload.require_drain();
   workload.finish_transfers();
+}
+
+// A known issue: the small member stays at its origin, which lags and redirects it.
+LEMARK_SCENARIO(DISABLED_controlled_overload_spares_member_that_ignores_redirects, 2) {
+  Workload workload(script, std::nullopt, /*changes_origin=*/true);
+  script.get_cluster().enable_admission_control();
+  workload.require_service_under_overload(6s, peak_rate / replica_count / member_count / 2);
+  workload.require_drain();
+  workload.finish_transfers();
+}
+
+// Each member sends almost half of the window while nothing commits, so none would have a queue.
+LEMARK_SCENARIO(shares_of_many_members_add_up_to_no_further_windows, 2) {
+  constexpr size_t sender_count = 16;
+  constexpr size_t window_batch_count = CongestionWindow::max_floor_bytes / payload_bytes;
+  script.get_options().replica.genesis.members = make_test_genesis(3, sender_count).members;
+  script.start_cluster(3);
+  const LogIndex initial_index = script.get_status(0).last_index;
+  script.drop_messages<CoSignature>(all_replicas);
+  size_t open_count = 0;
+  for (size_t index = 0; index < sender_count; ++index) {
+    const std::string member = format_member_name(index);
+    for (size_t number = 0; number < window_batch_count / 2 - 2; ++number, ++open_count) {
+      const SharedBatch batch =
+          make_test_batch(member, {{.reference = std::to_string(number),
+                                    .created_at = script.get_cluster().get_context().get_wall_time(),
+                                    .debtor_account = member,
+                                    .payload = std::string(payload_bytes, 'x')}});
+      script.get_cluster().submit_batch(
+          1, batch, [&open_count](const SubmitUpdate& update) { open_count -= update.receipts.size(); },
+          /*may_forward=*/true);
+    }
+    script.run_for(5ms);
+  }
+  script.run_for(20ms);
+  const LogIndex entry_count = script.get_status(0).last_index - initial_index;
+  require_condition(entry_count > window_batch_count && entry_count < 4 * window_batch_count,
+                    "the leader has appended {} entries", entry_count);
+  script.clear_message_rules();
+  script.wait_until([&] { return open_count == 0; });
 }
 
 LEMARK_SCENARIO(controlled_backlog_drains_after_outage, 2) {

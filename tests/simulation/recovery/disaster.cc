@@ -27,6 +27,18 @@ bool has_missing_segment(const std::string& warnings, ReplicaId id) {
   return std::regex_search(warnings, gap) && !std::regex_search(warnings, damage);
 }
 
+// Reads the feed as a client does. If the codec decodes `cursor`, the ledger must be unable to reach its
+// index, and must refuse it in the codec's words.
+bool is_cursor_refused(SimulatedCluster& cluster, const CursorCodec& codec, FeedCursor cursor) {
+  const Result<LogIndex> index = capture_error([&] { return codec.decode_cursor(cursor); });
+  if (std::holds_alternative<Error>(index)) return true;
+  if (std::get<LogIndex>(index) >> 32 == 0) return false;
+  const ReplicaId leader = wait_for_leader(cluster, cluster.get_replicas());
+  const auto page = query_feed(cluster, leader, {.member = "bank01", .cursor = std::get<LogIndex>(index)});
+  const auto* error = std::get_if<Error>(&page);
+  return error != nullptr && std::string_view(error->what()).ends_with(unknown_recovery_cursor_text);
+}
+
 using Paths = std::vector<std::filesystem::path>;
 
 constexpr size_t max_resubmitted_batch_count = 20;
@@ -274,9 +286,8 @@ void Disaster::check_lost_entries(SimulatedCluster& recovered) const {
                                                                                : "recovery.lost_receipt");
     require_condition(index > required_index_, "P1: entry {} is lost, but a survivor co-signed index {}", id,
                       required_index_);
-    require_condition(
-        !describe_failure([&] { new_codec.decode_cursor(old_codec.encode_index(index)); }).empty(),
-        "the cursor of the lost entry {} is accepted", id);
+    require_condition(is_cursor_refused(recovered, new_codec, old_codec.encode_index(index)),
+                      "the cursor of the lost entry {} is accepted", id);
   }
   for (const auto& entry : before.get_checkpoints()) {
     const Checkpoint& checkpoint = entry.second;

@@ -27,6 +27,17 @@ TEST_F(BatchPacerTest, IntervalFollowsTheLedgersRateWithinBounds) {
   EXPECT_EQ(get_interval_after(1s, 25'000), 2ms);
 }
 
+TEST_F(BatchPacerTest, IntervalGrowsOnlyUntilABatchHasFiveTransfers) {
+  get_interval_after(1s, 0);
+  const auto get_interval_at_rate = [this](size_t transfers_per_10ms) {
+    for (int count = 0; count < 200; ++count) pacer_.record_batch(transfers_per_10ms, 10ms);
+    return std::chrono::round<std::chrono::milliseconds>(get_interval_after(1s, 400'000));
+  };
+  EXPECT_EQ(get_interval_at_rate(1), 8ms);
+  EXPECT_EQ(get_interval_at_rate(10), 5ms);
+  EXPECT_EQ(get_interval_at_rate(500), 2ms);
+}
+
 TEST_F(BatchPacerTest, ReceiptsThatArriveTogetherShowNoRate) {
   get_interval_after(1s, 0);
   EXPECT_EQ(get_interval_after(10us, 100), 2ms);

@@ -131,8 +131,13 @@ class MockCluster::Service {
   ReadAnswer answer_query(const BalanceQuery& query) const {
     const auto account = cluster_.ledger_->find_committed_account(query.account, query.currency);
     if (!account) return Error(ErrorCode::not_found, "no such account");
-    return BalanceAnswer{account->balance_minor, account->debit_cap_minor, account->sequence,
+    BalanceAnswer answer{account->balance_minor, account->debit_cap_minor, account->sequence,
                          get_commit_index()};
+    const auto earlier =
+        cluster_.ledger_->find_earlier_account(query.account, query.currency, query.earlier_index);
+    if (earlier && query.earlier_index > 0)
+      answer.earlier = EarlierBalance{earlier->balance_minor, earlier->sequence};
+    return answer;
   }
 
   v1::ReadResponse answer_reads(const v1::ReadRequest& request) {

@@ -3,6 +3,7 @@
 
 #include "client/replica_tracker.h"
 #include "http2/status.h"
+#include "rpc/conversions.h"
 #include "testing/error_matchers.h"
 #include "testing/test_genesis.h"
 #include "unit/client/mock_cluster.h"
@@ -193,6 +194,37 @@ TEST_F(ReadTest, FailedComparisonIsFollowedByTwoNewBalances) {
                           {.edit_balance_response = set_sequence, .on_watch = [sequence] { ++*sequence; }});
   }
   EXPECT_GT(client_->get_balance({"bank01", "EUR"}).sequence, 2);
+}
+
+// The first answer precedes the second transfer.
+TEST_F(ReadTest, BalanceOfABusyAccountIsConfirmedWithoutReceipts) {
+  const LogIndex older_index = client_->get_balance({"bank01", "EUR"}).commit_index;
+  client_->submit_transfer(make_transfer("b"));
+  const auto answer_count = std::make_shared<int>(0);
+  const auto page_count = std::make_shared<std::atomic<int>>(0);
+  const auto revert_first_answer = [=](v1::GetBalanceResponse& response) {
+    if (++*answer_count == 1)
+      response = to_proto(BalanceAnswer{-100, response.debit_cap_minor(), 1, older_index});
+  };
+  for (ReplicaId replica = 0; replica < replica_count; ++replica) {
+    cluster_.set_behavior(replica,
+                          {.edit_balance_response = revert_first_answer, .on_watch = [=] { ++*page_count; }});
+  }
+  const BalanceAnswer answer = create_unmeasured_client()->get_balance({"bank01", "EUR"});
+  EXPECT_EQ(answer.balance_minor, -200);
+  EXPECT_FALSE(answer.earlier);
+  EXPECT_EQ(*page_count, 0);
+}
+
+TEST_F(ReadTest, ForgedNewerBalanceIsNotConfirmed) {
+  const auto forge_answer = [](v1::GetBalanceResponse& response) {
+    response =
+        to_proto(BalanceAnswer{-1, response.debit_cap_minor(), 2, response.commit_index() + 1, {{-1, 2}}});
+  };
+  for (const ReplicaId replica : {0, 2, 3}) cluster_.set_behavior(replica, {.on_watch = [] {}});
+  cluster_.set_behavior(1, {.edit_balance_response = forge_answer, .on_watch = [] {}});
+  while (cluster_.get_log(1).min_commit_indexes.size() < 4)
+    ASSERT_EQ(client_->get_balance({"bank01", "EUR"}).balance_minor, -100);
 }
 
 TEST_F(ReadTest, PayloadIsNotLostWithoutASignedRange) {

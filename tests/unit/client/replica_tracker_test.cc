@@ -74,6 +74,25 @@ TEST_F(ReplicaTrackerTest, OneReplicaCannotDivertClientsFromTheMajoritysLeader) 
   }
 }
 
+TEST(LeaderAvoidanceTest, ClientsAvoidANearLeaderOnlyIfOtherSitesAreRemote) {
+  const auto list_origins = [](Duration remote_round_trip, ReplicaSet excluded_replicas) {
+    ReplicaTracker tracker({0b00111, 0b11000});
+    const TimePoint now = TimePoint() + 1h;
+    tracker.request_polls({});
+    for (const ReplicaId replica : tracker.start_polls(now)) {
+      const ReplicaStatus status{.id = replica, .term = 1, .leader = 1};
+      tracker.finish_poll(replica, &status, now + (replica < 3 ? 2ms : remote_round_trip));
+    }
+    std::vector<int> origins(6);
+    for (size_t index = 0; index < origins.size(); ++index)
+      origins[index] = tracker.find_nearest_replica(index, excluded_replicas, now + remote_round_trip);
+    return origins;
+  };
+  EXPECT_THAT(list_origins(10ms, 0), ElementsAre(0, 0, 2, 0, 2, 2));
+  EXPECT_THAT(list_origins(10ms, to_replica_set(2)), ElementsAre(0, 1, 0, 0, 1, 1));
+  EXPECT_THAT(list_origins(2ms, 0), ElementsAre(0, 1, 2, 3, 4, 0));
+}
+
 TEST_F(ReplicaTrackerTest, ReplicaThatReportsItselfUnhealthyIsNoOrigin) {
   const auto report_health = [](ReplicaStatus& status) {
     status.is_healthy = status.id != 0;

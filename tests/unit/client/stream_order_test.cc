@@ -186,5 +186,20 @@ TEST_F(SignedStreamTest, CheckedTransferWaitsForFormatVersion4) {
   EXPECT_TRUE(std::get<TransferAnswer>(future.get()).receipt);
 }
 
+TEST(LostBatchTest, SuccessorsAreOutdatedUntilTheyHaveNewPositions) {
+  StreamOrder order(1);
+  for (const uint64_t batch_id : {1, 2, 3}) {
+    order.add_waiting_batch(batch_id);
+    order.assign_position(batch_id);
+  }
+  order.record_lost_batch(1);
+  order.remove_batch(1);
+  EXPECT_TRUE(order.follows_failed_attempt(2) && order.follows_failed_attempt(3));
+  order.add_waiting_batch(2);
+  EXPECT_FALSE(order.assign_position(2).follows_previous);
+  EXPECT_FALSE(order.follows_failed_attempt(2));
+  EXPECT_TRUE(order.follows_failed_attempt(3));
+}
+
 }  // namespace
 }  // namespace lemark

@@ -148,6 +148,22 @@ TEST_F(Iso20022Reader, LimitsWhatMakesParsingSuperlinear) {
        {"<Sgntr" + repeat_pattern(" n{}=''", 65) + "/>" + message, "64 attributes"}});
 }
 
+// A thread reuses its parser.
+TEST_F(Iso20022Reader, InheritsNothingFromEarlierFiles) {
+  const std::string prefixed_message = std::regex_replace(message, std::regex("<(/?)"), "<$1p:");
+  EXPECT_EQ(describe_transfers(absl::StrReplaceAll(prefixed_message, {{"xmlns=", "xmlns:p="}})),
+            expected_transfers);
+  expect_refusals({{prefixed_message, "prefix p"}});
+  EXPECT_EQ(describe_transfers("<?xml version='1.0' encoding='windows-1252'?><!-- \x80 -->" + message),
+            expected_transfers);
+  expect_refusals({{edit_message({{"E2", "\x80"}}), "UTF-8"}});
+  for (const int name_count : {300, 9900, 300, 9900}) {
+    std::string names;
+    for (int index = 0; index < name_count; ++index) names += fmt::format("<n{}-{}/>", name_count, index);
+    EXPECT_EQ(describe_transfers("<Sgntr>" + names + "</Sgntr>" + message), expected_transfers);
+  }
+}
+
 TEST_F(Iso20022Reader, NeverExpandsEntities) {
   const std::string text = edit_message({{"T2", "&name;"}});
   EXPECT_ERROR(read_instructions("<!DOCTYPE Document [<!ENTITY name 'T2'>]>" + text), invalid_argument,

@@ -1,2 +1,2 @@
 find_package(rapidcheck REQUIRED)
-lemark_add_test(receipt lemark_testing rapidcheck nlohmann_json::nlohmann_json)
+lemark_add_test(receipt lemark_testing lemark_tools_common rapidcheck nlohmann_json::nlohmann_json)

@@ -60,6 +60,21 @@ TEST_F(CongestionWindowTest, SlowLedgerGetsASmallerWindow) {
   EXPECT_EQ(window_.get_limit_bytes(), CongestionWindow::max_floor_bytes);
 }
 
+// The other origins commit 140 MB/s, and this one's latency does not depend on its window.
+TEST_F(CongestionWindowTest, OriginWithALongLatencyKeepsAShareOfTheLedger) {
+  constexpr Duration interval = 10ms;
+  constexpr Duration latency = 200ms;
+  sample_ = {.network_latency = 20ms, .demand_bytes = backlog_bytes, .voter_count = 7};
+  for (int count = 0; count < 5s / interval; ++count) {
+    sample_.time += interval;
+    sample_.committed_bytes += window_.get_limit_bytes() * interval / latency;
+    sample_.ledger_bytes += 140 * interval.count();
+    window_.record_latency(latency);
+    window_.update_limit(sample_);
+  }
+  EXPECT_NEAR(window_.get_limit_bytes(), 140e6 / 7 * (0.020 + 0.050), 1000);
+}
+
 TEST_F(CongestionWindowTest, LastingDemandIsNoBurst) {
   constexpr size_t demand_bytes = CongestionWindow::max_floor_bytes * 3 / 2;
   simulate_load({20, 10ms}, 1000);

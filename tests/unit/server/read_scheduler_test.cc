@@ -40,7 +40,8 @@ class ReadSchedulerTest : public testing::Test {
                                   EXPECT_FALSE(std::exchange(task_, std::move(task)));
                                 },
                             .has_write_backlog = [this] { return has_write_backlog_; }},
-                           2s};
+                           2s,
+                           ReadScheduler::paced_poll_count};
 };
 
 TEST_F(ReadSchedulerTest, YieldsAfterEachSliceWithoutDelay) {
@@ -59,7 +60,7 @@ TEST_F(ReadSchedulerTest, PacesReadsDuringWriteBacklogAndServesSmallPartyAtOnce)
   EXPECT_EQ(small_party_.started_count, 3);
   while (task_) run_next_task();
   EXPECT_EQ(large_party_.started_count + 3,
-            2s / ReadScheduler::pacing_interval * ReadScheduler::paced_read_count);
+            2s / ReadScheduler::pacing_interval * ReadScheduler::paced_poll_count);
   EXPECT_EQ(large_party_.started_count + large_party_.failed_count, 20'000);
 }
 

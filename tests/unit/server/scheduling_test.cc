@@ -5,6 +5,7 @@
 #include "runtime/batching_interval.h"
 #include "server/callers.h"
 #include "server/scheduling_delay.h"
+#include "server/send_queue.h"
 #include "server/task_loop.h"
 #include "server/worker_pool.h"
 
@@ -133,6 +134,51 @@ TEST(TaskLoopTest, DeferrableTaskWakesLoopAfterDeferral) {
   loop.stop_loop();
 }
 
+TEST(TaskLoopTest, ReportsBacklogOnlyAfterMillisecondsOfTasks) {
+  TaskLoop loop;
+  EXPECT_FALSE(loop.has_backlog());
+  loop.post_task([] { std::this_thread::sleep_for(3ms); });
+  std::function<void()> stop_after_wait = [&] {
+    if (loop.has_backlog()) return loop.schedule_task(1ms, stop_after_wait);
+    loop.stop_loop();
+  };
+  loop.post_task([&] {
+    EXPECT_TRUE(loop.has_backlog());
+    stop_after_wait();
+  });
+  loop.run_loop();
+}
+
+TEST(SendQueueTest, QueuedMessagesKeepTheirOrderAndShareCompatibleWrites) {
+  std::latch may_write(1);
+  std::latch has_written(1);
+  std::vector<std::string> writes;
+  SendQueue queue([&, caller_id = std::this_thread::get_id()](const PeerWrite& write) {
+    const bool is_on_caller = std::this_thread::get_id() == caller_id;
+    if (!is_on_caller) may_write.wait();
+    std::string& text = writes.emplace_back(is_on_caller ? "caller:" : "");
+    for (const Bytes& message : write.earlier_messages) text += to_string_view(message);
+    text += to_string_view(write.head);
+    if (text == "z") has_written.count_down();
+  });
+  const auto send_message = [&](uint8_t name, PeerWrite write, bool has_backlog = false) {
+    write.head = {name};
+    queue.send_messages(std::move(write), has_backlog);
+  };
+  send_message('a', {});
+  send_message('b', {.channel = Channel::frames}, /*has_backlog=*/true);
+  send_message('c', {});
+  send_message('d', {.peer = 1});
+  send_message('e', {.channel = Channel::frames});
+  send_message('g', {.earlier_messages = {Bytes{'f'}}, .tail = SharedBytes(Bytes{0})});
+  send_message('h', {});
+  send_message('i', {.connection_generation = 1});
+  send_message('z', {.version = max_format_version, .connection_generation = 1});
+  may_write.count_down();
+  has_written.wait();
+  EXPECT_THAT(writes, testing::ElementsAre("caller:a", "b", "cfg", "d", "e", "h", "i", "z"));
+}
+
 TEST(BatchingIntervalTest, GrowsWithBatchRateUpToLimitAndShrinksAgain) {
   const ReplicaOptions options;
   BatchingInterval interval(options);
@@ -144,7 +190,9 @@ TEST(BatchingIntervalTest, GrowsWithBatchRateUpToLimitAndShrinksAgain) {
     return interval.get_interval();
   };
   EXPECT_EQ(apply_load(1'000, 1'000, /*scheduling_delay=*/5ms), 3ms);
-  EXPECT_EQ(apply_load(51'000, 51'000), 5ms);
+  EXPECT_EQ(apply_load(51'000, 51'000), 4ms);
+  EXPECT_EQ(apply_load(51'000, 51'000, /*scheduling_delay=*/750us), 6ms);
+  EXPECT_LT(apply_load(51'000, 51'000, /*scheduling_delay=*/5ms), 6500us);
   EXPECT_EQ(apply_load(1'000'000, 1'000'000), 11ms);
   EXPECT_EQ(apply_load(3'000, 300'000), 3ms);
   EXPECT_EQ(apply_load(3'000, 300'000, /*scheduling_delay=*/1ms), 8ms);

@@ -35,5 +35,23 @@ TEST_F(SubmitCreditsTest, LateMembersGetEqualShareAndEarlyMembersReturnToIt) {
   EXPECT_LT(acquire_all_credit(0) - share_bytes, signature_credit_bytes);
 }
 
+// Each transfer has its own signature, 1 KB and three copies. Syncs of 300 ms make a commit take 1 s.
+TEST_F(SubmitCreditsTest, CreditCoversTheLatencyOfSlowSyncs) {
+  constexpr size_t request_bytes = 4 * (signature_credit_bytes + 1024);
+  credits_.set_sync_allowance(std::chrono::milliseconds(1500));
+  EXPECT_GE(acquire_all_credit(0) / request_bytes, 3000);
+  size_t total_bytes = 0;
+  for (size_t index = 0; index < member_count; ++index) total_bytes += acquire_all_credit(index);
+  EXPECT_GE(total_bytes / request_bytes, 25'000 / 2);
+}
+
+TEST_F(SubmitCreditsTest, CreditIsBoundedWhileDisksHangAndReturnsToItsLimit) {
+  credits_.set_sync_allowance(std::chrono::hours(1));
+  EXPECT_EQ(acquire_all_credit(0), SubmitCredits::max_scale * max_member_bytes);
+  credits_.release_credit(accounts_[0], accounts_[0].admitted_bytes);
+  credits_.set_sync_allowance({});
+  EXPECT_EQ(acquire_all_credit(0), max_member_bytes);
+}
+
 }  // namespace
 }  // namespace lemark

@@ -125,26 +125,37 @@ class ForkReport(_message.Message):
     def __init__(self, certificate: _Optional[_Union[Certificate, _Mapping]] = ..., proof: _Optional[_Union[ForkProof, _Mapping]] = ...) -> None: ...
 
 class GetBalanceRequest(_message.Message):
-    __slots__ = ["account", "currency", "min_commit_index"]
+    __slots__ = ["account", "currency", "earlier_index", "min_commit_index"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     CURRENCY_FIELD_NUMBER: _ClassVar[int]
+    EARLIER_INDEX_FIELD_NUMBER: _ClassVar[int]
     MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     account: str
     currency: str
+    earlier_index: int
     min_commit_index: int
-    def __init__(self, account: _Optional[str] = ..., currency: _Optional[str] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
+    def __init__(self, account: _Optional[str] = ..., currency: _Optional[str] = ..., min_commit_index: _Optional[int] = ..., earlier_index: _Optional[int] = ...) -> None: ...
 
 class GetBalanceResponse(_message.Message):
-    __slots__ = ["balance_minor", "commit_index", "debit_cap_minor", "sequence"]
+    __slots__ = ["balance_minor", "commit_index", "debit_cap_minor", "earlier", "sequence"]
+    class Earlier(_message.Message):
+        __slots__ = ["balance_minor", "sequence"]
+        BALANCE_MINOR_FIELD_NUMBER: _ClassVar[int]
+        SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+        balance_minor: int
+        sequence: int
+        def __init__(self, balance_minor: _Optional[int] = ..., sequence: _Optional[int] = ...) -> None: ...
     BALANCE_MINOR_FIELD_NUMBER: _ClassVar[int]
     COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     DEBIT_CAP_MINOR_FIELD_NUMBER: _ClassVar[int]
+    EARLIER_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     balance_minor: int
     commit_index: int
     debit_cap_minor: int
+    earlier: GetBalanceResponse.Earlier
     sequence: int
-    def __init__(self, balance_minor: _Optional[int] = ..., debit_cap_minor: _Optional[int] = ..., sequence: _Optional[int] = ..., commit_index: _Optional[int] = ...) -> None: ...
+    def __init__(self, balance_minor: _Optional[int] = ..., debit_cap_minor: _Optional[int] = ..., sequence: _Optional[int] = ..., commit_index: _Optional[int] = ..., earlier: _Optional[_Union[GetBalanceResponse.Earlier, _Mapping]] = ...) -> None: ...
 
 class GetConsistencyProofRequest(_message.Message):
     __slots__ = ["min_commit_index", "new_tree_size", "old_tree_size"]

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <unordered_map>
+
+#include "client/types.h"
+
+namespace lemark {
+
+// A member with several clients resubmits a transfer on another one than the first, and polls it on a third.
+// This table lets those calls use the first one's request and receipt. Thread-safe.
+//
+// A key is only a hash, so the user of a receipt compares it with its own request.
+class OpenTransfers {
+  struct Entry;
+
+ public:
+  // One call's reference to a transfer, which stays in the table while it has any. It may be empty.
+  class Handle {
+   public:
+    Handle() = default;
+    Handle(Handle&& other) noexcept { swap(*this, other); }
+    Handle& operator=(Handle other) noexcept {
+      swap(*this, other);
+      return *this;
+    }
+    ~Handle() { release_entry(nullptr); }
+
+    explicit operator bool() const { return entry_ != nullptr; }
+    // The call has a signed request from now until release_entry.
+    void record_request();
+    // Whether another call has a request, and no call has had a receipt.
+    bool is_in_flight() const;
+    // The final receipt that another call has had, or null. It is valid until release_entry.
+    const Receipt* find_receipt() const;
+    // Empties the handle, and leaves `receipt` to the other calls unless it is null.
+    void release_entry(const Receipt* receipt);
+
+   private:
+    friend class OpenTransfers;
+    Handle(OpenTransfers& table, uint64_t key, Entry& entry) : table_(&table), key_(key), entry_(&entry) {}
+
+    friend void swap(Handle& left, Handle& right) noexcept {
+      std::swap(left.table_, right.table_);
+      std::swap(left.key_, right.key_);
+      std::swap(left.entry_, right.entry_);
+      std::swap(left.has_request_, right.has_request_);
+    }
+
+    OpenTransfers* table_ = nullptr;
+    uint64_t key_ = 0;
+    Entry* entry_ = nullptr;
+    bool has_request_ = false;
+  };
+
+  // Clients share a transfer only if they have the same name and key.
+  static uint64_t compute_key(std::string_view member, const PublicKey& public_key,
+                              std::string_view reference, Timestamp created_at);
+
+  // Until then, no call could use an entry, so submissions add none: a context with one client that never
+  // polls, as for a file, saves a microsecond per transfer.
+  void enable_sharing() { is_enabled_.store(true, std::memory_order_relaxed); }
+  bool is_enabled() const { return is_enabled_.load(std::memory_order_relaxed); }
+
+  Handle add_transfer(uint64_t key) { return acquire_entry(key, /*may_create=*/true); }
+  // Returns an empty handle unless the transfer has another.
+  Handle find_transfer(uint64_t key) { return acquire_entry(key, /*may_create=*/false); }
+
+ private:
+  struct Entry {
+    size_t handle_count = 0;  // Guarded by the shard's mutex.
+    std::atomic<uint32_t> request_count = 0;
+    std::atomic<bool> has_receipt = false;
+    std::optional<Receipt> receipt;  // Constant once has_receipt is set.
+  };
+  struct alignas(64) Shard {
+    std::mutex mutex;
+    std::unordered_map<uint64_t, Entry> entries;
+  };
+
+  Shard& get_shard(uint64_t key) { return shards_[key % shards_.size()]; }
+  Handle acquire_entry(uint64_t key, bool may_create);
+
+  std::atomic<bool> is_enabled_ = false;
+  std::array<Shard, 16> shards_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "client/open_transfers.h"
+#include "client/reader.h"
+
+namespace lemark {
+
+// Joins the status queries about a transfer that the context is submitting to that submission, whose receipt
+// answers them. Members poll most when answers are slow, and a replica could only answer `unknown` or
+// `pending`. A query that has waited for min_wait_duration is sent after all, but only a few at a time.
+class StatusPolls {
+ public:
+  static constexpr Duration min_wait_duration = std::chrono::milliseconds(250);
+  static constexpr size_t max_running_read_count = 2;
+
+  StatusPolls(Connections& connections, Reader& reader) : connections_(connections), reader_(reader) {}
+
+  // Thread-safe. Like Reader::read_status without options.
+  void read_status(StatusQuery query, Callback<TransferAnswer> callback);
+
+ private:
+  struct Request {
+    StatusQuery query;
+    Callback<TransferAnswer> callback;
+  };
+  // It is small, since each check reads and moves all of them.
+  struct Poll {
+    std::unique_ptr<Request> request;  // Null once it is answered or sent.
+    OpenTransfers::Handle transfer;
+    TimePoint start_time;
+  };
+
+  OpenTransfers::Handle find_transfer(const StatusQuery& query);
+  // These run on the executor's thread.
+  void check_polls();
+  // Returns false if `poll` must wait on.
+  bool try_finish_poll(Poll& poll, TimePoint now);
+  void start_reads();
+  void start_read(Poll poll, bool is_limited);
+
+  Connections& connections_;
+  Reader& reader_;
+  std::atomic<size_t> poll_count_ = 0;
+  std::mutex mutex_;  // Guards the next two.
+  std::vector<Poll> new_polls_;
+  bool is_check_scheduled_ = false;
+  std::deque<Poll> recent_polls_;  // Both are in the order of start_time.
+  std::deque<Poll> overdue_polls_;
+  size_t running_read_count_ = 0;
+};
+
+}  // namespace lemark

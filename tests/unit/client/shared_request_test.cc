@@ -1,0 +1,164 @@
+#include <gmock/gmock.h>
+
+#include "client/abandoned_requests.h"
+#include "client/copy_delay.h"
+#include "client/status_polls.h"
+#include "unit/client/mock_cluster.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Until resume_ledger, the only replica refuses every stream, so that transfers wait in their clients.
+class SharedRequestTest : public testing::Test {
+ protected:
+  SharedRequestTest() { cluster_.set_leader(no_replica); }
+
+  void resume_ledger() { cluster_.set_leader(0); }
+
+  std::vector<std::string> list_sent_references() {
+    std::vector<std::string> references;
+    for (const SharedBatch& batch : cluster_.list_batches()) {
+      for (const BatchItem& item : batch->items) references.emplace_back(item.fields.reference);
+    }
+    return references;
+  }
+
+  static std::future<Result<TransferAnswer>> start_poll(Client& client, const TransferRequest& transfer) {
+    auto promise = std::make_shared<std::promise<Result<TransferAnswer>>>();
+    client.get_status_async(
+        {.key = ReferenceKey{"bank01", transfer.reference, transfer.created_at}, .include_receipt = true},
+        [promise](Result<TransferAnswer> result) { promise->set_value(std::move(result)); });
+    return promise->get_future();
+  }
+
+  static TransferAnswer get_answer(std::future<Result<TransferAnswer>>& future) {
+    return std::get<TransferAnswer>(future.get());
+  }
+
+  MockCluster cluster_{1};
+  const TransferRequest transfer_ = make_transfer("a");
+  std::unique_ptr<Client> first_client_ = cluster_.create_client();
+  std::unique_ptr<Client> second_client_ = cluster_.create_client();
+};
+
+TEST_F(SharedRequestTest, CopyOfAnotherClientIsNotSentAndPrecedesItsSuccessor) {
+  auto original = start_transfer(*first_client_, transfer_);
+  auto predecessor = start_transfer(*second_client_, make_transfer("b"));
+  auto copy = start_transfer(*second_client_, transfer_);
+  auto successor = start_transfer(*second_client_, make_transfer("c"));
+  resume_ledger();
+  const TransferAnswer original_answer = get_answer(original);
+  const TransferAnswer copy_answer = get_answer(copy);
+  EXPECT_EQ(original_answer.id, copy_answer.id);
+  EXPECT_NE(original_answer.is_replay, copy_answer.is_replay);
+  const TransferAnswer successor_answer = get_answer(successor);
+  EXPECT_LT(copy_answer.id, successor_answer.id);
+  EXPECT_LT(get_answer(predecessor).id, successor_answer.id);
+  EXPECT_THAT(list_sent_references(), testing::UnorderedElementsAre("a", "b", "c"));
+}
+
+TEST_F(SharedRequestTest, TransferWithOtherContentIsSentAndRejected) {
+  TransferRequest different = transfer_;
+  different.payload = "other";
+  auto first = start_transfer(*first_client_, transfer_);
+  auto second = start_transfer(*second_client_, different);
+  resume_ledger();
+  EXPECT_NE(is_rejected_as_duplicate(first.get()), is_rejected_as_duplicate(second.get()));
+}
+
+TEST_F(SharedRequestTest, ClientWithoutSharingSendsItsCopy) {
+  const auto client = cluster_.create_client({.shares_requests = false});
+  auto original = start_transfer(*first_client_, transfer_);
+  auto copy = start_transfer(*client, transfer_);
+  resume_ledger();
+  EXPECT_EQ(get_answer(original).id, get_answer(copy).id);
+  EXPECT_THAT(list_sent_references(), testing::ElementsAre("a", "a"));
+}
+
+TEST_F(SharedRequestTest, CopyIsSentIfTheOriginalHasNoAnswer) {
+  cluster_.set_behavior(0, {.ignores_batches = true});
+  resume_ledger();
+  auto original = start_transfer(*first_client_, transfer_);
+  cluster_.wait_for_batches(0, 1);
+  cluster_.set_behavior(0, {});
+  EXPECT_EQ(second_client_->submit_transfer(transfer_).status, TransferStatus::committed);
+}
+
+TEST_F(SharedRequestTest, LateReceiptOfAnAbandonedRequestIsShared) {
+  resume_ledger();
+  const TransferAnswer answer = first_client_->submit_transfer(transfer_);
+  OpenTransfers& table = cluster_.get_context().get_open_transfers();
+  const OpenTransfers::Handle copy = table.add_transfer(1);
+  std::array<TransferCall, 1> calls{{{.transfer = table.add_transfer(1)}}};
+  calls[0].transfer.record_request();
+  AbandonedRequests requests;
+  requests.add_request(7, cluster_.list_batches().back(), calls, TimePoint::max());
+  EXPECT_TRUE(copy.is_in_flight());
+  SubmitUpdate update{.is_final = true};
+  update.receipts.push_back({.receipts = answer.receipt.value().get_range().receipts});
+  requests.share_receipts(7, update, cluster_.get_context());
+  EXPECT_FALSE(copy.is_in_flight());
+  ASSERT_NE(copy.find_receipt(), nullptr);
+  EXPECT_EQ(copy.find_receipt()->get_leaf().id, answer.id);
+}
+
+TEST_F(SharedRequestTest, PollsGetTheReceiptOfTheSubmission) {
+  cluster_.set_behavior(0, {.edit_read_response = [](v1::ReadResponse& response) { response.Clear(); }});
+  auto original = start_transfer(*first_client_, transfer_);
+  std::vector<std::future<Result<TransferAnswer>>> polls(100);
+  for (auto& poll : polls) poll = start_poll(*second_client_, transfer_);
+  resume_ledger();
+  const TransferAnswer answer = get_answer(original);
+  // On a loaded host, some may have been sent, and those get no answer.
+  const auto is_answered = [&](auto& poll) {
+    if (poll.wait_for(1ms) != std::future_status::ready) return false;
+    const TransferAnswer status = get_answer(poll);
+    EXPECT_TRUE(status.receipt && status.id == answer.id && status.commit_index >= answer.id->index);
+    return true;
+  };
+  while (polls.size() > StatusPolls::max_running_read_count) std::erase_if(polls, is_answered);
+}
+
+TEST_F(SharedRequestTest, PollsOfATransferWithoutAnAnswerAreSent) {
+  cluster_.set_behavior(0, {.ignores_batches = true});
+  resume_ledger();
+  auto original = start_transfer(*first_client_, transfer_);
+  std::vector<std::future<Result<TransferAnswer>>> polls(10);
+  for (auto& poll : polls) poll = start_poll(*second_client_, transfer_);
+  for (auto& poll : polls) EXPECT_EQ(get_answer(poll).status, TransferStatus::unknown);
+}
+
+TEST_F(SharedRequestTest, DestructorAnswersWaitingPolls) {
+  cluster_.set_behavior(0, {.is_silent = true});
+  auto original = start_transfer(*first_client_, transfer_);
+  std::vector<std::future<Result<TransferAnswer>>> polls(10);
+  for (auto& poll : polls) poll = start_poll(*second_client_, transfer_);
+  second_client_.reset();
+  for (auto& poll : polls) EXPECT_EQ(std::get<Error>(poll.get()).get_code(), ErrorCode::unavailable);
+}
+
+TEST(CopyDelayTest, ConsecutiveWaitsDelayATransferByMaxDelayInTotal) {
+  const TimePoint start(1s);
+  CopyDelay delay;
+  EXPECT_TRUE(delay.should_wait(start, false, start));
+  delay.finish_wait(start + 200ms);
+  EXPECT_TRUE(delay.should_wait(start + 10ms, false, start + 200ms));
+  EXPECT_TRUE(delay.should_wait(start + 10ms, false, start + 299ms));
+  EXPECT_FALSE(delay.should_wait(start + 10ms, false, start + 300ms));
+  EXPECT_FALSE(delay.should_wait(start + 300ms, false, start + 310ms));
+  EXPECT_TRUE(delay.should_wait(start + 301ms, false, start + 310ms));
+}
+
+TEST(CopyDelayTest, SilenceOfTheOriginDoesNotCount) {
+  const TimePoint start(1s);
+  CopyDelay delay;
+  EXPECT_TRUE(delay.should_wait(start, true, start));
+  EXPECT_TRUE(delay.should_wait(start, true, start + 5s));
+  EXPECT_TRUE(delay.should_wait(start, false, start + 5299ms));
+  EXPECT_FALSE(delay.should_wait(start, false, start + 5300ms));
+}
+
+}  // namespace
+}  // namespace lemark
