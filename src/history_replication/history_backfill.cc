@@ -260,8 +260,9 @@ void HistoryBackfill::find_next_segment() {
     }
     const IndexRange range{start.tree_size, attempt_->unassigned_range.last_index};
     attempt_->tasks.push_back({std::make_shared<SegmentRebuild>(start, range.last_index, attempt_->is_log),
-                               std::make_shared<HistoryFrameVerifier>(configurations_.get_configurations(),
-                                                                      find_version_4_index(ledger_)),
+                               std::make_shared<HistoryFrameVerifier>(
+                                   configurations_.get_configurations(), find_version_4_index(ledger_),
+                                   ledger_.get_committed_version_5_index()),
                                range, range.first_index});
     attempt_->unassigned_range.last_index = range.first_index - 1;
     attempt_->is_finding_start = false;

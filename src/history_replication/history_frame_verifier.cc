@@ -112,6 +112,11 @@ void HistoryFrameVerifier::verify_frame(const SharedFrame& frame) {
                 "the frame at index {} has version {}, but version 4 starts at index {}", index,
                 frame->version, *version_4_index_);
   }
+  if (version_5_index_ != 0 && (frame->version >= format_version_5) != (index >= version_5_index_)) {
+    throw_error(ErrorCode::bad_signature,
+                "the frame at index {} has version {}, but version 5 starts at index {}", index,
+                frame->version, version_5_index_);
+  }
   verify_previous_term(*frame);
   if (frame->proposal) verify_proposal(*frame->proposal);
   if (may_change_configuration(*frame)) {

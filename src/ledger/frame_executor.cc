@@ -36,8 +36,7 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
       state.tree.get_size());
   FrameBoundary& end = changes_.end;
   end.verify_checksum();
-  if (std::exchange(end.has_version_4, has_version_4_) && !has_version_4_)
-    throw_error(ErrorCode::invalid_argument, "a frame of version {} follows one of version 4", input.version);
+  apply_version();
   end.configuration_state = apply_control_entries(end.configuration_state, input, state.tree);
   end.time.advance_to(input.ledger_time, get_configuration().duplicate_window_seconds, input.version);
   for (const ControlEntry& entry : input.control_entries) inspect_control_entry(entry);
@@ -45,6 +44,21 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
                                                !input.batches.empty(), input.ledger_time);
 
   prepare_batches();
+}
+
+void FrameExecutor::apply_version() {
+  FrameBoundary& end = changes_.end;
+  const FormatVersion min_version = end.version_5_index != 0 ? format_version_5
+                                    : end.has_version_4      ? format_version_4
+                                                             : initial_format_version;
+  if (input_.version < min_version) {
+    throw_error(ErrorCode::invalid_argument, "a frame of version {} follows one of version {}",
+                input_.version, min_version);
+  }
+  if (has_version_5_ && !end.key_import.is_complete())
+    throw_error(ErrorCode::invalid_argument, "a frame of version 5 precedes the last key import");
+  end.has_version_4 = has_version_4_;
+  if (has_version_5_ && end.version_5_index == 0) end.version_5_index = output_.first_index;
 }
 
 void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
@@ -132,8 +146,8 @@ void FrameExecutor::finish_frame() {
   if (output_.ends_with_checkpoint && !end.configuration_state->pending)
     changes_.manifest_version = std::exchange(end.marker_version, 0);
   changes_.is_snapshot_point = changes_.manifest_version != 0;
-  // No earlier manifest holds the state of version 4, whatever the marker asks for.
-  if (changes_.is_snapshot_point && has_version_4_) changes_.manifest_version = format_version_4;
+  // No earlier manifest holds the state of this version, whatever the marker asks for.
+  if (changes_.is_snapshot_point && has_version_4_) changes_.manifest_version = input_.version;
   end.last_id = {input_.term, get_next_index() - 1};
   if (input_.version < format_version_4) end.key_import.target_index = end.last_id.index;
   if (changes_.is_snapshot_point) changes_.tables = state_.tables.capture_snapshot(end.last_id.index);

@@ -17,6 +17,7 @@ class FrameExecutor {
 
  private:
   const Configuration& get_configuration() const { return changes_.end.configuration_state->configuration; }
+  void apply_version();
   void inspect_control_entry(const ControlEntry& entry);
   void prepare_batches();
   void finish_frame();
@@ -70,6 +71,7 @@ class FrameExecutor {
   StateTable<ReferenceRecord>& references_ = state_.tables.references;
   const FrameInput& input_;
   const bool has_version_4_ = input_.version >= format_version_4;
+  const bool has_version_5_ = input_.version >= format_version_5;
   const BatchLookup* lookup_ = input_.lookup;
   BatchLookup repeated_lookup_;
   SharedPreparedTransfers prepared_ = input_.prepared;

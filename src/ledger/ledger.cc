@@ -42,6 +42,7 @@ void close_delta(LedgerState& state, uint8_t manifest_version, TableSnapshot tab
                        ? manifest_version
                        : std::max(manifest_version, frozen_keys_manifest_version)};
   delta.summary.key_import = end.key_import;
+  delta.summary.version_5_index = end.version_5_index;
   delta.tables = std::move(tables);
   state.table_start_indexes.push_back(end.last_id.index);
   state.closed_deltas.push_back(std::move(delta));
@@ -119,6 +120,7 @@ Ledger::Ledger(const LedgerSummary& summary, SharedStoredReferences references, 
                                      ? summary.key_import
                                      : KeyImportProgress{.target_index = summary.last_id.index};
   state_->committed.has_version_4 = summary.manifest_version >= format_version_4;
+  state_->committed.version_5_index = summary.version_5_index;
 }
 
 void Ledger::restore_account(std::string_view name, std::string_view currency, AccountBalance balance) {
@@ -224,6 +226,10 @@ const SharedStoredReferences& Ledger::get_stored_references() const { return sta
 const KeyImportProgress& Ledger::get_key_import() const { return state_->get_latest().key_import; }
 
 const KeyImportProgress& Ledger::get_committed_key_import() const { return state_->committed.key_import; }
+
+LogIndex Ledger::get_version_5_index() const { return state_->get_latest().version_5_index; }
+
+LogIndex Ledger::get_committed_version_5_index() const { return state_->committed.version_5_index; }
 
 const MerkleTree& Ledger::get_tree() const { return state_->tree; }
 

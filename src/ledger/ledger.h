@@ -124,6 +124,8 @@ class Ledger {
   std::shared_ptr<const Configuration> get_configuration() const;
   const SharedConfigurationState& get_configuration_state() const;
   const KeyImportProgress& get_key_import() const;
+  // The first entry of format version 5, or 0.
+  LogIndex get_version_5_index() const;
   PreparationBasis get_preparation_basis() const;
   SchedulerStatus get_scheduler_status() const;
   // False if no entry has opened a payment of `member`.
@@ -164,6 +166,7 @@ class Ledger {
   const SharedConfigurationState& get_committed_configuration_state() const;
   const LedgerTime& get_committed_time_state() const;
   const KeyImportProgress& get_committed_key_import() const;
+  LogIndex get_committed_version_5_index() const;
   Timestamp get_committed_time() const;
   Timestamp get_committed_retention_horizon() const;
   std::optional<AccountState> find_committed_account(std::string_view name, std::string_view currency) const;

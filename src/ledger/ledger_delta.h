@@ -24,12 +24,14 @@ struct LedgerSummary {
   ConfigurationState configuration_state;
   uint8_t manifest_version = 1;  // The marker selects it, and the manifest encodes it.
   KeyImportProgress key_import;
+  LogIndex version_5_index = 0;  // The first entry of format version 5, or 0.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.last_id, self.frontier, self.time.ledger_time, self.time.retention_horizon,
                     self.configuration_state);
   }
   static auto tie_version_4_fields(auto& self) { return std::tie(self.time.confirmed_time, self.key_import); }
+  static auto tie_version_5_fields(auto& self) { return std::tie(self.version_5_index); }
 };
 
 struct AccountName {

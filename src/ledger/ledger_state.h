@@ -27,6 +27,7 @@ struct FrameBoundary {
   bool has_control_entry = false;  // Since the last checkpoint.
   uint8_t marker_version = 0;      // Of the last snapshot marker since the last snapshot point, or 0.
   KeyImportProgress key_import;
+  LogIndex version_5_index = 0;  // As in LedgerSummary. No later frame has an earlier version.
   uint64_t configuration_checksum = 0;
   uint64_t checksum = 0;
   StateSample sample;
@@ -35,7 +36,7 @@ struct FrameBoundary {
     uint64_t sum =
         sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon, time.confirmed_time,
                   account_count, has_version_4, has_control_entry, marker_version, key_import.imported_index,
-                  key_import.target_index, key_import.lost_key_time);
+                  key_import.target_index, key_import.lost_key_time, version_5_index);
     for (const auto& [segment_count, record_count, replaced_count] : savepoints)
       sum += sum_words(segment_count, record_count, replaced_count);
     return sum;

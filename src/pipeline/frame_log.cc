@@ -66,9 +66,17 @@ FormatVersion FrameLog::get_format_version() const {
   return has_all_keys ? std::max(guarded_format_version, get_log_format_version()) : guarded_format_version;
 }
 
+bool FrameLog::can_activate_version_5() const {
+  if (ledger_.get_version_5_index() != 0 || get_format_version() != format_version_4) return false;
+  return std::ranges::all_of(configurations_.get_latest()->replicas, [&](const ReplicaRecord& replica) {
+    return runtime_.environment.get_announced_version(replica.id) >= format_version_5;
+  });
+}
+
 // An existing ledger reaches version 4 only with its first key import (snapshot_replication/key_importer.h).
 FormatVersion FrameLog::select_frame_version(std::span<const ControlEntry> entries) const {
   if (std::ranges::count(entries, EntryKind::key_import, &ControlEntry::kind) > 0) return format_version_4;
+  if (ledger_.get_version_5_index() != 0 || can_activate_version_5()) return format_version_5;
   if (ledger_.get_tree().get_size() > 1) return std::max(min_peer_protocol_version, get_log_format_version());
   // A replica that has not connected has no data to upgrade, so it does not hold a new ledger at an older
   // version.

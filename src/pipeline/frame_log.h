@@ -95,6 +95,8 @@ class FrameLog : public LogObserver {
   FormatVersion get_format_version() const;
   // That of the last frame in memory.
   FormatVersion get_log_format_version() const;
+  // True if the leader's next frame is the first of version 5.
+  bool can_activate_version_5() const;
 
   // False if `lookup` predates the latest snapshot or has failed. Execution would then read the disk on this
   // thread.

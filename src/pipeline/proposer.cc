@@ -125,8 +125,10 @@ bool Proposer::is_checkpoint_due() const {
   return timer_.has_reached(next_checkpoint_time_) || leadership_.get_successor() != no_replica;
 }
 
-bool Proposer::should_advance_idle_time() const {
-  return leadership_.is_idle_checkpoint_due() && ledger_.get_time_state().confirmed_time != 0 &&
+bool Proposer::should_append_idle_checkpoint() const {
+  const bool is_time_due =
+      leadership_.is_idle_checkpoint_due() && ledger_.get_time_state().confirmed_time != 0;
+  return (is_time_due || frame_log_.can_activate_version_5()) &&
          consensus_.get_commit_id() == consensus_.get_last_id() &&
          leadership_.get_successor() == no_replica && log_writer_.has_capacity() &&
          leadership_.has_disk_space();
@@ -319,7 +321,7 @@ void Proposer::make_progress() {
   while (should_close_frame()) close_frame();
 
   const bool needs_checkpoint =
-      frame_log_.needs_checkpoint() || should_advance_idle_time() || should_run_scheduler();
+      frame_log_.needs_checkpoint() || should_append_idle_checkpoint() || should_run_scheduler();
   if (!is_checkpoint_due()) {
     if (needs_checkpoint || !queue_.empty()) timer_.schedule_end(next_checkpoint_time_);
   } else if (needs_checkpoint && pending_frames_.empty()) {

@@ -77,7 +77,7 @@ class Proposer : public Component {
   QueuedGroup pop_group();
   void drop_waiting_batches();
   bool is_checkpoint_due() const;
-  bool should_advance_idle_time() const;
+  bool should_append_idle_checkpoint() const;
   bool should_run_scheduler() const;
   bool should_close_frame() const;
   void remove_copies(QueuedGroup& group);

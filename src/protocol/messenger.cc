@@ -91,7 +91,7 @@ void Messenger::receive_message(ReplicaId sender, const SharedBytes& encoded, co
     if (is_message_blocked(sender, envelope.message)) return;
     // As the leader, the previous release could continue such a log under rules that this one lacks.
     if (is_election_message(envelope.message) && runtime_.status.log.is_outdated(consensus_.get_last_id()) &&
-        runtime_.environment.get_announced_version(sender) < max_format_version) {
+        runtime_.environment.get_announced_version(sender) < format_version_4) {
       return runtime_.environment.increment_counter("election_message_from_previous_release");
     }
     message_name = std::visit([](const auto& body) { return body.name; }, envelope.message);

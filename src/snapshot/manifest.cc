@@ -22,6 +22,8 @@ void visit_later_fields(auto& manifest, const auto& visit_fields) {
   if (version < permanent_keys_manifest_version) return;
   visit_fields(manifest.keys, manifest.table_pieces);
   std::apply(visit_fields, LedgerSummary::tie_version_4_fields(manifest.summary));
+  if (version < format_version_5) return;
+  std::apply(visit_fields, LedgerSummary::tie_version_5_fields(manifest.summary));
 }
 
 }  // namespace

@@ -9,7 +9,7 @@
 
 namespace lemark {
 
-constexpr uint8_t max_manifest_version = permanent_keys_manifest_version;
+constexpr uint8_t max_manifest_version = format_version_5;
 
 constexpr size_t max_manifest_bytes = size_t{64} << 20;
 

@@ -1,5 +1,7 @@
 #include "wire/snapshot_entry.h"
 
+#include <algorithm>
+
 #include "common/codec.h"
 #include "receipt/format_version.h"
 #include "receipt/leaf.h"
@@ -11,7 +13,9 @@ Bytes encode_snapshot_statement(std::string_view origin, const SnapshotId& snaps
 }
 
 Bytes encode_snapshot_marker(uint8_t format_version) {
-  return format_version == initial_format_version ? Bytes() : Bytes{format_version};
+  if (format_version == initial_format_version) return {};
+  // From version 4 on, the frame's version selects the manifest's.
+  return {std::min<uint8_t>(format_version, format_version_4)};
 }
 
 std::optional<SnapshotAttestation> parse_snapshot_entry(ByteView body) {

@@ -124,7 +124,7 @@ def test_recovered_replica_continues_the_ledger(stored, expected):
     with run_replica(stored, "r1", addresses, "valid"):
         timeout = ("--timeout", TIMEOUT_SECONDS)
         run_transfer(stored, "bank01", "bank02", *timeout, check=True)
-        wait_until(lambda: stored.get_metric("r1", "lemark_format_version") == 4, "version 4 is active")
+        wait_until(lambda: stored.get_metric("r1", "lemark_format_version") == 5, "version 5 is active")
         first = expected["receipts"][0]
         retry = run_transfer(
             stored, "bank01", "bank02", "--reference", "first", "--json", *timeout, amount=first["amount"]

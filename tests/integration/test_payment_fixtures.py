@@ -32,7 +32,7 @@ def test_ledger_pays_only_new_payments(stored, tmp_path):
     archives = [directory / "archive", shutil.copytree(directory / "archive", tmp_path / "archive")]
     with run_replica(stored, "r1", recover_replica(stored, "--source", archives[0]), "valid", archives):
         run_transfer(stored, "bank01", "bank02", "--timeout", TIMEOUT_SECONDS, check=True)
-        wait_until(lambda: stored.get_metric("r1", "lemark_format_version") == 4, "version 4 is active")
+        wait_until(lambda: stored.get_metric("r1", "lemark_format_version") == 5, "version 5 is active")
         stored.run_command("import-payments", "--member", "bank01")
         run_transfer(stored, "bank01", "bank02", "--reference", expected["uuid"].upper(), check=True)
         for name, payment in expected["messages"].items():

@@ -22,7 +22,7 @@ def start_archived_release_cluster(directory, archives, window_seconds=WINDOW_SE
 
 def wait_for_version_4(cluster, names=REPLICA_NAMES):
     for name in names:
-        wait_until(lambda: cluster.get_metric(name, "lemark_format_version") == 4, f"{name} has version 4")
+        wait_until(lambda: cluster.get_metric(name, "lemark_format_version") == 5, f"{name} has version 5")
 
 
 def pay_with_uuid(cluster):

@@ -27,4 +27,4 @@ def finish_upgrade(cluster, stage):
         return
     restart_processes(cluster, "r0")
     for name in cluster.get_replica_names():
-        wait_until(lambda: cluster.get_metric(name, "lemark_format_version") == 4, f"{name} has all keys")
+        wait_until(lambda: cluster.get_metric(name, "lemark_format_version") == 5, f"{name} has all keys")

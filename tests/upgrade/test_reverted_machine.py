@@ -32,8 +32,8 @@ def test_machine_reverted_to_before_the_upgrade_hides_no_receipt(tmp_path):
         cluster.wait_until_healthy()
         client = cluster.connect_client("bank01")
         wait_until(
-            lambda: all(cluster.get_metric(name, "lemark_format_version") == 4 for name in REPLICA_NAMES),
-            "format version 4 is active",
+            lambda: all(cluster.get_metric(name, "lemark_format_version") == 5 for name in REPLICA_NAMES),
+            "format version 5 is active",
         )
         # A co-signature of r0 in the latest certificate of r2 would reveal the rollback to r0.
         cluster.stop_replica("r0")

@@ -48,7 +48,7 @@ def test_stopped_cluster_upgrades_and_pays_nothing_again(tmp_path, release):
         assert old_tables or release == "1.0.0"
 
         cluster.start_all()
-        wait_until(lambda: cluster.get_metric("r0", "lemark_format_version") == 4, "version 4 is active")
+        wait_until(lambda: cluster.get_metric("r0", "lemark_format_version") == 5, "version 5 is active")
         wait_until(lambda: all(path.stat().st_nlink == 1 for path in old_tables), "r0 has rebuilt its tables")
         sender = MessageSender(cluster, directory)
         check_old_transfers(cluster, expected)

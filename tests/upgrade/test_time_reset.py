@@ -49,7 +49,7 @@ def test_previous_release_can_still_reset_the_time_and_nothing_pays_twice(tmp_pa
         apply_change(old, "--reset-ledger-time", reset_time.isoformat())
         time.sleep(max(0, reset_time.timestamp() - time.time()))
         restart_replicas(new)
-        wait_until(lambda: new.get_metric("r0", "lemark_format_version") == 4, "version 4 is active")
+        wait_until(lambda: new.get_metric("r0", "lemark_format_version") == 5, "version 5 is active")
         assert run_payment(new, "new", get_current_time(), "--receipt", tmp_path / "new.receipt") == 0
         verifier = Verifier.load_files(new.genesis_path, new.directory / "history.txt")
         assert verifier.verify_receipt((tmp_path / "new.receipt").read_text()).is_settled

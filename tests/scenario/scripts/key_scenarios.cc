@@ -55,7 +55,7 @@ void start_version_3_ledger(Script& script) {
 
 void wait_for_version_4(Script& script) {
   for (const ReplicaId replica : {0, 1, 2}) {
-    script.wait_until([&] { return script.get_status(replica).format_version == format_version_4; });
+    script.wait_until([&] { return script.get_status(replica).format_version == max_format_version; });
     LEMARK_REQUIRE(script.get_status(replica).unimported_entry_count == 0);
   }
 }

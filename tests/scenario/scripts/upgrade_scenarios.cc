@@ -61,6 +61,22 @@ LEMARK_SCENARIO(format_version_waits_for_the_last_replica, 3) {
   LEMARK_REQUIRE(script.get_status(1).format_version == max_format_version);
 }
 
+LEMARK_SCENARIO(version_5_waits_for_the_last_replica_and_needs_no_transfer, 3) {
+  script.start_replicas(3);
+  for (const ReplicaId replica : {0, 1, 2})
+    script.get_host(replica).set_outdated_peers(make_set({2}), format_version_4);
+  script.elect_leader(0);
+  script.commit_transfer();
+  script.run_for(1s);
+  LEMARK_REQUIRE(script.get_status(0).format_version == format_version_4);
+
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_outdated_peers(0);
+  script.run_for(1s);
+  for (const ReplicaId replica : {0, 1, 2})
+    LEMARK_REQUIRE(script.get_status(replica).format_version == format_version_5);
+  script.commit_transfer();
+}
+
 // With even seeds, the batch is lost before the upgrade ends.
 LEMARK_SCENARIO(origin_keeps_the_order_after_an_upgrade_within_one_term, 4) {
   forward_during_upgrade(script);
