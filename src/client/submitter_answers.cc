@@ -93,7 +93,7 @@ void Submitter::deliver_shared_receipts(TransferBatch& batch) {
   if (std::ranges::none_of(batch.calls, &OpenTransfers::Handle::find_receipt, &TransferCall::transfer))
     return;
   auto next_call = batch.calls.begin();
-  batch.builder.remove_transfers([&](const Transfer& transfer, const TransferCondition& condition) {
+  batch.builder.remove_transfers([&](const Transfer& transfer, const TransferCondition& /*condition*/) {
     TransferCall& call = *next_call++;
     const Receipt* receipt = call.transfer.find_receipt();
     if (receipt == nullptr || !is_replay_receipt(*receipt, connections_.get_name(), transfer) ||
