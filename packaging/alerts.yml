@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: The validator found a step that the specification does not allow.
           runbook: operations.md#lemarkviolation
+      - alert: LemarkAnswerWithheld
+        expr: lemark_events_total{event="answer_withheld"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: An answer failed the replica's own check, and was not sent.
+          runbook: operations.md#lemarkanswerwithheld
       - alert: LemarkFork
         expr: sum(lemark_events_total{event="fork_detected"}) > 0
         labels: {severity: critical}

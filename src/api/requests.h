@@ -201,7 +201,7 @@ struct ReplicaStatus {
   uint64_t trace_event_count = 0;                         // Since the process started.
   Timestamp ledger_time = 0;
   bool is_healthy = false;
-  std::string health_detail;  // Why the replica is not healthy.
+  std::string health_detail;  // Why the replica is not healthy, or else a warning.
   HistoryStatus history;
   uint64_t open_payment_count = 0;  // Of all members, with the uncommitted ones. It is not sent.
   Duration queue_delay{};           // The recent mean wait of the batches that it is the origin of.

@@ -20,17 +20,29 @@ void Consensus::observe_stamp(const Stamp& stamp) {
   observed_lamport_time_ = std::max(observed_lamport_time_, stamp.lamport_time);
 }
 
-void Consensus::record_step(Step step, std::initializer_list<StepArgument> arguments, const Cause& cause) {
-  ++stamp_.sequence;
-  stamp_.lamport_time = std::max(stamp_.lamport_time, observed_lamport_time_) + 1;
+TraceEvent Consensus::create_event(Step step, std::initializer_list<StepArgument> arguments,
+                                   const Cause& cause) const {
   TraceEvent event{.step = step,
                    .argument_count = static_cast<uint8_t>(arguments.size()),
                    .state = {signer_.term, role_, signer_.vote, get_last_id().index, durable_id_.index,
                              get_commit_id().index},
-                   .stamp = stamp_,
+                   .stamp = {stamp_.incarnation, stamp_.sequence + 1,
+                             std::max(stamp_.lamport_time, observed_lamport_time_) + 1},
                    .cause = cause};
   std::ranges::transform(arguments, event.arguments.begin(), &StepArgument::value);
+  return event;
+}
+
+void Consensus::record_step(Step step, std::initializer_list<StepArgument> arguments, const Cause& cause) {
+  const TraceEvent event = create_event(step, arguments, cause);
+  stamp_ = event.stamp;
   trace_sink_.record_event(event);
+}
+
+bool Consensus::try_record_step(Step step, std::initializer_list<StepArgument> arguments) {
+  illegal_answer_ = trace_sink_.describe_illegal_step(create_event(step, arguments, {}));
+  if (illegal_answer_.empty()) record_step(step, arguments);
+  return illegal_answer_.empty();
 }
 
 ReplicaSet Consensus::get_ambiguous_replicas() const {

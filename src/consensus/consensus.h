@@ -175,13 +175,16 @@ class Consensus {
   void confirm_barrier(ReplicaId responder, EntryId highest_signed, const Cause& cause);
   bool can_finish_barrier(ReplicaSet responders) const { return has_quorum(responders); }
   void finish_barrier();
-  void answer_query(const ReadGroup& group, LogIndex min_index, const QuerySummary& summary);
-  void answer_pending(const PendingSummary& summary);
-  void answer_status(EntryId id, EntryStatus status);
+  // An answer changes no protocol state. So an illegal one of these steps is not taken: it returns false or
+  // no token, and get_illegal_answer describes it.
+  bool answer_query(const ReadGroup& group, LogIndex min_index, const QuerySummary& summary);
+  bool answer_pending(const PendingSummary& summary);
+  bool answer_status(EntryId id, EntryStatus status);
   // `reference` is a non-zero hash that identifies the transfer.
-  void confirm_absence(uint64_t reference, Timestamp created_at, Timestamp horizon);
-  ExpiryToken answer_expired(uint64_t reference);
-  ReceiptToken send_receipts(const ReceiptSummary& summary);
+  bool confirm_absence(uint64_t reference, Timestamp created_at, Timestamp horizon);
+  std::optional<ExpiryToken> answer_expired(uint64_t reference);
+  std::optional<ReceiptToken> send_receipts(const ReceiptSummary& summary);
+  const std::string& get_illegal_answer() const { return illegal_answer_; }
   void reject_message(const Cause& cause);
 
  private:
@@ -198,7 +201,9 @@ class Consensus {
   void extend_log(EntryId last_id, const Checkpoint* checkpoint);
   void cut_log(EntryId checkpoint);
   void adopt_staged_quorum(LogIndex index);
+  TraceEvent create_event(Step step, std::initializer_list<StepArgument> arguments, const Cause& cause) const;
   void record_step(Step step, std::initializer_list<StepArgument> arguments, const Cause& cause = {});
+  bool try_record_step(Step step, std::initializer_list<StepArgument> arguments);
 
   ReplicaId self_;
   TraceSink& trace_sink_;
@@ -226,6 +231,7 @@ class Consensus {
   uint64_t highest_barrier_nonce_ = 0;
   std::deque<std::shared_ptr<ReadGroup>> waiting_read_groups_;  // Oldest first.
   bool is_barrier_void_ = false;
+  std::string illegal_answer_;
 };
 
 }  // namespace lemark

@@ -48,14 +48,14 @@ void Consensus::finish_barrier() {
   record_step(Step::finish_barrier, {get_commit_id().index});
 }
 
-void Consensus::answer_query(const ReadGroup& group, LogIndex min_index, const QuerySummary& summary) {
-  record_step(Step::answer_query, {summary.needs_barrier, group.arrival_nonce, group.barrier_index,
-                                   summary.state_index, min_index, summary.matches_ledger});
+bool Consensus::answer_query(const ReadGroup& group, LogIndex min_index, const QuerySummary& summary) {
+  return try_record_step(Step::answer_query, {summary.needs_barrier, group.arrival_nonce, group.barrier_index,
+                                              summary.state_index, min_index, summary.matches_ledger});
 }
 
-void Consensus::answer_pending(const PendingSummary& summary) {
-  record_step(Step::answer_pending,
-              {summary.first_id.term, summary.first_id.index, summary.last_index, summary.matches_request});
+bool Consensus::answer_pending(const PendingSummary& summary) {
+  return try_record_step(Step::answer_pending, {summary.first_id.term, summary.first_id.index,
+                                                summary.last_index, summary.matches_request});
 }
 
 EntryStatus Consensus::get_entry_status(EntryId id) const {
@@ -66,24 +66,26 @@ EntryStatus Consensus::get_entry_status(EntryId id) const {
   return terms_.holds_entry(id) ? EntryStatus::pending : EntryStatus::unknown;
 }
 
-void Consensus::answer_status(EntryId id, EntryStatus status) {
-  record_step(Step::answer_status, {id.term, id.index, static_cast<uint64_t>(status)});
+bool Consensus::answer_status(EntryId id, EntryStatus status) {
+  return try_record_step(Step::answer_status, {id.term, id.index, static_cast<uint64_t>(status)});
 }
 
-void Consensus::confirm_absence(uint64_t reference, Timestamp created_at, Timestamp horizon) {
-  record_step(Step::confirm_absence, {reference, created_at, horizon});
+bool Consensus::confirm_absence(uint64_t reference, Timestamp created_at, Timestamp horizon) {
+  return try_record_step(Step::confirm_absence, {reference, created_at, horizon});
 }
 
-ExpiryToken Consensus::answer_expired(uint64_t reference) {
-  record_step(Step::answer_expired, {reference});
+std::optional<ExpiryToken> Consensus::answer_expired(uint64_t reference) {
+  if (!try_record_step(Step::answer_expired, {reference})) return std::nullopt;
   return ExpiryToken(reference);
 }
 
-ReceiptToken Consensus::send_receipts(const ReceiptSummary& summary) {
+std::optional<ReceiptToken> Consensus::send_receipts(const ReceiptSummary& summary) {
   const Checkpoint& checkpoint = summary.certificate->checkpoint;
-  record_step(Step::send_receipts, {checkpoint.id.term, checkpoint.id.index, to_trace_root(checkpoint.root),
-                                    collect_replicas(summary.certificate->signatures), summary.last_index,
-                                    summary.proves_root, summary.matches_request});
+  if (!try_record_step(Step::send_receipts,
+                       {checkpoint.id.term, checkpoint.id.index, to_trace_root(checkpoint.root),
+                        collect_replicas(summary.certificate->signatures), summary.last_index,
+                        summary.proves_root, summary.matches_request}))
+    return std::nullopt;
   return ReceiptToken(summary);
 }
 

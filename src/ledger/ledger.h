@@ -188,6 +188,9 @@ class Ledger {
   // An entry at or before `max_index` that has used the reference, if the tables in memory hold one.
   std::optional<LogIndex> find_use_in_memory(std::string_view member, std::string_view reference,
                                              LogIndex max_index) const;
+  // True if that use exists, and the committed duplicate window still retains it.
+  bool has_retained_use_in_memory(std::string_view member, std::string_view reference,
+                                  LogIndex max_index) const;
 
  private:
   std::unique_ptr<LedgerState> state_;

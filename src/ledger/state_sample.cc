@@ -79,4 +79,10 @@ std::optional<LogIndex> Ledger::find_use_in_memory(std::string_view member, std:
   return record != nullptr ? std::optional(record->index) : std::nullopt;
 }
 
+bool Ledger::has_retained_use_in_memory(std::string_view member, std::string_view reference,
+                                        LogIndex max_index) const {
+  const ReferenceRecord* record = state_->find_record({}, compute_identity_key(member, reference), max_index);
+  return record != nullptr && record->created_at >= state_->committed.time.retention_horizon;
+}
+
 }  // namespace lemark

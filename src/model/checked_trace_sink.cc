@@ -1,5 +1,7 @@
 #include "model/checked_trace_sink.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/file.h"
 #include "io/file_system.h"
 #include "model/event_text.h"
@@ -11,11 +13,29 @@ constexpr size_t max_halt_reason_bytes = size_t{1} << 20;
 
 std::filesystem::path get_halt_path(const std::filesystem::path& directory) { return directory / "halted"; }
 
+bool is_halt_at_answer(std::string_view reason) {
+  const std::string_view event_text = reason.substr(0, reason.find('('));
+  constexpr Step answer_steps[] = {Step::answer_query,    Step::answer_pending, Step::answer_status,
+                                   Step::confirm_absence, Step::answer_expired, Step::send_receipts};
+  return std::ranges::any_of(answer_steps,
+                             [&](Step step) { return event_text.ends_with(" " + format_step_name(step)); });
+}
+
 const TraceRecorderOptions& check_not_halted(const TraceRecorderOptions& options) {
   if (!exists(get_halt_path(options.directory))) return options;
-  throw_error(
-      ErrorCode::corrupt_data, "{}\nThe replica stays halted until you run: lemark trace acknowledge {}",
-      read_text_file(get_halt_path(options.directory), max_halt_reason_bytes), options.directory.string());
+  const std::string reason = read_text_file(get_halt_path(options.directory), max_halt_reason_bytes);
+  if (!is_halt_at_answer(reason)) {
+    throw_error(ErrorCode::corrupt_data,
+                "{}\nThe replica stays halted until you run: lemark trace acknowledge {}", reason,
+                options.directory.string());
+  }
+  spdlog::warn("starting after a halt at an answer, which changed no state and was never sent: {}", reason);
+  acknowledge_halt(options.directory);
+  return options;
+}
+
+std::string format_illegal_step(const TraceEvent& event, const model::ConditionFailure& failure) {
+  return fmt::format("{}\n  failed condition: {}", format_event(event), format_failure(failure));
 }
 
 }  // namespace
@@ -30,11 +50,20 @@ void CheckedTraceSink::record_event(const TraceEvent& event) {
       checker_.check_event(event);
       return;
     } catch (const model::ConditionFailure& failure) {
-      halt_reason_ = fmt::format("r{} halted at an illegal step: {}\n  failed condition: {}", replica_,
-                                 format_event(event), format_failure(failure));
+      halt_reason_ =
+          fmt::format("r{} halted at an illegal step: {}", replica_, format_illegal_step(event, failure));
     }
   }
   throw LocalFailure(Error(ErrorCode::corrupt_data, halt_reason_));
+}
+
+std::string CheckedTraceSink::describe_illegal_step(const TraceEvent& event) {
+  try {
+    checker_.check_guard(event);
+    return {};
+  } catch (const model::ConditionFailure& failure) {
+    return format_illegal_step(event, failure);
+  }
 }
 
 TraceRecorder::TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key)

@@ -1,6 +1,7 @@
 #pragma once
 
 // The check inside a replica: an illegal step halts the replica before any effect of the step leaves it.
+// The step of an answer is checked before it is taken, so that only the answer is withheld.
 
 #include <functional>
 
@@ -17,6 +18,7 @@ class CheckedTraceSink : public TraceSink {
   CheckedTraceSink(ReplicaId replica, TraceSink& next_sink);
 
   void record_event(const TraceEvent& event) override;
+  std::string describe_illegal_step(const TraceEvent& event) override;
   PendingBackup prepare_backup() override { return next_sink_.prepare_backup(); }
   std::function<void()> prepare_sync() override { return next_sink_.prepare_sync(); }
   // Empty until a step is illegal.
@@ -49,12 +51,16 @@ struct TraceRecorderOptions {
 // The sink of a replica process: trace files, the check, and a file that keeps a halted replica halted.
 class TraceRecorder : public TraceSink {
  public:
-  // Throws Error(corrupt_data) if the replica has halted and no operator has acknowledged that.
+  // Throws Error(corrupt_data) if the replica has halted and no operator has acknowledged that. A halt of
+  // release 1.3.0 at an answer needs no acknowledgement.
   TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key);
 
   // These throw LocalFailure if the trace cannot be written.
   void record_event(const TraceEvent& event) override {
     escalate_error([&] { write_and_check_event(event); });
+  }
+  std::string describe_illegal_step(const TraceEvent& event) override {
+    return options_.check_steps ? checked_sink_.describe_illegal_step(event) : "";
   }
   void prepare_send() override {
     escalate_error([&] { options_.sync_before_send ? writer_.sync_events() : writer_.prepare_send(); });

@@ -63,6 +63,11 @@ void check_field(std::string_view name, uint64_t reported_value, uint64_t expect
   pruning_.count_step(state_, state_.replica.commit_index, pruning_period_steps);
 }
 
+void ReplicaChecker::check_guard(const TraceEvent& event) const {
+  check_arguments(event);
+  if (is_state_known_) model::check_local_guard(state_, event.step, replica_, event.arguments.data());
+}
+
 void ReplicaChecker::check_stamp(const TraceEvent& event) const {
   const Stamp& stamp = event.stamp;
   const bool is_new_process = !is_state_known_ || stamp.incarnation != stamp_.incarnation;

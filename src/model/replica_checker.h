@@ -13,6 +13,8 @@ class ReplicaChecker {
 
   // Checks the event's stamp, its rule's guard and the state after it. Throws model::ConditionFailure.
   void check_event(const TraceEvent& event);
+  // Checks only the arguments and the guard, and changes no state. Throws model::ConditionFailure.
+  void check_guard(const TraceEvent& event) const;
   // The next process start is then not compared with the state before it. That holds for the first too.
   void forget_state() { is_state_known_ = false; }
 

@@ -86,7 +86,7 @@ struct ReplicaComponents final {
   Ledger ledger{runtime.options.genesis, runtime.environment.draw_random_number()};
   Consensus consensus;
   ConfigurationChain configurations;
-  AnswerSteps answer_steps{consensus};
+  AnswerSteps answer_steps{runtime, consensus};
   LedgerClock ledger_clock{runtime.environment.get_wall_time(), runtime.environment.get_monotonic_time()};
 
   PeerThrottle peer_throttle{runtime};

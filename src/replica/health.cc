@@ -108,6 +108,11 @@ bool can_cosign_transfers(const ReplicaComponents& components) {
          !components.snapshotter.is_repairing() && components.replay_check.is_finished();
 }
 
+std::string describe_health_warning(const ReplicaComponents& components) {
+  const uint64_t count = components.answer_steps.get_withheld_count();
+  return count == 0 ? "" : fmt::format("answers withheld after a failed check: {}; see the log", count);
+}
+
 std::string describe_health_problem(const ReplicaComponents& components) {
   if (std::string problem = describe_replication_problem(components); !problem.empty()) return problem;
   if (std::string problem = describe_write_problem(components); !problem.empty()) return problem;

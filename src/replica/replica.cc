@@ -228,7 +228,7 @@ ReplicaStatus Replica::get_status() const {
           .trace_event_count = consensus.get_stamp().sequence,
           .ledger_time = components_->ledger.get_time(),
           .is_healthy = health_detail.empty(),
-          .health_detail = health_detail,
+          .health_detail = health_detail.empty() ? describe_health_warning(*components_) : health_detail,
           .history = history,
           .open_payment_count = components_->ledger.get_scheduler_status().open_payment_count};
 }

@@ -70,6 +70,9 @@ class Runtime final : public TraceSink {
     environment.record_stage(name, get_time() - start_time);
   }
   void record_event(const TraceEvent& event) override;
+  std::string describe_illegal_step(const TraceEvent& event) override {
+    return environment.get_trace_sink().describe_illegal_step(event);
+  }
 
   const ReplicaOptions options;
   Environment& environment;

@@ -12,8 +12,8 @@ namespace {
 constexpr auto stall_timeout = std::chrono::seconds(5);
 constexpr uint64_t microseconds_per_second = 1'000'000;
 
-Page build_check_page(const std::string& failure_reason) {
-  if (failure_reason.empty()) return {.body = "ok\n"};
+Page build_check_page(const std::string& failure_reason, const std::string& warning = "") {
+  if (failure_reason.empty()) return {.body = warning.empty() ? "ok\n" : "ok\nwarning: " + warning + "\n"};
   return {.body = failure_reason + "\n", .status_code = 503};
 }
 
@@ -38,10 +38,12 @@ Monitor::Monitor(ServiceContext& context, const PortProbe& port_probe)
     update_process_metrics();
     return Page{context_.metrics.format_text(), prometheus_content_type};
   };
-  page_server_.emplace(context.config.monitoring_listen_address,
-                       PageTable{{"/metrics", build_metrics_page},
-                                 {"/healthz", [this] { return build_check_page(get_unhealthy_reason()); }},
-                                 {"/readyz", [this] { return build_check_page(get_unready_reason()); }}});
+  page_server_.emplace(
+      context.config.monitoring_listen_address,
+      PageTable{{"/metrics", build_metrics_page},
+                {"/healthz",
+                 [this] { return build_check_page(get_unhealthy_reason(), get_status().health_detail); }},
+                {"/readyz", [this] { return build_check_page(get_unready_reason()); }}});
 }
 
 void Monitor::request_sample() {

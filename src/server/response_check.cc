@@ -1,5 +1,7 @@
 #include "server/response_check.h"
 
+#include <atomic>
+
 #include "common/codec.h"
 #include "common/sampler.h"
 #include "rpc/compact_receipts.h"
@@ -16,9 +18,14 @@ Bytes serialize_receipts(const ReceiptRange& range) {
   return bytes;
 }
 
+std::atomic<bool> is_checking_all_responses = false;
+
 }  // namespace
 
+void check_all_responses() { is_checking_all_responses = true; }
+
 bool should_check_response() {
+  if (is_checking_all_responses.load(std::memory_order_relaxed)) return true;
   thread_local Sampler sampler(response_burst_count);
   return sampler.try_take_sample(
       std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()));

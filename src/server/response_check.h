@@ -9,6 +9,8 @@
 namespace lemark {
 
 bool should_check_response();
+// Ends the sampling, for the rest of the process.
+void check_all_responses();
 
 // Each returns what an answer states about the ledger, without using protobuf.
 Bytes serialize_answer(const BalanceAnswer& answer);

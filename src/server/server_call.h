@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http2/stream.h"
+#include "server/response_check.h"
 #include "server/service_loop.h"
 
 namespace lemark {
@@ -26,8 +27,9 @@ class ServerCall : public http2::Stream {
   // Governance may have rotated the key or suspended the member since the call started.
   SharedCaller get_current_caller() const { return context_.callers.get_caller(caller_->public_key); }
 
-  // Thread-safe. Halts the replica, and returns the error that replaces the response.
+  // Thread-safe. Raises an alert, and returns the error that replaces the response.
   Error reject_misencoded_response() {
+    check_all_responses();
     get_loop().post_task(
         [&loop = loop_] { loop.post_request([](Replica& replica) { replica.report_misencoded_answer(); }); });
     return {ErrorCode::unavailable, "the encoded response differs from the replica's answer"};

@@ -39,11 +39,14 @@ bool AnswerGate::passes_signature_check(const CommitCertificate& certificate) {
   const Configuration* configuration =
       configurations_.get_configurations()->find_configuration(certificate.checkpoint.configuration_number);
   if (configuration == nullptr) return false;
-  if (!certificate_sampler_.try_take_sample(runtime_.get_time())) return true;
-  return describe_failure([&] { verify_commit_certificate(*configuration, certificate); }).empty();
+  if (!has_invalid_certificate_ && !certificate_sampler_.try_take_sample(runtime_.get_time())) return true;
+  const bool is_valid =
+      describe_failure([&] { verify_commit_certificate(*configuration, certificate); }).empty();
+  has_invalid_certificate_ |= !is_valid;
+  return is_valid;
 }
 
-ReceiptToken AnswerGate::record_summary(ReceiptSummary summary) {
+std::optional<ReceiptToken> AnswerGate::record_summary(ReceiptSummary summary) {
   summary.proves_root &= passes_signature_check(*summary.certificate);
   return answer_steps_.send_receipts(summary);
 }
@@ -57,7 +60,9 @@ std::optional<Error> AnswerGate::record_receipts(const ReceiptSummaries& summari
   };
   if (consensus_.is_recovering() || std::ranges::any_of(summaries, is_ahead))
     return Error(ErrorCode::unavailable, format_replica_name(runtime_.get_self()) + " is recovering");
-  for (const ReceiptSummary& summary : summaries) record_summary(summary);
+  for (const ReceiptSummary& summary : summaries) {
+    if (!record_summary(summary)) return answer_steps_.create_withheld_error();
+  }
   return std::nullopt;
 }
 
@@ -65,20 +70,19 @@ std::optional<Error> AnswerGate::record_answer(const ReadGroup& group, LogIndex 
                                                const QuerySummary& summary,
                                                const ReceiptSummaries& summaries) {
   if (auto error = record_receipts(summaries)) return error;
-  answer_steps_.answer_query(group, min_index, summary);
+  if (!answer_steps_.answer_query(group, min_index, summary)) return answer_steps_.create_withheld_error();
   return std::nullopt;
 }
 
-void AnswerGate::record_status(const StatusQuery& query, const StatusAnswer& answer) {
-  if (const auto* id = std::get_if<EntryId>(&query.key)) {
-    answer_steps_.answer_status(*id, to_entry_status(answer.status));
-  } else if (answer.status == TransferStatus::committed) {
-    answer_steps_.answer_status(answer.id.value_or(EntryId{}), EntryStatus::committed);
-  } else if (answer.status == TransferStatus::expired) {
-    const auto& key = std::get<ReferenceKey>(query.key);
-    record_expiry(
-        {.member = key.member, .reference = key.reference, .created_at = key.created_at.value_or(0)});
-  }
+bool AnswerGate::record_status(const StatusQuery& query, const StatusAnswer& answer) {
+  if (const auto* id = std::get_if<EntryId>(&query.key))
+    return answer_steps_.answer_status(*id, to_entry_status(answer.status));
+  if (answer.status == TransferStatus::committed)
+    return answer_steps_.answer_status(answer.id.value_or(EntryId{}), EntryStatus::committed);
+  const auto& key = std::get<ReferenceKey>(query.key);
+  return answer.status != TransferStatus::expired ||
+         record_expiry(
+             {.member = key.member, .reference = key.reference, .created_at = key.created_at.value_or(0)});
 }
 
 void AnswerGate::run_inspection(size_t range_count, size_t leaf_count, Job job) {
@@ -105,7 +109,8 @@ Callback<StatusAnswer> AnswerGate::guard_callback(StatusQuery query, Callback<St
   return [this, group = answer_steps_.get_read_group(), query = std::move(query),
           callback = std::move(callback)](Result<StatusAnswer> result) {
     if (const auto* answer = std::get_if<StatusAnswer>(&result)) {
-      if (!consensus_.is_recovering()) record_status(query, *answer);
+      if (!consensus_.is_recovering() && !record_status(query, *answer))
+        return callback(answer_steps_.create_withheld_error());
       const QuerySummary summary = inspector_.summarize_answer(query, *answer);
       if (auto error =
               record_answer(*group, query.min_commit_index, summary, summarize_receipts(query, *answer)))
@@ -222,28 +227,33 @@ void AnswerGate::send_pending_updates(std::vector<PendingUpdate> updates) {
                 merged.matches_request && summary.matches_request};
     }
   }
-  for (const auto& [term, summary] : summaries) answer_steps_.answer_pending(summary);
+  for (const auto& [term, summary] : summaries) {
+    if (!answer_steps_.answer_pending(summary)) return;  // The final updates follow anyway.
+  }
   for (auto& [submission, runs] : updates) {
     if (!runs.empty()) submission.callback.send_update_({.pending = std::move(runs)});
   }
 }
 
-ExpiryToken AnswerGate::record_expiry(const TransferFields& fields) {
+std::optional<ExpiryToken> AnswerGate::record_expiry(const TransferFields& fields) {
   return answer_steps_.answer_expired(compute_trace_reference(fields));
 }
 
 void AnswerGate::send_final_update(Submission submission, SubmitUpdate update,
-                                   std::span<const ExpiryToken> expiries) {
+                                   std::span<const std::optional<ExpiryToken>> expiries) {
   LEMARK_CHECK(update.pending.empty(), "a final update has {} pending runs", update.pending.size());
   std::set<uint64_t> expired_references;
-  for (const ExpiryToken& token : expiries) expired_references.insert(token.get_statement());
+  for (const std::optional<ExpiryToken>& token : expiries) {
+    if (token) expired_references.insert(token->get_statement());
+  }
   for (const uint32_t offset : update.expired_offsets) {
     const TransferFields& fields = submission.batch->items.at(offset).fields;
     // The search behind a token does not count if memory contradicts it.
-    if (!expired_references.contains(compute_trace_reference(fields)) ||
-        inspector_.has_executed(fields, consensus_.get_commit_id().index)) {
-      record_expiry(fields);
-    }
+    const bool has_token = expired_references.contains(compute_trace_reference(fields)) &&
+                           !inspector_.has_executed(fields, consensus_.get_commit_id().index);
+    if (!has_token && !record_expiry(fields))
+      return submission.callback.send_update_(
+          {.error = answer_steps_.create_withheld_error(), .is_final = true});
   }
   const size_t range_count = update.receipts.size();
   const size_t max_leaf_count = submission.batch->items.size();
@@ -269,7 +279,7 @@ void AnswerGate::send_feed_updates(std::vector<RoutedUpdate> updates, const Rece
 }
 
 void AnswerGate::record_misencoded_answer() {
-  answer_steps_.answer_query({}, /*min_index=*/0, {.matches_ledger = false, .needs_barrier = false});
+  answer_steps_.report_withheld_answer("the encoded response differs from the checked answer");
 }
 
 AnswerGate::ReceiptGroup AnswerGate::open_receipt_group() {

@@ -13,9 +13,9 @@
 namespace lemark {
 
 // The only caller of the clients' callbacks. It derives steps from each finished answer and takes them before
-// the answer leaves, so an answer that the specification forbids halts the replica instead. The client gets
-// Error(unavailable) if the replica has started to recover, has a proof of a fork, or has not committed a
-// certificate of the answer.
+// the answer leaves. The client gets Error(unavailable) instead if the specification forbids the answer, or
+// if the replica has started to recover, has a proof of a fork, or has not committed a certificate of the
+// answer.
 class AnswerGate {
   struct AddressedUpdate {
     Submission submission;
@@ -37,7 +37,7 @@ class AnswerGate {
     ReceiptGroup(AnswerGate& gate, const std::optional<ReceiptToken>& token) : gate_(gate), token_(token) {}
 
     AnswerGate& gate_;
-    std::optional<ReceiptToken> token_;  // Empty after a fork.
+    std::optional<ReceiptToken> token_;  // Empty after a fork, or if the step was illegal.
     std::vector<AddressedUpdate> withheld_updates_;
   };
 
@@ -76,25 +76,27 @@ class AnswerGate {
   // For receipts under the certificate of the commit, which must exist. The replica must not be recovering.
   ReceiptGroup open_receipt_group();
   // Takes the answer_expired step ahead of the update, directly after the search that found nothing.
-  ExpiryToken record_expiry(const TransferFields& fields);
+  std::optional<ExpiryToken> record_expiry(const TransferFields& fields);
   void send_final_update(Submission submission, SubmitUpdate update,
-                         std::span<const ExpiryToken> expiries = {});
+                         std::span<const std::optional<ExpiryToken>> expiries = {});
   // All receipts of `updates` have the certificate of `summaries`. They state nothing about freshness, so
   // they take no answer_query step.
   void send_feed_updates(std::vector<RoutedUpdate> updates, const ReceiptSummaries& summaries);
-  // Takes the illegal answer_query step of a response that decodes to another answer than the checked one.
+  // Raises the alert for a response that decodes to another answer than the checked one.
   void record_misencoded_answer();
 
  private:
-  // Every certificate was verified when it arrived, so this checks only a sample, at a bounded rate.
+  // Every certificate was verified when it arrived, so this checks only a sample, at a bounded rate, until
+  // one fails.
   bool passes_signature_check(const CommitCertificate& certificate);
-  ReceiptToken record_summary(ReceiptSummary summary);
+  std::optional<ReceiptToken> record_summary(ReceiptSummary summary);
   // Takes the send_receipts steps, or else returns the error that replaces the answer.
   std::optional<Error> record_receipts(const ReceiptSummaries& summaries);
   // The same, with the answer_query step.
   std::optional<Error> record_answer(const ReadGroup& group, LogIndex min_index, const QuerySummary& summary,
                                      const ReceiptSummaries& summaries = {});
-  void record_status(const StatusQuery& query, const StatusAnswer& answer);
+  // Returns false if a step is illegal.
+  bool record_status(const StatusQuery& query, const StatusAnswer& answer);
   // Runs `job` and its completion at once if it hashes few receipts, and otherwise uses a pool thread.
   void run_inspection(size_t range_count, size_t leaf_count, Job job);
 
@@ -106,6 +108,7 @@ class AnswerGate {
   const ProtocolLog& log_;
   AnswerInspector inspector_;
   Sampler certificate_sampler_{/*burst_count=*/1};
+  bool has_invalid_certificate_ = false;
 };
 
 }  // namespace lemark

@@ -175,12 +175,24 @@ bool AnswerInspector::matches_ledger(const ReferenceKey& key, bool is_first_use,
   const auto use_index = ledger_.find_use_in_memory(key.member, key.reference, answer.commit_index);
   if (answer.status == TransferStatus::committed)
     return answer.id && (is_first_use ? answer.id->index <= use_index.value_or(UINT64_MAX)
-                                      : has_time || answer.id->index >= use_index);
+                                      : has_time || answer.id->index >= use_index ||
+                                            may_yield_to_earlier_use(key, *use_index, answer.commit_index));
   const std::optional<Leaf> use = find_leaf(use_index);
   if (has_time ? use && has_time_of_key(*use, key) : use_index.has_value()) return false;
   if (answer.status == TransferStatus::pending) return answer.id && answer.id->index > answer.commit_index;
   return answer.status == TransferStatus::unknown ||
          (answer.status == TransferStatus::expired && key.created_at);
+}
+
+// After the duplicate window, a rejected duplicate yields to any other entry of its reference, and a spelling
+// that is not normalised yields to a retained use of the normalised one.
+bool AnswerInspector::may_yield_to_earlier_use(const ReferenceKey& key, LogIndex use_index,
+                                               LogIndex commit_index) const {
+  if (ledger_.has_retained_use_in_memory(key.member, key.reference, commit_index)) return false;
+  const std::optional<Leaf> use = find_leaf(use_index);
+  const auto* transfer = use ? std::get_if<TransferBody>(&use->body) : nullptr;
+  return transfer == nullptr || transfer->result.outcome == Outcome::duplicate ||
+         !is_normalized_reference(key.reference);
 }
 
 bool AnswerInspector::omits_entry(const WatchQuery& query, const WatchAnswer& answer, LogIndex index) const {

@@ -50,6 +50,8 @@ class AnswerInspector {
  private:
   std::optional<Leaf> find_leaf(std::optional<LogIndex> index) const;
   bool matches_ledger(const ReferenceKey& key, bool is_first_use, const StatusAnswer& answer) const;
+  // False if no entry before the use at `use_index` can be the latest use of `key`.
+  bool may_yield_to_earlier_use(const ReferenceKey& key, LogIndex use_index, LogIndex commit_index) const;
   bool omits_entry(const WatchQuery& query, const WatchAnswer& answer, LogIndex index) const;
 
   const Ledger& ledger_;

@@ -50,9 +50,9 @@ class BatchAnswers {
     std::vector<PendingRun> runs;
     std::vector<SkippedOffset> skipped_offsets;
     SubmitUpdate final_update;
-    std::vector<ExpiryToken> expiries;  // Of final_update.expired_offsets.
-    size_t started_lookup_count = 0;    // Among `runs` and then `skipped_offsets`.
-    size_t lookup_count = 0;            // In progress.
+    std::vector<std::optional<ExpiryToken>> expiries;  // Of final_update.expired_offsets.
+    size_t started_lookup_count = 0;                   // Among `runs` and then `skipped_offsets`.
+    size_t lookup_count = 0;                           // In progress.
     bool is_starting_lookups = false;
   };
   using SharedTrackedBatch = std::shared_ptr<TrackedBatch>;

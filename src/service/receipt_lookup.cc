@@ -117,8 +117,10 @@ void ReceiptLookup::search_history(std::string_view party, ReferenceSearch searc
   find_reference(
       party, std::move(search),
       [=, this, callback = std::move(callback)](Result<std::optional<ReceiptRange>> result) {
-        if (*absence != Absence::none && !is_reversible)
-          answer_steps_.confirm_absence(reference, created_at, *absence == Absence::complete ? horizon : 0);
+        if (*absence != Absence::none && !is_reversible &&
+            !answer_steps_.confirm_absence(reference, created_at,
+                                           *absence == Absence::complete ? horizon : 0))
+          return callback(answer_steps_.create_withheld_error());
         callback(std::move(result));
       },
       absence);

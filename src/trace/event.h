@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstring>
 #include <functional>
+#include <string>
 
 #include "common/types.h"
 #include "crypto/hash.h"
@@ -82,6 +83,8 @@ class TraceSink {
   virtual ~TraceSink() = default;
   // Called before any effect of the step leaves the replica. On return, the event survives a kill.
   virtual void record_event(const TraceEvent& event) = 0;
+  // Returns why `event` would be an illegal next step, or "". It records nothing.
+  virtual std::string describe_illegal_step(const TraceEvent& /*event*/) { return {}; }
   // Called before a message to a peer leaves.
   virtual void prepare_send() {}
   // Called when a save captures the signer state. The results must be stored in the order of the calls.

@@ -35,6 +35,7 @@ tests:
       - {series: lemark_validator_violations, values: 1+0x60}
       - {series: 'lemark_events_total{event="leader_equivocated"}', values: 1+0x60}
       - {series: 'lemark_events_total{event="fork_detected"}', values: 1+0x60}
+      - {series: 'lemark_events_total{event="answer_withheld"}', values: 1+0x60}
       - {series: lemark_validator_lost_windows, values: 0+0x30 1+0x30}
       - {series: lemark_validator_lag_seconds, values: 6+0x60}
       - {series: 'lemark_validator_replica_silent{replica="r0"}', values: 1+0x60}
@@ -59,7 +60,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{labels: "{}", value: 21}]
+        exp_samples: [{labels: "{}", value: 22}]
   - name: an idle ledger raises no payment alert
     interval: 1m
     input_series:

@@ -65,6 +65,34 @@ class ScenarioRun {
   Script script_{1};
 };
 
+void expect_withheld_answer(const Mutant& mutant, const ScenarioRun& original, ScenarioRun& mutated) {
+  ASSERT_THAT(mutated.get_failures(), testing::AllOf(testing::Not(testing::IsEmpty()),
+                                                     testing::Each(HasSubstr("withheld an answer"))));
+  const std::string& failure = mutated.get_failures().front();
+  const std::vector<std::string>& events = mutated.get_events();
+  const auto rejected = std::ranges::find_if(events, [&](const std::string& event) {
+    const size_t offset = event.find(' ');
+    return failure.find(event.substr(0, offset) + " withheld an answer:" + event.substr(offset)) !=
+           failure.npos;
+  });
+  ASSERT_NE(rejected, events.end()) << failure;
+  ASSERT_THAT(*rejected, HasSubstr(" " + mutant.rule + "("));
+  const auto first_difference = std::ranges::mismatch(events, original.get_events()).in1;
+  ASSERT_LE(first_difference, rejected);
+  EXPECT_TRUE(first_difference == rejected || mutant.diverges_earlier) << *first_difference << "\n"
+                                                                       << *rejected;
+
+  SimulatedCluster& cluster = mutated.get_script().get_cluster();
+  EXPECT_FALSE(cluster.get_trace_monitor().get_validator().has_violation());
+  SimulatedHost& host = cluster.get_host(std::stoi(rejected->substr(1)));
+  ASSERT_TRUE(host.is_running());
+  // The state of the running replica is still that of the bug.
+  host.crash_process(CrashKind::kill);
+  if (mutant.corrupts_peers) return;
+  mutated.get_script().repair_cluster();
+  audit_ledger(cluster);
+}
+
 class ProtocolMutantTest : public testing::TestWithParam<Mutant> {};
 
 TEST_P(ProtocolMutantTest, IsDetected) {
@@ -77,6 +105,7 @@ TEST_P(ProtocolMutantTest, IsDetected) {
                 testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(HasSubstr(mutant.rule))));
     return;
   }
+  if (mutant.detector == "answer_gate") return expect_withheld_answer(mutant, original, mutated);
   SimulatedCluster& cluster = mutated.get_script().get_cluster();
   ASSERT_THAT(mutated.get_failures(), Contains(StartsWith("P6")));
   const Violation violation = cluster.get_trace_monitor().get_validator().get_violations().at(0);

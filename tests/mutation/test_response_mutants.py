@@ -1,4 +1,4 @@
-"""A replica that encodes an answer wrongly halts, and its trace is invalid."""
+"""A replica that encodes an answer wrongly withholds it, raises an alert, and continues."""
 
 import tomllib
 from pathlib import Path
@@ -11,7 +11,7 @@ MUTANTS = tomllib.loads(Path(__file__).with_name("response_mutants.toml").read_t
 
 
 @pytest.mark.parametrize("name", MUTANTS)
-def test_misencoded_answer_is_a_violation(start_cluster, monkeypatch, name):
+def test_misencoded_answer_is_withheld(start_cluster, monkeypatch, name):
     cluster = start_cluster(replicas=1)
     cluster.run_command(
         *"transfer --from bank01 --to bank02 --amount 1 --currency EUR --reference first".split()
@@ -19,15 +19,14 @@ def test_misencoded_answer_is_a_violation(start_cluster, monkeypatch, name):
     command = MUTANTS[name]["command"].split()
     cluster.run_command(*command)
     cluster.stop_replica("r0")
-    cluster.expect_violation = True
     monkeypatch.setenv("LEMARK_MUTANT", name)
     cluster.start_replica("r0", program=BIN_DIRECTORY / "lemarkd-response-mutant")
-    cluster.stopped_names.add("r0")
 
-    def has_halted_after_command():
+    def has_withheld_after_command():
         cluster.run_command(*command, "--timeout", 1, check=False)
-        return cluster.get_pid("r0") is None
+        return cluster.get_metric("r0", "lemark_events_total", event="answer_withheld") > 0
 
-    wait_until(has_halted_after_command, "r0 halts")
-    (violation,) = cluster.validate_traces()["violations"]
-    assert violation["charged_replica"] == "r0" and "matches_ledger" in violation["condition"]
+    wait_until(has_withheld_after_command, "r0 withholds an answer")
+    wait_until(lambda: "answers withheld" in cluster.fetch_page("r0", "/healthz")[1], "r0 reports it")
+    assert cluster.fetch_page("r0", "/healthz")[0] == 200
+    assert "withheld an answer that failed its check" in cluster.read_log("r0")

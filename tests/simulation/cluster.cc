@@ -244,4 +244,10 @@ void SimulatedCluster::handle_halt(ReplicaId replica, const Error& error) {
   context_.report_failure("r{} halted: {}", replica, error.what());
 }
 
+void SimulatedCluster::handle_illegal_answer(ReplicaId replica, const TraceEvent& event,
+                                             std::string_view reason) {
+  if (event_observer_) event_observer_(replica, event);
+  context_.report_failure("r{} withheld an answer: {}", replica, reason);
+}
+
 }  // namespace lemark::simulation

@@ -117,6 +117,7 @@ class SimulatedCluster final : private HostObserver {
   }
   void handle_process_end(ReplicaId replica, CrashKind kind) override;
   void handle_halt(ReplicaId replica, const Error& error) override;
+  void handle_illegal_answer(ReplicaId replica, const TraceEvent& event, std::string_view reason) override;
 
   // Whether `replica` has dropped its log after a refusal, while a correct majority has committed `index`.
   bool is_refetching(ReplicaId replica, LogIndex index);

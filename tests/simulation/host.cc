@@ -18,11 +18,28 @@ struct ProcessCrash {};
 constexpr uint64_t disk_capacity_bytes = uint64_t{1} << 40;
 constexpr size_t backup_ring_bytes = 24 << 10;
 
+// A withheld answer is a bug, although the replica continues.
+class ObservedTraceSink final : public CheckedTraceSink {
+ public:
+  ObservedTraceSink(ReplicaId replica, TraceSink& next_sink, HostObserver& observer)
+      : CheckedTraceSink(replica, next_sink), replica_(replica), observer_(observer) {}
+
+  std::string describe_illegal_step(const TraceEvent& event) override {
+    std::string reason = CheckedTraceSink::describe_illegal_step(event);
+    if (!reason.empty()) observer_.handle_illegal_answer(replica_, event, reason);
+    return reason;
+  }
+
+ private:
+  ReplicaId replica_;
+  HostObserver& observer_;
+};
+
 }  // namespace
 
 // The members after `replica` hold its jobs and callbacks, so they are destroyed first.
 struct SimulatedHost::Process {
-  CheckedTraceSink trace_sink;
+  ObservedTraceSink trace_sink;
   std::unique_ptr<Replica> replica;
   JobQueues queues;
   std::list<Completion> scheduled_tasks;
@@ -61,7 +78,7 @@ void SimulatedHost::start_process() {
     schedule_callback(delay, std::move(task));
   };
   process_.reset(new Process{// NOLINT(modernize-make-unique): aggregate initialization.
-                             .trace_sink = CheckedTraceSink(options_.id, *this),
+                             .trace_sink = ObservedTraceSink(options_.id, *this, observer_),
                              .queues = JobQueues(context_.get_random(), latencies_, schedule_task)});
   failure_count_at_start_ = disk_.get_injected_failure_count();
   Environment& environment = *this;

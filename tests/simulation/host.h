@@ -30,6 +30,8 @@ class HostObserver {
   virtual void handle_process_end(ReplicaId replica, CrashKind kind) = 0;
   // An Error stopped the process, although the disk had no fault.
   virtual void handle_halt(ReplicaId replica, const Error& error) = 0;
+  // The replica has not taken the step `event`, and has withheld its answer.
+  virtual void handle_illegal_answer(ReplicaId replica, const TraceEvent& event, std::string_view reason) = 0;
 };
 
 // One machine: a disk, a clock, and at most one process, which runs the production Replica.

@@ -107,7 +107,7 @@ function createReplicaRows(replica) {
     isReachable(replica) ? `${formatNumber(replica.available_disk_bytes / 1e9)} GB` : "–",
   ];
   const rows = [createElement("tr", {}, ...cells.map((text) => createElement("td", {}, text)))];
-  if (isReachable(replica) && !replica.is_healthy) {
+  if (isReachable(replica) && replica.health_detail) {
     rows.push(createElement("tr", {}, createElement("td", { colspan: cells.length }, replica.health_detail)));
   }
   return createElement("tbody", { id: replica.id, class: stateClass }, ...rows);
