@@ -198,7 +198,8 @@ LEMARK_SCENARIO(replies_to_earlier_barrier_serve_no_later_read, 3) {
   const auto balances = std::make_shared<std::vector<int64_t>>();
   const auto start_read = [&] {
     script.get_cluster().read_balance(2, {"bank02", "EUR"}, [balances](const Result<BalanceAnswer>& result) {
-      balances->push_back(std::get<BalanceAnswer>(result).balance_minor);
+      const auto* answer = std::get_if<BalanceAnswer>(&result);
+      balances->push_back(answer != nullptr ? answer->balance_minor : -1);
     });
     script.run_for(10ms);
   };
