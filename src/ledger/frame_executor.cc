@@ -106,6 +106,9 @@ FrameOutput FrameExecutor::execute_entries() {
   }
   frame_state_.emplace(get_configuration(), state_.accounts, state_.tables, changes_.movements);
   output_.ends_with_checkpoint = input_.ends_with_checkpoint;
+  if (const Configuration& previous = state_.get_latest().configuration_state->configuration;
+      previous.number != get_configuration().number)
+    get_scheduler().apply_configuration(previous, get_configuration());
   if (has_recovery_) get_scheduler().pause_members(input_.term.get_number());
   execute_transfers();
   schedule_payments();
@@ -121,7 +124,6 @@ void FrameExecutor::schedule_payments() {
   end.has_control_entry = has_control_entry && !output_.ends_with_checkpoint;
   OpenPaymentTable& payments = state_.tables.resident.get_table<OpenPayment>();
   if (payments.count_payments() == 0) return;
-  if (end.configuration_state != state_.get_latest().configuration_state) payments.mark_all_accounts();
   for (const Movement& movement : changes_.movements) payments.mark_account(movement.creditor);
   if (!output_.ends_with_checkpoint) return;
   state_.has_scheduler_backlog = true;
@@ -289,6 +291,8 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
     get_guard().forbid_reuse(keys, *transfer.item, get_next_index());
     return append_transfer(get_scheduler().enter_payment(transfer));
   }
+  if (transfer.fields.operation == Operation::resume_payments)
+    return append_transfer(get_scheduler().resume_member(transfer.fields));
   return append_transfer(execute_operation(*frame_state_, transfer.fields));
 }
 

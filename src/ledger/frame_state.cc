@@ -10,8 +10,10 @@ void FrameState::roll_back_to(const FrameSavepoint& savepoint) {
   LEMARK_CHECK(savepoint.movement_count <= movements_.size(),
                "the savepoint has {} movements, and the frame {}", savepoint.movement_count,
                movements_.size());
-  for (; movements_.size() > savepoint.movement_count; movements_.pop_back())
+  for (; movements_.size() > savepoint.movement_count; movements_.pop_back()) {
     accounts_.revert_movement(movements_.back());
+    tables_.resident.get_table<OpenPayment>().mark_account(movements_.back().debtor);
+  }
   accounts_.truncate_to(savepoint.account_count);
   tables_.roll_back_to(savepoint.tables);
 }

@@ -29,6 +29,7 @@ void undo_last_frame(LedgerState& state) {
   if (changes.end.configuration_state != previous.configuration_state) {
     previous.verify_configuration();
     state.accounts.apply_configuration(previous.configuration_state->configuration);
+    state.tables.resident.get_table<OpenPayment>().mark_all_accounts();
   }
 }
 

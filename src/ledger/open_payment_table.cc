@@ -1,8 +1,7 @@
 #include "ledger/open_payment_table.h"
 
-#include <absl/container/btree_set.h>
-
 #include "common/sort_unique.h"
+#include "ledger/netting.h"
 
 namespace lemark {
 namespace {
@@ -43,14 +42,27 @@ void OpenPaymentTable::erase_record(const RecordKey& key) {
   records_.erase_record(key);
 }
 
+void OpenPaymentTable::AccountQueue::set_head(const OpenPayment& payment) {
+  position = payment.position;
+  amount_minor = payment.amount_minor;
+  expires_at = payment.expires_at;
+  creditor_id = payment.creditor_id;
+}
+
 void OpenPaymentTable::add_to_indexes(const OpenPayment& payment) {
   ++payment_count_;
-  MemberIndexes& member = members_[std::string(payment.get_member())];
-  member.by_index.emplace(payment.index, payment.key);
-  member.by_end_time.emplace(get_end_order(payment), payment.key);
+  const auto member = members_.try_emplace(std::string(payment.get_member())).first;
+  auto& [name, indexes] = *member;
+  indexes.by_index.emplace(payment.index, payment.key);
+  if (!indexes.by_end_time.empty()) end_times_.erase({indexes.by_end_time.begin()->first.first, name});
+  indexes.by_end_time.emplace(get_end_order(payment), payment.key);
+  end_times_.emplace(indexes.by_end_time.begin()->first.first, name);
   if (payment.cancelled_flag != 0) return;
-  const auto [queue, is_new] = queues_.try_emplace(payment.debtor_id);
-  queue->second.emplace(std::pair(payment.priority, payment.position), payment.key);
+  const auto [entry, is_new] = queues_.try_emplace(payment.debtor_id);
+  AccountQueue& queue = entry->second;
+  queue.member = member;
+  queue.payments.emplace(std::pair(payment.priority, payment.position), payment.key);
+  if (queue.payments.begin()->second == payment.key) queue.set_head(payment);
   if (is_new && is_from_settlement_account(payment))
     settlement_queues_.emplace(get_settlement_order(payment), payment.debtor_id);
   mark_account(payment.debtor_id);
@@ -59,15 +71,28 @@ void OpenPaymentTable::add_to_indexes(const OpenPayment& payment) {
 void OpenPaymentTable::remove_from_indexes(const OpenPayment& payment) {
   --payment_count_;
   const auto member = members_.find(payment.get_member());
-  require_intact(member != members_.end() && member->second.by_index.erase(payment.index) == 1 &&
-                     member->second.by_end_time.erase(get_end_order(payment)) == 1,
-                 "an index of the open payments");
-  member->second.marked_heads.erase(payment.position);
-  if (member->second.by_index.empty()) members_.erase(member);
+  require_intact(member != members_.end(), "an index of the open payments");
+  auto& [name, indexes] = *member;
+  end_times_.erase({indexes.by_end_time.begin()->first.first, name});
+  require_intact(
+      indexes.by_index.erase(payment.index) == 1 && indexes.by_end_time.erase(get_end_order(payment)) == 1,
+      "an index of the open payments");
+  indexes.marked_heads.erase(payment.position);
+  if (indexes.by_index.empty()) {
+    active_members_.erase(name);
+    members_.erase(member);
+  } else {
+    end_times_.emplace(indexes.by_end_time.begin()->first.first, name);
+    // The rollback of an opening can end a pause.
+    active_members_.insert(name);
+  }
   if (payment.cancelled_flag != 0) return;
-  Queue& queue = queues_[payment.debtor_id];
-  require_intact(queue.erase({payment.priority, payment.position}) == 1, "the queue of an account");
-  if (!queue.empty()) return mark_account(payment.debtor_id);
+  AccountQueue& queue = queues_[payment.debtor_id];
+  require_intact(queue.payments.erase({payment.priority, payment.position}) == 1, "the queue of an account");
+  if (!queue.payments.empty()) {
+    if (queue.position == payment.position) queue.set_head(get_record(queue.payments.begin()->second));
+    return mark_account(payment.debtor_id);
+  }
   queues_.erase(payment.debtor_id);
   marked_accounts_.erase(payment.debtor_id);
   if (is_from_settlement_account(payment)) settlement_queues_.erase(get_settlement_order(payment));
@@ -86,7 +111,6 @@ void OpenPaymentTable::roll_back_to(const Savepoint& savepoint) {
   for (const RecordKey& key : keys) {
     if (const OpenPayment* payment = find_record(key)) add_to_indexes(*payment);
   }
-  mark_all_accounts();  // Balances are rolled back too.
 }
 
 void OpenPaymentTable::commit_through(const Savepoint& savepoint) {
@@ -97,6 +121,7 @@ void OpenPaymentTable::commit_through(const Savepoint& savepoint) {
 
 void OpenPaymentTable::restore_records(ByteView encoded) {
   records_.restore_records(encoded);
+  mark_all_accounts();
   for (ByteReader reader(encoded); !reader.get_remaining().empty();) {
     OpenPayment payment;
     std::memcpy(&payment, reader.read_raw(sizeof payment).data(), sizeof payment);
@@ -116,7 +141,7 @@ std::optional<std::string> OpenPaymentTable::find_next_member(std::string_view p
 
 const OpenPaymentTable::Queue* OpenPaymentTable::find_queue(AccountId account) const {
   const auto entry = queues_.find(account);
-  return entry == queues_.end() ? nullptr : &entry->second;
+  return entry == queues_.end() ? nullptr : &entry->second.payments;
 }
 
 const OpenPayment* OpenPaymentTable::find_ended_payment(std::string_view member,
@@ -127,29 +152,63 @@ const OpenPayment* OpenPaymentTable::find_ended_payment(std::string_view member,
   return order.first < ledger_time ? &get_record(key) : nullptr;
 }
 
-void OpenPaymentTable::mark_all_accounts() {
-  for (const auto& [account, queue] : queues_) marked_accounts_.insert(account);
+void OpenPaymentTable::mark_settlement_accounts() {
+  for (const auto& [order, account] : settlement_queues_) marked_accounts_.insert(account);
 }
 
-bool OpenPaymentTable::has_marked_head(std::string_view member) {
-  for (const AccountId account : marked_accounts_) {
-    const OpenPayment& head = get_record(queues_.at(account).begin()->second);
-    members_[std::string(head.get_member())].marked_heads.emplace(head.position, account);
+bool OpenPaymentTable::can_end_head(AccountId account, const AccountQueue& queue,
+                                    const AccountTable& accounts, Timestamp clock_time) {
+  accounts.verify_account(account);
+  const Account& debtor = accounts.get_account(account);
+  if (accounts.is_blocked(debtor) || accounts.is_blocked(accounts.get_account(queue.creditor_id)))
+    return true;
+  if (WideAmount{debtor.current.balance_minor} + debtor.debit_cap_minor < queue.amount_minor) return false;
+  if (queue.expires_at >= clock_time) return true;
+  max_held_expiry_ = std::max(max_held_expiry_, queue.expires_at);
+  return false;
+}
+
+void OpenPaymentTable::update_marked_heads(const AccountTable& accounts, Timestamp clock_time) {
+  const auto update_head = [&](AccountId account, const AccountQueue& queue) {
+    if (!can_end_head(account, queue, accounts, clock_time)) return;
+    queue.member->second.marked_heads.emplace(queue.position, account);
+    active_members_.insert(queue.member->first);
+  };
+  if (std::exchange(are_all_accounts_marked_, false) ||
+      (max_held_expiry_ != 0 && max_held_expiry_ >= clock_time)) {
+    max_held_expiry_ = 0;
+    for (const auto& [account, queue] : queues_) update_head(account, queue);
+  } else {
+    for (const AccountId account : marked_accounts_) update_head(account, queues_.at(account));
   }
   marked_accounts_.clear();
-  const auto entry = members_.find(member);
-  return entry != members_.end() && !entry->second.marked_heads.empty();
 }
 
-const OpenPayment* OpenPaymentTable::take_marked_head(std::string_view member) {
-  while (has_marked_head(member)) {
-    auto& heads = members_.find(member)->second.marked_heads;
+const OpenPayment* OpenPaymentTable::find_marked_head(std::string_view member, const AccountTable& accounts,
+                                                      Timestamp clock_time) {
+  const auto entry = members_.find(member);
+  if (entry == members_.end()) return nullptr;
+  for (auto& heads = entry->second.marked_heads; !heads.empty(); heads.erase(heads.begin())) {
     const auto [position, account] = *heads.begin();
-    heads.erase(heads.begin());
-    const auto& [order, key] = *queues_.at(account).begin();
-    if (order.second == position) return &get_record(key);
+    const AccountQueue& queue = queues_.at(account);
+    if (queue.position == position && can_end_head(account, queue, accounts, clock_time))
+      return &get_record(queue.payments.begin()->second);
   }
   return nullptr;
+}
+
+void OpenPaymentTable::activate_members_with_ended_payments(Timestamp ledger_time) {
+  for (auto entry = end_times_.begin(); entry != end_times_.end() && entry->first < ledger_time; ++entry)
+    active_members_.insert(entry->second);
+}
+
+void OpenPaymentTable::activate_member(std::string_view member) {
+  if (const auto entry = members_.find(member); entry != members_.end()) active_members_.insert(entry->first);
+}
+
+std::optional<std::string> OpenPaymentTable::find_next_active_member(std::string_view previous_member) const {
+  const auto entry = active_members_.upper_bound(previous_member);
+  return entry == active_members_.end() ? std::nullopt : std::optional<std::string>(*entry);
 }
 
 std::optional<OpenPayment> OpenPaymentTable::find_committed_record(const RecordKey& key) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -8,6 +9,7 @@
 #include <map>
 #include <string>
 
+#include "ledger/account_table.h"
 #include "ledger/resident_table.h"
 #include "operations/open_payment.h"
 
@@ -16,7 +18,8 @@ namespace lemark {
 // The open payments, with the orders in which the scheduler and members read them.
 //
 // Only the records are replicated state. The indexes are a function of them, so a snapshot has none. The set
-// of heads to examine is a superset of the heads that can end, so its excess affects no result.
+// of heads to examine is a superset of the heads that can end, so its excess affects no result. So is the
+// set of active members, which lets a run of the scheduler skip those that can take no step.
 class OpenPaymentTable final : public KeyedTable<OpenPayment> {
  public:
   // An account's payments that are not cancelled, by priority and position.
@@ -53,12 +56,24 @@ class OpenPaymentTable final : public KeyedTable<OpenPayment> {
   // Call one of these whenever the head of a queue may have become able to end. A change of a record implies
   // it.
   void mark_account(AccountId account) {
-    if (queues_.contains(account)) marked_accounts_.insert(account);
+    if (!are_all_accounts_marked_ && queues_.contains(account)) marked_accounts_.insert(account);
   }
-  void mark_all_accounts();
-  bool has_marked_head(std::string_view member);
-  // Returns the member's marked head with the lowest position, and removes its mark.
-  const OpenPayment* take_marked_head(std::string_view member);
+  void mark_settlement_accounts();
+  // The next update_marked_heads then reads two accounts per queue, but no record.
+  void mark_all_accounts() { are_all_accounts_marked_ = true; }
+  // Marks the heads of the marked accounts that can end, and activates their members. A head that expires
+  // before `clock_time` cannot settle.
+  void update_marked_heads(const AccountTable& accounts, Timestamp clock_time);
+  // Returns the member's marked head with the lowest position that can still end.
+  const OpenPayment* find_marked_head(std::string_view member, const AccountTable& accounts,
+                                      Timestamp clock_time);
+
+  // Activates the members that have a cancelled payment, or one that has expired by `ledger_time`.
+  void activate_members_with_ended_payments(Timestamp ledger_time);
+  void activate_member(std::string_view member);
+  void deactivate_member(std::string_view member) { active_members_.erase(member); }
+  // The first active member after `previous_member`, by name.
+  std::optional<std::string> find_next_active_member(std::string_view previous_member) const;
 
   std::optional<OpenPayment> find_committed_record(const RecordKey& key) const;
   // The first `max_count` committed payments of `member` whose index is above `after_index`, in that order.
@@ -71,6 +86,18 @@ class OpenPaymentTable final : public KeyedTable<OpenPayment> {
     absl::btree_map<std::pair<Timestamp, LogIndex>, RecordKey> by_end_time;
     absl::btree_map<LogIndex, AccountId> marked_heads;  // By position. Some may be heads no longer.
   };
+  using Members = std::map<std::string, MemberIndexes, std::less<>>;
+  struct AccountQueue {
+    Queue payments;
+    Members::iterator member;
+    // These are copied from the first payment.
+    LogIndex position = 0;
+    uint64_t amount_minor = 0;
+    Timestamp expires_at = 0;
+    AccountId creditor_id = 0;
+
+    void set_head(const OpenPayment& payment);
+  };
   struct Change {
     Savepoint savepoint;  // Before the change.
     RecordKey key;
@@ -80,14 +107,20 @@ class OpenPaymentTable final : public KeyedTable<OpenPayment> {
   void begin_change(const RecordKey& key);
   void add_to_indexes(const OpenPayment& payment);
   void remove_from_indexes(const OpenPayment& payment);
+  bool can_end_head(AccountId account, const AccountQueue& queue, const AccountTable& accounts,
+                    Timestamp clock_time);
 
   ResidentTable<OpenPayment> records_;
   std::deque<Change> uncommitted_changes_;
   size_t payment_count_ = 0;
-  std::map<std::string, MemberIndexes, std::less<>> members_;  // None is empty, and no queue is.
-  absl::flat_hash_map<AccountId, Queue> queues_;
+  Members members_;  // None is empty, and no queue is. The views below point into its keys.
+  absl::btree_set<std::pair<Timestamp, std::string_view>> end_times_;  // The first of each member.
+  absl::btree_set<std::string_view> active_members_;
+  absl::flat_hash_map<AccountId, AccountQueue> queues_;
   SettlementQueues settlement_queues_;
   absl::flat_hash_set<AccountId> marked_accounts_;  // Not yet in marked_heads.
+  bool are_all_accounts_marked_ = false;
+  Timestamp max_held_expiry_ = 0;  // Of the heads that have lost their marks only because of a clock_time.
 };
 
 template <>

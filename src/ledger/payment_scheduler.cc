@@ -58,6 +58,21 @@ ExecutionResult PaymentScheduler::enter_payment(const PreparedTransfer& transfer
   return {Outcome::queued};
 }
 
+ExecutionResult PaymentScheduler::resume_member(const OperationFields& command) {
+  payments_.activate_member(command.member);
+  return execute_operation(state_, command);
+}
+
+void PaymentScheduler::apply_configuration(const Configuration& previous, const Configuration& next) {
+  const auto has_same_state = [](const MemberRecord& first, const MemberRecord& second) {
+    return first.name == second.name && first.is_suspended == second.is_suspended;
+  };
+  // Only settlement accounts have debit caps.
+  if (std::ranges::equal(previous.members, next.members, has_same_state))
+    return payments_.mark_settlement_accounts();
+  payments_.mark_all_accounts();
+}
+
 void PaymentScheduler::pause_members(uint64_t pause_id) {
   for (auto member = payments_.find_next_member({}); member; member = payments_.find_next_member(*member))
     member_queues_.store_record({compute_queue_key(*member), pause_id});
@@ -71,11 +86,20 @@ bool PaymentScheduler::is_paused(std::string_view member) const {
 PaymentScheduler::Run PaymentScheduler::run_scheduler(LogIndex first_index, const SaltKey& salt_key) && {
   first_index_ = first_index;
   salt_key_ = salt_key;
+  payments_.activate_members_with_ended_payments(ledger_time_);
+  payments_.update_marked_heads(accounts_, 0);
   // A round is never cut short, so each member has a step in each run, and no cursor is needed.
   do {
     run_.has_backlog = false;
-    for (auto member = payments_.find_next_member({}); member; member = payments_.find_next_member(*member))
-      run_.has_backlog |= try_take_step(*member);
+    for (auto member = payments_.find_next_active_member({}); member;
+         member = payments_.find_next_active_member(*member)) {
+      if (try_take_step(*member)) {
+        run_.has_backlog = true;
+        payments_.update_marked_heads(accounts_, 0);
+      } else {
+        payments_.deactivate_member(*member);
+      }
+    }
   } while (run_.has_backlog && run_.entries.size() < tables_.limits.scheduler_step_count);
   run_netting_pass();
   return std::move(run_);
@@ -86,23 +110,16 @@ bool PaymentScheduler::try_take_step(std::string_view member) {
     end_payment(*payment, {payment->cancelled_flag != 0 ? Outcome::cancelled : Outcome::insufficient_funds});
     return true;
   }
-  if (!payments_.has_marked_head(member)) return false;
-  const bool is_member_paused = is_paused(member);
-  while (const OpenPayment* head = payments_.take_marked_head(member)) {
-    // A suspended member can neither cancel nor resume, so its payments are rejected despite a pause.
-    if (is_member_paused && !is_blocked(head->debtor_id)) {
-      payments_.mark_account(head->debtor_id);
-      return false;
-    }
-    const ExecutionResult result = try_settle_payment(*head);
-    if (result.outcome == Outcome::insufficient_funds) continue;
-    end_payment(*head, result);
-    return true;
-  }
-  return false;
+  const OpenPayment* head = payments_.find_marked_head(member, accounts_, 0);
+  // A suspended member can neither cancel nor resume, so its payments are rejected despite a pause.
+  if (head == nullptr || (is_paused(member) && !is_blocked(head->debtor_id))) return false;
+  const ExecutionResult result = settle_payment(*head);
+  require_intact(result.outcome != Outcome::insufficient_funds, "the head of a queue");
+  end_payment(*head, result);
+  return true;
 }
 
-ExecutionResult PaymentScheduler::try_settle_payment(const OpenPayment& payment) {
+ExecutionResult PaymentScheduler::settle_payment(const OpenPayment& payment) {
   if (is_blocked(payment.debtor_id)) return {Outcome::blocked_account};
   const TransferFields fields = get_transfer_fields(payment);
   const auto hash_name = [&](std::string_view name) {

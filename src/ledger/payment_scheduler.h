@@ -16,6 +16,10 @@ class PaymentScheduler {
 
   // Executes a transfer with options, as the entry that `state` has been given.
   ExecutionResult enter_payment(const PreparedTransfer& transfer);
+  // Executes a resume_payments.
+  ExecutionResult resume_member(const OperationFields& command);
+  // Call it once the accounts have the configuration `next`.
+  void apply_configuration(const Configuration& previous, const Configuration& next);
   // For a disaster recovery, which may have lost cancellations.
   void pause_members(uint64_t pause_id);
 
@@ -31,8 +35,8 @@ class PaymentScheduler {
   bool is_blocked(AccountId account) const { return accounts_.is_blocked(accounts_.get_account(account)); }
   // Returns false if the member has no payment that can end.
   bool try_take_step(std::string_view member);
-  // Returns insufficient_funds, and changes nothing, if `payment` must go on waiting.
-  ExecutionResult try_settle_payment(const OpenPayment& payment);
+  // `payment` has its funds, or a blocked party.
+  ExecutionResult settle_payment(const OpenPayment& payment);
   void run_netting_pass();
   std::vector<NettingAccount> collect_candidates(const std::string& currency) const;
   // `payment` is a copy, since its record is erased.
