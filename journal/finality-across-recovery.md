@@ -60,7 +60,7 @@ A step below W does the same to older transfers, which the known issue had misse
 | That, and the recovery adds the age of its source to the horizon | Covers the remainder, but gives up C for sources older than W / 2 |
 | Keep a list of jumps, and expire by the ledger time of W of running time ago | Fails only if the clocks are wrong for W. It needs the third option too, and delays `expired` after each outage by up to W |
 
-At first none was built, and the default paid in run B. The fifth is built now, with the third.
+At first none was built, and the default paid in run B. Commit 0ed619c0 built the fifth, with the third, as follows. [Release 1.4.0](bug-expired-transfer-after-recovery.md) differs in two parts.
 
 **Invariant.** `expired` is answered only for a transfer that has expired by a time that correct clocks have reached. A recovery has a correct time, so it needs to know nothing about the lost ledger, and sequences of recoveries need no rule.
 

@@ -28,6 +28,8 @@ std::vector<KeyedFrame> parse_frame_leaves(const std::vector<ModelFrame>& frames
     leaves.reserve(encoded.size());
     for (size_t offset = 0; offset < encoded.size(); ++offset)
       leaves.emplace_back(parse_leaf(encoded.get_leaf(offset)), frame.version, items[offset]);
+    const TimeReport time_report = read_time_report(leaves.back());
+    for (KeyedLeaf& leaf : leaves) leaf.time_report = time_report;
     leaves.back().is_resume_checkpoint = frame.is_resume_checkpoint;
   }
   return keyed_frames;
@@ -56,7 +58,21 @@ ModelUses check_frames(ExecutionModel& model, ConditionModel& conditions,
 }
 
 TimeModel create_time_model(const LedgerTime& time) {
-  return {time.ledger_time, time.retention_horizon, time.confirmed_time};
+  const FinalityState& finality = time.finality;
+  TimeModel model{time.ledger_time,
+                  time.retention_horizon,
+                  time.confirmed_time,
+                  finality.is_active,
+                  finality.final_horizon,
+                  finality.expiry_horizon,
+                  finality.running_time,
+                  {},
+                  finality.max_lost_created_at,
+                  finality.awaits_resumption};
+  for (const auto& [length, deadline] : finality.jumps) {
+    if (length != 0) model.unproven_jumps.push_back({length, deadline});
+  }
+  return model;
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ std::string format_result(const ExecutionResult& result) {
 }  // namespace
 
 ExecutionModel::ExecutionModel(Configuration configuration, TimeModel time, QueueLimits limits)
-    : time_(time), queues_(limits) {
+    : time_(std::move(time)), queues_(limits) {
   activate_configuration(std::move(configuration));
 }
 
@@ -76,10 +76,12 @@ void ExecutionModel::prefetch_accounts(const KeyedLeaf& leaf) const {
 
 void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
   const LogIndex index = leaf.id.index;
-  time_.start_frame(leaf.ledger_time, leaf.frame_version);
-  if (leaf.kind == EntryKind::governance) apply_governance(std::get<ByteView>(leaf.body), leaf.id.term);
+  if (leaf.ledger_time != time_.ledger_time) finish_frame();
+  time_.start_frame(leaf.ledger_time, leaf.frame_version, leaf.time_report.is_step);
+  if (leaf.kind == EntryKind::governance) apply_governance(std::get<ByteView>(leaf.body), leaf.id);
   if (leaf.kind == EntryKind::configuration) {
     if (!pending_configuration_) throw ModelViolation(index, "activates a configuration without a proposal");
+    pause_new_members(*pending_configuration_, leaf.id.term);
     activate_configuration(std::move(*pending_configuration_));
     pending_configuration_.reset();
   }
@@ -112,7 +114,8 @@ void ExecutionModel::check_scheduled_leaf(const KeyedLeaf& leaf) {
   };
   if (!scheduled_leaves_ && !queues_.is_empty() && !has_control_entry_ && !pending_configuration_ &&
       !leaf.is_resume_checkpoint)
-    scheduled_leaves_ = queues_.run_scheduler(leaf.ledger_time, read_account);
+    scheduled_leaves_ = queues_.run_scheduler(leaf.ledger_time, leaf.time_report.clock_time,
+                                              /*keeps_pauses=*/time_.max_lost_created_at != 0, read_account);
   const bool expects_checkpoint = !scheduled_leaves_ || scheduled_leaves_->empty();
   if (expects_checkpoint && leaf.kind == EntryKind::checkpoint) {
     scheduled_leaves_.reset();
@@ -132,9 +135,16 @@ void ExecutionModel::check_scheduled_leaf(const KeyedLeaf& leaf) {
                          fmt::format("is {}, expected {}", format_result(stated), format_result(result)));
 }
 
-void ExecutionModel::finish_frame() {
-  time_.retention_horizon = compute_horizon(time_.ledger_time);
-  time_.apply_reset();
+void ExecutionModel::finish_frame() { time_.finish_frame(configuration_.duplicate_window_seconds); }
+
+void ExecutionModel::pause_new_members(const Configuration& next, Term term) {
+  const WideInteger window = WideInteger{next.duplicate_window_seconds} * microseconds_per_second;
+  const WideInteger horizon = std::max<WideInteger>(time_.retention_horizon, time_.ledger_time - window);
+  if (time_.max_lost_created_at == 0 || time_.max_lost_created_at < horizon || next.rules_version < 2) return;
+  for (const MemberRecord& member : next.members) {
+    if (configuration_.rules_version < 2 || !members_.contains(member.name))
+      queues_.pause_member(member.name, term.get_number());
+  }
 }
 
 Timestamp ExecutionModel::compute_horizon(Timestamp ledger_time) const {
@@ -142,22 +152,32 @@ Timestamp ExecutionModel::compute_horizon(Timestamp ledger_time) const {
   return static_cast<Timestamp>(std::max<WideInteger>(time_.retention_horizon, ledger_time - window));
 }
 
-void ExecutionModel::apply_governance(ByteView body, Term term) {
+void ExecutionModel::apply_governance(ByteView body, EntryId id) {
   auto signed_proposal = decode_value<SignedProposal>(body);
   if (signed_proposal.proposal.find_resume_checkpoint() == nullptr &&
       verify_suspended_freeze(configuration_, signed_proposal) != nullptr)
     return;
   Proposal& proposal = signed_proposal.proposal;
   if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) time_.reset_time = reset->time;
-  if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery))
-    time_.apply_recovery(epoch->first_term.get_number());
   if (proposal.find_resume_checkpoint() != nullptr) {
+    if (time_.has_version_5) time_.recovery_term = UINT64_MAX;
+    if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery))
+      time_.recovery_term = epoch->first_term.get_number();
     activate_configuration(std::move(proposal.configuration));
     pending_configuration_.reset();
-    queues_.pause_members(term.get_number());
-  } else {
-    pending_configuration_ = std::move(proposal.configuration);
+    queues_.pause_members(id.term.get_number());
+    if (!time_.has_version_5 || time_.confirmed_time == 0 || configuration_.rules_version < 2) return;
+    for (const MemberRecord& member : configuration_.members)
+      queues_.pause_member(member.name, id.term.get_number());
+    return;
   }
+  for (const MemberRecord& member : proposal.configuration.members) {
+    const auto previous = members_.find(member.name);
+    if (time_.has_version_5 && !member.is_suspended && queues_.has_payments(member.name) &&
+        (previous == members_.end() || previous->second->is_suspended))
+      throw ModelViolation(id.index, fmt::format("resumes {}, which has open payments", member.name));
+  }
+  pending_configuration_ = std::move(proposal.configuration);
 }
 
 void ExecutionModel::activate_configuration(Configuration configuration) {
@@ -202,15 +222,10 @@ ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf) {
   const std::optional<PaymentOptions>& options = leaf.get_condition().options;
   if ((options || fields.operation >= Operation::cancel_payment) && configuration_.rules_version < 2)
     throw ModelViolation(leaf.id.index, "uses the queue before rules_version 2");
-  if (fields.operation >= Operation::cancel_payment) return queues_.execute_command(leaf);
-  if (fields.operation == Operation::transfer) {
-    const ExecutionResult result =
-        execute_payment(fields, account, find_account(leaf.creditor_key),
-                        options && queues_.is_behind_queue(fields, options->priority));
-    return options && result.outcome == Outcome::insufficient_funds
-               ? ExecutionResult{queues_.open_payment(leaf)}
-               : result;
-  }
+  if (fields.operation >= Operation::cancel_payment) return execute_command(leaf);
+  if (options && fields.operation == Operation::transfer) return enter_payment(leaf, options->priority);
+  if (fields.operation == Operation::transfer)
+    return execute_payment(fields, account, find_account(leaf.creditor_key), /*is_behind_queue=*/false);
   if (fields.operation == Operation::close_statement) {
     if (account == nullptr) return {Outcome::unknown_account};
     return {Outcome::settled, account->sequence, 0, account->balance_minor};
@@ -221,6 +236,29 @@ ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf) {
   ++owned_count;
   accounts_.try_emplace(leaf.debtor_key);
   return {Outcome::settled};
+}
+
+ExecutionResult ExecutionModel::execute_command(const KeyedLeaf& leaf) {
+  const ExecutionResult result = queues_.execute_command(leaf);
+  if (leaf.item->fields.operation == Operation::resume_payments && result.outcome == Outcome::settled &&
+      std::exchange(time_.awaits_resumption, false))
+    time_.max_lost_created_at = std::max(time_.max_lost_created_at, leaf.ledger_time);
+  return result;
+}
+
+ExecutionResult ExecutionModel::enter_payment(const KeyedLeaf& leaf, Priority priority) {
+  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
+  const bool has_recovered = time_.max_lost_created_at != 0;
+  const bool may_be_lost = has_recovered && fields.created_at <= time_.max_lost_created_at;
+  const bool must_wait = may_be_lost || (has_recovered && queues_.get_pause_id(fields.member) != 0) ||
+                         queues_.is_behind_queue(fields, priority);
+  const ExecutionResult result =
+      execute_payment(fields, find_account(leaf.debtor_key), find_account(leaf.creditor_key), must_wait);
+  if (result.outcome != Outcome::insufficient_funds) return result;
+  const Outcome outcome = queues_.open_payment(leaf);
+  if (may_be_lost && outcome == Outcome::queued)
+    queues_.pause_member(fields.member, leaf.id.term.get_number() + ((1 + leaf.id.index % 4'194'303) << 42));
+  return {outcome};
 }
 
 ExecutionResult ExecutionModel::execute_payment(const TransferFields& fields, Account* debtor,

@@ -40,13 +40,17 @@ class ExecutionModel {
   bool is_final_leaf(const Leaf& leaf) const { return scheduled_leaves_ || queues_.is_final_leaf(leaf); }
   // `leaf` is a final leaf or a checkpoint.
   void check_scheduled_leaf(const KeyedLeaf& leaf);
-  void apply_governance(ByteView body, Term term);
+  void apply_governance(ByteView body, EntryId id);
+  // Those that cannot queue payments before `next`, if a disaster recovery may have lost the same change.
+  void pause_new_members(const Configuration& next, Term term);
   void activate_configuration(Configuration configuration);
   Timestamp compute_horizon(Timestamp ledger_time) const;
   Account* find_account(const NameKey& key);
   Account& open_account(std::string_view name, std::string_view currency);
   uint64_t get_debit_cap(std::string_view name, std::string_view currency) const;
   ExecutionResult execute_operation(const KeyedLeaf& leaf);
+  ExecutionResult execute_command(const KeyedLeaf& leaf);
+  ExecutionResult enter_payment(const KeyedLeaf& leaf, Priority priority);
   ExecutionResult execute_payment(const TransferFields& fields, Account* debtor, Account* creditor,
                                   bool is_behind_queue) const;
 

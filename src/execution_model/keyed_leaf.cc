@@ -70,6 +70,11 @@ const TransferCondition& KeyedLeaf::get_condition() const {
   return item != nullptr ? item->condition : empty_condition;
 }
 
+TimeReport read_time_report(const Leaf& leaf) {
+  if (leaf.kind != EntryKind::checkpoint || std::get<ByteView>(leaf.body).size() <= sizeof(Digest)) return {};
+  return decode_value<TimeReport>(std::get<ByteView>(leaf.body).subspan(sizeof(Digest)));
+}
+
 bool is_stated_duplicate(const Leaf& leaf) {
   const ExecutionResult& result = std::get<TransferBody>(leaf.body).result;
   return result.outcome == Outcome::duplicate && result.detail != 0 &&

@@ -3,6 +3,7 @@
 #include "execution_model/reference_model.h"
 #include "receipt/leaf.h"
 #include "receipt/signed_item.h"
+#include "receipt/time_report.h"
 
 namespace lemark {
 
@@ -28,9 +29,13 @@ struct KeyedLeaf : Leaf {
   bool is_marker = false;
   bool is_hold = false;
   bool is_resume_checkpoint = false;  // Only its frame shows that, so the caller sets it.
+  TimeReport time_report;             // The caller sets it to the read_time_report of its frame's last leaf.
   std::optional<NameKey> message_key;
   std::array<NameKey, max_fingerprint_count> fingerprint_keys{};  // As in IdentityUse.
 };
+
+// Returns an empty report unless `leaf` is a checkpoint with one.
+TimeReport read_time_report(const Leaf& leaf);
 
 // Whether the transfer `leaf` states that it is the duplicate of an earlier entry.
 bool is_stated_duplicate(const Leaf& leaf);

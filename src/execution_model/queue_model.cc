@@ -16,10 +16,17 @@ std::string read_padded_text(ByteReader& reader, size_t byte_count) {
 
 std::string get_payer(std::string_view account) { return std::string(account.substr(0, account.find('/'))); }
 
+NameKey hash_member_name(std::string_view member) {
+  const Digest digest = compute_sha256({to_byte_view(member)});
+  return ByteReader(digest).read_value<NameKey>();
+}
+
 }  // namespace
 
 struct QueueModel::Run {
   Timestamp ledger_time = 0;
+  Timestamp latest_time = 0;  // The later of ledger_time and the clock_time.
+  bool keeps_pauses = false;
   const AccountReader& read_account;
   std::deque<FinalLeaf> leaves;
 
@@ -38,7 +45,7 @@ NameKey QueueModel::compute_payment_key(const TransferFields& fields) {
   return ByteReader(digest).read_value<NameKey>();
 }
 
-// The layouts are in docs/snapshots.md. The payments precede their members.
+// The layouts are in docs/snapshots.md.
 void QueueModel::restore_piece(ByteView piece) {
   ByteReader reader(piece);
   const auto table_number = reader.read_value<uint8_t>();
@@ -58,13 +65,9 @@ void QueueModel::restore_piece(ByteView piece) {
     add_payment(payment);
   }
   while (table_number == 5 && !reader.get_remaining().empty()) {
-    const ByteView key = reader.read_raw(sizeof(NameKey));
+    const auto key = reader.read_value<NameKey>();
     const auto [pause_id, resume_index] = reader.read_value<std::array<uint64_t, 2>>();
-    if (pause_id == 0 || resume_index != 0) continue;
-    for (auto& [name, member] : members_) {
-      const Digest digest = compute_sha256({to_byte_view(name)});
-      if (std::equal(key.begin(), key.end(), digest.begin())) member.pause_id = pause_id;
-    }
+    if (pause_id != 0 && resume_index == 0) pause_ids_[key] = pause_id;
   }
   if (table_number == 6) {
     netting_second_ = reader.read_value<std::array<uint64_t, 2>>()[1];
@@ -125,9 +128,9 @@ ExecutionResult QueueModel::execute_command(const KeyedLeaf& leaf) {
   const TransferFields& fields = leaf.item->fields;
   ByteReader payload(leaf.item->payload);
   if (fields.operation == Operation::resume_payments) {
-    uint64_t& pause_id = members_[std::string(fields.member)].pause_id;
+    const uint64_t pause_id = get_pause_id(fields.member);
     if (pause_id == 0 || pause_id != payload.read_value<uint64_t>()) return {Outcome::payment_not_open};
-    pause_id = 0;
+    pause_ids_.erase(hash_member_name(fields.member));
     return {Outcome::settled};
   }
   const auto target = payments_.find(ByteReader(payload.read_raw(sizeof(Digest))).read_value<NameKey>());
@@ -150,9 +153,24 @@ ExecutionResult QueueModel::execute_command(const KeyedLeaf& leaf) {
   return {.detail = static_cast<int64_t>(payment.index)};
 }
 
+bool QueueModel::has_payments(std::string_view member) const {
+  const auto entry = members_.find(member);
+  return entry != members_.end() && !entry->second.by_end.empty();
+}
+
+uint64_t QueueModel::get_pause_id(std::string_view member) const {
+  if (pause_ids_.empty()) return 0;
+  const auto entry = pause_ids_.find(hash_member_name(member));
+  return entry != pause_ids_.end() ? entry->second : 0;
+}
+
+void QueueModel::pause_member(std::string_view member, uint64_t pause_id) {
+  pause_ids_[hash_member_name(member)] = pause_id;
+}
+
 void QueueModel::pause_members(uint64_t pause_id) {
-  for (auto& [name, member] : members_) {
-    if (!member.by_end.empty()) member.pause_id = pause_id;
+  for (const auto& [name, member] : members_) {
+    if (!member.by_end.empty()) pause_member(name, pause_id);
   }
 }
 
@@ -166,8 +184,8 @@ void QueueModel::end_payment(Run& run, const Payment& payment, Outcome outcome) 
     result = {outcome, ++debtor.sequence, ++creditor.sequence};
   }
   run.leaves.push_back({payment.key, payment.signature_commitment, result});
-  Member& member = members_[get_payer(remove_payment(payment.key).debtor)];
-  if (member.by_end.empty()) member.pause_id = 0;
+  const std::string member = get_payer(remove_payment(payment.key).debtor);
+  if (!run.keeps_pauses && !has_payments(member)) pause_ids_.erase(hash_member_name(member));
 }
 
 bool QueueModel::try_take_step(Run& run, const Member& member) {
@@ -178,13 +196,14 @@ bool QueueModel::try_take_step(Run& run, const Member& member) {
     return true;
   }
   if (const Payment& any = *member.by_end.begin()->second;
-      member.pause_id != 0 && !run.read_account(any.debtor, any.currency).is_blocked)
+      get_pause_id(get_payer(any.debtor)) != 0 && !run.read_account(any.debtor, any.currency).is_blocked)
     return false;
   const Payment* selected = nullptr;
   for (const auto& [account, queue] : member.queues) {
     const Payment& head = *queue.begin()->second;
     if ((selected == nullptr || head.position < selected->position) &&
-        (run.is_blocked(head) || run.get_available(head.debtor, head.currency) >= head.amount_minor))
+        (run.is_blocked(head) || (head.expires_at >= run.latest_time &&
+                                  run.get_available(head.debtor, head.currency) >= head.amount_minor)))
       selected = &head;
   }
   if (selected == nullptr) return false;
@@ -197,14 +216,15 @@ bool QueueModel::try_take_step(Run& run, const Member& member) {
   return true;
 }
 
-std::deque<QueueModel::FinalLeaf> QueueModel::run_scheduler(Timestamp ledger_time,
+std::deque<QueueModel::FinalLeaf> QueueModel::run_scheduler(Timestamp ledger_time, Timestamp clock_time,
+                                                            bool keeps_pauses,
                                                             const AccountReader& read_account) {
-  Run run{ledger_time, read_account};
+  Run run{ledger_time, std::max(ledger_time, clock_time), keeps_pauses, read_account};
   for (bool has_step = true; has_step && run.leaves.size() < limits_.step_count;) {
     has_step = false;
     for (const auto& [name, member] : members_) has_step |= try_take_step(run, member);
   }
-  if (ledger_time / 1'000'000 != netting_second_) run_netting_pass(run);
+  if (run.latest_time / 1'000'000 != netting_second_) run_netting_pass(run);
   return std::move(run.leaves);
 }
 
@@ -218,7 +238,7 @@ void QueueModel::run_netting_pass(Run& run) {
   if (currencies.empty()) return;
   const auto next = currencies.upper_bound(netting_currency_);
   netting_currency_ = next != currencies.end() ? *next : *currencies.begin();
-  netting_second_ = run.ledger_time / 1'000'000;
+  netting_second_ = run.latest_time / 1'000'000;
   std::vector<const Payment*> candidates = list_candidates(run);
   for (const bool drops_by_amount : {false, true}) {
     for (const Payment* payment : drop_candidates(run, candidates, drops_by_amount)) {
@@ -233,7 +253,7 @@ std::vector<const QueueModel::Payment*> QueueModel::list_candidates(const Run& r
   std::vector<std::pair<Queue::const_iterator, Queue::const_iterator>> remainders;
   for (const auto& [name, member] : members_) {
     const auto queue = member.queues.find({netting_currency_, name});
-    if (queue != member.queues.end() && member.pause_id == 0)
+    if (queue != member.queues.end() && get_pause_id(name) == 0)
       remainders.emplace_back(queue->second.begin(), queue->second.end());
   }
   std::vector<const Payment*> candidates;
@@ -247,7 +267,7 @@ std::vector<const QueueModel::Payment*> QueueModel::list_candidates(const Run& r
     for (auto& [next, end] : remainders) {
       if (next == end || candidates.size() == limits_.candidate_count) continue;
       const Payment& payment = *(next++)->second;
-      if (payment.expires_at < run.ledger_time || run.is_blocked(payment) ||
+      if (payment.expires_at < run.latest_time || run.is_blocked(payment) ||
           get_balance(payment.debtor) - debits[payment.debtor] - payment.amount_minor < INT64_MIN ||
           get_balance(payment.creditor) + credits[payment.creditor] + payment.amount_minor > INT64_MAX) {
         next = end;

@@ -47,6 +47,11 @@ class QueueModel {
   bool is_behind_queue(const TransferFields& fields, Priority priority) const;
   Outcome open_payment(const KeyedLeaf& leaf);
   ExecutionResult execute_command(const KeyedLeaf& leaf);
+  bool has_payments(std::string_view member) const;
+  // Returns 0 unless the member is paused.
+  uint64_t get_pause_id(std::string_view member) const;
+  void pause_member(std::string_view member, uint64_t pause_id);
+  // Those with open payments.
   void pause_members(uint64_t pause_id);
 
   struct FinalLeaf {
@@ -54,8 +59,10 @@ class QueueModel {
     Digest signature_commitment{};
     ExecutionResult result;
   };
-  // Changes the accounts, and returns the leaves that the run must have.
-  std::deque<FinalLeaf> run_scheduler(Timestamp ledger_time, const AccountReader& read_account);
+  // Changes the accounts, and returns the leaves that the run must have. Without `keeps_pauses`, a pause ends
+  // with its last payment.
+  std::deque<FinalLeaf> run_scheduler(Timestamp ledger_time, Timestamp clock_time, bool keeps_pauses,
+                                      const AccountReader& read_account);
   static NameKey compute_payment_key(const TransferFields& fields);
 
  private:
@@ -75,7 +82,6 @@ class QueueModel {
   };
   using Queue = std::map<std::pair<Priority, LogIndex>, const Payment*>;
   struct Member {
-    uint64_t pause_id = 0;  // 0 unless it is paused.
     std::map<std::tuple<bool, Timestamp, LogIndex>, const Payment*> by_end;
     std::map<std::pair<std::string, std::string>, Queue> queues;  // By currency and account.
   };
@@ -93,6 +99,7 @@ class QueueModel {
   QueueLimits limits_;
   std::map<NameKey, Payment> payments_;
   std::map<std::string, Member, std::less<>> members_;
+  std::map<NameKey, uint64_t> pause_ids_;  // Of the paused members, by the hash of their names.
   uint64_t netting_second_ = 0;
   std::string netting_currency_;
 };

@@ -13,6 +13,8 @@ namespace lemark::http2 {
 class Connection;
 
 constexpr size_t default_max_message_bytes = size_t{8} << 20;
+// A response can hold the largest link of a configuration.
+constexpr size_t max_response_bytes = size_t{12} << 20;
 
 // One gRPC call, unary or streaming, at either end. Its connection keeps it alive until handle_close.
 //
@@ -128,7 +130,7 @@ class UnaryStream : public Stream {
  public:
   using Callback = std::function<void(const Status& status, ByteView response)>;
 
-  explicit UnaryStream(Callback callback) : callback_(std::move(callback)) {}
+  explicit UnaryStream(Callback callback) : Stream(max_response_bytes), callback_(std::move(callback)) {}
 
  private:
   void handle_message(ByteView message) override { response_ = to_bytes(message); }

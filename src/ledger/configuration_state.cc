@@ -168,6 +168,15 @@ SharedConfigurationState apply_control_entries(const SharedConfigurationState& s
   return next_state;
 }
 
+std::vector<std::string_view> list_resumed_members(const Configuration& previous, const Configuration& next) {
+  std::vector<std::string_view> names;
+  for (const MemberRecord& member : next.members) {
+    const MemberRecord* record = previous.find_member(member.name);
+    if (!member.is_suspended && (record == nullptr || record->is_suspended)) names.push_back(member.name);
+  }
+  return names;
+}
+
 uint64_t get_debit_cap(const Configuration& configuration, std::string_view name, std::string_view currency) {
   const MemberRecord* member = configuration.find_member(name);
   if (member == nullptr) return 0;

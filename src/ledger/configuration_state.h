@@ -53,6 +53,9 @@ void validate_governance(const ConfigurationState& state, const SignedProposal& 
 SharedConfigurationState apply_control_entries(const SharedConfigurationState& state, const FrameInput& input,
                                                const MerkleTree& tree);
 
+// The members that are active in `next`, but not in `previous`. The views point into `next`.
+std::vector<std::string_view> list_resumed_members(const Configuration& previous, const Configuration& next);
+
 // The debit cap of account (name, currency), which is 0 unless it is a settlement account.
 uint64_t get_debit_cap(const Configuration& configuration, std::string_view name, std::string_view currency);
 

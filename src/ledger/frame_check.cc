@@ -66,9 +66,10 @@ SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const Fra
   const FrameOutput output = ledger.execute_frame(
       {header.term, header.ledger_time, frame.control_entries, batches, frame.proposal.has_value(),
        frame.salt_key, lookup ? &*lookup : nullptr, transfers, /*defers_leaves=*/true, frame.version,
-       frame.get_clock_time(), frame.has_resume_checkpoint()});
+       frame.get_clock_time(), frame.has_resume_checkpoint(), frame.time_report});
   const bool results_match =
       output.entry_count == header.entry_count && output.ends_with_checkpoint == frame.proposal.has_value() &&
+      output.time_report == frame.time_report &&
       std::ranges::equal(encode_results(output.results), frame.results.get_view()) &&
       std::ranges::equal(output.scheduled_entries, frame.scheduled_entries, std::ranges::equal,
                          &SharedBytes::get_view, &SharedBytes::get_view);

@@ -38,7 +38,10 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
   end.verify_checksum();
   apply_version();
   end.configuration_state = apply_control_entries(end.configuration_state, input, state.tree);
-  end.time.advance_to(input.ledger_time, get_configuration().duplicate_window_seconds, input.version);
+  output_.time_report.is_step =
+      has_version_5_ && input.time_report.is_step && input.ledger_time > end.time.ledger_time;
+  end.time.advance_to(input.ledger_time, get_configuration().duplicate_window_seconds, input.version,
+                      output_.time_report.is_step);
   for (const ControlEntry& entry : input.control_entries) inspect_control_entry(entry);
   imported_keys_ = end.key_import.apply_import(get_configuration(), input.version, input.control_entries,
                                                !input.batches.empty(), input.ledger_time);
@@ -69,12 +72,24 @@ void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
       changes_.end.time.apply_reset(reset->time);
     if (const auto* epoch = std::get_if<EpochStart>(&proposal.recovery))
       changes_.end.time.apply_recovery(epoch->first_term);
+    else if (has_recovery_ && has_version_5_)
+      changes_.end.time.apply_recovery(Term(UINT64_MAX));
+    if (has_version_5_ && changes_.end.configuration_state->pending) check_resumed_members();
   }
   if (entry.kind != EntryKind::snapshot) return;
   if (const auto attestation = parse_snapshot_entry(entry.body)) {
     verify_snapshot_attestation(get_configuration(), *attestation);
   } else {
     changes_.end.marker_version = entry.body.empty() ? 1 : entry.body.front();
+  }
+}
+
+void FrameExecutor::check_resumed_members() const {
+  const OpenPaymentTable& payments = state_.tables.resident.get_table<OpenPayment>();
+  for (const std::string_view member : list_resumed_members(
+           get_configuration(), changes_.end.configuration_state->pending->next_configuration)) {
+    if (payments.count_payments(member) > 0)
+      throw_error(ErrorCode::invalid_argument, "the change resumes {}, which has open payments", member);
   }
 }
 
@@ -105,11 +120,11 @@ FrameOutput FrameExecutor::execute_entries() {
       state_.tables.store_key(set, key, output_.first_index);
   }
   frame_state_.emplace(get_configuration(), state_.accounts, state_.tables, changes_.movements);
-  output_.ends_with_checkpoint = input_.ends_with_checkpoint;
+  output_.ends_with_checkpoint = input_.ends_with_checkpoint || output_.time_report.is_step;
   if (const Configuration& previous = state_.get_latest().configuration_state->configuration;
       previous.number != get_configuration().number)
-    get_scheduler().apply_configuration(previous, get_configuration());
-  if (has_recovery_) get_scheduler().pause_members(input_.term.get_number());
+    get_scheduler().apply_configuration(previous, get_configuration(), changes_.end.time.retention_horizon);
+  if (has_recovery_) get_scheduler().pause_members(get_configuration());
   execute_transfers();
   schedule_payments();
   if (output_.ends_with_checkpoint) ++output_.entry_count;
@@ -128,7 +143,10 @@ void FrameExecutor::schedule_payments() {
   if (!output_.ends_with_checkpoint) return;
   state_.has_scheduler_backlog = true;
   if (has_control_entry || end.configuration_state->pending || input_.is_resume_checkpoint) return;
-  auto [entries, has_backlog] = get_scheduler().run_scheduler(get_next_index(), input_.salt_key.value());
+  if (has_version_5_) output_.time_report.clock_time = input_.time_report.clock_time;
+  state_.scheduler_clock_time = output_.time_report.clock_time;
+  auto [entries, has_backlog] = get_scheduler().run_scheduler(get_next_index(), input_.salt_key.value(),
+                                                              output_.time_report.clock_time);
   state_.has_scheduler_backlog = has_backlog;
   ++state_.scheduler_run_count;
   output_.entry_count += entries.size();
@@ -406,7 +424,8 @@ FrameContent make_frame_content(const FrameInput& input, const FrameOutput& outp
                        .control_entries = {input.control_entries.begin(), input.control_entries.end()},
                        .salt_key = input.salt_key,
                        .version = input.version,
-                       .scheduled_entries = output.scheduled_entries};
+                       .scheduled_entries = output.scheduled_entries,
+                       .time_report = output.time_report};
   if (output.ends_with_checkpoint) content.proposal.emplace();
   return content;
 }

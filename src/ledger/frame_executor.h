@@ -19,6 +19,8 @@ class FrameExecutor {
   const Configuration& get_configuration() const { return changes_.end.configuration_state->configuration; }
   void apply_version();
   void inspect_control_entry(const ControlEntry& entry);
+  // Throws if the pending change resumes a member whose open payments the scheduler has yet to reject.
+  void check_resumed_members() const;
   void prepare_batches();
   void finish_frame();
   void execute_transfers();
@@ -60,7 +62,8 @@ class FrameExecutor {
         state_.tables, lookup_->stored_keys, {output_.previous_term, output_.first_index - 1}, input_.term};
   }
   PaymentScheduler get_scheduler() {
-    return {frame_state_.value(), state_.accounts, state_.tables, input_.ledger_time};
+    return {frame_state_.value(),       state_.accounts, state_.tables,     changes_.replaced_queues,
+            changes_.end.time.finality, input_.term,     input_.ledger_time};
   }
   // Notes what the frame has changed for the open payments, and runs the scheduler if that is due.
   void schedule_payments();

@@ -40,6 +40,7 @@ struct FrameInput {
   // The frame ends the ledger that a disaster recovery has salvaged. The scheduler does not run in it, since
   // the lost entries may have cancelled any open payment.
   bool is_resume_checkpoint = false;
+  TimeReport time_report;  // Frames below version 5 ignore it.
 };
 
 struct FrameOutput {
@@ -48,9 +49,10 @@ struct FrameOutput {
   size_t entry_count = 0;               // If it is 0, nothing changed.
   LeafList leaves;                      // Empty with FrameInput::defers_leaves.
   std::vector<TransferResult> results;  // One per transfer of every batch.
-  // Also set without FrameInput::ends_with_checkpoint if a result is_stream_advance.
+  // Also set without FrameInput::ends_with_checkpoint if a result is_stream_advance, or for a step.
   bool ends_with_checkpoint = false;
   std::vector<SharedBytes> scheduled_entries;  // As in FrameContent.
+  TimeReport time_report;                      // The parts of the input's that have an effect.
 };
 
 // The executed frame without its results, batches and certificate. Its proposal, if it has one, is zeroed.
@@ -66,6 +68,7 @@ struct SchedulerStatus {
   size_t open_payment_count = 0;
   bool has_backlog = false;  // A hint that the next run has entries.
   uint64_t run_count = 0;    // Since this Ledger was constructed.
+  Timestamp clock_time = 0;  // Of the last run's TimeReport.
 };
 
 struct LedgerState;
@@ -128,6 +131,7 @@ class Ledger {
   LogIndex get_version_5_index() const;
   PreparationBasis get_preparation_basis() const;
   SchedulerStatus get_scheduler_status() const;
+  size_t count_open_payments(std::string_view member) const;
   // False if no entry has opened a payment of `member`.
   bool has_queued_payments(std::string_view member) const;
   // The index of the first entry with this identity, while the reference is retained.

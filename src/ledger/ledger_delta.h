@@ -31,7 +31,7 @@ struct LedgerSummary {
                     self.configuration_state);
   }
   static auto tie_version_4_fields(auto& self) { return std::tie(self.time.confirmed_time, self.key_import); }
-  static auto tie_version_5_fields(auto& self) { return std::tie(self.version_5_index); }
+  static auto tie_version_5_fields(auto& self) { return std::tie(self.version_5_index, self.time.finality); }
 };
 
 struct AccountName {

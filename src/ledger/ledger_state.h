@@ -33,10 +33,9 @@ struct FrameBoundary {
   StateSample sample;
 
   uint64_t sum_fields() const {
-    uint64_t sum =
-        sum_words(last_id.term, last_id.index, time.ledger_time, time.retention_horizon, time.confirmed_time,
-                  account_count, has_version_4, has_control_entry, marker_version, key_import.imported_index,
-                  key_import.target_index, key_import.lost_key_time, version_5_index);
+    uint64_t sum = sum_words(last_id.term, last_id.index, time.sum_fields(), account_count, has_version_4,
+                             has_control_entry, marker_version, key_import.imported_index,
+                             key_import.target_index, key_import.lost_key_time, version_5_index);
     for (const auto& [segment_count, record_count, replaced_count] : savepoints)
       sum += sum_words(segment_count, record_count, replaced_count);
     return sum;
@@ -53,7 +52,8 @@ struct FrameChanges {
   bool is_snapshot_point = false;
   uint8_t manifest_version = 0;  // Of that snapshot.
   std::vector<Movement> movements;
-  TableSnapshot tables;  // Of that snapshot.
+  std::vector<MemberQueue> replaced_queues;  // The records that the frame's pauses have replaced.
+  TableSnapshot tables;                      // Of that snapshot.
   uint64_t movement_checksum = 0;
 
   void update_checksums();
@@ -90,6 +90,7 @@ struct LedgerState {
   // As in SchedulerStatus. They affect no result.
   bool has_scheduler_backlog = false;
   uint64_t scheduler_run_count = 0;
+  Timestamp scheduler_clock_time = 0;
   MerkleTree tree;
   FrameBoundary committed;
   std::deque<FrameChanges> uncommitted;

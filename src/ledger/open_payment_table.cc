@@ -162,7 +162,8 @@ bool OpenPaymentTable::can_end_head(AccountId account, const AccountQueue& queue
   const Account& debtor = accounts.get_account(account);
   if (accounts.is_blocked(debtor) || accounts.is_blocked(accounts.get_account(queue.creditor_id)))
     return true;
-  if (WideAmount{debtor.current.balance_minor} + debtor.debit_cap_minor < queue.amount_minor) return false;
+  const WideAmount balance_minor = WideAmount{debtor.current.balance_minor} - queue.amount_minor;
+  if (balance_minor + debtor.debit_cap_minor < 0 || balance_minor < INT64_MIN) return false;
   if (queue.expires_at >= clock_time) return true;
   max_held_expiry_ = std::max(max_held_expiry_, queue.expires_at);
   return false;

@@ -6,9 +6,16 @@
 namespace lemark {
 namespace {
 
+const MemberQueue* find_queue_before_uncommitted_pauses(LedgerState& state, const RecordKey& key) {
+  for (const FrameChanges& changes : state.uncommitted) {
+    const auto queue = std::ranges::find(changes.replaced_queues, key, &MemberQueue::key);
+    if (queue != changes.replaced_queues.end()) return &*queue;
+  }
+  return state.tables.resident.get_table<MemberQueue>().find_record(key);
+}
+
 uint64_t get_committed_pause_id(LedgerState& state, std::string_view member) {
-  const MemberQueue* queue =
-      state.tables.resident.get_table<MemberQueue>().find_record(compute_queue_key(member));
+  const MemberQueue* queue = find_queue_before_uncommitted_pauses(state, compute_queue_key(member));
   return queue != nullptr && queue->is_paused_at(state.committed.last_id.index) ? queue->pause_id : 0;
 }
 
@@ -21,7 +28,11 @@ PaymentState get_payment_state(const OpenPayment& payment, uint64_t pause_id) {
 
 SchedulerStatus Ledger::get_scheduler_status() const {
   return {state_->tables.resident.get_table<OpenPayment>().count_payments(), state_->has_scheduler_backlog,
-          state_->scheduler_run_count};
+          state_->scheduler_run_count, state_->scheduler_clock_time};
+}
+
+size_t Ledger::count_open_payments(std::string_view member) const {
+  return state_->tables.resident.get_table<OpenPayment>().count_payments(member);
 }
 
 bool Ledger::has_queued_payments(std::string_view member) const {

@@ -3,6 +3,15 @@
 #include "common/codec.h"
 
 namespace lemark {
+namespace {
+
+// A term's number is about the time of the last disaster recovery in milliseconds, which is below 2^42. So
+// the result differs from the ID of each earlier pause, also on a branch that a recovery has discarded.
+uint64_t compute_renewed_pause_id(Term term, LogIndex index) {
+  return term.get_number() + ((index % ((1U << 22) - 1) + 1) << 42);
+}
+
+}  // namespace
 
 TransferFields get_transfer_fields(const OpenPayment& payment) {
   return {payment.get_member(),
@@ -24,6 +33,9 @@ ExecutionResult PaymentScheduler::enter_payment(const PreparedTransfer& transfer
       accounts_.find_account(fields.debtor_account.hash, fields.debtor_account.name, fields.currency);
   if (const OpenPaymentTable::Queue* queue = payments_.find_queue(debtor_id))
     fields.is_behind_queue = queue->begin()->first.first <= std::min(priority, Priority::high);
+  const bool may_be_lost =
+      has_version_5_recovery() && item.fields.created_at <= finality_.max_lost_created_at;
+  fields.is_behind_queue |= may_be_lost || (has_version_5_recovery() && is_paused(fields.member));
   const ExecutionResult result = execute_operation(state_, fields);
   if (result.outcome != Outcome::insufficient_funds) return result;
 
@@ -50,7 +62,9 @@ ExecutionResult PaymentScheduler::enter_payment(const PreparedTransfer& transfer
   if (payments_.count_payments(fields.member) >= tables_.limits.open_payment_count ||
       payment.exceeds_max_lifetime() || payments_.find_record(payment.key) != nullptr)
     return {Outcome::queue_limit_reached};
-  if (payments_.count_payments(fields.member) == 0) {
+  if (may_be_lost) {
+    pause_member(fields.member, compute_renewed_pause_id(term_, index));
+  } else if (payments_.count_payments(fields.member) == 0) {
     const RecordKey queue_key = compute_queue_key(fields.member);
     if (member_queues_.find_record(queue_key) == nullptr) member_queues_.store_record({queue_key});
   }
@@ -60,10 +74,23 @@ ExecutionResult PaymentScheduler::enter_payment(const PreparedTransfer& transfer
 
 ExecutionResult PaymentScheduler::resume_member(const OperationFields& command) {
   payments_.activate_member(command.member);
-  return execute_operation(state_, command);
+  const ExecutionResult result = execute_operation(state_, command);
+  // The time of a recovery can be that of a slow clock. A member's command shows that of a second one.
+  if (result.outcome == Outcome::settled && std::exchange(finality_.awaits_resumption, false))
+    finality_.max_lost_created_at = std::max(finality_.max_lost_created_at, ledger_time_);
+  return result;
 }
 
-void PaymentScheduler::apply_configuration(const Configuration& previous, const Configuration& next) {
+void PaymentScheduler::apply_configuration(const Configuration& previous, const Configuration& next,
+                                           Timestamp retention_horizon) {
+  // The lost entries may have had the same change, and then payments of these members.
+  if (has_version_5_recovery() && finality_.max_lost_created_at >= retention_horizon &&
+      next.rules_version >= queue_rules_version) {
+    for (const MemberRecord& member : next.members) {
+      if (previous.rules_version < queue_rules_version || previous.find_member(member.name) == nullptr)
+        pause_member(member.name, term_.get_number());
+    }
+  }
   const auto has_same_state = [](const MemberRecord& first, const MemberRecord& second) {
     return first.name == second.name && first.is_suspended == second.is_suspended;
   };
@@ -73,9 +100,20 @@ void PaymentScheduler::apply_configuration(const Configuration& previous, const 
   payments_.mark_all_accounts();
 }
 
-void PaymentScheduler::pause_members(uint64_t pause_id) {
+void PaymentScheduler::pause_members(const Configuration& configuration) {
+  const uint64_t pause_id = term_.get_number();
+  if (has_version_5_recovery() && configuration.rules_version >= queue_rules_version) {
+    for (const MemberRecord& member : configuration.members) pause_member(member.name, pause_id);
+  }
   for (auto member = payments_.find_next_member({}); member; member = payments_.find_next_member(*member))
-    member_queues_.store_record({compute_queue_key(*member), pause_id});
+    pause_member(*member, pause_id);
+}
+
+void PaymentScheduler::pause_member(std::string_view member, uint64_t pause_id) {
+  const RecordKey key = compute_queue_key(member);
+  const MemberQueue* previous = member_queues_.find_record(key);
+  replaced_queues_.push_back(previous != nullptr ? *previous : MemberQueue{key});
+  member_queues_.store_record({key, pause_id});
 }
 
 bool PaymentScheduler::is_paused(std::string_view member) const {
@@ -83,11 +121,13 @@ bool PaymentScheduler::is_paused(std::string_view member) const {
   return queue != nullptr && queue->is_paused_at();
 }
 
-PaymentScheduler::Run PaymentScheduler::run_scheduler(LogIndex first_index, const SaltKey& salt_key) && {
+PaymentScheduler::Run PaymentScheduler::run_scheduler(LogIndex first_index, const SaltKey& salt_key,
+                                                      Timestamp clock_time) && {
+  clock_time_ = clock_time;
   first_index_ = first_index;
   salt_key_ = salt_key;
   payments_.activate_members_with_ended_payments(ledger_time_);
-  payments_.update_marked_heads(accounts_, 0);
+  payments_.update_marked_heads(accounts_, clock_time_);
   // A round is never cut short, so each member has a step in each run, and no cursor is needed.
   do {
     run_.has_backlog = false;
@@ -95,7 +135,7 @@ PaymentScheduler::Run PaymentScheduler::run_scheduler(LogIndex first_index, cons
          member = payments_.find_next_active_member(*member)) {
       if (try_take_step(*member)) {
         run_.has_backlog = true;
-        payments_.update_marked_heads(accounts_, 0);
+        payments_.update_marked_heads(accounts_, clock_time_);
       } else {
         payments_.deactivate_member(*member);
       }
@@ -110,7 +150,7 @@ bool PaymentScheduler::try_take_step(std::string_view member) {
     end_payment(*payment, {payment->cancelled_flag != 0 ? Outcome::cancelled : Outcome::insufficient_funds});
     return true;
   }
-  const OpenPayment* head = payments_.find_marked_head(member, accounts_, 0);
+  const OpenPayment* head = payments_.find_marked_head(member, accounts_, clock_time_);
   // A suspended member can neither cancel nor resume, so its payments are rejected despite a pause.
   if (head == nullptr || (is_paused(member) && !is_blocked(head->debtor_id))) return false;
   const ExecutionResult result = settle_payment(*head);
@@ -136,7 +176,8 @@ void PaymentScheduler::run_netting_pass() {
   ResidentTable<NettingCursor>& cursors = tables_.resident.get_table<NettingCursor>();
   const NettingCursor* stored_cursor = cursors.find_record(0);
   const NettingCursor cursor = stored_cursor != nullptr ? *stored_cursor : NettingCursor();
-  const auto second = static_cast<uint64_t>(Duration(ledger_time_) / std::chrono::seconds(1));
+  const auto second =
+      static_cast<uint64_t>(Duration(std::max(ledger_time_, clock_time_)) / std::chrono::seconds(1));
   if (second == cursor.second) return;
   // No member's name starts with '~'.
   const auto next_queue = queues.upper_bound({std::string(cursor.currency.get_view()), "~"});
@@ -185,7 +226,7 @@ std::vector<NettingAccount> PaymentScheduler::collect_candidates(const std::stri
     const auto [debtor, next, end] = readers.front();
     const OpenPayment& payment = payments_.get_record(next->second);
     const size_t creditor = find_or_add_account(payment.creditor_id);
-    if (payment.has_ended_by(ledger_time_) || is_blocked(payment.creditor_id) ||
+    if (payment.has_ended_by(std::max(ledger_time_, clock_time_)) || is_blocked(payment.creditor_id) ||
         balance_ranges[debtor].first - payment.amount_minor < INT64_MIN ||
         balance_ranges[creditor].second + payment.amount_minor > INT64_MAX)
       continue;
@@ -206,8 +247,9 @@ void PaymentScheduler::end_payment(OpenPayment payment, const ExecutionResult& r
   run_.entries.emplace_back(encode_fields(body));
   payments_.erase_record(payment.key);
   if (result.outcome == Outcome::settled) payments_.mark_account(payment.creditor_id);
-  // A pause ends with its last payment, so that it does not hold back the payments of a later day.
-  if (payments_.count_payments(body.fields.member) == 0 && is_paused(body.fields.member)) {
+  // A pause of format version 4 ends with its last payment.
+  if (!has_version_5_recovery() && payments_.count_payments(body.fields.member) == 0 &&
+      is_paused(body.fields.member)) {
     MemberQueue queue = *member_queues_.find_record(compute_queue_key(body.fields.member));
     queue.resume_index = index;
     member_queues_.store_record(queue);

@@ -57,7 +57,7 @@ StateReport Ledger::report_committed_state() const {
           compute_digest(*state_, state_->committed, sample, read_account)};
 }
 
-Timestamp Ledger::report_committed_horizon() const { return state_->committed.time.get_final_horizon(); }
+Timestamp Ledger::report_committed_horizon() const { return state_->committed.time.get_expiry_horizon(); }
 
 bool Ledger::has_committed_account(LogIndex commit_index, std::string_view name, std::string_view currency,
                                    const std::optional<AccountState>& expected) const {

@@ -7,7 +7,7 @@ namespace lemark {
 // The input that postpones a timeout. It sets the rate below which a sender counts as silent.
 constexpr uint64_t min_progress_bytes = 4096;
 // The input from one sender that may postpone a timeout without a result: a whole window and one more frame.
-constexpr uint64_t max_unproductive_bytes = uint64_t{20} << 20;
+constexpr uint64_t max_unproductive_bytes = uint64_t{23} << 20;
 
 // Observes the messages that are still arriving on the frames and bulk channels, so that timeouts can count
 // bytes. The sender controls these results, so every caller must limit how long it relies on them.

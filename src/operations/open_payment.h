@@ -57,12 +57,12 @@ struct OpenPayment {
   bool exceeds_max_lifetime() const { return expires_at > opened_at + max_payment_lifetime.count(); }
 };
 
-// A member has one from its first open payment on.
+// A member has one from its first open payment or pause on.
 struct MemberQueue {
   static constexpr TableNumber table_number = 5;
 
   RecordKey key;              // compute_queue_key of the member.
-  uint64_t pause_id = 0;      // The term of the last disaster recovery that paused its payments, or 0.
+  uint64_t pause_id = 0;      // Of its last pause, or 0.
   LogIndex resume_index = 0;  // The entry that ended that pause, or 0.
 
   bool is_paused_at(LogIndex index = UINT64_MAX) const {

@@ -77,15 +77,21 @@ bool FrameLog::can_activate_version_5() const {
 FormatVersion FrameLog::select_frame_version(std::span<const ControlEntry> entries) const {
   if (std::ranges::count(entries, EntryKind::key_import, &ControlEntry::kind) > 0) return format_version_4;
   if (ledger_.get_version_5_index() != 0 || can_activate_version_5()) return format_version_5;
-  if (ledger_.get_tree().get_size() > 1) return std::max(min_peer_protocol_version, get_log_format_version());
-  // A replica that has not connected has no data to upgrade, so it does not hold a new ledger at an older
-  // version.
+  // A governance entry follows a term start only in the first frame of a disaster recovery.
+  const bool is_recovery = entries.size() > 1 && entries[0].kind == EntryKind::term_start &&
+                           entries[1].kind == EntryKind::governance;
+  const FormatVersion log_version = std::max(min_peer_protocol_version, get_log_format_version());
+  const bool is_founding =
+      ledger_.get_tree().get_size() == 1 || (is_recovery && get_format_version() == format_version_4);
+  if (!is_founding) return log_version;
+  // A replica that has not connected has no data to upgrade, so it does not hold a new or recovered ledger at
+  // an older version.
   FormatVersion founding_version = max_format_version;
   for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
     if (const FormatVersion version = runtime_.environment.get_announced_version(replica.id); version != 0)
       founding_version = std::min(founding_version, version);
   }
-  return founding_version;
+  return is_recovery ? std::max(founding_version, log_version) : founding_version;
 }
 
 void FrameLog::handle_term_start(const ElectionCertificate& election, Timestamp ledger_time) {
@@ -107,7 +113,8 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
                    .lookup = preparation.lookup ? &*preparation.lookup : nullptr,
                    .prepared = preparation.transfers,
                    .defers_leaves = true,
-                   .clock_time = draft.clock_time};
+                   .clock_time = draft.clock_time,
+                   .time_report = draft.time_report};
   input.version = select_frame_version(draft.control_entries);
   input.salt_key = draw_salt_key(runtime_.environment);
   std::vector<ClockReading> clock_readings = clock_readings_.collect_readings(input.ledger_time);

@@ -34,6 +34,7 @@ struct FrameDraft {
   SharedBytes compressed_batches;
   Timestamp ledger_time = 0;
   Timestamp clock_time = 0;  // See FrameInput.
+  TimeReport time_report;
   bool ends_with_checkpoint = false;
   std::vector<SubmissionId> submission_ids;  // Empty, or one per batch.
 };

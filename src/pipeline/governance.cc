@@ -4,10 +4,43 @@
 
 #include "common/codec.h"
 #include "receipt/frozen_keys.h"
+#include "receipt/recovery.h"
 #include "receipt/shortcut.h"
 #include "receipt/weak_keys.h"
 
 namespace lemark {
+namespace {
+
+// With the other records, the link then fits the 8 MiB that a client of release 1.3.0 receives.
+constexpr size_t max_member_list_bytes = size_t{4} << 20;
+constexpr size_t max_proposal_bytes = max_regular_frame_bytes - (size_t{64} << 10);
+
+// A ledger whose members already exceed their limit can still be governed.
+void validate_proposal_size(const Configuration& current, const SignedProposal& signed_proposal) {
+  const size_t proposal_bytes = encode_fields(signed_proposal).size();
+  if (proposal_bytes <= max_member_list_bytes) return;
+  if (proposal_bytes > max_proposal_bytes) {
+    throw_error(ErrorCode::invalid_argument, "the signed proposal has {} bytes, and the limit is {}",
+                proposal_bytes, max_proposal_bytes);
+  }
+  const size_t member_bytes = encode_fields(signed_proposal.proposal.configuration.members).size();
+  if (member_bytes > max_member_list_bytes && member_bytes > encode_fields(current.members).size()) {
+    throw_error(ErrorCode::invalid_argument,
+                "the members and their debit caps would take {} bytes, and the limit is {}; add fewer "
+                "members or currencies",
+                member_bytes, max_member_list_bytes);
+  }
+}
+
+// Release 1.2.0 answers `expired` while ledger time is ahead, but none of its replicas runs after a recovery
+// with a first_term. A reset below version 4 revives no transfer that is dated before its own time.
+bool follows_recovery_of_this_release(const ConfigurationHistory& history, const TimeReset& reset) {
+  const std::vector<Recovery> recoveries = list_recoveries(history);
+  return !recoveries.empty() && recoveries.back().first_term &&
+         reset.time / 1000 >= recoveries.back().first_term->get_number();
+}
+
+}  // namespace
 
 // Transfers wait for the change, so it begins only if it can finish at once. The limit of the lag exceeds
 // every usable round trip, and equals that from which a follower reports a lag.
@@ -35,16 +68,26 @@ void Governance::check_readiness(const Configuration& next) const {
 
 void Governance::validate_change(const SignedProposal& signed_proposal) const {
   const ConfigurationState& state = *ledger_.get_configuration_state();
+  validate_proposal_size(state.configuration, signed_proposal);
   validate_governance(state, signed_proposal);
-  if (std::holds_alternative<TimeReset>(signed_proposal.proposal.recovery) &&
-      ledger_.get_time_state().confirmed_time == 0) {
+  if (const auto* reset = std::get_if<TimeReset>(&signed_proposal.proposal.recovery);
+      reset != nullptr && ledger_.get_time_state().confirmed_time == 0 &&
+      !follows_recovery_of_this_release(state.history, *reset)) {
     throw_error(
         ErrorCode::invalid_argument,
         "a reset of ledger time needs format version 4, which is not activated while that time is ahead; "
-        "reset it under release 1.2.0, and upgrade afterwards");
+        "reset it under release 1.2.0, and upgrade afterwards, or after a disaster recovery, to a time that "
+        "follows it");
   }
   reject_weak_keys(signed_proposal.proposal.configuration, state.configuration);
   reject_frozen_keys(state.history, signed_proposal.proposal.configuration);
+  for (const std::string_view member :
+       list_resumed_members(state.configuration, signed_proposal.proposal.configuration)) {
+    if (const size_t count = ledger_.count_open_payments(member); count > 0) {
+      throw_error(ErrorCode::overloaded, "{} is resumed only once its {} open payments are rejected; retry",
+                  member, count);
+    }
+  }
 }
 
 bool Governance::is_proposal_valid(const SignedProposal& signed_proposal) const {

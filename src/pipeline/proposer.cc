@@ -116,6 +116,7 @@ std::shared_ptr<const std::vector<TransferResult>> Proposer::append_draft(
   const FrameTimes times = leadership_.select_frame_times(member_times);
   draft.ledger_time = times.ledger_time;
   draft.clock_time = times.clock_time;
+  draft.time_report = times.time_report;
   if (draft.ends_with_checkpoint)
     next_checkpoint_time_ = runtime_.get_time() + runtime_.batching_interval.get_interval();
   return frame_log_.append_frame(std::move(draft));

@@ -59,9 +59,21 @@ FrameTimes Leadership::select_frame_times(std::span<const MemberTime> member_tim
   update_ledger_clock(now);
   const VoterTimes voters = get_voter_times();
   const uint64_t window_seconds = ledger_.get_configuration()->duplicate_window_seconds;
-  const Timestamp time = can_clocks_set_first_time(now)
-                             ? voters.majority_time
-                             : ledger_clock_.select_frame_time(voters, member_times, window_seconds, now);
+  Timestamp time = can_clocks_set_first_time(now)
+                       ? voters.majority_time
+                       : ledger_clock_.select_frame_time(voters, member_times, window_seconds, now);
+  const bool has_time = get_reference_time() != 0;
+  const Timestamp expected_time = ledger_clock_.get_expected_time(voters, window_seconds, now);
+  Timestamp elapsed_time = 0;  // Set if the clocks may have stepped back.
+  if (has_time && voters.majority_time != 0 &&
+      voters.majority_time + max_clock_skew.count() < expected_time &&
+      ledger_.get_scheduler_status().open_payment_count > 0) {
+    const int margin = ledger_clock_.count_last_votes(voters.majority_time, expected_time, now);
+    if (margin >= 0) elapsed_time = expected_time;
+    // Open payments ask for the later time as a transfer does, unless that would confirm a jump.
+    if (margin > 0 && member_times.empty() && ledger_.get_time_state().confirmed_time == ledger_.get_time())
+      time = expected_time;
+  }
   if (time + max_clock_skew.count() < voters.majority_time)
     runtime_.environment.increment_counter("clock_step_ignored");
   idle_checkpoint_time_ = runtime_.get_time() + idle_checkpoint_interval;
@@ -72,7 +84,13 @@ FrameTimes Leadership::select_frame_times(std::span<const MemberTime> member_tim
   const Timestamp ledger_time = may_advance ? time : 0;
   const Timestamp clock_time =
       std::max(time, voters.majority_time != 0 ? voters.majority_time : ledger_clock_.get_own_time(now));
-  return {ledger_time, clock_time > std::max(ledger_time, ledger_.get_time()) ? clock_time : 0};
+  const auto keep_if_later = [&](Timestamp candidate) {
+    return candidate > std::max(ledger_time, ledger_.get_time()) ? candidate : 0;
+  };
+  return {ledger_time,
+          keep_if_later(clock_time),
+          {keep_if_later(std::max(clock_time, elapsed_time)),
+           has_time && ledger_time > expected_time + max_clock_skew.count()}};
 }
 
 // Only a ledger's first frame can take its time from the clocks alone. If they disagree then, a later

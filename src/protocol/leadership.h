@@ -19,6 +19,7 @@ namespace lemark {
 struct FrameTimes {
   Timestamp ledger_time = 0;  // 0 if ledger time must not advance.
   Timestamp clock_time = 0;   // See FrameInput.
+  TimeReport time_report;
 };
 
 // The leader's view of its followers: heartbeats, check-quorum, ledger time, relays and handover.

@@ -24,6 +24,12 @@ int cast_vote(Timestamp time, Timestamp earlier_time, Timestamp later_time) {
   return time + radius >= earlier_time ? -1 : 0;
 }
 
+// A forward error of up to this size expires no new transfer.
+Timestamp compute_harmless_lead(uint64_t duplicate_window_seconds) {
+  return std::min(duplicate_window_seconds, max_timestamp / microseconds_per_second) *
+         microseconds_per_second / 2;
+}
+
 }  // namespace
 
 Duration LedgerClock::get_elapsed_time(Duration now) const {
@@ -68,15 +74,37 @@ Timestamp LedgerClock::get_max_frame_time(Timestamp wall_time, Duration now) con
 
 void LedgerClock::record_member_times(std::span<const MemberTime> member_times) {
   for (const auto& [member, time] : member_times) members_[member] = {time, elapsed_time_};
+  if (!member_times.empty()) last_vote_time_ = elapsed_time_;
+}
+
+Timestamp LedgerClock::get_expected_time(const VoterTimes& voters, uint64_t duplicate_window_seconds,
+                                         Duration now) const {
+  const Timestamp own_time = get_own_time(now);
+  const Timestamp expected_time = ledger_.extrapolate_to(get_elapsed_time(now));
+  // Only the own clock shows how long this replica was down or paused.
+  if (own_time > expected_time + compute_harmless_lead(duplicate_window_seconds)) return expected_time;
+  return std::max(expected_time, std::min(own_time, voters.majority_time));
+}
+
+int LedgerClock::count_votes(Timestamp earlier_time, Timestamp later_time, Duration start_time,
+                             Duration now) const {
+  const Duration elapsed_time = get_elapsed_time(now);
+  int margin = 0;
+  for (const auto& [name, member] : members_) {
+    if (member.elapsed_time >= start_time)
+      margin += cast_vote(member.extrapolate_to(elapsed_time), earlier_time, later_time);
+  }
+  return margin;
+}
+
+int LedgerClock::count_last_votes(Timestamp earlier_time, Timestamp later_time, Duration now) const {
+  return count_votes(earlier_time, later_time, last_vote_time_ - member_activity_timeout, now);
 }
 
 Timestamp LedgerClock::select_frame_time(const VoterTimes& voters, std::span<const MemberTime> member_times,
                                          uint64_t duplicate_window_seconds, Duration now) {
   record_member_times(member_times);
-  // A forward error of up to this size expires no new transfer.
-  const Timestamp harmless_lead =
-      std::min(duplicate_window_seconds, max_timestamp / microseconds_per_second) * microseconds_per_second /
-      2;
+  const Timestamp harmless_lead = compute_harmless_lead(duplicate_window_seconds);
   if (committed_time_ == 0) {
     // confirmed_time starts at the first time, so no reset can correct it. The minimum of max_age admits a
     // transfer that has waited for a leader for longer than a short duplicate window.
@@ -87,13 +115,8 @@ Timestamp LedgerClock::select_frame_time(const VoterTimes& voters, std::span<con
     };
     return std::ranges::any_of(member_times, confirms_clocks) ? voters.majority_time : 0;
   }
-  const Duration elapsed_time = get_elapsed_time(now);
   const Timestamp own_time = get_own_time(now);
-  Timestamp expected_time = ledger_.extrapolate_to(elapsed_time);
-  // Only the own clock shows how long this replica was down or paused.
-  if (own_time <= expected_time + harmless_lead)
-    expected_time = std::max(expected_time, std::min(own_time, voters.majority_time));
-
+  const Timestamp expected_time = get_expected_time(voters, duplicate_window_seconds, now);
   const Timestamp earlier_time = std::min(expected_time, voters.majority_time);
   const Timestamp later_time = std::max(expected_time, voters.majority_time);
   if (Duration(later_time - earlier_time) <= max_clock_skew) return voters.majority_time;
@@ -103,11 +126,7 @@ Timestamp LedgerClock::select_frame_time(const VoterTimes& voters, std::span<con
     return cast_vote(member.time, earlier_time, later_time) > 0;
   };
   if (std::ranges::none_of(member_times, needs_later_time)) return earlier_time;
-  int margin = 0;
-  for (const auto& [name, member] : members_) {
-    if (elapsed_time - member.elapsed_time <= member_activity_timeout)
-      margin += cast_vote(member.extrapolate_to(elapsed_time), earlier_time, later_time);
-  }
+  int margin = count_votes(earlier_time, later_time, get_elapsed_time(now) - member_activity_timeout, now);
   // An outage advances every clock. So this replica's vote opposes a jump that only governors could undo, if
   // neither its own time nor some voter's clock has made it.
   if (voters.majority_time > expected_time + harmless_lead &&

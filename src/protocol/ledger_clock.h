@@ -40,6 +40,11 @@ class LedgerClock {
   // Returns the time for a frame with `member_times`, or 0 if the frame must not advance ledger time.
   Timestamp select_frame_time(const VoterTimes& voters, std::span<const MemberTime> member_times,
                               uint64_t duplicate_window_seconds, Duration now);
+  // Returns the time that has elapsed since the last commit, added to its ledger time.
+  Timestamp get_expected_time(const VoterTimes& voters, uint64_t duplicate_window_seconds,
+                              Duration now) const;
+  // The votes for `later_time`, minus those for `earlier_time`, of the members that were active last.
+  int count_last_votes(Timestamp earlier_time, Timestamp later_time, Duration now) const;
 
  private:
   struct Observation {
@@ -51,6 +56,8 @@ class LedgerClock {
 
   // Since the start, with short pauses, and without jumps of the monotonic clock.
   Duration get_elapsed_time(Duration now) const;
+  // Of the members that have been active since the elapsed time `start_time`.
+  int count_votes(Timestamp earlier_time, Timestamp later_time, Duration start_time, Duration now) const;
 
   Duration last_observation_time_;
   Timestamp last_wall_time_;
@@ -60,6 +67,7 @@ class LedgerClock {
   Observation signed_clocks_;
   Observation ledger_;  // The committed time that extrapolates to the latest time.
   std::unordered_map<std::string, Observation> members_;  // The last MemberTime of each.
+  Duration last_vote_time_{};                             // The latest elapsed_time in members_.
 };
 
 }  // namespace lemark

@@ -17,8 +17,8 @@ constexpr FormatVersion salted_format_version = 2;
 constexpr FormatVersion guarded_format_version = 3;
 // Batches have conditions and streams, and execution keeps permanent keys (docs/execution.md).
 constexpr FormatVersion format_version_4 = 4;
-// Frames have the layout of version 4, and batches stay at version 4. It follows the last key import, and
-// changes rules of execution (docs/execution.md).
+// Frames have a TimeReport, and batches stay at version 4. It follows the last key import, and changes rules
+// of execution (docs/execution.md).
 constexpr FormatVersion format_version_5 = 5;
 constexpr FormatVersion max_format_version = format_version_5;
 

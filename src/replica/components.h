@@ -215,7 +215,7 @@ struct ReplicaComponents final {
   ForwardingInbox forwarding_inbox{runtime, messenger, admission};
   FeedPublisher feed_publisher{runtime, consensus, frame_log, receipt_lookup, answer_gate};
   LedgerTimeMonitor ledger_time_monitor{runtime, ledger, ledger_clock, leader_monitor, frame_log};
-  SchedulerMonitor scheduler_monitor{runtime, ledger, leader_monitor};
+  SchedulerMonitor scheduler_monitor{runtime, ledger, ledger_clock, leader_monitor};
   WorkMonitor work_monitor{runtime, status.work, *this};
 };
 

@@ -13,8 +13,8 @@ class ExpiryGuard {
  public:
   ExpiryGuard(Runtime& runtime, const Ledger& ledger) : runtime_(runtime), ledger_(ledger) {}
 
-  // Returns the error that the transfer gets instead, if a reset could still let it execute, or its key can
-  // be lost. Call it before the search that shows the transfer's absence.
+  // Returns the error that the transfer gets instead, if a reset or a disaster recovery could still let it
+  // execute, or its key can be lost. Call it before the search that shows the transfer's absence.
   std::optional<Error> find_early_expiry_error(Timestamp created_at) const {
     const KeyImportProgress& key_import = ledger_.get_committed_key_import();
     if (key_import.lacks_keys() && created_at <= key_import.lost_key_time + max_clock_skew.count()) {
@@ -27,10 +27,11 @@ class ExpiryGuard {
     const bool is_horizon_final =
         time.confirmed_time != 0 ||
         time.ledger_time <= runtime_.environment.get_wall_time() + max_clock_skew.count();
-    if (is_horizon_final && created_at < time.get_final_horizon()) return std::nullopt;
+    if (is_horizon_final && created_at < time.get_expiry_horizon()) return std::nullopt;
     return Error(ErrorCode::unavailable,
                  "created_at precedes the duplicate window, but only since a jump of ledger time that "
-                 "governors can still reset; check the clocks and retry");
+                 "a reset or a disaster recovery can still undo; check the clocks and retry, and do not pay "
+                 "it under another reference");
   }
 
  private:

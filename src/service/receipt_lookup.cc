@@ -109,7 +109,7 @@ void ReceiptLookup::search_history(std::string_view party, ReferenceSearch searc
                                    Callback<std::optional<ReceiptRange>> callback) {
   const Timestamp created_at = search.created_at.max_time;
   const Timestamp horizon = ledger_.report_committed_horizon();
-  // A reset of ledger time can end an absence between the two horizons, so it is not confirmed.
+  // A reset or a disaster recovery can end an absence between the two horizons, so it is not confirmed.
   const bool is_reversible =
       created_at >= horizon && created_at < ledger_.get_committed_time_state().retention_horizon;
   const uint64_t reference = compute_trace_reference(search.member, search.reference, created_at);

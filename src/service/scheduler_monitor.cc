@@ -7,7 +7,12 @@ namespace lemark {
 void SchedulerMonitor::handle_tick() {
   const SchedulerStatus status = ledger_.get_scheduler_status();
   const ReplicaId leader = leader_monitor_.get_leader();
-  const bool has_progressed = leader != leader_ || status.run_count != run_count_;
+  // The leader's elapsed time can lead this replica's by a commit's delay.
+  const Timestamp max_clock_time =
+      max_clock_skew.count() + ledger_clock_.get_max_frame_time(runtime_.environment.get_wall_time(),
+                                                                runtime_.environment.get_monotonic_time());
+  const bool has_progressed =
+      leader != leader_ || (status.run_count != run_count_ && status.clock_time <= max_clock_time);
   leader_ = leader;
   run_count_ = status.run_count;
   // A correct leader appends nothing while disks are full, or until a configuration change has committed.

@@ -34,10 +34,18 @@ bool WindowHistory::is_conflicting_use(const Leaf& use, Timestamp created_at) co
   Timestamp horizon = 0;
   for (const Change& change : std::span(changes_).subspan(1)) {
     if (change.index > use.id.index) break;
+    const Timestamp earlier_horizon = horizon;
     if (change.window_length > length || change.reset_time)
       horizon = std::max(horizon, compute_window_start(change.ledger_time.value_or(use.ledger_time), length));
     const ChangeTimes times = change.times.value_or(ChangeTimes{});
-    if (change.reset_time) horizon = std::min(horizon, std::max(*change.reset_time, times.next_time));
+    if (change.reset_time && (times.has_version_5 || !change.times)) {
+      // An upper bound of the final horizon, which is exact unless the window has grown during a jump.
+      // Without `times`, it is a lower bound for every version.
+      horizon = std::min(horizon, std::max(compute_window_start(times.next_time, length),
+                                           std::min(earlier_horizon, times.next_time)));
+    } else if (change.reset_time) {
+      horizon = std::min(horizon, std::max(*change.reset_time, times.next_time));
+    }
     horizon = std::max(horizon, compute_window_start(times.last_pending_time, length));
     length = change.window_length;
   }
@@ -75,6 +83,7 @@ ChangeTimes read_change_times(const History& history, LogIndex governance_index)
   ChangeTimes times;
   for (LogIndex index = governance_index;;) {
     for (const SharedFrame& frame : history.read_frames(index)) {
+      if (index == governance_index) times.has_version_5 = frame->version >= format_version_5;
       if (index > governance_index) {
         if (times.last_pending_time == 0 && frame->version >= format_version_4)
           times.next_time = frame->header.ledger_time;

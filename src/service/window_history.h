@@ -13,6 +13,7 @@ struct ChangeTimes {
   Timestamp next_time = 0;
   // Of the last frame before that of the configuration entry, or 0 if there is none between them.
   Timestamp last_pending_time = 0;
+  bool has_version_5 = false;  // Of the governance entry's frame.
 };
 
 // The duplicate windows and resets of ledger time so far, from which follows what the ledger retained at any

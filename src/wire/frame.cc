@@ -53,6 +53,8 @@ void validate_entries(const FrameContent& content) {
   }
   if (!content.scheduled_entries.empty() && !content.proposal)
     throw_error(ErrorCode::invalid_argument, "frame has scheduled entries, but no checkpoint");
+  if (content.time_report != TimeReport() && !content.proposal)
+    throw_error(ErrorCode::invalid_argument, "frame has a time report, but no checkpoint");
   const size_t min_entry_count = content.count_unrequested_entries();
   if (header.entry_count < min_entry_count || header.entry_count > min_entry_count + content.results.size()) {
     throw_error(ErrorCode::invalid_argument,
@@ -79,6 +81,7 @@ SharedFrame decode_frame(SharedBytes encoded) {
   if (frame->version >= salted_format_version) reader.read_fields(frame->salt_key.emplace());
   if (frame->version >= format_version_4)
     reader.read_fields(frame->clock_readings, frame->skip_attestation, frame->scheduled_entries);
+  if (frame->version >= format_version_5) reader.read_fields(frame->time_report);
   if (frame->clock_readings.size() > max_replica_count) {
     throw_error(ErrorCode::invalid_argument, "frame has {} clock readings, expected at most {}",
                 frame->clock_readings.size(), max_replica_count);
@@ -126,6 +129,7 @@ Bytes encode_unsigned_frame(const FrameContent& content) {
   if (content.version >= format_version_4)
     ByteWriter(encoded).write_fields(content.clock_readings, content.skip_attestation,
                                      content.scheduled_entries);
+  if (content.version >= format_version_5) ByteWriter(encoded).write_fields(content.time_report);
   if (content.version >= guarded_format_version && !content.results.empty() &&
       !content.submission_ids.empty())
     ByteWriter(encoded).write_fields(content.submission_ids);
@@ -150,6 +154,11 @@ SharedFrame parse_frame(SharedBytes encoded) {
                 max_frame_bytes);
   }
   SharedFrame frame = decode_frame(std::move(encoded));
+  if (frame->encoded.size() > max_regular_frame_bytes &&
+      std::ranges::count(frame->control_entries, EntryKind::configuration, &ControlEntry::kind) == 0) {
+    throw_error(ErrorCode::invalid_argument, "frame size {} exceeds {} bytes", frame->encoded.size(),
+                max_regular_frame_bytes);
+  }
   validate_header(frame->header);
   validate_entries(*frame);
   return frame;
@@ -273,7 +282,10 @@ LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBat
   if (!frame.scheduled_entries.empty())
     ByteWriter(checkpoint_content).write_fields(uint64_t{frame.scheduled_entries.size()});
   // The root must cover everything that changes the state.
-  if (!checkpoint_content.empty()) {
+  if (frame.time_report != TimeReport()) {
+    append_entry(EntryKind::checkpoint,
+                 ByteView(encode_fields(compute_sha256({checkpoint_content}), frame.time_report)));
+  } else if (!checkpoint_content.empty()) {
     if (!frame.proposal) {
       throw_error(ErrorCode::invalid_argument, "frame at index {} advances a stream, but has no checkpoint",
                   header.first_index);

@@ -10,12 +10,16 @@
 #include "common/parallel_loop.h"
 #include "receipt/checkpoint.h"
 #include "receipt/leaf_salt.h"
+#include "receipt/time_report.h"
 
 namespace lemark {
 
-// The limit on a frame's uncompressed batches, and on the encoded frame.
-constexpr size_t max_frame_batch_bytes = size_t{4} << 20;
-constexpr size_t max_frame_bytes = size_t{8} << 20;
+constexpr size_t max_frame_batch_bytes = size_t{4} << 20;  // Uncompressed.
+// The limit on an encoded frame without a configuration entry.
+constexpr size_t max_regular_frame_bytes = size_t{8} << 20;
+// A configuration entry has its governance entry in base64, and nothing settles until it commits.
+constexpr size_t max_frame_bytes = size_t{11} << 20;
+static_assert(max_frame_bytes > max_regular_frame_bytes / 3 * 4 + (size_t{256} << 10));
 
 struct FrameHeader {
   Term term = 0;
@@ -123,6 +127,7 @@ struct FrameContent {
   std::optional<SkipAttestation> skip_attestation;  // Present exactly if needs_skip_attestation.
   // The encoded TransferBody of each final leaf that the scheduler has appended. Encoded from version 4 on.
   std::vector<SharedBytes> scheduled_entries;
+  TimeReport time_report;  // Empty without a proposal. Encoded from version 5 on.
 
   FormatVersion get_version() const { return version; }
   // No leader has signed the checkpoint with which a disaster recovery ends the salvaged ledger.

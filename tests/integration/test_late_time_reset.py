@@ -54,7 +54,7 @@ def test_no_transfer_expires_while_a_reset_that_covers_it_is_uncommitted(cluster
             key = {"member": "bank01", "reference": "invoice", "created_at": to_microseconds(created_at)}
             return [client.start_call("GetStatus", reference=key) for client in clients]
 
-        old_time = get_current_time() - timedelta(hours=1)
+        old_time = get_current_time() - timedelta(days=5, hours=1)
         wait_until(lambda: all(map(is_expired, start_status_calls(old_time))), "old transfers expire")
         link.bytes_per_second = 200_000
         large_call = send_large_batch(cluster)
@@ -63,11 +63,15 @@ def test_no_transfer_expires_while_a_reset_that_covers_it_is_uncommitted(cluster
         command = cluster.start_command("governance", "submit", path, "--timeout", 120)
         time.sleep(max(0, (reset_time - get_current_time()).total_seconds()))
         transfer = Transfer("invoice", "bank01", "bank02", 1, "EUR", get_current_time())
-        has_expired = any(map(is_expired, start_status_calls(transfer.created_at)))
+        # It executes only if the reset lowers the horizon below the proposed time.
+        earlier = Transfer("earlier", "bank01", "bank02", 1, "EUR", reset_time - timedelta(hours=1))
+        calls = [call for item in (transfer, earlier) for call in start_status_calls(item.created_at)]
+        has_expired = any(map(is_expired, calls))
         link.bytes_per_second = math.inf
         _, errors = command.communicate()
         assert command.returncode == 0, errors
-        is_settled = cluster.connect_client("bank01").submit_transfer(transfer).is_settled
+        client = cluster.connect_client("bank01")
+        is_settled = all(client.submit_transfer(item).is_settled for item in (transfer, earlier))
         large_call.cancel()
         cluster.stop_all()
     assert is_settled and not has_expired
@@ -101,6 +105,7 @@ def test_origin_that_is_paused_across_a_reset_answers_no_settled_transfer_expire
 
 def test_reset_to_a_passed_time_changes_no_expired_status(cluster, tmp_path):
     reset_time = get_current_time() - timedelta(minutes=5)
+    expired_time = reset_time - timedelta(days=5)  # A duplicate window earlier.
     advance_ledger_time(cluster)
     slow_clock = FakeClock(tmp_path / "slow_offset", "-600")
     for name in ("r1", "r0"):
@@ -108,8 +113,11 @@ def test_reset_to_a_passed_time_changes_no_expired_status(cluster, tmp_path):
         slow_clock.start_replica(cluster, name)
     select_leader(cluster, "r0")
     client = RawClient(cluster, "r2", "bank01")
-    key = {"member": "bank01", "reference": "invoice", "created_at": to_microseconds(reset_time)}
+    key = {"member": "bank01", "reference": "invoice", "created_at": to_microseconds(expired_time)}
     wait_until(lambda: is_expired(client.start_call("GetStatus", reference=key)), "r2 answers EXPIRED")
+    earlier = Transfer("earlier", "bank01", "bank02", 1, "EUR", reset_time - timedelta(seconds=1))
+    earlier_key = key | {"reference": "earlier", "created_at": to_microseconds(earlier.created_at)}
+    assert not is_expired(client.start_call("GetStatus", reference=earlier_key))
     apply_change(cluster, "--reset-ledger-time", reset_time.isoformat())
 
     def has_answer():
@@ -118,6 +126,7 @@ def test_reset_to_a_passed_time_changes_no_expired_status(cluster, tmp_path):
         return is_expired(call)
 
     wait_until(has_answer, "r2 answers again")
+    assert cluster.connect_client("bank01").submit_transfer(earlier).is_settled
 
 
 def test_replicas_that_start_before_the_reset_time_refuse_a_future_transfer(start_cluster):

@@ -232,11 +232,23 @@ def test_rerun_after_a_recovery_withholds_what_may_have_been_cancelled(cluster, 
     for payer in ("bank03", "bank04"):
         fund_member(cluster, "bank01", payer)
 
+    client = cluster.connect_client("bank01")
     for options in (QUEUE, QUEUE, ()):
-        assert submit_file(cluster, path, text, *options) == (4, ["PDNG", "DS02", "AM05", "ACSC"])
+        assert submit_file(cluster, path, text, *options) == (4, ["PDNG", "DS02", "AM05", "PDNG"])
+        for item in messages.items():
+            assert submit_file(cluster, *item, *options) == (3, ["AM05"])
+    assert get_balance_minor(cluster, "bank02") == 0
+    assert client.cancel_payment("kept").is_cancelled
+    cluster.run_command("payment", "resume", "--member", "bank01")
+    wait_until_ended(client, "paid")
+    for options in (QUEUE, QUEUE, ()):
+        assert submit_file(cluster, path, text, *options) == (3, ["DS02", "DS02", "AM05", "ACSC"])
         for item in messages.items():
             assert submit_file(cluster, *item, *options) == (3, ["AM05"])
     assert get_balance_minor(cluster, "bank02") == 100
-    for options in (("--confirm-new", "unknown"), ()):
-        assert submit_file(cluster, path, text, *QUEUE, *options) == (4, ["PDNG", "DS02", "ACSC", "ACSC"])
+    options = (*QUEUE, "--confirm-new", "unknown")
+    assert submit_file(cluster, path, text, *options) == (4, ["DS02", "DS02", "PDNG", "ACSC"])
+    cluster.run_command("payment", "resume", "--member", "bank01")
+    wait_until_ended(client, "unknown")
+    assert submit_file(cluster, path, text, *QUEUE) == (3, ["DS02", "DS02", "ACSC", "ACSC"])
     assert get_balance_minor(cluster, "bank02") == 100 + QUEUED_AMOUNT_MINOR

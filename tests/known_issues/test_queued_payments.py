@@ -9,27 +9,8 @@ from support.known_issues import require_setup
 from support.lost_openings import recover_without_opening_events
 from support.messages import MessageSender, format_message, generate_uetr
 from support.payments import get_current_time
-from support.queued_payments import QUEUED_AMOUNT_MINOR, fund_member, get_balance_minor, wait_until_ended
-from support.recovery import back_up_replica, recover_ledger
 
 pytestmark = pytest.mark.own_assertion
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost entries had the cancellation")
-def test_resend_of_a_cancelled_payment_stays_unpaid_after_its_opening_is_lost(cluster, tmp_path):
-    client = cluster.connect_client("bank01")
-    receipt = client.submit_transfer(Transfer("first", "bank01", "bank04", 1, "EUR")).receipt
-    backup_directory = back_up_replica(cluster, "r0", tmp_path / "backup", receipt.index)
-    payment = Transfer("a", "bank01", "bank02", QUEUED_AMOUNT_MINOR, "EUR", get_current_time(), mode="queue")
-    require_setup(client.submit_transfer(payment).is_open, "the payment is not open")
-    require_setup(client.cancel_payment("a").is_cancelled, "the payment is not cancelled")
-    wait_until_ended(client, "a")
-    cluster.stop_all()
-    recover_ledger(cluster, [backup_directory], ["r3", "r4", "r5"])
-    for payer in ("bank03", "bank04"):
-        fund_member(cluster, "bank01", payer)
-    cluster.connect_client("bank01").submit_transfer(payment)
-    assert get_balance_minor(cluster, "bank02") == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway needs the opening event")

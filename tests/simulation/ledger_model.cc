@@ -22,7 +22,8 @@ LedgerModel::LedgerModel(const Configuration& genesis)
   leaves_.emplace_back();
 }
 
-void LedgerModel::append_leaf(ByteView encoded, SignedItem item, FormatVersion frame_version) {
+void LedgerModel::append_leaf(ByteView encoded, SignedItem item, FormatVersion frame_version,
+                              TimeReport time_report) {
   const Leaf leaf = parse_leaf(encoded);
   const Leaf& previous = leaves_.back();
   require_condition(leaf.id.index == leaves_.size() && leaf.id.term >= previous.id.term,
@@ -35,13 +36,15 @@ void LedgerModel::append_leaf(ByteView encoded, SignedItem item, FormatVersion f
                     leaf.id.index, static_cast<int>(leaf.kind));
   leaves_.push_back(leaf);
   tree_.append_leaf_hash(hash_leaf(encoded));
-  check_execution(leaf, item, frame_version);
+  check_execution(leaf, item, frame_version, time_report);
   times_.push_back(checkers_->execution.get_time());
   if (const auto* body = std::get_if<TransferBody>(&leaf.body)) apply_transfer(leaf, *body);
 }
 
-void LedgerModel::check_execution(const Leaf& leaf, SignedItem item, FormatVersion frame_version) {
-  const KeyedLeaf keyed_leaf(leaf, frame_version, item);
+void LedgerModel::check_execution(const Leaf& leaf, SignedItem item, FormatVersion frame_version,
+                                  TimeReport time_report) {
+  KeyedLeaf keyed_leaf(leaf, frame_version, item);
+  keyed_leaf.time_report = time_report;
   const std::string repetition = describe_failure([&] { checkers_->execution.check_repetition(keyed_leaf); });
   require_condition(repetition.empty(), "P7: {}", repetition);
   const std::string violation = describe_failure([&] { checkers_->execution.check_result(keyed_leaf); });
@@ -55,7 +58,7 @@ void LedgerModel::apply_transfer(const Leaf& leaf, const TransferBody& body) {
   const bool is_final_leaf = earlier_entries.size() == 1 &&
                              is_opening_event(leaves_[earlier_entries.front()]) &&
                              body.result.outcome != Outcome::duplicate;
-  require_condition(is_final_leaf || !is_outside_window(fields.created_at, index),
+  require_condition(is_final_leaf || fields.created_at >= times_.at(index).get_final_horizon(),
                     "P7: index {} executes a transfer that is older than the duplicate window", index);
   reference_entries_[{fields.member, fields.reference}].push_back(index);
   if (!is_settled_transfer(leaf)) return;
@@ -111,7 +114,7 @@ bool LedgerModel::is_resume_id(EntryId id) const {
 }
 
 bool LedgerModel::is_outside_window(Timestamp created_at, LogIndex index) const {
-  return created_at < times_.at(index).get_final_horizon();
+  return created_at < times_.at(index).get_expiry_horizon();
 }
 
 }  // namespace lemark::simulation

@@ -8,6 +8,7 @@
 #include "receipt/leaf.h"
 #include "receipt/merkle.h"
 #include "receipt/signed_item.h"
+#include "receipt/time_report.h"
 
 namespace lemark::simulation {
 
@@ -25,7 +26,8 @@ class LedgerModel {
 
   // `encoded` must outlive the model. Throws SimulationFailure if the leaf is out of order, or
   // MemoryModel gives another result.
-  void append_leaf(ByteView encoded, SignedItem item = {}, FormatVersion frame_version = max_format_version);
+  void append_leaf(ByteView encoded, SignedItem item = {}, FormatVersion frame_version = max_format_version,
+                   TimeReport time_report = {});
 
   LogIndex get_last_index() const { return leaves_.size() - 1; }
   const Leaf& get_leaf(LogIndex index) const { return leaves_.at(index); }
@@ -36,7 +38,7 @@ class LedgerModel {
   // The entries after `cursor` and through `last_index` that `member` submitted or that credit it.
   std::vector<LogIndex> list_feed_entries(std::string_view member, LogIndex cursor,
                                           LogIndex last_index) const;
-  // Whether `created_at` precedes the final horizon at `index`.
+  // Whether `created_at` precedes the expiry horizon at `index`.
   bool is_outside_window(Timestamp created_at, LogIndex index) const;
   bool is_resume_id(EntryId id) const;
 
@@ -45,7 +47,8 @@ class LedgerModel {
 
   struct Checkers;
 
-  void check_execution(const Leaf& leaf, SignedItem item, FormatVersion frame_version);
+  void check_execution(const Leaf& leaf, SignedItem item, FormatVersion frame_version,
+                       TimeReport time_report);
   void apply_transfer(const Leaf& leaf, const TransferBody& body);
   void update_balance(NamePair account, int64_t change_minor, uint64_t sequence, LogIndex index);
 

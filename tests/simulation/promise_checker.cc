@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "execution_model/keyed_leaf.h"
+
 namespace lemark::simulation {
 namespace {
 
@@ -254,6 +256,15 @@ std::vector<const SignedBatch*> PromiseChecker::list_replayed_predecessors(
   return predecessors;
 }
 
+// A frame with a report ends with a checkpoint, and no earlier frame has the ledger time of a step.
+TimeReport PromiseChecker::find_time_report(LogIndex index) const {
+  const Timestamp ledger_time = parse_leaf(leaves_.at(index)).ledger_time;
+  for (std::optional<Leaf> leaf; (leaf = find_leaf(index)) && leaf->ledger_time == ledger_time; ++index) {
+    if (leaf->kind == EntryKind::checkpoint) return read_time_report(*leaf);
+  }
+  return {};
+}
+
 void PromiseChecker::check_history(LogIndex last_index) const {
   LedgerModel model(configurations_.at(0));
   std::set<const SignedBatch*> batches_with_entries;
@@ -262,7 +273,7 @@ void PromiseChecker::check_history(LogIndex last_index) const {
     SignedItem item = find_signed_item(parse_leaf(leaves_.at(index)));
     if (item.batch != nullptr && batches_with_entries.insert(item.batch).second)
       item.advancing_batches = list_replayed_predecessors(*item.batch, model, batches_with_entries);
-    model.append_leaf(leaves_.at(index), item);
+    model.append_leaf(leaves_.at(index), item, max_format_version, find_time_report(index));
   }
   for (const auto& [index, checkpoint] : checkpoints_) {
     if (index > last_index) break;

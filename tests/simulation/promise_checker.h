@@ -60,6 +60,7 @@ class PromiseChecker {
   };
 
   SignedItem find_signed_item(const Leaf& leaf) const;
+  TimeReport find_time_report(LogIndex index) const;
   // The batches directly before `batch` in its stream whose transfers all have entries from other batches.
   std::vector<const SignedBatch*> list_replayed_predecessors(
       const SignedBatch& batch, const LedgerModel& model,

@@ -9,6 +9,7 @@ from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1 import ledger_pb2
 from support.fake_clock import FakeClock
 from support.governance import apply_change
+from support.programs import wait_until
 from support.raw_client import RawClient
 
 
@@ -27,6 +28,16 @@ def send_future_transfer(cluster, offset, name="r0", reference="future", member=
     transfer = Transfer(reference, member, "bank04", 1, "EUR")
     encoded = encode_transfer(member, transfer, datetime.now(timezone.utc) + offset)
     return client.open_stream([sign_batch(client.configuration.origin, member, client.key, [encoded], 1)])
+
+
+def step_ledger_time(cluster, clock, offset):
+    seconds = int(offset.total_seconds())
+    clock.set_offset(f"+{seconds}")
+
+    def is_settled():
+        return list(send_future_transfer(cluster, offset, reference=f"step{seconds}"))[-1].receipts
+
+    wait_until(is_settled, f"ledger time is {seconds} s ahead")
 
 
 def get_statuses_around_reset(cluster, *clocks):

@@ -2,6 +2,7 @@
 
 import shutil
 
+from lemark import Transfer
 from support.governance import generate_replica_key, sign_proposal
 from support.programs import find_free_ports, run_lemark, run_lemark_json, wait_until
 
@@ -101,3 +102,10 @@ def back_up_replica(cluster, name, backup_directory, commit_index):
 
     wait_until(try_copy, f"{name} stores a certificate for index {commit_index}")
     return backup_directory
+
+
+def back_up_ledger(cluster, directory):
+    """Returns a backup of r0 that has every earlier entry."""
+    transfer = Transfer("first", "bank01", "bank04", 1, "EUR")
+    index = cluster.connect_client("bank01").submit_transfer(transfer).receipt.index
+    return back_up_replica(cluster, "r0", directory, index)

@@ -5,10 +5,11 @@ from datetime import timedelta
 
 from lemark import Verifier
 from support.fake_clock import FakeClock
-from support.governance import apply_change, propose_change, run_transfer
+from support.governance import apply_change, propose_change, reset_ledger_time, run_transfer
 from support.payments import get_current_time
 from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster, start_release_cluster
 from support.programs import run_lemark, wait_until
+from support.recovery import recover_ledger
 
 
 def run_payment(cluster, reference, created_at, *options):
@@ -23,19 +24,23 @@ def restart_replicas(cluster):
     cluster.wait_for_leader()
 
 
+def move_ledger_time_ahead(old, tmp_path):
+    clock = FakeClock(tmp_path / "clock_offset")
+    for name in REPLICA_NAMES:
+        old.stop_replica(name)
+        clock.start_replica(old, name)
+    old.wait_until_healthy()
+    clock.set_offset("+365d")
+    options = ("--from", "bank01", "--to", "bank02", "--amount", "1.00", "--currency", "EUR")
+    old.run_command("transfer", *options, env=clock.environment)
+    clock.set_offset("+0")
+
+
 def test_previous_release_can_still_reset_the_time_and_nothing_pays_twice(tmp_path):
     with start_release_cluster(tmp_path / "cluster") as new:
         old, created_at = PreviousReleaseCluster(new.directory), get_current_time()
         assert run_payment(old, "settled", created_at) == 0
-        clock = FakeClock(tmp_path / "clock_offset")
-        for name in REPLICA_NAMES:
-            old.stop_replica(name)
-            clock.start_replica(old, name)
-        old.wait_until_healthy()
-        clock.set_offset("+365d")
-        options = ("--from", "bank01", "--to", "bank02", "--amount", "1.00", "--currency", "EUR")
-        old.run_command("transfer", *options, env=clock.environment)
-        clock.set_offset("+0")
+        move_ledger_time_ahead(old, tmp_path)
 
         restart_replicas(new)
         wait_until(lambda: "new transfers expire" in new.fetch_page("r0", "/healthz")[1], "r0 says why")
@@ -59,3 +64,19 @@ def test_previous_release_can_still_reset_the_time_and_nothing_pays_twice(tmp_pa
         new.wait_until_healthy()
         new.stop_all()
         run_lemark("audit", "--genesis", new.genesis_path, new.directory / "data")
+
+
+def test_time_is_reset_after_a_recovery_from_the_previous_release(tmp_path):
+    with start_release_cluster(tmp_path / "cluster") as new:
+        old = PreviousReleaseCluster(new.directory)
+        assert run_payment(old, "settled", get_current_time()) == 0
+        move_ledger_time_ahead(old, tmp_path)
+        expired_time = get_current_time()
+        new.stop_all()
+        recover_ledger(new, [new.directory / "data" / name for name in REPLICA_NAMES], ["r3", "r4", "r5"])
+        path = propose_change(new, "--reset-ledger-time", expired_time.isoformat())
+        assert "a time that follows it" in new.run_command("governance", "submit", path, check=False).stderr
+        reset_ledger_time(new)
+        assert run_payment(new, "new", get_current_time()) == 0
+        wait_until(lambda: new.get_metric("r3", "lemark_format_version") == 5, "version 5 is active")
+        assert run_payment(new, "expired", expired_time) != 0

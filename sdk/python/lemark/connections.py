@@ -43,7 +43,7 @@ os.environ.setdefault("GRPC_DNS_RESOLVER", "native")
 
 _CHANNEL_OPTIONS = (
     ("grpc.ssl_target_name_override", "server.lemark.invalid"),
-    ("grpc.max_receive_message_length", 8 << 20),
+    ("grpc.max_receive_message_length", 12 << 20),
     ("grpc.enable_http_proxy", 0),
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.initial_reconnect_backoff_ms", 100),

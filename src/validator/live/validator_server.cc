@@ -22,7 +22,7 @@ namespace {
 constexpr std::chrono::milliseconds max_catch_up_timeout = std::chrono::seconds(60);
 // Each call has a thread.
 constexpr size_t max_calls_per_key = 32;
-constexpr size_t max_answer_bytes = size_t{8} << 20;
+constexpr size_t max_answer_bytes = http2::max_response_bytes;
 constexpr size_t max_damage_bytes = 1024;
 constexpr size_t max_request_bytes = 1024;
 constexpr http2::QuotaLimits replica_limits{.max_connection_count = 4,

@@ -92,9 +92,9 @@ LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
   const SharedBatch earlier = script.make_batch();
   script.commit_batch(earlier);
   const SharedBatch future = step_all_clocks(script, one_year);
-  const SharedBatch expired = script.make_batch();
+  const SharedBatch refused = script.make_batch();
   for (int count = 0; count < 10; ++count) {
-    LEMARK_REQUIRE(is_undecided(wait_for_final_update(script, 0, expired)));
+    LEMARK_REQUIRE(is_undecided(wait_for_final_update(script, 0, refused)));
     script.run_for(1s);
   }
   LEMARK_REQUIRE(!script.get_status(0).is_healthy && script.get_counter("snapshot_certified") > 0);
@@ -106,10 +106,10 @@ LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
   LEMARK_REQUIRE(get_first_leaf(script.commit_batch(script.make_batch())).ledger_time <=
                  get_time_after(script, 5s));
   LEMARK_REQUIRE(script.commit_batch(earlier).receipts.front().is_replay);
-  script.run_for(31s);
-  LEMARK_REQUIRE(script.commit_batch(expired).expired_offsets.size() == 1);
+  LEMARK_REQUIRE(!script.commit_batch(refused).receipts.at(0).is_replay);
+  LEMARK_REQUIRE(script.commit_batch(refused).receipts.at(0).is_replay);
   LEMARK_REQUIRE(script.read_status(1, get_reference_key(future)) == TransferStatus::committed);
-  LEMARK_REQUIRE(script.read_settled_count(1) == 4);
+  LEMARK_REQUIRE(script.read_settled_count(1) == 5);
 }
 
 // With an even seed, r1 is down from before the step until the reset has committed.

@@ -11,6 +11,12 @@ Timestamp get_future_time(Script& script, Duration offset) {
   return script.get_cluster().get_context().get_wall_time() + offset.count();
 }
 
+// A created_at that has expired by correct clocks, a minute ago.
+Timestamp get_expired_time(Script& script) {
+  const std::chrono::seconds window(script.get_options().replica.genesis.duplicate_window_seconds);
+  return get_future_time(script, -window - 60s);
+}
+
 SharedBatch make_dated_batch(std::string reference, Timestamp created_at) {
   return make_test_batch("bank01",
                          {{.reference = std::move(reference), .created_at = created_at, .amount_minor = 1}});
@@ -83,7 +89,7 @@ LEMARK_SCENARIO(status_uses_horizon_of_late_window_change, 2) {
   script.wait_until([&] { return script.get_status(1).configuration_number == 1; });
   script.run_for(1s);
   const ReferenceKey open_key{"bank01", "invoice", get_future_time(script, -2s)};
-  script.run_for(61s);  // Confirmed time passes the outage.
+  script.run_for(91s);  // Confirmed time catches up with the outage.
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
   script.run_for(10s);
   script.commit_batch(make_dated_batch("invoice", get_future_time(script, 0s)));
@@ -95,12 +101,15 @@ LEMARK_SCENARIO(answers_stay_the_same_across_time_reset, 2) {
   script.get_options().replica.snapshots.interval_entry_count = 60;
   script.start_cluster(3);
   const SharedBatch future = advance_ledger_time(script);
-  const ReferenceKey expired_key{"bank01", "invoice", get_future_time(script, -40s)};
+  const ReferenceKey expired_key{"bank01", "invoice", get_expired_time(script)};
+  const ReferenceKey recent_key{"bank01", "invoice", get_future_time(script, -40s)};
+  LEMARK_REQUIRE(script.read_status(1, recent_key) == std::nullopt);
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
   reset_ledger_time(script);
   LEMARK_REQUIRE(
       !script.commit_batch(make_dated_batch("invoice", get_future_time(script, 0s))).receipts.empty());
   LEMARK_REQUIRE(script.read_status(1, expired_key) == TransferStatus::expired);
+  LEMARK_REQUIRE(script.read_status(1, recent_key) == TransferStatus::committed);
 
   for (int count = 0; count < 10; ++count) script.commit_batch(script.make_batch(20));
   script.run_for(5s);
@@ -115,7 +124,8 @@ LEMARK_SCENARIO(reset_that_commits_late_revives_no_expired_transfer, 2) {
   script.start_cluster(3);
   advance_ledger_time(script);
   const ReplicaId leader = script.get_cluster().find_leader();
-  const ReferenceKey old_key{"bank01", "old", get_future_time(script, 0s)};
+  const ReferenceKey old_key{"bank01", "old", get_expired_time(script)};
+  LEMARK_REQUIRE(script.read_status(leader, old_key) == TransferStatus::expired);
   script.drop_messages<FrameDelivery>(all_replicas);
   script.drop_messages<PreVoteRequest>(all_replicas & ~to_replica_set(leader));
   Proposal proposal = start_proposal(script.get_cluster().get_configurations().get_latest());
@@ -123,13 +133,17 @@ LEMARK_SCENARIO(reset_that_commits_late_revives_no_expired_transfer, 2) {
   script.get_cluster().submit_proposal(leader, proposal, [](const Result<std::string>&) {});
   script.run_for(5200ms);
   const SharedBatch batch = make_dated_batch("invoice", get_future_time(script, 0s));
-  for (const ReplicaId replica : {0, 1, 2})
-    LEMARK_REQUIRE(script.read_status(replica, get_reference_key(batch)) != TransferStatus::expired);
+  // It executes only if the reset lowers the horizon below the proposed time.
+  const SharedBatch earlier = make_dated_batch("earlier", get_future_time(script, -60s));
+  for (const ReplicaId replica : {0, 1, 2}) {
+    for (const SharedBatch& undecided : {batch, earlier})
+      LEMARK_REQUIRE(script.read_status(replica, get_reference_key(undecided)) != TransferStatus::expired);
+  }
   script.clear_message_rules();
   script.drop_messages<PreVoteRequest>(all_replicas & ~to_replica_set(leader));
   script.wait_until([&] { return script.get_status(leader).configuration_number == 1; });
   LEMARK_REQUIRE(!script.commit_batch(batch).receipts.empty());
-  script.run_for(31s);  // Confirmed time passes old_key.
+  LEMARK_REQUIRE(!script.commit_batch(earlier).receipts.empty());
   LEMARK_REQUIRE(script.read_status(leader, old_key) == TransferStatus::expired);
 }
 

@@ -4,8 +4,10 @@
 #include <zstd.h>
 
 #include <random>
+#include <set>
 
 #include "common/codec.h"
+#include "receipt/merkle.h"
 #include "unit/ledger/test_transfers.h"
 
 namespace lemark {
@@ -34,6 +36,31 @@ TEST(FrameTest, RoundTripsAndSkipsTransfersWithoutAnEntry) {
   ASSERT_EQ(leaves.size(), 4);
   EXPECT_EQ(std::get<TransferBody>(parse_leaf(leaves.get_leaf(2)).body).fields.member, "bank02");
   EXPECT_EQ(parse_leaf(leaves.get_leaf(3)).id, (EntryId{2, 13}));
+}
+
+TEST(FrameTest, OnlyAConfigurationEntryMayExceedTheRegularSize) {
+  FrameContent content = make_content();
+  content.control_entries = {{EntryKind::configuration, Bytes(max_regular_frame_bytes / 3 * 4 + 65'536)}};
+  EXPECT_GT(reparse_content(content)->encoded.size(), max_regular_frame_bytes);
+  content.control_entries.front().kind = EntryKind::governance;
+  EXPECT_THROW(reparse_content(content), Error);
+  content.control_entries = {{EntryKind::configuration, Bytes(max_frame_bytes)}};
+  EXPECT_THROW(reparse_content(content), Error);
+}
+
+TEST(FrameTest, CheckpointLeafCoversTheTimeReport) {
+  FrameContent content = make_content();
+  content.version = format_version_5;
+  content.salt_key.emplace();
+  std::set<Digest> leaf_hashes;
+  for (const TimeReport& report : {TimeReport{}, {test_time}, {test_time + 1}, {0, true}}) {
+    content.time_report = report;
+    leaf_hashes.insert(hash_leaf(build_frame_leaves(*reparse_content(content)).get_leaf(3)));
+  }
+  EXPECT_EQ(leaf_hashes.size(), 4);
+  content.proposal.reset();
+  --content.header.entry_count;
+  EXPECT_THROW(reparse_content(content), Error);
 }
 
 TEST(FrameTest, EmptyListsEncodeToEmptyBytes) {

@@ -12,13 +12,16 @@ using OutcomeCounts = std::map<std::string, size_t>;
 
 class QueueHistory {
  public:
-  QueueHistory(uint64_t seed, OutcomeCounts& counts) : random_(seed), counts_(counts) {}
+  QueueHistory(uint64_t seed, OutcomeCounts& counts, FormatVersion version) : random_(seed), counts_(counts) {
+    ledgers_.version = version;
+  }
 
   void run_history() {
     for (int step = 0; step < 120; ++step) {
       run_step();
       check_new_leaves();
     }
+    ledgers_.clock_time = 0;
     ledgers_.time += 2 * 86'400 * one_second;
     for (size_t count = 0; count < limits_.open_payment_count + 1; ++count) ledgers_.commit_batches({});
     check_new_leaves();
@@ -86,13 +89,18 @@ class QueueHistory {
 
   void run_step() {
     ledgers_.time += draw_percent(50) ? 0 : draw_below(1500) * 1000;
+    const bool has_version_5 = ledgers_.version >= format_version_5;
+    if (has_version_5)
+      ledgers_.clock_time = draw_percent(70) ? 0 : ledgers_.time + draw_below(30) * one_second;
     const size_t choice = draw_below(100);
     if (choice < 4) return ledgers_.restart_follower();
     if (choice < 6) return ledgers_.recover_ledger();
     if (choice < 10) {
-      return ledgers_.change_configuration([this](Configuration& configuration) {
+      return ledgers_.change_configuration([&](Configuration& configuration) {
         for (MemberRecord& member : configuration.members) {
-          member.is_suspended = draw_percent(8);
+          const bool stays_suspended = has_version_5 && member.is_suspended &&
+                                       ledgers_.get_ledger().count_open_payments(member.name) > 0;
+          member.is_suspended = draw_percent(8) || stays_suspended;
           for (DebitCap& cap : member.debit_caps) cap.amount_minor = draw_below(20);
         }
       });
@@ -171,7 +179,8 @@ TEST(GeneratedQueueTest, EachPaymentEndsOnceWithinTheCaps) {
   OutcomeCounts counts;
   for (uint64_t seed = 1; seed <= history_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    QueueHistory(seed, counts).run_history();
+    for (const FormatVersion version : {format_version_4, format_version_5})
+      QueueHistory(seed, counts, version).run_history();
   }
   for (const char* name :
        {"at once settled", "at once queued", "at once queue limit reached", "later settled",

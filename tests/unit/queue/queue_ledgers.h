@@ -23,8 +23,10 @@ inline Configuration make_queue_genesis(size_t member_count, uint64_t debit_cap_
 // third ledger puts each batch in a frame of its own.
 class QueueLedgers {
  public:
-  explicit QueueLedgers(const Configuration& genesis, const ExecutionLimits& limits = {})
-      : limits_(limits),
+  explicit QueueLedgers(const Configuration& genesis, const ExecutionLimits& limits = {},
+                        FormatVersion initial_version = max_format_version)
+      : version(initial_version),
+        limits_(limits),
         leader_(genesis, 1),
         follower_(genesis, 2),
         splitter_(genesis, 3),
@@ -94,6 +96,8 @@ class QueueLedgers {
   }
 
   Timestamp time = test_time;  // Of the next frame.
+  Timestamp clock_time = 0;    // Of its TimeReport.
+  FormatVersion version;
 
  private:
   FrameInput make_input(std::span<const ControlEntry> entries, std::span<const SharedBatch> batches,
@@ -104,7 +108,8 @@ class QueueLedgers {
             .batches = batches,
             .ends_with_checkpoint = ends_with_checkpoint,
             .salt_key = SaltKey{},
-            .version = format_version_4};
+            .version = version,
+            .time_report = {clock_time}};
   }
 
   void commit_control_entry(const ControlEntry& entry) { commit_frame(make_input({&entry, 1}, {}, true)); }
@@ -134,9 +139,9 @@ class QueueLedgers {
     items.resize(output.entry_count);
     const LeafList& encoded = encoded_leaves_.emplace_back(output.leaves);
     for (size_t offset = 0; offset < encoded.size(); ++offset) {
-      KeyedLeaf leaf(leaves_.emplace_back(parse_leaf(encoded.get_leaf(offset))), format_version_4,
-                     items[offset]);
+      KeyedLeaf leaf(leaves_.emplace_back(parse_leaf(encoded.get_leaf(offset))), version, items[offset]);
       leaf.is_resume_checkpoint = input.is_resume_checkpoint;
+      leaf.time_report = read_time_report(parse_leaf(encoded.get_leaf(encoded.size() - 1)));
       model_.check_leaf(leaf);
     }
     return output;

@@ -39,6 +39,16 @@ class QueueRulesTest : public testing::Test {
     return commit_requests({});
   }
 
+  uint64_t get_pause_id(std::string member) const {
+    return ledgers_.get_ledger().list_committed_payments({std::move(member)}).pause_id;
+  }
+  TestTransfer make_resumption(std::string reference, std::string_view member, uint64_t pause_id) const {
+    TestTransfer command = make_command(Operation::resume_payments, std::move(reference), member, "EUR",
+                                        encode_fields(pause_id));
+    command.created_at = ledgers_.time;
+    return command;
+  }
+
   QueueLedgers ledgers_{make_queue_genesis(3, 10)};
 };
 
@@ -146,6 +156,72 @@ TEST_F(QueueRulesTest, RecoveryPausesPaymentsUntilThatPauseIsResumed) {
   const OpenPaymentsAnswer list = ledgers_.get_ledger().list_committed_payments({"bank01"});
   EXPECT_EQ(list.payments.at(0).state, PaymentState::paused);
   EXPECT_EQ(commit_requests({make_resume("new", list.pause_id)}), (Entries{"new settled", "a settled"}));
+}
+
+TEST_F(QueueRulesTest, PaymentThatARecoveryMayHaveLostWaitsForAResumption) {
+  const TestTransfer lost = make_queued("lost", "bank01", "bank02", 1);
+  ledgers_.recover_ledger();
+  ledgers_.restart_follower();
+  ledgers_.time += 10 * one_second;
+  EXPECT_EQ(commit_requests({make_queued("undated", "bank01", "bank02", 1)}), Entries{"undated queued"});
+  const uint64_t first_pause_id = get_pause_id("bank01");
+  EXPECT_EQ(commit_requests({make_resumption("first", "bank01", first_pause_id)}),
+            (Entries{"first settled", "undated settled"}));
+  ledgers_.time += one_second;
+  EXPECT_EQ(commit_requests({make_queued("new", "bank01", "bank02", 1), lost,
+                             make_resumption("stale", "bank01", first_pause_id)}),
+            (Entries{"new settled", "lost queued", "stale payment not open"}));
+  EXPECT_EQ(commit_requests({make_resumption("second", "bank01", get_pause_id("bank01"))}),
+            (Entries{"second settled", "lost settled"}));
+}
+
+TEST_F(QueueRulesTest, RecoveryPausesOnlyTheMembersThatJoinWithinADuplicateWindow) {
+  ledgers_.recover_ledger();
+  for (const size_t count : {4, 5}) {
+    ledgers_.change_configuration([&](Configuration& configuration) {
+      configuration.members.push_back(make_queue_genesis(count, 10).members.back());
+    });
+    advance_time(30 * one_second);
+  }
+  EXPECT_NE(get_pause_id("bank04"), 0);
+  EXPECT_EQ(get_pause_id("bank05"), 0);
+  EXPECT_EQ(
+      commit_requests({make_queued("a", "bank04", "bank01", 1), make_queued("b", "bank05", "bank01", 1)}),
+      (Entries{"a queued", "b settled"}));
+}
+
+TEST_F(QueueRulesTest, PaymentThatHasExpiredByTheClocksWaitsUntilTheTimesAgree) {
+  const Timestamp expires_at = ledgers_.time + 5 * one_second;
+  commit_requests({make_queued("loan", "bank01", "bank03", 11, Priority::normal, expires_at)});
+  ledgers_.clock_time = expires_at + 1;
+  EXPECT_EQ(commit_requests({make_transfer("credit", "bank03", "bank01", 5)}), Entries{"credit settled"});
+  EXPECT_EQ(advance_time(), Entries{});
+  ledgers_.clock_time = 0;
+  EXPECT_EQ(advance_time(), Entries{"loan settled"});
+}
+
+TEST_F(QueueRulesTest, NettingFollowsTheClocksWhileLedgerTimeStands) {
+  commit_requests({make_queued("a", "bank01", "bank02", 100),
+                   make_queued("late", "bank03", "bank01", 100, Priority::normal, ledgers_.time)});
+  commit_requests({make_queued("b", "bank02", "bank01", 100), make_queued("c", "bank01", "bank03", 100)});
+  ledgers_.clock_time = ledgers_.time + one_second;
+  EXPECT_EQ(commit_requests({}), (Entries{"a settled", "b settled"}));
+}
+
+TEST_F(QueueRulesTest, SuspendedMemberIsResumedOnlyOnceItsPaymentsAreRejected) {
+  std::vector<TestTransfer> payments;
+  for (int number = 0; number < 100; ++number)
+    payments.push_back(make_queued(std::to_string(number), "bank01", "bank02", 100));
+  commit_requests(payments);
+  const auto set_suspension = [this](bool is_suspended) {
+    ledgers_.change_configuration(
+        [=](Configuration& configuration) { configuration.members.front().is_suspended = is_suspended; });
+  };
+  set_suspension(true);
+  EXPECT_EQ(advance_time().size(), 64);
+  EXPECT_ERROR(set_suspension(false), invalid_argument, "has open payments");
+  EXPECT_EQ(advance_time().back(), "99 blocked account");
+  set_suspension(false);
 }
 
 TEST_F(QueueRulesTest, NettingOverflowsNoBalance) {
