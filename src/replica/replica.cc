@@ -152,6 +152,10 @@ void Replica::find_payments(PaymentQuery query, Callback<PaymentAnswer> callback
   components_->runtime.make_progress();
 }
 
+size_t Replica::count_open_payments(std::string_view member) const {
+  return components_->ledger.count_open_payments(member);
+}
+
 void Replica::list_open_payments(OpenPaymentsQuery query, Callback<OpenPaymentsAnswer> callback) {
   components_->open_payment_reads.list_payments(std::move(query), std::move(callback));
   components_->runtime.make_progress();

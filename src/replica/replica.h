@@ -57,6 +57,7 @@ class Replica {
   void add_feed_subscriber(SharedFeedSubscriber subscriber);
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
   void find_payments(PaymentQuery query, Callback<PaymentAnswer> callback);
+  size_t count_open_payments(std::string_view member) const;
   void list_open_payments(OpenPaymentsQuery query, Callback<OpenPaymentsAnswer> callback);
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
   // Checks the report of `party` in the background, and returns the proof that the replica has, if any.

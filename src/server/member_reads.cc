@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t max_check_request_bytes = size_t{128} << 10;
 constexpr size_t max_search_request_bytes = max_searched_payment_count * 64;
+// Several times what the replica thread needs to copy and check one payment.
+constexpr Duration listed_payment_interval = std::chrono::microseconds(10);
 
 // A plain index does not show whether it was read before or after a recovery.
 std::optional<Error> find_unchecked_cursor_error(const Replica& replica, LogIndex cursor) {
@@ -90,9 +92,17 @@ void handle_list_open_payments(ServiceContext& context,
   call.get_caller().require_account_access(query.member);
   const auto callback = call.create_read_callback<OpenPaymentsAnswer>(
       [](const OpenPaymentsAnswer& answer) { return to_proto(answer); }, ResponseThread::worker);
-  post_checked_request(
-      context.host, query.min_commit_index, std::bind_front(require_known_member, query.member),
-      [query, callback](Replica& replica) { replica.list_open_payments(query, callback); }, callback);
+  auto list_payments = [&context, query, callback, party = call.get_caller().usage.get()](Replica& replica) {
+    const size_t count = std::min<size_t>(query.max_count, replica.count_open_payments(query.member));
+    context.listing_pacer.add_request<OpenPaymentsAnswer>(
+        party, listed_payment_interval * (count + 1), callback,
+        [&context, query](Callback<OpenPaymentsAnswer> answer) {
+          context.host.get_replica().list_open_payments(query, std::move(answer));
+        });
+  };
+  post_checked_request(context.host, query.min_commit_index,
+                       std::bind_front(require_known_member, query.member), std::move(list_payments),
+                       callback);
 }
 
 void handle_check_references(ServiceContext& /*context*/,

@@ -11,6 +11,8 @@ namespace {
 
 // For the records other than debit caps, of which there are at most 4,096.
 constexpr size_t max_record_list_bytes = size_t{1} << 20;
+// The replica thread handles about five times as many bytes of proposals in a microsecond.
+constexpr size_t paced_bytes_per_microsecond = 10;
 
 using ProposalCall = UnaryCall<v1::SubmitProposalRequest, v1::SubmitProposalResponse>;
 
@@ -69,11 +71,17 @@ void handle_submit_proposal(ServiceContext& context, ProposalCall& call) {
     const ByteView encoded = to_byte_view(call.get_request().signed_proposal());
     context.workers.submit_fair_task(
         call.get_caller().usage->worker_share, encoded.size(),
-        [&context, callback, encoded, history = replica.get_configurations()] {
-          auto result = capture_error([&] { return verify_encoded_proposal(*history, encoded); });
-          context.host.post_request([callback, result = std::move(result)](Replica& target) {
-            if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
-            target.submit_proposal(std::get<SignedProposal>(result), callback);
+        [&context, callback, encoded, history = replica.get_configurations(),
+         party = call.get_caller().usage.get()] {
+          const auto result = std::make_shared<const Result<SignedProposal>>(
+              capture_error([&] { return verify_encoded_proposal(*history, encoded); }));
+          const Duration interval(encoded.size() / paced_bytes_per_microsecond);
+          context.host.post_request([&context, callback, result, party, interval](Replica& /*replica*/) {
+            if (const auto* error = std::get_if<Error>(result.get())) return callback(*error);
+            context.proposal_pacer.add_request<std::string>(
+                party, interval, callback, [&context, result](const Callback<std::string>& answer) {
+                  context.host.get_replica().submit_proposal(std::get<SignedProposal>(*result), answer);
+                });
           });
         });
   });

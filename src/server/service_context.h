@@ -3,6 +3,7 @@
 #include "runtime/signature_cache.h"
 #include "server/read_scheduler.h"
 #include "server/replica_host.h"
+#include "server/request_pacer.h"
 
 namespace lemark {
 
@@ -36,6 +37,8 @@ struct ServiceContext {
                                ReadScheduler::paced_read_count};
   ReadScheduler poll_scheduler{read_dependencies, config.replica.read_timeout,
                                ReadScheduler::paced_poll_count};
+  RequestPacer listing_pacer{{read_dependencies.get_time, read_dependencies.schedule_task}};
+  RequestPacer proposal_pacer{{read_dependencies.get_time, read_dependencies.schedule_task}};
   // Gets each status before a client does, so that the monitoring pages never show an older one.
   std::function<void(const ReplicaStatus&)> record_status;
 

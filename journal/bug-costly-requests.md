@@ -1,0 +1,12 @@
+# Listings and resubmitted proposals saturate the replica thread
+
+**Found by** a tester (a model). One member's 4,000 `ListOpenPayments` calls deposed leaders. With 2,000 members, resubmitting an executed proposal delayed payments by 8 s.
+
+**Cause.** Each counted as one call, although it takes milliseconds of the replica thread. All listings behind one read barrier ran in one task.
+
+**Fix.** `RequestPacer` starts such requests in turns by party, at intervals that follow their size. It limits what a party has active, since a barrier or a `min_commit_index` releases that at once, and refuses what would wait for over a second.
+Answering an executed proposal from the worker was the first idea. It would bypass the answer gate, and leave repeated freezes and refused proposals unbounded.
+
+**Test.** `request_pacer_test.cc`.
+
+**Cost.** A replica lists at most 100,000 payments a second.
