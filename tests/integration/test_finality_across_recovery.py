@@ -103,13 +103,12 @@ def test_resend_of_a_cancelled_payment_stays_unpaid_after_its_opening_is_lost(cl
     queue_payment(cluster, "command")
     for reference in ("same", "undated", "command"):
         assert client.cancel_payment(reference).is_cancelled
-    first_pause_id = cluster.run_json("payment", "list", "--member", "bank01")["pause_id"]
-    resume_command = ("payment", "resume", "--member", "bank01", "--pause-id", first_pause_id)
-    cluster.run_command(*resume_command)
+    first_pause_id = client.list_open_payments().pause_id
+    cluster.run_command("payment", "resume", "--member", "bank01")
     assert client.submit_transfer(replace(payments["undated"], created_at=None)).is_cancelled
 
     assert client.submit_transfer(payments["late"]).is_open
-    assert cluster.run_command(*resume_command, check=False).returncode == 3
+    assert not client.resume_payments(first_pause_id).is_applied
     gateway = Gateway(cluster, "bank01", tmp_path / "token")
     pause_id = client.list_open_payments().pause_id
     assert client.cancel_payment("late").is_cancelled and wait_until_ended(client, "late").is_cancelled

@@ -7,7 +7,7 @@ from support.governance import propose_change, run_transfer
 
 
 def test_proposal_past_the_size_limit_is_refused_and_payments_continue(start_cluster):
-    cluster = start_cluster("--members", 500)
+    cluster = start_cluster(members=500)
     codes = [prefix + "".join(pair) for prefix in "QZ" for pair in product(ascii_uppercase, repeat=2)]
     actions = [f"--add-currency={code}:2" for code in codes[:900]]
     path = propose_change(cluster, "--allow-nonstandard-digits", *actions)

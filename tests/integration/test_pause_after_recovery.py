@@ -24,7 +24,6 @@ def open_and_cancel_payment(cluster, payment):
 
 def test_resend_after_the_resumption_waits_although_prepare_had_a_slow_clock(cluster, tmp_path):
     backup_directory = back_up_ledger(cluster, tmp_path / "backup")
-    time.sleep(7)  # The recovery's time is that of the backup, and covers the next 5 s.
     payment = create_payment("cancelled")
     open_and_cancel_payment(cluster, payment)
     cluster.stop_all()
@@ -32,6 +31,7 @@ def test_resend_after_the_resumption_waits_although_prepare_had_a_slow_clock(clu
     recover_ledger(cluster, [backup_directory], ["r3", "r4", "r5"], env=clock.environment)
     for payer in ("bank03", "bank04"):
         fund_member(cluster, "bank01", payer)
+    time.sleep(5)  # So that the next created_at is provably after the recovery.
     cluster.run_command("payment", "resume", "--member", "bank01")
     client = cluster.connect_client("bank01")
     assert client.submit_transfer(create_payment("new", amount_minor=1)).is_settled

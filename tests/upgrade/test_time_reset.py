@@ -9,7 +9,7 @@ from support.governance import apply_change, propose_change, reset_ledger_time, 
 from support.payments import get_current_time
 from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster, start_release_cluster
 from support.programs import run_lemark, wait_until
-from support.recovery import recover_ledger
+from support.recovery import sign_recovery
 
 
 def run_payment(cluster, reference, created_at, *options):
@@ -73,7 +73,10 @@ def test_time_is_reset_after_a_recovery_from_the_previous_release(tmp_path):
         move_ledger_time_ahead(old, tmp_path)
         expired_time = get_current_time()
         new.stop_all()
-        recover_ledger(new, [new.directory / "data" / name for name in REPLICA_NAMES], ["r3", "r4", "r5"])
+        sign_recovery(new, [new.directory / "data" / name for name in REPLICA_NAMES], ["r3", "r4", "r5"])
+        for name in ("validator", "r3", "r4", "r5"):
+            new.start_replica(name)
+        new.wait_for_leader()
         path = propose_change(new, "--reset-ledger-time", expired_time.isoformat())
         assert "a time that follows it" in new.run_command("governance", "submit", path, check=False).stderr
         reset_ledger_time(new)

@@ -159,7 +159,9 @@ TEST_F(QueueRulesTest, RecoveryPausesPaymentsUntilThatPauseIsResumed) {
 }
 
 TEST_F(QueueRulesTest, PaymentThatARecoveryMayHaveLostWaitsForAResumption) {
-  const TestTransfer lost = make_queued("lost", "bank01", "bank02", 1);
+  // The lost replicas' clocks were 8 s ahead of the recovery's.
+  TestTransfer lost = make_queued("lost", "bank01", "bank02", 1);
+  lost.created_at += 8 * one_second;
   ledgers_.recover_ledger();
   ledgers_.restart_follower();
   ledgers_.time += 10 * one_second;
