@@ -59,4 +59,4 @@ No timeout counts the time in which the replica itself did not run.
 
 A follower *lags* once it has lacked a committed entry for an election timeout, and until it is within two heartbeat intervals. It tells its peers, and origins then send it no blocks,
 so it receives each batch once. Of several lagging followers, the one with the lowest ID stays with the leader, and the others subscribe to different healthy voters.
-One whose lag has not shrunk after 16 election timeouts moves to the next source, and gives that twice as long. They return to the leader once no replica has lagged for 16 election timeouts.
+The first leaves the leader once another has caught up. One whose lag has not shrunk after 16 election timeouts moves to the next source, and gives that twice as long. They return to the leader once no replica has lagged for 16 election timeouts.

@@ -39,6 +39,12 @@ bool CatchUpRouter::is_catching_up(uint64_t checked_lag_entry_count) const {
          (lag_entry_count == checked_lag_entry_count && backlog_monitor_.has_slow_input());
 }
 
+// The lag alone cannot distinguish a full uplink of the leader from a full downlink of this replica.
+bool CatchUpRouter::is_leader_slower_than_peers(ReplicaSet lagging_replicas) const {
+  return source_ == no_replica && failure_count_ == 0 && !runtime_.status.receiver.is_backlogged &&
+         (lagged_replicas_ & ~lagging_replicas) != 0;
+}
+
 void CatchUpRouter::handle_tick() {
   const Duration now = runtime_.get_time();
   const Duration election_timeout = runtime_.options.election_timeout;
@@ -51,17 +57,24 @@ void CatchUpRouter::handle_tick() {
     checked_lag_entry_count_.reset();
     next_check_time_ = now;
   }
-  if (now >= return_time_) source_ = no_replica;
+  lagged_replicas_ |= lagging_replicas;
+  if (now >= return_time_) {
+    source_ = no_replica;
+    lagged_replicas_ = 0;
+  }
   if (!contains_replica(lagging_replicas, runtime_.get_self())) {
     failure_count_ = 0;
     checked_lag_entry_count_.reset();
     // Replicas that begin to lag together learn of each other before they select.
     next_check_time_ = now + election_timeout / 2;
   }
-  if (now < next_check_time_) return;
+  const bool is_leader_slower = checked_lag_entry_count_ && is_leader_slower_than_peers(lagging_replicas);
+  if (now < next_check_time_ && !is_leader_slower) return;
   if (!checked_lag_entry_count_) {
-    if (source_ == no_replica && !runtime_.status.receiver.is_backlogged) source_ = select_source();
-  } else if (!is_catching_up(*checked_lag_entry_count_)) {
+    // A backlog can be brief, so it only postpones the selection.
+    if (runtime_.status.receiver.is_backlogged) return;
+    if (source_ == no_replica) source_ = select_source();
+  } else if (is_leader_slower || !is_catching_up(*checked_lag_entry_count_)) {
     ++failure_count_;
     source_ = select_source();
   }

@@ -6,7 +6,8 @@ namespace lemark {
 
 // Selects the source of a lagging follower. Such a follower needs whole frames at more than the ledger's
 // rate, so only the one with the lowest ID begins with the leader, and each other one with a different peer.
-// It moves to the next source whenever its lag does not shrink.
+// It moves to the next source whenever its lag does not shrink, and leaves the leader once another one has
+// caught up.
 class CatchUpRouter : public Component {
  public:
   CatchUpRouter(Runtime& runtime, const Consensus& consensus, const LeaderMonitor& leader_monitor,
@@ -30,6 +31,7 @@ class CatchUpRouter : public Component {
   ReplicaSet get_lagging_replicas() const;
   ReplicaId select_source() const;
   bool is_catching_up(uint64_t checked_lag_entry_count) const;
+  bool is_leader_slower_than_peers(ReplicaSet lagging_replicas) const;
 
   const Consensus& consensus_;
   const LeaderMonitor& leader_monitor_;
@@ -39,7 +41,8 @@ class CatchUpRouter : public Component {
 
   ReplicaId source_ = no_replica;
   size_t failure_count_ = 0;
-  Duration return_time_{};  // When the leader becomes the source again.
+  ReplicaSet lagged_replicas_ = 0;  // Until return_time_.
+  Duration return_time_{};          // When the leader becomes the source again.
   Duration next_check_time_{};
   std::optional<uint64_t> checked_lag_entry_count_;  // Empty until the first check of this lag.
 };

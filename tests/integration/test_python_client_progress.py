@@ -51,7 +51,7 @@ def test_large_list_settles_over_a_slow_link(cluster, monkeypatch):
         client = cluster.connect_client("bank01")
         client.submit_transfers(create_transfers("small", 1))
         for proxy in proxies.values():
-            proxy.bytes_per_second, proxy.link_lock = 500_000, proxies["r0"].link_lock
+            proxy.bytes_per_second, proxy.link = 500_000, proxies["r0"].link
         send_batch = Mock(wraps=client._submitter._send_batch)
         monkeypatch.setattr(client._submitter, "_send_batch", send_batch)
         answers = client.submit_transfers(create_transfers("large", 1000, payload=os.urandom(1000)))

@@ -285,7 +285,9 @@ def test_bucket_with_a_private_authority_and_errors_of_status_200(s3_mock, start
 
     s3_mock.throttling_response = 200, "InternalError"
     check_receipts(cluster, "r0", history)
-    history += submit_history(client, "second", batch_count=3)
+    segment_count = get_history_metric(cluster, "r0", "segments")
+    history += submit_history(client, "second", batch_count=7)
+    wait_until(lambda: get_history_metric(cluster, "r0", "segments") > segment_count, "a segment is sealed")
     wait_until_evicted(cluster)
     check_receipts(cluster, "r0", history)
     assert cluster.get_metric("r0", "lemark_events_total", event="archive_step_failed") == 0

@@ -20,7 +20,7 @@ def test_large_file_settles_over_a_slow_link(cluster, tmp_path):
         cluster.wait_until_healthy()
         # The link carries the file in 7 s.
         for proxy in proxies.values():
-            proxy.bytes_per_second, proxy.link_lock = 150_000, proxies["r0"].link_lock
+            proxy.bytes_per_second, proxy.link = 150_000, proxies["r0"].link
             proxy.is_duplex = True
         result = cluster.run_command("submit", path, "--member", "bank01", "--timeout", 15, check=False)
         assert result.returncode == 0, result.stderr
@@ -34,7 +34,7 @@ def test_large_list_settles_at_1_mbit_per_second(cluster):
         client.submit_transfers(create_transfers("small", 1))
         # The link carries the list in 9 s.
         for proxy in proxies.values():
-            proxy.bytes_per_second, proxy.link_lock = 125_000, proxies["r0"].link_lock
+            proxy.bytes_per_second, proxy.link = 125_000, proxies["r0"].link
             proxy.is_duplex = True
         answers = client.submit_transfers(create_transfers("large", 1000, payload=os.urandom(1000)))
         assert sum(answer.is_settled for answer in answers) == 1000

@@ -11,6 +11,24 @@ from select import select
 
 from support.programs import find_free_ports
 
+# A link that was scheduled late makes up for this much time, so that its rate holds on a loaded machine.
+MAX_LATENESS_SECONDS = 0.25
+
+
+class SharedLink:
+    """Carries one chunk at a time. The time in which it has nothing to carry is lost."""
+
+    def __init__(self):
+        self._lock = threading.Lock()
+        self._idle_time = 0
+
+    def carry_chunk(self, seconds, was_waiting):
+        """`was_waiting`: the chunk had arrived when its connection's previous chunk was delivered."""
+        with self._lock:
+            min_start_time = time.monotonic() - (MAX_LATENESS_SECONDS if was_waiting else 0)
+            end_time = self._idle_time = max(self._idle_time, min_start_time) + seconds
+        time.sleep(max(end_time - time.monotonic(), 0))
+
 
 class ClientProxy(socketserver.ThreadingTCPServer):
     """Discards the bytes of all existing connections whenever `generation` changes."""
@@ -27,8 +45,8 @@ class ClientProxy(socketserver.ThreadingTCPServer):
         host, port = address.split(":")
         super().__init__((host, int(port)), None)
         self.target_port = target_port
-        # The connections of all proxies with the same lock share bytes_per_second.
-        self.link_lock = threading.Lock()
+        # The connections of all proxies with the same link share bytes_per_second.
+        self.link = SharedLink()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def _receive_chunk(self, reader):
@@ -40,13 +58,14 @@ class ClientProxy(socketserver.ThreadingTCPServer):
         return random.choice(readers) if self.is_duplex else readers[0]
 
     def finish_request(self, source, _):
-        generation = self.generation
+        generation, was_waiting = self.generation, False
         with suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
             while data := self._receive_chunk(reader := self._select_reader(source, target)):
                 time.sleep(self.delay_seconds)
-                with self.link_lock:
-                    time.sleep(len(data) / self.bytes_per_second)
-                    self.response_bytes += len(data) if reader is target else 0
+                if self.bytes_per_second < math.inf:
+                    self.link.carry_chunk(len(data) / self.bytes_per_second, was_waiting)
+                    was_waiting = not self.delay_seconds and bool(select([source, target], [], [], 0)[0])
+                self.response_bytes += len(data) if reader is target else 0
                 if generation == self.generation:
                     (target if reader is source else source).sendall(data)
 
@@ -68,7 +87,7 @@ def limit_member_link(stack, cluster, bytes_per_second):
     proxies = start_client_proxies(stack, cluster)
     cluster.wait_until_healthy()
     for proxy in proxies.values():
-        proxy.bytes_per_second, proxy.link_lock = bytes_per_second, proxies["r0"].link_lock
+        proxy.bytes_per_second, proxy.link = bytes_per_second, proxies["r0"].link
         proxy.is_duplex = True
     return proxies
 

@@ -91,10 +91,11 @@ def interrupt_change(cluster, link, *actions):
 
     link.limit_output(cluster, "r0")
     link.limit_input(cluster, "r0")
-    # r0 must still lead when the proposal arrives.
+    # r0 must still lead when the proposal arrives. A follower whose connection times out stands at once.
+    settings = {"election_timeout_ms": 10_000, "peer_timeout_ms": 60_000}
     for name in cluster.get_replica_names():
         cluster.stop_replica(name)
-        cluster.start_replica(name, {"election_timeout_ms": 10000})
+        cluster.start_replica(name, settings)
         cluster.wait_until_healthy()
     select_leader(cluster, "r0")
     run_transfer(cluster, "bank01", "bank02", check=True)
@@ -107,5 +108,6 @@ def interrupt_change(cluster, link, *actions):
     for name in ("r1", "r2", "r0"):
         cluster.stop_replica(name)
         config_path = cluster.get_config_path(name)
-        config_path.write_text(config_path.read_text().replace("election_timeout_ms = 10000", ""))
+        lines = config_path.read_text().splitlines(keepends=True)
+        config_path.write_text("".join(line for line in lines if not line.startswith(tuple(settings))))
     link.delay_seconds = 0

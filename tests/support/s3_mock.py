@@ -46,7 +46,9 @@ class RequestHandler(BaseHTTPRequestHandler):
             % 8
             < 2
         ):
-            return self.server.throttling_response
+            # A replica repeats no marker's write that may have been applied, and reports a failed step.
+            is_marker_write = self.command == "PUT" and re.search("/(identity|generations)/", key)
+            return (503, "SlowDown") if is_marker_write else self.server.throttling_response
         if self.command == "PUT":
             if (
                 self.headers["Content-MD5"]

@@ -352,6 +352,14 @@ LEMARK_SCENARIO(site_catches_up_under_load_although_the_leader_has_a_slow_uplink
   require_catch_up_under_load(script, make_set({4, 5, 6}));
 }
 
+// From the leader, which is its first source, the lag of r4 would shrink at each check, and last for 20 s.
+LEMARK_SCENARIO(follower_leaves_the_leader_once_others_have_caught_up_from_peers, 2) {
+  start_cluster_with_blocks(script);
+  script.get_network().add_bottleneck(make_set({0}), make_set({4}), load_bytes_per_second * 6 / 5);
+  script.get_network().add_bottleneck(make_set({0}), make_set({5, 6}), load_bytes_per_second);
+  require_catch_up_under_load(script, make_set({4, 5, 6}));
+}
+
 // r1 is the first source of r6. It then sends its frames slowly, and claims to lag.
 LEMARK_SCENARIO(follower_leaves_a_source_that_claims_to_lag, 2) {
   start_cluster_with_blocks(script);

@@ -1,0 +1,28 @@
+# Tests that failed now and then
+
+CI refused two submissions for three of these, and the others failed once on a loaded host. The runs below had a load average of 70 to 130 on 32 cores, from builds.
+
+| Test | Wrong part | Cause | Shown on purpose |
+|---|---|---|---|
+| `test_site_catches_up_after_an_outage_although_the_leader_has_a_slow_uplink` | The product | [Below](#a-follower-stays-with-a-slow-leader) | At least 11 of 24 runs took over 50 s |
+| `test_receipts_survive_power_losses_and_the_checker_finds_planted_stream_bugs` | The test | It partitioned four from three while one of the four was rebooted and unconfirmed. Those four are no quorum, by the specification. `run_fault` now also waits for the confirmations | CI's log shows it: r0 started 2 s before the partition |
+| `test_expired_status_survives_a_later_use_of_the_reference` | The test | Its setup cuts r0 off, and then stops the others. Their connections timed out first, so they elected a leader without r0's entry. The setup now raises `peer_timeout_ms` with the election timeout | 1 of 24 runs, whose trace shows the election |
+| `test_bucket_with_a_private_authority_and_errors_of_status_200` | The test | A marker's write is never repeated after an ambiguous error, by design, and the mock failed every new name. The test passed only if nothing was uploaded meanwhile. It now requires an upload, and the mock throttles markers with `SlowDown` | Waiting for the upload hangs it with the old mock |
+| `test_lookups_leave_a_slow_site`, `test_lookups_leave_two_slow_sites`, `test_large_list_settles_at_1_mbit_per_second`, `test_slow_link_carries_no_discarded_pages` | The proxy | It slept for each chunk of 10 ms under a lock, so every late wakeup lowered the link's rate. It now keeps a virtual clock, as `LimitedLink` does. Their limits are unchanged | One connection got 97% of the rate, and 47% beside a busy thread. Now it gets 100% and 88% |
+
+## A follower stays with a slow leader
+
+Of three lagging followers, the lowest stays with the leader. In this test the leader's uplink has little or no room, depending on how many clients use it as their origin.
+That follower's lag then grew for 32 s, until its first check, or shrank too slowly to end at all. The other two caught up from peers within 2 s.
+
+| Rule | Durations of this test in 20 runs, in s | A follower with a slow downlink |
+|---|---|---|
+| Before | Half of them over 50 | |
+| Leave the leader once a follower that lagged at the same time has caught up | 16 to 35, 47, 51. The last to start had not yet selected a source | |
+| Leave the leader unless the lag halves in 2 election timeouts | 18 to 29 | 21 to 42 s instead of 13, and 4 of 40 runs of both tests failed: a move wastes the frames in transit |
+| **Leave the leader once any follower that lagged lately has caught up** | 14 to 18 | 13 to 15 s |
+
+A brief backlog at the first check now postpones the selection, where it cancelled it. A follower that lags alone still stays with a slow leader while its lag shrinks.
+`follower_leaves_the_leader_once_others_have_caught_up_from_peers` fails without the rule.
+
+**Wrong guesses.** A review suspected that the two higher followers miss their selection, and that the proxy lacks the interpreter lock. The counters showed both leaving in every slow run.
