@@ -398,8 +398,8 @@ components:
         status:
           enum: [unknown, pending, committed, invalid, expired, refused]
           description: >-
-            `refused` answers an element of an array that would get status 400 by itself, since another payment
-            has its reference. It has moved no money, and has a `reason`
+            `refused` answers an element of an array that would get status 400 by itself, or whose array is not sent
+            because of another element. It has moved no money, and has a `reason`
         is_replay:
           type: boolean
           description: Of a submission. An earlier request has executed the transfer, and this one has moved no money

@@ -107,9 +107,10 @@ bool Client::admit_request(Callback<Value>& callback) {
   return true;
 }
 
-void Client::submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback) {
+void Client::submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback,
+                                   ChainLink link) {
   if (!admit_request(callback)) return;
-  resolver_->submit_transfer(transfer, std::move(callback));
+  resolver_->submit_transfer(transfer, std::move(callback), std::move(link));
 }
 
 TransferAnswer Client::submit_transfer(const TransferRequest& transfer) {
@@ -117,9 +118,10 @@ TransferAnswer Client::submit_transfer(const TransferRequest& transfer) {
       [&](auto callback) { submit_transfer_async(transfer, std::move(callback)); });
 }
 
-void Client::submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback) {
+void Client::submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback,
+                                       ChainLink link) {
   if (!admit_request(callback)) return;
-  resolver_->submit_by_reference(std::move(transfer), std::move(callback));
+  resolver_->submit_by_reference(std::move(transfer), std::move(callback), std::move(link));
 }
 
 TransferAnswer Client::submit_by_reference(TransferRequest transfer) {
@@ -142,6 +144,7 @@ std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<T
   std::mutex mutex;
   std::condition_variable answer_condition;
   size_t unanswered_bytes = 0;
+  TransferChain chain;
   for (size_t index = 0; index < transfers.size(); ++index) {
     const size_t byte_count = std::max(estimate_transfer_bytes(transfers[index].get_view()),
                                        window_bytes / max_window_transfer_count);
@@ -150,12 +153,15 @@ std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<T
       answer_condition.wait(lock, [&] { return unanswered_bytes <= window_bytes; });
       unanswered_bytes += byte_count;
     }
-    submit_transfer_async(transfers[index], [&, index, byte_count](Result<TransferAnswer> result) {
-      const std::lock_guard lock(mutex);
-      results[index] = std::move(result);
-      unanswered_bytes -= byte_count;
-      answer_condition.notify_one();
-    });
+    submit_transfer_async(
+        transfers[index],
+        [&, index, byte_count](Result<TransferAnswer> result) {
+          const std::lock_guard lock(mutex);
+          results[index] = std::move(result);
+          unanswered_bytes -= byte_count;
+          answer_condition.notify_one();
+        },
+        chain.create_link());
   }
   std::unique_lock lock(mutex);
   answer_condition.wait(lock, [&] { return unanswered_bytes == 0; });

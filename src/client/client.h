@@ -45,20 +45,24 @@ class Client {
   // Transfers execute in the order of the calls, except one that is postdated or has failed. Fails at once
   // with `invalid_argument`, or with `overloaded` above max_queue_bytes. After a timeout (`unavailable`)
   // the outcome is unknown: submit the same transfer again, or query its reference.
-  // A UUID executes once at any age, whatever its created_at.
-  void submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback);
+  // A UUID executes once at any age, whatever its created_at. With `link`, the transfer also fails if an
+  // earlier one of its TransferChain does.
+  void submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback,
+                             ChainLink link = {});
   TransferAnswer submit_transfer(const TransferRequest& transfer);
   // The same for a caller that has no created_at: `transfer` gets that of its reference's first use, or the
   // current time. Concurrent calls with the same content all get the receipt of the one that executed.
   // If that use precedes the duplicate window, the call fails with `invalid_argument`, and names it.
-  void submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback);
+  void submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback,
+                                 ChainLink link = {});
   TransferAnswer submit_by_reference(TransferRequest transfer);
   // Asks the ledger to reject `transfer`, whose reference `original` has used with other content. It is sent
   // in the original's spelling and with no later created_at, so it cannot settle. The answer has the AM05
   // receipt, or that of an identical entry. Fails with `invalid_argument` if that time has expired.
   void submit_duplicate_async(TransferRequest transfer, const Receipt& original,
                               Callback<TransferAnswer> callback);
-  // Submits any number of transfers, waiting for queue capacity as needed. Returns one result each.
+  // Submits any number of transfers as one TransferChain, waiting for queue capacity as needed. Returns one
+  // result each.
   std::vector<Result<TransferAnswer>> submit_transfers(const std::vector<TransferRequest>& transfers);
 
   // Reads are linearizable. They go to the nearest replicas and fail over, unless `replica` selects one.

@@ -3,6 +3,7 @@
 #include "client/errors.h"
 #include "common/clock.h"
 #include "common/codec.h"
+#include "common/text.h"
 #include "crypto/random_text.h"
 
 namespace lemark {
@@ -31,6 +32,18 @@ Result<TransferAnswer> check_payment_status(const Receipt& opening, Result<Trans
   const std::optional<Receipt>& receipt = std::get<TransferAnswer>(result).receipt;
   if (receipt && receipt->get_transfer().fields == opening.get_transfer().fields) return result;
   return Error(ErrorCode::unavailable, "a disaster recovery has discarded the payment; send it again");
+}
+
+Result<TransferAnswer> check_named_payment(const ReferenceKey& key, Result<TransferAnswer> result) {
+  const auto* answer = std::get_if<TransferAnswer>(&result);
+  if (answer == nullptr || !answer->receipt || !key.created_at) return result;
+  const Timestamp created_at = answer->receipt->get_transfer().fields.created_at;
+  if (created_at == *key.created_at) return result;
+  return Error(
+      ErrorCode::not_found,
+      fmt::format("no payment with the reference {} has created_at {}; transaction {} has {}",
+                  quote_text(key.reference), format_timestamp(*key.created_at),
+                  format_transaction_id(answer->receipt->get_leaf().id), format_timestamp(created_at)));
 }
 
 TransferRequest create_cancel_request(const TransferFields& payment) {

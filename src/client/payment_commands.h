@@ -13,6 +13,10 @@ StatusQuery create_payment_query(const Receipt& opening);
 // Returns `result`, the answer to that query, or Error(unavailable) if the ledger no longer has the payment.
 Result<TransferAnswer> check_payment_status(const Receipt& opening, Result<TransferAnswer> result);
 
+// A status query with a created_at also finds a conflicting use of its reference, which no command may
+// change. Returns `result`, the answer for `key`, or Error(not_found) if its receipt has another created_at.
+Result<TransferAnswer> check_named_payment(const ReferenceKey& key, Result<TransferAnswer> result);
+
 // `payment` is from the payment's opening event, or from ListedPayment::get_fields.
 TransferRequest create_cancel_request(const TransferFields& payment);
 // A new priority moves the payment behind the others of that priority.

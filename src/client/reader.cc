@@ -98,6 +98,14 @@ Error create_unconfirmed_error(ReplicaId replica, std::string_view answer) {
           fmt::format("no other replica has confirmed the {} from {}", answer, format_replica_name(replica))};
 }
 
+// Queries share a message, so a replica that cannot parse one fails them all.
+std::optional<Error> find_text_error(std::string_view name, std::string_view text) {
+  constexpr size_t max_text_bytes = 256;
+  if (text.size() <= max_text_bytes && is_printable_ascii(text)) return std::nullopt;
+  return Error(ErrorCode::invalid_argument, fmt::format("{} {} is not printable ASCII of at most {} bytes",
+                                                        name, quote_text(text), max_text_bytes));
+}
+
 template <typename Answer>
 Result<Answer> extract_answer(ReplicaId replica, ReadAnswer answer) {
   if (auto* value = std::get_if<Answer>(&answer)) return std::move(*value);
@@ -187,6 +195,8 @@ struct Reader::Read {
 
 void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback,
                           TimePoint deadline) {
+  if (auto error = find_text_error("account", query.account)) return callback(*error);
+  if (auto error = find_text_error("currency", query.currency)) return callback(*error);
   admit_read(
       std::make_shared<BalanceRead>(BalanceRead{std::move(query), {replica}, std::move(callback), deadline}));
 }
@@ -197,6 +207,8 @@ void Reader::read_status(StatusQuery query, StatusOptions options, Callback<Tran
     // Replicas prefer the caller's own spelling, but refuse one that they cannot have stored.
     if (key->reference.size() > max_reference_bytes || !is_printable_ascii(key->reference))
       key->reference = normalize_reference(key->reference);
+    if (auto error = find_text_error("member", key->member)) return callback(*error);
+    if (auto error = find_text_error("reference", key->reference)) return callback(*error);
   }
   auto read = std::make_shared<StatusRead>(
       StatusRead{std::move(query), options, std::move(callback), options.deadline});

@@ -1,7 +1,7 @@
 #include "client/reference_resolver.h"
 
 #include "api/reference.h"
-#include "client/original_transfer.h"
+#include "client/reference_decision.h"
 #include "common/text.h"
 
 namespace lemark {
@@ -46,38 +46,42 @@ ReferenceResolver::ReferenceResolver(Connections& connections, Reader& reader, S
       reader_(reader),
       submitter_(submitter),
       merger_(connections, /*has_created_at=*/true,
-              [this](const TransferRequest& transfer, Callback<TransferAnswer> callback, TimePoint deadline) {
-                send_transfer(transfer, {std::move(callback), deadline});
+              [this](const TransferRequest& transfer, Callback<TransferAnswer> callback, TimePoint deadline,
+                     CallRelations relations) {
+                send_transfer(transfer, {std::move(callback), deadline, std::move(relations)});
               }),
       reference_merger_(connections, /*has_created_at=*/false,
                         std::bind_front(&ReferenceResolver::send_with_current_time, this)) {}
 
-void ReferenceResolver::submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback) {
+void ReferenceResolver::submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback,
+                                        ChainLink link) {
   if (is_normalized_reference(transfer.reference))
-    return merger_.submit_transfer(transfer, std::move(callback), connections_.compute_deadline());
+    return merger_.submit_transfer(transfer, std::move(callback), std::move(link));
   TransferRequest normalized = transfer;
   normalized.reference = normalize_reference(transfer.reference);
-  merger_.submit_transfer(normalized, std::move(callback), connections_.compute_deadline());
+  merger_.submit_transfer(normalized, std::move(callback), std::move(link));
 }
 
-void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback) {
+void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback,
+                                            ChainLink link) {
   transfer.reference = normalize_reference(transfer.reference);
   transfer.created_at = 0;
-  reference_merger_.submit_transfer(transfer, std::move(callback), connections_.compute_deadline());
+  reference_merger_.submit_transfer(transfer, std::move(callback), std::move(link));
 }
 
 void ReferenceResolver::send_with_current_time(TransferRequest transfer, Callback<TransferAnswer> callback,
-                                               TimePoint deadline) {
+                                               TimePoint deadline, CallRelations relations) {
   transfer.created_at = get_current_timestamp();
   // An outage can outlast a short duplicate window. If a second attempt expires too, the clock is wrong.
-  auto retry_if_expired = [this, transfer, deadline,
+  auto retry_if_expired = [this, transfer, deadline, relations,
                            callback = std::move(callback)](Result<TransferAnswer> result) mutable {
     const auto* answer = std::get_if<TransferAnswer>(&result);
     if (answer == nullptr || answer->status != TransferStatus::expired) return callback(std::move(result));
     transfer.created_at = get_current_timestamp();
-    send_transfer(transfer, {std::move(callback), deadline, /*has_created_at=*/false});
+    send_transfer(transfer, {std::move(callback), deadline, relations, /*has_created_at=*/false});
   };
-  send_transfer(transfer, {std::move(retry_if_expired), deadline, /*has_created_at=*/false});
+  send_transfer(transfer,
+                {std::move(retry_if_expired), deadline, std::move(relations), /*has_created_at=*/false});
 }
 
 void ReferenceResolver::send_transfer(const TransferRequest& transfer, Call call) {
@@ -87,13 +91,16 @@ void ReferenceResolver::send_transfer(const TransferRequest& transfer, Call call
       is_resolved_by_caller || !call.has_created_at || condition.options || is_uuid(transfer.reference);
   const TimePoint deadline = call.deadline;
   if (is_resolved_by_caller)
-    return submitter_.submit_transfer(transfer.get_view(), condition, std::move(call.callback), deadline);
+    return submitter_.submit_transfer(transfer.get_view(), condition, std::move(call.callback), deadline,
+                                      std::move(call.relations));
+  CallRelations relations = call.relations;
   auto handle_result = [this, call = std::move(call)](Result<TransferAnswer> result) mutable {
     const auto* answer = std::get_if<TransferAnswer>(&result);
     if (answer == nullptr || !answer->skip_reason) return call.callback(std::move(result));
     find_original(*answer, std::move(call));
   };
-  submitter_.submit_transfer(transfer.get_view(), condition, std::move(handle_result), deadline);
+  submitter_.submit_transfer(transfer.get_view(), condition, std::move(handle_result), deadline,
+                             std::move(relations));
 }
 
 void ReferenceResolver::find_original(const TransferAnswer& skipped, Call call) {
@@ -114,27 +121,34 @@ void ReferenceResolver::answer_with_original(TransferRequest transfer, const Tra
                                              Call call) {
   const Receipt& original = status.receipt.value();
   const TransferFields fields = original.get_transfer().fields;
-  // Unless it has a UUID and a created_at, the caller may as well mean a new payment, such as the next
-  // month's rent.
   const bool has_uuid = is_uuid(transfer.reference);
-  if (!(has_uuid && call.has_created_at) &&
-      fields.created_at + connections_.get_duplicate_window().count() < transfer.created_at)
+  const ReferenceDecision decision =
+      decide_reference_use(transfer, call.has_created_at, fields, connections_.get_duplicate_window());
+  if (decision == ReferenceDecision::reuse)
     return call.callback(create_reused_reference_error(original.get_leaf(), has_uuid || call.has_created_at));
   if (!call.has_created_at) transfer.created_at = fields.created_at;
-  if (!has_same_content(transfer, fields))
-    return submit_duplicate(std::move(transfer), original, std::move(call.callback), call.deadline);
-  if (transfer.created_at >= fields.created_at) return call.callback(create_replay_answer(status));
-  // Before format version 4, a UUID can have been paid several times, and each use keeps its own receipt.
-  reader_.read_status({.key = ReferenceKey{connections_.get_name(), transfer.reference, transfer.created_at},
-                       .include_receipt = true},
-                      {.deadline = call.deadline},
-                      [transfer, status, callback = std::move(call.callback)](Result<TransferAnswer> result) {
-                        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
-                        const auto& use = std::get<TransferAnswer>(result);
-                        const bool is_match =
-                            use.receipt && has_same_content(transfer, use.receipt->get_transfer().fields);
-                        callback(create_replay_answer(is_match ? use : status));
-                      });
+  const bool is_replay = decision == ReferenceDecision::replay;
+  auto finish_call = [this, transfer, status, is_replay, call] {
+    if (is_replay) return call.callback(create_replay_answer(status));
+    submit_duplicate(transfer, status.receipt.value(), call.callback, call.deadline);
+  };
+  if (transfer.created_at >= fields.created_at || (has_uuid && !is_replay)) return finish_call();
+  // The transfer can have got its answer before the original executed. Before format version 4, even a UUID
+  // can have been paid several times, and each use keeps its own receipt.
+  reader_.read_status(
+      {.key = ReferenceKey{connections_.get_name(), transfer.reference, transfer.created_at},
+       .include_receipt = true},
+      {.deadline = call.deadline},
+      [this, transfer, has_uuid, finish_call, callback = call.callback](Result<TransferAnswer> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+        const auto& use = std::get<TransferAnswer>(result);
+        if (use.status == TransferStatus::expired && !has_uuid) return callback(use);
+        if (use.receipt &&
+            decide_reference_use(transfer, /*has_created_at=*/true, use.receipt->get_transfer().fields,
+                                 connections_.get_duplicate_window()) == ReferenceDecision::replay)
+          return callback(create_replay_answer(use));
+        finish_call();
+      });
 }
 
 // The ledger retains the original for as long as a created_at up to the original's can execute. So the
@@ -143,7 +157,12 @@ void ReferenceResolver::submit_duplicate(TransferRequest transfer, const Receipt
                                          Callback<TransferAnswer> callback, TimePoint deadline) {
   const TransferFields fields = original.get_transfer().fields;
   transfer.reference = fields.reference;
-  transfer.created_at = std::min(transfer.created_at, fields.created_at);
+  // With the original's time and content, it would be the original's retry.
+  const bool has_other_time_only = transfer.created_at > fields.created_at &&
+                                   !is_uuid(normalize_reference(fields.reference)) &&
+                                   has_same_content(transfer, fields);
+  transfer.created_at =
+      has_other_time_only ? fields.created_at - 1 : std::min(transfer.created_at, fields.created_at);
   auto handle_result = [original, callback = std::move(callback)](Result<TransferAnswer> result) {
     const auto* answer = std::get_if<TransferAnswer>(&result);
     if (answer == nullptr || answer->receipt) return callback(std::move(result));

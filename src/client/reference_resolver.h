@@ -13,8 +13,8 @@ class ReferenceResolver {
   ReferenceResolver(Connections& connections, Reader& reader, Submitter& submitter);
 
   // As the methods of Client.
-  void submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback);
-  void submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback);
+  void submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback, ChainLink link);
+  void submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback, ChainLink link);
   void submit_duplicate(TransferRequest transfer, const Receipt& original, Callback<TransferAnswer> callback,
                         TimePoint deadline);
 
@@ -22,11 +22,12 @@ class ReferenceResolver {
   struct Call {
     Callback<TransferAnswer> callback;
     TimePoint deadline;
+    CallRelations relations;
     bool has_created_at = true;  // Otherwise the library has chosen it.
   };
 
-  void send_with_current_time(TransferRequest transfer, Callback<TransferAnswer> callback,
-                              TimePoint deadline);
+  void send_with_current_time(TransferRequest transfer, Callback<TransferAnswer> callback, TimePoint deadline,
+                              CallRelations relations);
   void send_transfer(const TransferRequest& transfer, Call call);
   void find_original(const TransferAnswer& skipped, Call call);
   // `status` has the receipt of the original.

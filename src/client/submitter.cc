@@ -14,6 +14,26 @@ constexpr Duration copy_check_interval = 10ms;
 // deadline.
 constexpr Duration max_late_margin = 250ms;
 
+// If repeated calls outlast `time`, fails the other calls with `error`, and returns the earliest deadline of
+// the requests that continue. Otherwise the caller must fail all.
+std::optional<TimePoint> extend_requests(std::vector<TransferCall>& calls, const Error& error,
+                                         TimePoint time) {
+  std::optional<TimePoint> next_deadline;
+  std::vector<TransferCall*> overdue_calls;
+  for (TransferCall& call : calls) {
+    const auto& extend_request = call.relations.extend_request;
+    if (const auto deadline =
+            extend_request && !call.is_answered() ? extend_request(error, time) : std::nullopt) {
+      next_deadline = std::min(*deadline, next_deadline.value_or(*deadline));
+    } else {
+      overdue_calls.push_back(&call);
+    }
+  }
+  if (!next_deadline) return std::nullopt;
+  for (TransferCall* call : overdue_calls) call->fail_call(error);
+  return next_deadline;
+}
+
 uint64_t generate_stream_id() {
   std::array<uint8_t, sizeof(uint64_t)> bytes{};
   fill_random_bytes(bytes);
@@ -33,13 +53,15 @@ Submitter::Submitter(Connections& connections, Reader& reader)
                             .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
 
 void Submitter::submit_transfer(const Transfer& transfer, const TransferCondition& condition,
-                                Callback<TransferAnswer> callback, TimePoint deadline) {
+                                Callback<TransferAnswer> callback, TimePoint deadline,
+                                CallRelations relations) {
   try {
     validate_transfer(transfer, condition);
   } catch (const Error& error) {
     return callback(error);
   }
-  TransferCall call{std::move(callback)};
+  if (relations.link.is_stopped()) return callback(relations.link.create_stop_error());
+  TransferCall call{std::move(callback), std::move(relations)};
   OpenTransfers& transfers = connections_.get_context().get_open_transfers();
   if (options_.shares_requests && transfers.is_enabled()) {
     call.transfer = transfers.add_transfer(
@@ -47,7 +69,10 @@ void Submitter::submit_transfer(const Transfer& transfer, const TransferConditio
                                    transfer.reference, transfer.created_at));
   }
   const Result<bool> needs_wakeup = queue_.push_transfer(transfer, condition, call, deadline);
-  if (const auto* error = std::get_if<Error>(&needs_wakeup)) return call.take_callback()(*error);
+  if (const auto* error = std::get_if<Error>(&needs_wakeup)) {
+    call.relations.link.record_failure(*error);
+    return call.take_callback()(*error);
+  }
   if (std::get<bool>(needs_wakeup)) connections_.get_executor().post_task([this] { advance_state(); });
 }
 
@@ -106,7 +131,7 @@ void Submitter::fail_overdue_batches(TimePoint now) {
   abandoned_requests_.remove_expired_requests(now);
   while (auto batch = queue_.take_overdue_batch(now)) {
     deliver_shared_receipts(*batch);
-    if (!batch->calls.empty()) fail_queued_batch(*batch, create_error({}));
+    if (!batch->calls.empty()) abandon_queued_batch(std::move(*batch), create_error({}), now);
   }
 }
 
@@ -125,13 +150,13 @@ void Submitter::drop_late_batches(TimePoint now) {
   for (auto next = batches_.begin(); next != batches_.end() && next->second.deadline <= max_deadline;) {
     const auto position = next++;
     if (!is_in_flight(position) && !position->second.is_postdated && next != batches_.end())
-      abandon_batch(position, create_batch_timeout_error(position->second.failure_message), now);
+      abandon_batch(position, create_batch_timeout_error(position->second.failure_message), max_deadline);
   }
   while (auto batch = queue_.take_overdue_batch(now + margin)) {
     deliver_shared_receipts(*batch);
     if (batch->calls.empty()) continue;
     window_.record_drop(options_.timeout, now);
-    fail_queued_batch(*batch, error);
+    abandon_queued_batch(std::move(*batch), error, now + margin);
   }
 }
 
@@ -139,22 +164,41 @@ bool Submitter::is_in_flight(BatchMap::const_iterator position) const {
   return position->second.signed_batch && !resend_ids_.contains(position->first);
 }
 
-void Submitter::abandon_batch(BatchMap::iterator position, const Error& error, TimePoint now) {
+void Submitter::abandon_batch(BatchMap::iterator position, const Error& error, TimePoint time) {
   auto& [batch_id, batch] = *position;
+  if (const auto deadline = extend_requests(batch.calls, error, time)) {
+    batch.deadline = *deadline;
+    return;
+  }
   if (is_in_flight(position) && !batch.is_confirming && stream_.is_ready() && options_.shares_requests)
-    abandoned_requests_.add_request(batch_id, batch.signed_batch, batch.calls, now + options_.timeout);
+    abandoned_requests_.add_request(batch_id, batch.signed_batch, batch.calls, time + options_.timeout);
   if (resend_ids_.contains(batch_id) && options_.uses_congestion_control) order_.record_lost_batch(batch_id);
   fail_batch(position, error);
 }
 
+// It is the first of the queue, so it follows all of batches_.
+void Submitter::abandon_queued_batch(TransferBatch batch, const Error& error, TimePoint time) {
+  const std::optional<TimePoint> deadline = extend_requests(batch.calls, error, time);
+  if (!deadline) return fail_queued_batch(batch, error);
+  batch.deadline = *deadline;
+  const auto position = add_batch(std::move(batch));
+  order_.add_waiting_batch(position->first);
+  remove_failed_transfers(position);
+}
+
 void Submitter::check_deadlines(TimePoint now) {
   fail_overdue_batches(now);
-  for (auto position = batches_.begin(); position != batches_.end(); ++position) {
-    const Batch& batch = position->second;
+  for (auto next = batches_.begin(); next != batches_.end();) {
+    const auto position = next++;
+    const auto& [batch_id, batch] = *position;
     if (!batch.builder) continue;
     if (batch.retry_time > now) next_check_time_ = std::min(next_check_time_, batch.retry_time);
-    if (!order_.contains_batch(position->first)) try_start_attempt(position, now);
+    if (!order_.contains_batch(batch_id)) try_start_attempt(position, now);
   }
+}
+
+bool Submitter::has_expired(const Batch& batch) const {
+  return expiry_horizon_.has_expired(batch.max_created_at, *connections_.get_context().get_configuration());
 }
 
 TimePoint Submitter::get_next_partial_time() const {
@@ -200,25 +244,25 @@ void Submitter::send_waiting_transfers(TimePoint now) {
     if (count == max_iteration_batch_count) return schedule_wakeup(Clock::now());
     std::optional<TransferBatch> queued = take_queued_batch(now);
     if (!queued) return;
-    for (TransferCall& call : queued->calls) call.transfer.record_request();
-    const auto position =
-        batches_.emplace_hint(batches_.end(), ++last_request_id_,
-                              Batch{.builder = std::move(queued->builder),
-                                    .has_checked_transfer = queued->has_checked_transfer,
-                                    .calls = std::move(queued->calls),
-                                    .byte_count = queued->byte_count,
-                                    .submission_time = queued->first_deadline - options_.timeout,
-                                    .deadline = queued->deadline});
-    in_flight_bytes_ += queued->byte_count;
+    const auto position = add_batch(std::move(*queued));
     pacer_.record_batch(position->second.calls.size(),
                         std::chrono::ceil<Duration>(now - std::exchange(last_batch_time_, now)));
-    // Any other batch creates no entry now, and its answer can wait for its created_at or for an archive.
-    const Timestamp time = get_current_timestamp();
-    if (queued->min_created_at <= time + min_postdating.count() &&
-        queued->max_created_at + connections_.get_duplicate_window().count() + min_postdating.count() >= time)
-      order_.add_waiting_batch(position->first);
+    if (!has_expired(position->second)) order_.add_waiting_batch(position->first);
     if (!try_start_attempt(position, now)) return;
   }
+}
+
+Submitter::BatchMap::iterator Submitter::add_batch(TransferBatch queued) {
+  for (TransferCall& call : queued.calls) call.transfer.record_request();
+  in_flight_bytes_ += queued.byte_count;
+  return batches_.emplace_hint(batches_.end(), ++last_request_id_,
+                               Batch{.builder = std::move(queued.builder),
+                                     .has_checked_transfer = queued.has_checked_transfer,
+                                     .calls = std::move(queued.calls),
+                                     .byte_count = queued.byte_count,
+                                     .max_created_at = queued.max_created_at,
+                                     .submission_time = queued.first_deadline - options_.timeout,
+                                     .deadline = queued.deadline});
 }
 
 std::optional<TransferBatch> Submitter::take_queued_batch(TimePoint now) {
@@ -242,11 +286,39 @@ void Submitter::send_ordered_batches(TimePoint now) {
   }
 }
 
+bool Submitter::remove_failed_transfers(BatchMap::iterator position) {
+  Batch& batch = position->second;
+  const auto has_failed = [](const TransferCall& call) {
+    return call.is_answered() || call.relations.link.is_stopped();
+  };
+  if (std::ranges::none_of(batch.calls, has_failed)) return true;
+  set_postdated(batch, false);
+  auto next_call = batch.calls.begin();
+  batch.builder.value().remove_transfers(
+      [&](const Transfer& transfer, const TransferCondition& /*condition*/) {
+        TransferCall& call = *next_call++;
+        if (!has_failed(call)) return false;
+        const size_t byte_count = estimate_transfer_bytes(transfer);
+        batch.byte_count -= byte_count;
+        in_flight_bytes_ -= byte_count;
+        queue_.release_bytes(byte_count);
+        if (call.is_answered()) return true;
+        const Error error = call.relations.link.create_stop_error();
+        call.deliver_result(batch.send_time == TimePoint() ? error : mark_outcome_unknown(error));
+        return true;
+      });
+  std::erase_if(batch.calls, std::mem_fn(&TransferCall::is_answered));
+  if (!batch.calls.empty()) return true;
+  erase_batch(position);
+  return false;
+}
+
 bool Submitter::try_start_attempt(BatchMap::iterator position, TimePoint now) {
   auto& [batch_id, batch] = *position;
   if (!batch.builder || now < batch.retry_time || !stream_.accepts_batches() || is_paused(now) ||
       !window_.has_capacity(0, now))
     return false;
+  if (!remove_failed_transfers(position)) return true;
   const std::optional<FormatVersion> version = stream_.find_format_version();
   if (!version) {
     batch.failure_message = "no second replica has confirmed the format version";
@@ -352,7 +424,7 @@ void Submitter::set_postdated(Batch& batch, bool is_postdated) {
 void Submitter::fail_batch(BatchMap::iterator position, const Error& error) {
   std::vector<TransferCall> calls = std::move(position->second.calls);
   erase_batch(position);
-  for (TransferCall& call : calls) call.deliver_result(error);
+  for (TransferCall& call : calls) call.fail_call(error);
 }
 
 void Submitter::erase_batch(BatchMap::iterator position) {
@@ -366,7 +438,7 @@ void Submitter::erase_batch(BatchMap::iterator position) {
 
 void Submitter::fail_queued_batch(TransferBatch& batch, const Error& error) {
   queue_.release_bytes(batch.byte_count);
-  for (TransferCall& call : batch.calls) call.deliver_result(error);
+  for (TransferCall& call : batch.calls) call.fail_call(error);
 }
 
 }  // namespace lemark

@@ -6,6 +6,7 @@
 #include "client/abandoned_requests.h"
 #include "client/batch_pacer.h"
 #include "client/copy_delay.h"
+#include "client/expiry_horizon.h"
 #include "client/origin_stream.h"
 #include "client/reader.h"
 #include "client/send_window.h"
@@ -27,13 +28,15 @@ namespace lemark {
 //
 // A batch stays in the StreamOrder until a receipt proves that it has executed, or it has failed, or two
 // replicas report that execution has skipped it. So no single replica can make a later batch pass it.
+// Once it has failed, the later transfers of its chains are not signed again. A request that a repeated call
+// still waits for does not fail, and so keeps its position.
 class Submitter {
  public:
   Submitter(Connections& connections, Reader& reader);
 
   // Thread-safe. The answer can have a skip_reason other than out_of_order.
   void submit_transfer(const Transfer& transfer, const TransferCondition& condition,
-                       Callback<TransferAnswer> callback, TimePoint deadline);
+                       Callback<TransferAnswer> callback, TimePoint deadline, CallRelations relations = {});
   // Fails every unanswered transfer.
   void fail_transfers(const Error& error);
   void close_stream() { stream_.close_stream(); }
@@ -51,6 +54,7 @@ class Submitter {
     bool has_checked_transfer = false;
     std::vector<TransferCall> calls;  // One per transfer.
     size_t byte_count = 0;
+    Timestamp max_created_at = 0;
     TimePoint submission_time;  // Of its oldest transfer.
     TimePoint deadline;
     TimePoint send_time;
@@ -77,17 +81,25 @@ class Submitter {
   // Fails the waiting batches that would reach the origin too late for an answer.
   void drop_late_batches(TimePoint now);
   bool is_in_flight(BatchMap::const_iterator position) const;
-  void abandon_batch(BatchMap::iterator position, const Error& error, TimePoint now);
+  // These two fail the calls, except those with a repetition whose deadline is after `time`.
+  void abandon_batch(BatchMap::iterator position, const Error& error, TimePoint time);
+  void abandon_queued_batch(TransferBatch batch, const Error& error, TimePoint time);
   void check_deadlines(TimePoint now);
+  // Such a batch creates no entry, and its answer can wait for an archive, so later batches may pass it.
+  bool has_expired(const Batch& batch) const;
   void send_batches(TimePoint now);
   void resend_attempts(TimePoint now);
   void send_waiting_transfers(TimePoint now);
+  BatchMap::iterator add_batch(TransferBatch queued);
   // Returns the next batch to send, without the transfers whose receipts other clients have had.
   std::optional<TransferBatch> take_queued_batch(TimePoint now);
   // Answers those transfers, and removes them from `batch`.
   void deliver_shared_receipts(TransferBatch& batch);
   TimePoint get_next_partial_time() const;
   void send_ordered_batches(TimePoint now);
+  // Removes from `builder` the transfers that have failed, and fails those whose chain has stopped. Returns
+  // false, after erasing the batch, if none is left.
+  bool remove_failed_transfers(BatchMap::iterator position);
   // Signs and sends `builder`. Returns false if it must wait for its retry_time, or for a format version,
   // or if no other attempt can start before the signing thread has returned this one.
   bool try_start_attempt(BatchMap::iterator position, TimePoint now);
@@ -126,6 +138,7 @@ class Submitter {
   Reader& reader_;
   TransferQueue queue_;
   StreamOrder order_;
+  ExpiryHorizon expiry_horizon_;
   OriginStream stream_;
   SendWindow window_{options_.uses_congestion_control};
   BatchMap batches_;               // By request ID.

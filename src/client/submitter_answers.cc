@@ -214,6 +214,7 @@ void Submitter::deliver_receipts(BatchMap::iterator position, ReceiptRun run, Sk
     } else if (!batch.calls[batch_offset].is_answered()) {
       const bool is_replay = batch.attempts->resolve_replay(leaf);
       if (!is_replay) order_.remove_executed_batches(batch_id);
+      if (!is_replay && offset == 0) expiry_horizon_.record_receipt(receipt);
       TransferAnswer answer{TransferStatus::committed, leaf.id, std::move(receipt), is_replay};
       if (is_opening_event(leaf)) {
         deliver_opening_event(std::move(answer), batch.calls[batch_offset], batch.deadline);

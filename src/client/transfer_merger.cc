@@ -1,53 +1,103 @@
 #include "client/transfer_merger.h"
 
+#include <absl/hash/hash.h>
+
 #include "client/original_transfer.h"
-#include "client/transfer_queue.h"
+#include "common/codec.h"
 
 namespace lemark {
+namespace {
+
+uint64_t compute_request_key(const TransferRequest& transfer) {
+  const Bytes condition =
+      transfer.condition == TransferCondition() ? Bytes() : encode_fields(transfer.condition);
+  return absl::HashOf(transfer.operation, transfer.reference, transfer.created_at, transfer.debtor_account,
+                      transfer.creditor_account, transfer.amount_minor, transfer.currency, transfer.payload,
+                      to_string_view(condition));
+}
+
+}  // namespace
 
 void TransferMerger::submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback,
-                                     TimePoint deadline) {
-  const uint64_t key = std::hash<std::string>()(transfer.reference) + transfer.created_at;
+                                     ChainLink link) {
+  const TimePoint deadline = connections_.compute_deadline();
+  if (link) return send_transfer_(transfer, std::move(callback), deadline, {std::move(link)});
+  add_call(transfer, std::move(callback), deadline, /*precedes_request=*/false);
+}
+
+void TransferMerger::add_call(const TransferRequest& transfer, Callback<TransferAnswer> callback,
+                              TimePoint deadline, bool precedes_request) {
+  const uint64_t key = compute_request_key(transfer);
   std::unique_lock lock(mutex_);
   const auto [position, is_first] = entries_.try_emplace(key);
   Entry& entry = position->second;
-  if (!is_first && repetition_bytes_ < connections_.get_options().max_queue_bytes) {
+  if (!is_first && !entry.is_failing && repetition_bytes_ < connections_.get_options().max_queue_bytes) {
     repetition_bytes_ += estimate_transfer_bytes(transfer.get_view());
-    entry.repetitions.push_back({transfer, std::move(callback), deadline});
+    entry.repetitions.push_back({transfer, std::move(callback), deadline, precedes_request});
     if (deadline < entry.deadline) schedule_timeout(key, deadline);
     return;
   }
+  CallRelations relations;
   if (is_first) {
     entry.deadline = deadline;
     entry.callback = std::exchange(
         callback, [this, key](Result<TransferAnswer> result) { deliver_result(key, std::move(result)); });
+    relations.extend_request = [this, key](const Error& error, TimePoint time) {
+      return extend_request(key, error, time);
+    };
   }
   lock.unlock();
-  send_transfer_(transfer, std::move(callback), deadline);
+  send_transfer_(transfer, std::move(callback), deadline, std::move(relations));
+}
+
+// The request gets the latest deadline. With the earliest, a caller that resubmits on a timer would get one
+// interval of that timer for each attempt, and starve behind any longer backlog.
+std::optional<TimePoint> TransferMerger::extend_request(uint64_t key, const Error& error, TimePoint time) {
+  std::unique_lock lock(mutex_);
+  Entry& entry = entries_.at(key);
+  // The request shares its batch with one that ends earlier.
+  if (!entry.callback && entry.deadline > time) return entry.deadline;
+  const auto last = std::ranges::max_element(entry.repetitions, {}, &Repetition::deadline);
+  if (last == entry.repetitions.end() || last->deadline <= time) {
+    entry.is_failing = true;
+    return std::nullopt;
+  }
+  const TimePoint deadline = last->deadline;
+  for (const Repetition& repetition : entry.repetitions) {
+    if (entry.deadline <= repetition.deadline && repetition.deadline < deadline)
+      schedule_timeout(key, repetition.deadline);
+  }
+  entry.deadline = deadline;
+  const Callback<TransferAnswer> callback = std::exchange(entry.callback, nullptr);
+  lock.unlock();
+  if (callback) [&]() noexcept { callback(error); }();
+  return deadline;
 }
 
 void TransferMerger::deliver_result(uint64_t key, Result<TransferAnswer> result) {
   std::unique_lock lock(mutex_);
   const auto node = entries_.extract(key);
-  auto& [callback, deadline, repetitions] = node.mapped();
+  auto& [callback, deadline, repetitions, is_failing] = node.mapped();
   for (const Repetition& repetition : repetitions)
     repetition_bytes_ -= estimate_transfer_bytes(repetition.transfer.get_view());
   lock.unlock();
-  if (repetitions.empty()) return callback(std::move(result));
-  callback(result);
+  if (repetitions.empty()) return callback ? callback(std::move(result)) : void();
   auto* answer = std::get_if<TransferAnswer>(&result);
   const bool is_executed = answer != nullptr && answer->receipt && !is_rejected_as_duplicate(result);
-  // The next request is that of the copy with the latest deadline. With the earliest, a caller that resubmits
-  // on a timer would get one interval of that timer for each request, and starve behind any longer backlog.
-  const auto last_copy = std::ranges::find(repetitions.rbegin(), repetitions.rend(),
-                                           repetitions.front().transfer, &Repetition::transfer);
-  std::swap(repetitions.front(), *last_copy);
+  const auto deliver_copy = [&](const Callback<TransferAnswer>& recipient) {
+    recipient(result);
+    if (answer != nullptr) answer->is_replay = true;
+  };
+  if (callback) deliver_copy(callback);
+  std::swap(repetitions.front(), *std::ranges::max_element(repetitions, {}, &Repetition::deadline));
   for (Repetition& repetition : repetitions) {
-    if (is_executed && is_receipt_of(*answer->receipt, repetition.transfer)) {
-      answer->is_replay = true;
-      repetition.callback(result);
+    // An open payment can have ended before a later call began.
+    if (is_failing || (is_executed && is_receipt_of(*answer->receipt, repetition.transfer) &&
+                       (!answer->is_open() || repetition.precedes_request))) {
+      deliver_copy(repetition.callback);
     } else {
-      submit_transfer(repetition.transfer, std::move(repetition.callback), repetition.deadline);
+      add_call(repetition.transfer, std::move(repetition.callback), repetition.deadline,
+               /*precedes_request=*/true);
     }
   }
 }

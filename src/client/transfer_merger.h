@@ -6,14 +6,17 @@
 #include <vector>
 
 #include "client/connections.h"
+#include "client/transfer_queue.h"
 
 namespace lemark {
 
-// Joins a transfer that one client submits again, while it is unanswered, to the open request. Thread-safe.
+// Joins a transfer that one client submits again, while it is unanswered, to the open request, if
+// both have the same content and condition. The request lasts until the deadline of its last call.
+// Thread-safe.
 class TransferMerger {
  public:
-  using SendFunction =
-      std::function<void(const TransferRequest&, Callback<TransferAnswer>, TimePoint deadline)>;
+  using SendFunction = std::function<void(const TransferRequest&, Callback<TransferAnswer>,
+                                          TimePoint deadline, CallRelations)>;
 
   // Without `has_created_at`, `send_transfer` chooses that field. Beyond max_queue_bytes of waiting
   // transfers, each further one is sent.
@@ -22,22 +25,28 @@ class TransferMerger {
         has_created_at_(has_created_at),
         send_transfer_(std::move(send_transfer)) {}
 
-  // If the open request ends without a receipt, `transfer` is sent after all.
-  void submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback,
-                       TimePoint deadline);
+  // If the open request ends without a final receipt, `transfer` is sent after all. One with `link` needs a
+  // position behind its predecessors, so it joins no request.
+  void submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback, ChainLink link);
 
  private:
   struct Repetition {
     TransferRequest transfer;
     Callback<TransferAnswer> callback;
     TimePoint deadline;
+    bool precedes_request = false;  // The call began before the open request.
   };
   struct Entry {
-    Callback<TransferAnswer> callback;
+    Callback<TransferAnswer> callback;  // Null after its timeout.
     TimePoint deadline;
     std::vector<Repetition> repetitions;
+    bool is_failing = false;  // All calls get the request's error.
   };
 
+  void add_call(const TransferRequest& transfer, Callback<TransferAnswer> callback, TimePoint deadline,
+                bool precedes_request);
+  // As CallRelations::extend_request.
+  std::optional<TimePoint> extend_request(uint64_t key, const Error& error, TimePoint time);
   void deliver_result(uint64_t key, Result<TransferAnswer> result);
   bool is_receipt_of(const Receipt& receipt, const TransferRequest& transfer) const;
   // Fails the repetitions of `key` that are overdue at `deadline`, if their open request outlasts it.
@@ -49,7 +58,7 @@ class TransferMerger {
   const SendFunction send_transfer_;
   std::mutex mutex_;
   size_t repetition_bytes_ = 0;
-  absl::flat_hash_map<uint64_t, Entry> entries_;  // By a hash of the reference and created_at.
+  absl::flat_hash_map<uint64_t, Entry> entries_;  // By a hash of the request.
 };
 
 }  // namespace lemark

@@ -30,6 +30,13 @@ void TransferCall::deliver_result(Result<TransferAnswer> result) noexcept {
   take_callback()(std::move(result));
 }
 
+void TransferCall::fail_call(const Error& error) noexcept {
+  if (is_answered()) return;
+  if (relations.extend_request) relations.extend_request(error, TimePoint::max());
+  relations.link.record_failure(error);
+  deliver_result(error);
+}
+
 Callback<TransferAnswer> TransferCall::take_callback() {
   transfer = {};
   return std::exchange(callback, nullptr);
@@ -65,7 +72,6 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, const Transf
   batch.byte_count += byte_count;
   batch.has_checked_transfer |=
       condition.is_checked || get_operation_definition(transfer.operation).is_command;
-  batch.min_created_at = std::min(batch.min_created_at, transfer.created_at);
   batch.max_created_at = std::max(batch.max_created_at, transfer.created_at);
   batch.deadline = std::max(batch.deadline, deadline);
   queued_bytes_ += byte_count;

@@ -12,14 +12,25 @@ namespace lemark {
 // The size that a transfer counts for in a batch and in the client's limits. At least its encoded size.
 size_t estimate_transfer_bytes(const Transfer& transfer);
 
+// What ties a request to other calls.
+struct CallRelations {
+  ChainLink link;
+  // If set, it is called before the request fails with an error. If a repeated call has a deadline after the
+  // given time, it fails only the other calls, and returns the deadline until which the request continues.
+  std::function<std::optional<TimePoint>(const Error&, TimePoint)> extend_request;
+};
+
 // One call's transfer, until its answer.
 struct TransferCall {
   Callback<TransferAnswer> callback;
+  CallRelations relations;
   OpenTransfers::Handle transfer;
 
   bool is_answered() const { return !callback; }
   // Does nothing if it is answered. An exception of the callback must not pass for an error in a response.
   void deliver_result(Result<TransferAnswer> result) noexcept;
+  // Delivers `error`, also to the repeated calls, and stops the later transfers of the chain.
+  void fail_call(const Error& error) noexcept;
   // The caller answers the call, which counts as answered from now on.
   Callback<TransferAnswer> take_callback();
 };
@@ -32,8 +43,6 @@ struct TransferBatch {
   TimePoint first_deadline;
   TimePoint deadline;  // That of the last transfer.
   bool has_checked_transfer = false;
-  // The range of created_at.
-  Timestamp min_created_at = UINT64_MAX;
   Timestamp max_created_at = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "api/requests.h"
 #include "client/batch_attempts.h"
 #include "client/receipt.h"
+#include "client/transfer_chain.h"
 
 namespace lemark {
 

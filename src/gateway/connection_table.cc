@@ -27,9 +27,10 @@ ConnectionTable::ConnectionId ConnectionTable::add_connection(const Address& pee
   return {peer, next_number_};
 }
 
-bool ConnectionTable::authenticate_connection(const ConnectionId& id) {
+bool ConnectionTable::authenticate_connection(const ConnectionId& id, bool may_submit) {
   const std::lock_guard lock(mutex_);
-  if (authenticated_connections_.size() >= max_authenticated_count_) return false;
+  const size_t reserved_count = may_submit ? 0 : max_authenticated_count_ / 8;
+  if (authenticated_connections_.size() + reserved_count >= max_authenticated_count_) return false;
   erase_anonymous_connection(id);
   authenticated_connections_.insert(id);
   return true;

@@ -20,8 +20,9 @@ class ConnectionTable {
 
   // `close_connection` evicts the connection. It runs under the table's lock, on any thread.
   ConnectionId add_connection(const Address& peer, std::function<void()> close_connection);
-  // Exempts the connection from eviction. Returns false if too many others are exempt.
-  bool authenticate_connection(const ConnectionId& id);
+  // Exempts the connection from eviction. Returns false if too many others are exempt. The last eighth of
+  // the limit is only for connections that `may_submit`.
+  bool authenticate_connection(const ConnectionId& id, bool may_submit);
   void remove_connection(const ConnectionId& id);
 
  private:

@@ -1,109 +1,17 @@
 #include "gateway/gateway_api.h"
 
-#include <spdlog/spdlog.h>
-
-#include <atomic>
-#include <sstream>
-
 #include "api/reference.h"
 #include "client/feed_payload.h"
 #include "common/text.h"
 #include "gateway/gateway_call.h"
-#include "gateway/transfer_json.h"
 #include "payload/payload_report.h"
-#include "payments/branch_admissions.h"
-#include "payments/member_directory.h"
-#include "payments/payment_import.h"
-#include "payments/payment_payload.h"
-#include "payments/payment_reader.h"
 #include "payments/resend_status.h"
-#include "payments/status_report.h"
-#include "presentation/created_at.h"
 #include "presentation/formats.h"
-#include "presentation/queue_options.h"
 #include "receipt/amount.h"
-#include "receipt/recovery.h"
 
 namespace lemark {
 
 namespace {
-
-// An element of an array has its own error if that is permanent, so that the other elements get their
-// answers.
-struct ItemAnswer {
-  TransferAnswer answer;
-  std::optional<Error> refusal;
-};
-using Answers = std::vector<ItemAnswer>;
-using Instructions = std::vector<PaymentInstruction>;
-using InstructionAnswers = std::vector<InstructionAnswer>;
-
-void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAnswer> callback) {
-  if (input.has_created_at) return client.submit_transfer_async(input.transfer, std::move(callback));
-  client.submit_by_reference_async(std::move(input.transfer), std::move(callback));
-}
-
-template <typename Answer>
-Result<std::vector<Answer>> collect_answers(std::vector<Result<Answer>>& results) {
-  std::vector<Answer> answers;
-  answers.reserve(results.size());
-  for (Result<Answer>& result : results) {
-    if (const auto* error = std::get_if<Error>(&result)) {
-      return Error(
-          error->get_code(),
-          fmt::format("{}; transfers of this request may have settled, and repeating it pays none twice",
-                      error->what()));
-    }
-    answers.push_back(std::get<Answer>(std::move(result)));
-  }
-  return answers;
-}
-
-// Calls submit_item(index, callback) for each index below `count`, which must be positive.
-// Then calls `callback` with every answer, or with the first error.
-template <typename Answer, typename Submit>
-void submit_items(const ClientContext& context, size_t count, const Submit& submit_item,
-                  Callback<std::vector<Answer>> callback) {
-  struct Progress {
-    std::vector<Result<Answer>> results;
-    std::atomic<size_t> answered_count = 0;
-    Callback<std::vector<Answer>> callback;
-  };
-  const auto progress = std::make_shared<Progress>();
-  progress->results.resize(count);
-  progress->callback = [&context, history = context.get_configurations(),
-                        callback = std::move(callback)](Result<std::vector<Answer>> answers) {
-    const auto current_history = context.get_configurations();
-    if (current_history == history ||
-        list_recoveries(*current_history).size() == list_recoveries(*history).size())
-      return callback(std::move(answers));
-    callback(Error(ErrorCode::unavailable,
-                   "a disaster recovery may have revoked receipts of this request; repeat it"));
-  };
-  for (size_t index = 0; index < count; ++index) {
-    submit_item(index, [progress, index](Result<Answer> result) {
-      progress->results[index] = std::move(result);
-      if (++progress->answered_count == progress->results.size()) {
-        progress->callback(collect_answers(progress->results));
-      }
-    });
-  }
-}
-
-HttpResponse format_status_report(const Configuration& configuration, PaymentFormat format,
-                                  const Instructions& instructions, const InstructionAnswers& answers) {
-  const StatusReportWriter writer(format, configuration);
-  const bool has_open_payment =
-      std::ranges::any_of(answers, [](const auto& answer) { return answer.payment_state.has_value(); });
-  HttpResponse response{select_success_status(has_open_payment),
-                        format == PaymentFormat::csv ? "text/csv" : "application/xml", ""};
-  writer.append_header(response.body, get_current_timestamp());
-  for (size_t index = 0; index < answers.size(); ++index) {
-    writer.append_status(response.body, instructions[index], answers[index]);
-  }
-  writer.append_footer(response.body);
-  return response;
-}
 
 std::optional<HttpResponse> find_revocation_response(const ConfigurationHistory& history, FeedCursor cursor) {
   const CursorCodec codec(history);
@@ -133,8 +41,6 @@ GatewayApi::GatewayApi(Client& client, const GatewayMonitor& monitor, TaskRunner
       timeout_(timeout),
       file_options_(std::move(file_options)) {
   file_options_.member = client.get_name();
-  file_options_.precedes_branch_admission =
-      std::bind_front(&BranchAdmissions::precedes_admission, BranchAdmissions(client));
 }
 
 void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respond) const {
@@ -263,120 +169,6 @@ void GatewayApi::post_transfers(const Call& call) const {
   respond_with_error(call.respond, HttpStatus::unsupported_media_type,
                      fmt::format("Content-Type is {}, expected application/json, application/xml or text/csv",
                                  quote_text(media_type)));
-}
-
-void GatewayApi::post_json_transfers(const Call& call) const {
-  for (const char* name : {"mode", "priority", "expires_at"}) {
-    if (call.find_parameter(name))
-      throw_error(ErrorCode::invalid_argument, "in a JSON request, {} is a field of each transfer", name);
-  }
-  JsonTransfers input =
-      parse_json_transfers(call.request.body, *client_.get_context().get_configuration(), client_.get_name());
-  std::vector<std::string> references;
-  references.reserve(input.transfers.size());
-  for (const GatewayTransfer& item : input.transfers) references.push_back(item.transfer.reference);
-  auto format_response = [references = std::move(references), is_array = input.is_array,
-                          include_receipt = call.get_flag("receipt")](const Answers& answers) {
-    Json output = Json::array();
-    ReceiptFormatter formatter;
-    for (size_t index = 0; index < answers.size(); ++index) {
-      const auto& [answer, refusal] = answers[index];
-      Json& item = output.emplace_back(refusal ? Json{{"status", "refused"}, {"reason", refusal->what()}}
-                                               : describe_answer(answer, include_receipt, formatter));
-      item["reference"] = references[index];
-      item["is_replay"] = answer.is_replay;
-    }
-    const bool has_open_payment = std::ranges::any_of(answers, &TransferAnswer::is_open, &ItemAnswer::answer);
-    return make_json_response(is_array ? output : output.front(), select_success_status(has_open_payment));
-  };
-  const auto submit_item = [&](size_t index, Callback<ItemAnswer> callback) {
-    auto handle_result = [is_array = input.is_array,
-                          callback = std::move(callback)](Result<TransferAnswer> result) {
-      const auto* error = std::get_if<Error>(&result);
-      if (error == nullptr) return callback(ItemAnswer{std::get<TransferAnswer>(std::move(result))});
-      if (is_array && error->get_code() == ErrorCode::invalid_argument)
-        return callback(ItemAnswer{.refusal = *error});
-      callback(*error);
-    };
-    submit_transfer(client_, std::move(input.transfers[index]), std::move(handle_result));
-  };
-  submit_items(client_.get_context(), input.transfers.size(), submit_item,
-               make_response_callback<Answers>(call.respond, std::move(format_response)));
-}
-
-// An outdated configuration can give a BIC to another member, so a linearizable read precedes every file.
-void GatewayApi::post_payment_file(const Call& call) const {
-  const auto deadline = std::chrono::steady_clock::now() + timeout_;
-  auto task = [this, call = std::make_shared<const Call>(call), deadline] {
-    try {
-      if (std::chrono::steady_clock::now() > deadline)
-        throw_error(ErrorCode::unavailable,
-                    "the file was not sent, because earlier files took the whole timeout");
-      submit_payment_file(*call);
-    } catch (const std::exception& exception) {
-      call->respond([response = make_error_response(exception)] { return response; });
-    }
-  };
-  client_.refresh_configuration_async(
-      [run_task = run_task_, respond = call.respond, task = std::move(task)](const auto& result) {
-        const auto* error = std::get_if<Error>(&result);
-        if (error == nullptr) return run_task(task);
-        respond([response = make_error_response(*error)] { return response; });
-      });
-}
-
-std::shared_ptr<const MemberDirectory> GatewayApi::get_member_directory(
-    const std::shared_ptr<const Configuration>& configuration) const {
-  const std::lock_guard lock(mutex_);
-  if (configuration != directory_configuration_) {
-    member_directory_ = std::make_shared<MemberDirectory>(*configuration, file_options_.bic_aliases);
-    directory_configuration_ = configuration;
-  }
-  return member_directory_;
-}
-
-void GatewayApi::submit_payment_file(const Call& call) const {
-  const auto configuration = client_.get_context().get_configuration();
-  PaymentFileOptions options = file_options_;
-  options.members = get_member_directory(configuration);
-  options.condition =
-      parse_queue_options({call.get_text("mode"), call.get_text("priority"), call.get_text("expires_at")});
-  options.max_created_at = get_max_created_at();
-  options.min_duplicate_window_seconds =
-      client_.get_context().get_configurations()->find_min_duplicate_window();
-  std::istringstream input(call.request.body);
-  const auto instructions = std::make_shared<Instructions>();
-  const auto summary =
-      read_payment_file(input, *configuration, options, [&](const PaymentInstruction& instruction) {
-        if (instructions->size() == max_request_transfer_count) {
-          throw_error(ErrorCode::invalid_argument, "a request holds at most {} transfers",
-                      max_request_transfer_count);
-        }
-        instructions->push_back(instruction);
-      });
-  for (const std::string& warning : summary.warnings) spdlog::warn("{}", warning);
-  if (summary.format == PaymentFormat::iso20022) check_ledger_support();
-  assign_identities(*instructions);
-  const auto format_response = [configuration, format = summary.format,
-                                instructions](const InstructionAnswers& answers) {
-    return format_status_report(*configuration, format, *instructions, answers);
-  };
-  ConfirmedReferences confirmed_references;
-  add_confirmed_references(call.find_parameter("confirm_new").value_or(""), confirmed_references);
-  InstructionSubmitter submitter(client_, run_task_, std::move(confirmed_references));
-  const auto submit_item = [&](size_t index, Callback<InstructionAnswer> callback) {
-    submitter.submit_instruction({instructions, &(*instructions)[index]}, std::move(callback));
-  };
-  submit_items(client_.get_context(), instructions->size(), submit_item,
-               make_response_callback<InstructionAnswers>(call.respond, format_response));
-}
-
-void GatewayApi::check_ledger_support() const {
-  auto history = client_.get_context().get_configurations();
-  if (const std::lock_guard lock(mutex_); history == checked_history_) return;
-  check_iso20022_support(client_);
-  const std::lock_guard lock(mutex_);
-  checked_history_ = std::move(history);
 }
 
 ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "gateway/gateway_monitor.h"
+#include "payments/bic_changes.h"
 #include "payments/instruction_submitter.h"
 
 namespace lemark {
@@ -25,12 +26,6 @@ class GatewayApi {
   void run_with_latest_configuration(CallHandler handle_call, Call call) const;
 
   void post_transfers(const Call& call) const;
-  void post_json_transfers(const Call& call) const;
-  void post_payment_file(const Call& call) const;
-  void submit_payment_file(const Call& call) const;
-  void check_ledger_support() const;
-  std::shared_ptr<const MemberDirectory> get_member_directory(
-      const std::shared_ptr<const Configuration>& configuration) const;
   void get_transfer(const Call& call) const;
   void get_transaction(const Call& call) const;
   void get_receipt(const Call& call) const;
@@ -41,6 +36,14 @@ class GatewayApi {
   void get_incoming_payments(const Call& call) const;
   void get_outgoing_payments(const Call& call) const;
   void answer_feed_query(const Call& call, bool (*selects_leaf)(std::string_view member, const Leaf&)) const;
+
+  // These are in submission_routes.cc.
+  void post_json_transfers(const Call& call) const;
+  void post_payment_file(const Call& call) const;
+  void submit_payment_file(const Call& call) const;
+  void check_ledger_support() const;
+  std::shared_ptr<const MemberDirectory> get_member_directory(
+      const std::shared_ptr<const Configuration>& configuration) const;
 
   // These are in open_payment_routes.cc.
   void get_open_payments(const Call& call) const;
@@ -60,6 +63,7 @@ class GatewayApi {
   TaskRunner run_task_;
   Duration timeout_;
   PaymentFileOptions file_options_;
+  const std::shared_ptr<BicChanges> bic_changes_ = std::make_shared<BicChanges>();
   mutable std::mutex mutex_;  // Guards the next three.
   // The history with which check_iso20022_support has passed. A disaster recovery can revoke an import.
   mutable std::shared_ptr<const ConfigurationHistory> checked_history_;

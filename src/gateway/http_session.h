@@ -87,11 +87,15 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
   void check_header(beast::error_code error) {
     if (error) return refuse_unreadable_request(error);
     if (is_public_request()) return call_handler(TokenScopes().set(static_cast<size_t>(TokenScope::metrics)));
-    if (find_token_scopes().none()) return refuse_token();
-    has_presented_token_ = has_presented_token_ || context_.connections.authenticate_connection(id_);
+    const TokenScopes scopes = find_token_scopes();
+    if (scopes.none()) return refuse_token();
+    const bool may_submit = scopes[static_cast<size_t>(TokenScope::submit)];
+    has_presented_token_ =
+        has_presented_token_ || context_.connections.authenticate_connection(id_, may_submit);
     if (!has_presented_token_)
       return refuse_request(HttpStatus::too_many_requests, "the gateway is at its limit of connections");
-    if (parser_->is_done()) return handle_request({});
+    // No route of another scope has a body, so such a token cannot use the memory that payments need.
+    if (parser_->is_done() || !may_submit) return call_handler(scopes);
     reserved_bytes_ = parser_->content_length().value_or(max_request_body_bytes);
     if ((context_.total_body_bytes += reserved_bytes_) > max_total_body_bytes) {
       return refuse_request(HttpStatus::too_many_requests,
@@ -141,8 +145,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     const auto respond = [self = this->shared_from_this(),
                           executor = stream_.get_executor()](std::function<HttpResponse()> build_response) {
       boost::asio::post(executor, [self, build_response = std::move(build_response)] {
-        self->run_or_report_error(
-            [&] { self->write_response(build_response(), self->parser_->keep_alive()); });
+        self->run_or_report_error([&] { self->write_response(build_response(), self->can_keep_alive()); });
       });
     };
     run_or_report_error([&] {
@@ -151,6 +154,9 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
           respond);
     });
   }
+
+  // An unread body would pass for the next request.
+  bool can_keep_alive() const { return parser_->is_done() && parser_->keep_alive(); }
 
   // HEAD is GET without the body. OPTIONS is the default method of HAProxy's health check.
   std::string get_routed_method() const {
@@ -165,7 +171,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     try {
       function();
     } catch (const std::exception& exception) {
-      write_response(make_error_response(exception), parser_->keep_alive());
+      write_response(make_error_response(exception), can_keep_alive());
     }
   }
 

@@ -64,17 +64,18 @@ void GatewayApi::get_open_payments(const Call& call) const {
 
 void GatewayApi::look_up_payment(const Call& call,
                                  std::function<void(const TransferAnswer&)> handle_payment) const {
-  read_status(
-      {parse_reference_key(call), true}, [respond = call.respond, handle_payment = std::move(handle_payment)](
-                                             const Result<TransferAnswer>& result) {
-        const auto* answer = std::get_if<TransferAnswer>(&result);
-        if (answer != nullptr && answer->receipt) return handle_payment(*answer);
-        make_response_callback<TransferAnswer>(respond, [](const TransferAnswer& status) {
-          return make_error_response(HttpStatus::not_found,
-                                     fmt::format("the reference has no committed payment: its status is {}",
-                                                 format_status(status.status)));
-        })(result);
-      });
+  const ReferenceKey key = parse_reference_key(call);
+  read_status({key, true}, [key, respond = call.respond, handle_payment = std::move(handle_payment)](
+                               Result<TransferAnswer> lookup_result) {
+    const Result<TransferAnswer> result = check_named_payment(key, std::move(lookup_result));
+    const auto* answer = std::get_if<TransferAnswer>(&result);
+    if (answer != nullptr && answer->receipt) return handle_payment(*answer);
+    make_response_callback<TransferAnswer>(respond, [](const TransferAnswer& status) {
+      return make_error_response(HttpStatus::not_found,
+                                 fmt::format("the reference has no committed payment: its status is {}",
+                                             format_status(status.status)));
+    })(result);
+  });
 }
 
 // The response describes the payment, since only its state says whether the cancellation came in time.

@@ -6,6 +6,7 @@
 #include "common/text.h"
 #include "payload/payload_check.h"
 #include "payments/instruction_checker.h"
+#include "payments/replay_lookup.h"
 #include "presentation/created_at.h"
 #include "presentation/formats.h"
 #include "presentation/queue_options.h"
@@ -110,16 +111,18 @@ class TransferParser final : public Json::json_sax_t {
                              .payload = std::move(values_[payload]).value_or("")};
     transfer.amount_minor =
         parse_amount(take_required_value(amount), get_minor_digits(configuration_, transfer.currency));
-    if (values_[created_at]) transfer.created_at = parse_created_at(*values_[created_at]);
+    if (values_[created_at]) transfer.created_at = parse_timestamp(*values_[created_at]);
     transfer.condition = parse_queue_options(
         {values_[mode].value_or(""), values_[priority].value_or(""), values_[expires_at].value_or("")});
     const std::string normalized_reference = validate_normalized_transfer(transfer.get_view());
     check_unreserved_reference(normalized_reference);
-    check_payload(configuration_, transfer.get_view()).require_no_mismatch();
+    output_.has_payment_message =
+        output_.has_payment_message || is_payment_message(to_byte_view(transfer.payload));
+    auto refusal = find_new_payment_refusal(configuration_, transfer, get_max_created_at());
     if (output_.is_array && !references_.insert(normalized_reference).second) {
       throw_error(ErrorCode::invalid_argument, "reference {} is repeated", quote_text(transfer.reference));
     }
-    return {std::move(transfer), values_[created_at].has_value()};
+    return {std::move(transfer), values_[created_at].has_value(), std::move(refusal)};
   }
 
   const Configuration& configuration_;

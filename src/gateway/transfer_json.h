@@ -11,11 +11,14 @@ constexpr size_t max_request_transfer_count = 10'000;
 struct GatewayTransfer {
   TransferRequest transfer;
   bool has_created_at = true;
+  std::optional<Error> refusal;          // Of find_new_payment_refusal.
+  std::optional<TransferAnswer> replay;  // Of find_replay, if any transfer of the request has a refusal.
 };
 
 struct JsonTransfers {
   std::vector<GatewayTransfer> transfers;
   bool is_array = false;
+  bool has_payment_message = false;
 };
 
 // Parses one transfer object or an array of them. An amount is read from its decimal text, even if it is

@@ -229,6 +229,7 @@ void FrameExecutor::execute_transfers() {
     list.issue_prefetches();
     const PreparedBatch* batch = transfers[offset].batch;
     if (offset > 0 && batch != transfers[offset - 1].batch) batch_offset = offset;
+    if (offset == batch_offset) is_batch_held_ = must_hold_batch(transfers.subspan(offset));
     output_.results.push_back(
         execute_transfer(transfers[offset], keys[offset], lookup_->identity_keys[offset]));
     if (batch != ordered_batch_ && (offset + 1 == transfers.size() || transfers[offset + 1].batch != batch))
@@ -268,10 +269,11 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
   const bool is_used = has_key && transfer.duplicate_of == 0;
   if (transfer.created_at < changes_.end.time.retention_horizon)
     return {is_used ? Disposition::reference_used : Disposition::too_old};
-  if (transfer.created_at > input_.ledger_time &&
-      transfer.created_at - input_.ledger_time > static_cast<Timestamp>(max_clock_skew.count())) {
-    return {Disposition::in_future};
-  }
+  const bool is_in_future =
+      transfer.created_at > input_.ledger_time &&
+      transfer.created_at - input_.ledger_time > static_cast<Timestamp>(max_clock_skew.count());
+  // After a reset of ledger time, such a transfer can be the retry of an entry.
+  if (is_in_future && !has_version_5_) return {Disposition::in_future};
   if (transfer.batch->has_conditions && !accepts_conditions()) return {Disposition::check_expired};
 
   const ReferenceRecord record = make_identity_record(transfer, keys, exact_key);
@@ -285,9 +287,9 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
   const bool is_duplicate = original != nullptr || transfer.duplicate_of != 0;
   if (const ReferenceRecord* conflict = is_duplicate ? find_conflict_record(transfer, keys) : nullptr)
     return make_retry_result(conflict->index);
+  if (is_in_future) return {Disposition::in_future};
   if (!is_duplicate && is_check_expired(*transfer.batch)) return {Disposition::check_expired};
-  if (!is_duplicate && transfer.deadline < input_.clock_time && transfer.deadline >= input_.ledger_time)
-    return {Disposition::in_future};
+  if (!is_duplicate && has_disputed_deadline(transfer)) return {Disposition::in_future};
   if (has_version_4_) {
     if (const auto refusal = admit_transfer(transfer, keys, is_duplicate)) return {*refusal};
   }
@@ -344,13 +346,28 @@ std::optional<Disposition> FrameExecutor::admit_transfer(const PreparedTransfer&
   if (guard.is_search_required(keys, transfer.item->condition, get_next_index()))
     return Disposition::search_required;
   if (const auto& stream = transfer.batch->stream;
-      stream && transfer.batch != ordered_batch_ && !try_advance_stream(*stream, keys)) {
+      stream && transfer.batch != ordered_batch_ && (is_batch_held_ || !try_advance_stream(*stream, keys))) {
     return Disposition::out_of_order;
   }
   ordered_batch_ = transfer.batch;
   guard.record_entry(keys, *transfer.item, get_next_index(), is_duplicate);
   if (keys.completes_reconciliation) guard.record_reconciliation(keys, input_.ledger_time);
   return std::nullopt;
+}
+
+bool FrameExecutor::has_disputed_deadline(const PreparedTransfer& transfer) const {
+  return transfer.deadline < input_.clock_time && transfer.deadline >= input_.ledger_time;
+}
+
+// An entry of that batch would advance its stream, and so let successors pass a transfer that can still
+// execute.
+bool FrameExecutor::must_hold_batch(std::span<const PreparedTransfer> transfers) const {
+  if (!has_version_5_ || input_.clock_time == 0) return false;
+  for (const PreparedTransfer& transfer : transfers) {
+    if (transfer.batch != transfers.front().batch) break;
+    if (has_disputed_deadline(transfer)) return true;
+  }
+  return false;
 }
 
 void FrameExecutor::store_identity_record(const ReferenceRecord& record, const ReferenceRecord* previous) {

@@ -54,6 +54,10 @@ class FrameExecutor {
   TransferResult execute_duplicate(const PreparedTransfer& transfer, const TransferKeys& keys,
                                    ReferenceRecord original);
   TransferResult append_transfer(const ExecutionResult& result);
+  // The deadline has passed at the leader's clock_time, but not at the frame's ledger time.
+  bool has_disputed_deadline(const PreparedTransfer& transfer) const;
+  // For the batch with which `transfers` begins.
+  bool must_hold_batch(std::span<const PreparedTransfer> transfers) const;
   bool is_retained(const ReferenceRecord* record) const;
   bool is_check_expired(const PreparedBatch& batch) const;
   bool accepts_conditions() const { return has_version_4_ && changes_.end.key_import.is_complete(); }
@@ -83,6 +87,7 @@ class FrameExecutor {
   FrameChanges changes_;
   FrameOutput output_;
   std::optional<FrameState> frame_state_;         // Set once the frame's configuration is known.
+  bool is_batch_held_ = false;                    // must_hold_batch of the current batch.
   const PreparedBatch* ordered_batch_ = nullptr;  // The last batch with an entry, whose order is checked.
 };
 

@@ -239,7 +239,7 @@ void check_reference(const std::string& text) {
 // Converts the rows of one file, which must agree on the decimal mark and on the order of dates.
 class RowParser {
  public:
-  RowParser(const CsvHeader& header, const InstructionChecker& checker)
+  RowParser(const CsvHeader& header, InstructionChecker& checker)
       : header_(header), checker_(checker), options_(checker.get_options()) {}
 
   void parse_row(const CsvRow& row, TransferRequest& transfer) {
@@ -263,7 +263,9 @@ class RowParser {
     transfer.payload = get_field(row, payload);
     check_moved_value_date(row);
     if (const std::string& date = get_field(row, value_date); !date.empty()) {
-      check_due_time(column_names[value_date], date, parse_time(row, value_date), options_);
+      const Timestamp due_time = parse_time(row, value_date);
+      checker_.run_new_payment_check(
+          [&] { check_due_time(column_names[value_date], date, due_time, options_); });
     }
   }
 
@@ -408,7 +410,7 @@ class RowParser {
   }
 
   const CsvHeader& header_;
-  const InstructionChecker& checker_;
+  InstructionChecker& checker_;
   const PaymentFileOptions& options_;
   FirstUse<bool> comment_marker_;
   FirstUse<char> decimal_mark_;

@@ -14,6 +14,7 @@
 
 namespace lemark {
 
+class ExecutedTransfers;
 class MemberDirectory;
 
 enum class PaymentFormat : uint8_t { csv, iso20022 };
@@ -102,8 +103,8 @@ struct PaymentFileOptions {
   Timestamp max_created_at = UINT64_MAX;
   // The shortest duplicate window that the ledger has had, if that is shorter than the current one.
   uint64_t min_duplicate_window_seconds = UINT64_MAX;
-  // If set, BranchAdmissions::precedes_admission.
-  std::function<bool(std::string_view, const TransferRequest&)> precedes_branch_admission;
+  // If set, an instruction that has executed keeps its parties, and passes the checks of times and payloads.
+  std::shared_ptr<ExecutedTransfers> executed_transfers;
   // A payment that is due after this time is refused.
   std::function<Timestamp()> get_current_time = get_current_timestamp;
 };

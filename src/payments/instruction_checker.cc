@@ -9,6 +9,7 @@
 #include "api/reference.h"
 #include "common/text.h"
 #include "payload/payload_check.h"
+#include "payments/executed_transfers.h"
 
 namespace lemark {
 
@@ -38,10 +39,20 @@ InstructionChecker::InstructionChecker(const Configuration& configuration, const
 }
 
 const MemberRecord* InstructionChecker::find_member(std::string_view name_or_bic) const {
-  return members_->find_member(name_or_bic, [this](std::string_view institution_bic) {
-    return current_transfer_ != nullptr && options_.precedes_branch_admission &&
-           options_.precedes_branch_admission(institution_bic, *current_transfer_);
-  });
+  if (const MemberRecord* member = members_->find_by_exact_name(name_or_bic)) return member;
+  if (current_transfer_ == nullptr || !options_.executed_transfers) return members_->find_member(name_or_bic);
+  const auto former = options_.executed_transfers->find_former_configuration(get_institution_bic(name_or_bic),
+                                                                             *current_transfer_);
+  if (!former) return members_->find_member(name_or_bic);
+  auto directory = former_members_.find(former);
+  if (directory == former_members_.end()) {
+    auto aliases = options_.bic_aliases;
+    std::erase_if(aliases, [&](const auto& alias) { return former->find_member(alias.second) == nullptr; });
+    directory = former_members_.try_emplace(former, *former, aliases).first;
+  }
+  // Callers compare the addresses of members, so each is one of the current configuration.
+  const MemberRecord* member = directory->second.find_member(name_or_bic);
+  return member != nullptr ? members_->find_by_exact_name(member->name) : members_->find_member(name_or_bic);
 }
 
 std::string InstructionChecker::resolve_account(std::string_view column_name, std::string_view text) const {
@@ -55,8 +66,7 @@ std::string InstructionChecker::resolve_account(std::string_view column_name, st
 }
 
 const CurrencyRecord& InstructionChecker::resolve_currency(std::string_view text) const {
-  const CurrencyRecord* currency =
-      configuration_.find_currency(absl::AsciiStrToUpper({text.data(), text.size()}));
+  const CurrencyRecord* currency = configuration_.find_currency(absl::AsciiStrToUpper(std::string(text)));
   if (currency == nullptr) {
     throw_error(ErrorCode::invalid_argument, "currency {} is not a currency of this ledger",
                 quote_text(text));
@@ -64,22 +74,26 @@ const CurrencyRecord& InstructionChecker::resolve_currency(std::string_view text
   return *currency;
 }
 
-void InstructionChecker::check_instruction(const PaymentInstruction& instruction) const {
+void InstructionChecker::check_instruction(const PaymentInstruction& instruction) {
   validate_transfer(instruction.transfer.get_view());
   check_unreserved_reference(instruction.transfer.reference);
   if (get_account_owner(instruction.transfer.debtor_account) != options_.member) {
     throw_error(ErrorCode::invalid_argument, "debtor account {} does not belong to the submitting member {}",
                 instruction.transfer.debtor_account, options_.member);
   }
-  if (instruction.transfer.created_at > options_.max_created_at) {
-    throw_error(ErrorCode::invalid_argument,
-                "created_at {} is in the future; if the file has local times, set --time-zone",
-                format_timestamp(instruction.transfer.created_at));
-  }
-  // Without these options, the fields of an ISO 20022 transfer are those of its payload.
-  if (instruction.identifiers.message_name.empty() || !options_.bic_aliases.empty() ||
-      !options_.ignored_elements.empty())
-    check_payload(configuration_, instruction.transfer.get_view()).require_no_mismatch();
+  run_new_payment_check([&] {
+    if (instruction.transfer.created_at > options_.max_created_at) {
+      throw_error(ErrorCode::invalid_argument,
+                  "created_at {} is in the future; if the file has local times, set --time-zone",
+                  format_timestamp(instruction.transfer.created_at));
+    }
+    // Without these options, the fields of an ISO 20022 transfer are those of its payload.
+    if (instruction.identifiers.message_name.empty() || !options_.bic_aliases.empty() ||
+        !options_.ignored_elements.empty())
+      check_payload(configuration_, instruction.transfer.get_view()).require_no_mismatch();
+  });
+  if (new_payment_refusal_ && !options_.executed_transfers->has_executed(instruction))
+    throw Error(*new_payment_refusal_);
 }
 
 void InstructionChecker::add_instruction(uint64_t line_number,
@@ -98,6 +112,7 @@ void InstructionChecker::add_instruction(uint64_t line_number,
     check_instruction(*instruction);
   });
   current_transfer_ = nullptr;
+  new_payment_refusal_.reset();
   if (!is_valid) return;
   const TransferRequest& transfer = instruction->transfer;
   amount_sum_.add_amount(transfer.amount_minor,

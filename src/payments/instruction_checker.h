@@ -39,6 +39,16 @@ class InstructionChecker : public FileDiagnostics {
   // Until add_instruction returns, a BIC has the meaning that it had when `transfer` executed, if it has.
   // Its reference and created_at must be set before any BIC is resolved.
   void set_current_transfer(const TransferRequest& transfer) { current_transfer_ = &transfer; }
+  // Calls `check`, which depends on the present BICs or time. Its Error refuses the current instruction, or
+  // else the next one, unless that has already executed.
+  void run_new_payment_check(const auto& check) {
+    try {
+      if (!new_payment_refusal_) check();
+    } catch (const Error& error) {
+      if (!options_.executed_transfers) throw;
+      new_payment_refusal_ = error;
+    }
+  }
   // Checks the result of `build_instruction` and passes it to the handler, or records its error.
   void add_instruction(uint64_t line_number, const std::function<PaymentInstruction&()>& build_instruction);
   // Throws Error(invalid_argument) with the recorded errors, if any. Returns the warnings.
@@ -48,12 +58,14 @@ class InstructionChecker : public FileDiagnostics {
   // The 128-bit hash of a reference, and its line number.
   using ReferenceRecord = std::pair<std::array<uint32_t, 4>, uint32_t>;
 
-  void check_instruction(const PaymentInstruction& instruction) const;
+  void check_instruction(const PaymentInstruction& instruction);
 
   const Configuration& configuration_;
   const PaymentFileOptions& options_;
   InstructionHandler handler_;
   std::shared_ptr<const MemberDirectory> members_;
+  mutable std::map<std::shared_ptr<const Configuration>, MemberDirectory> former_members_;
+  std::optional<Error> new_payment_refusal_;
   const TransferRequest* current_transfer_ = nullptr;
   std::vector<ReferenceRecord> references_;
   ControlSum amount_sum_;

@@ -60,15 +60,17 @@ void answer_refused_row(Client& client, const std::shared_ptr<const PaymentInstr
 }
 
 void submit_row(Client& client, const std::shared_ptr<const PaymentInstruction>& row,
-                Callback<InstructionAnswer> callback) {
+                Callback<InstructionAnswer> callback, ChainLink link) {
   client.submit_transfer_async(
-      row->transfer, [&client, row, callback = std::move(callback)](const Result<TransferAnswer>& result) {
+      row->transfer,
+      [&client, row, callback = std::move(callback)](const Result<TransferAnswer>& result) {
         if (const auto* error = std::get_if<Error>(&result))
           return answer_refused_row(client, row, *error, callback);
         const auto& answer = std::get<TransferAnswer>(result);
         callback(answer.receipt ? InstructionAnswer::from_transfer_answer(answer, answer.is_replay)
                                 : create_expired_answer());
-      });
+      },
+      std::move(link));
 }
 
 // The fingerprints that one round has sent, with the digests of their messages.
@@ -107,8 +109,9 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
       : client_(client), run_task_(std::move(run_task)), resolver_(client, std::move(confirmed_references)) {}
 
   void add_transaction(std::shared_ptr<const PaymentInstruction> instruction,
-                       Callback<InstructionAnswer> callback) {
-    const auto call = std::make_shared<Call>(Call{{std::move(instruction)}, std::move(callback)});
+                       Callback<InstructionAnswer> callback, ChainLink link) {
+    const auto call =
+        std::make_shared<Call>(Call{{std::move(instruction)}, std::move(callback), std::move(link)});
     std::unique_lock lock(mutex_);
     calls_.push_back(call);
     // A transaction must not overtake one that waits for its first round.
@@ -128,6 +131,7 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
   struct Call {
     TransactionProgress progress;
     Callback<InstructionAnswer> callback;
+    ChainLink link;
     RetryLimit retry_limit;
     std::optional<TransactionSend> hold;  // If the transfer in flight is one.
     bool is_deferred = false;             // It counts in deferred_count_.
@@ -150,6 +154,7 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
 
   void finish_call(Call& call, Result<InstructionAnswer> result) {
     auto* answer = std::get_if<InstructionAnswer>(&result);
+    if (answer == nullptr) call.link.record_failure(std::get<Error>(result));
     answer != nullptr ? deliver_answer(client_, std::move(*answer), call.callback)
                       : call.callback(std::move(result));
     set_state(call, State::answered);
@@ -157,7 +162,8 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
 
   void send_transfer(const SharedCall& call, const TransferRequest& transfer) {
     call->progress.is_sent = true;
-    client_.submit_transfer_async(transfer, std::bind_front(&Queue::handle_result, shared_from_this(), call));
+    client_.submit_transfer_async(transfer, std::bind_front(&Queue::handle_result, shared_from_this(), call),
+                                  call->link);
   }
 
   void handle_result(const SharedCall& call, const Result<TransferAnswer>& result) {
@@ -282,10 +288,11 @@ InstructionSubmitter::InstructionSubmitter(Client& client, TaskRunner run_task,
 
 void InstructionSubmitter::submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,
                                               Callback<InstructionAnswer> callback) {
-  if (!instruction->is_iso20022()) return submit_row(client_, instruction, std::move(callback));
+  if (!instruction->is_iso20022())
+    return submit_row(client_, instruction, std::move(callback), chain_.create_link());
   LEMARK_CHECK(instruction->message != nullptr, "transaction {} has no identity",
                instruction->transfer.reference);
-  queue_->add_transaction(std::move(instruction), std::move(callback));
+  queue_->add_transaction(std::move(instruction), std::move(callback), chain_.create_link());
 }
 
 void add_confirmed_references(std::string_view list, ConfirmedReferences& references) {

@@ -11,7 +11,7 @@ using TaskRunner = std::function<void(std::function<void()>)>;
 // Sends the instructions of one file in order. A new payment takes one round trip. An ISO 20022 transaction
 // that execution skips, or that is flagged, waits until all before it have an answer to their latest attempt.
 // A round then takes many such transactions in file order, reads what they need in bulk, and answers each
-// or sends it again.
+// or sends it again. The instructions are one TransferChain.
 class InstructionSubmitter {
  public:
   // `client` must outlive the callbacks and the tasks. The submitter need not. Once the client has adopted
@@ -26,6 +26,7 @@ class InstructionSubmitter {
   class Queue;
 
   Client& client_;
+  TransferChain chain_;
   std::shared_ptr<Queue> queue_;
 };
 

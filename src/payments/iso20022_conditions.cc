@@ -159,13 +159,23 @@ SettlementConditions::SettlementConditions(const XmlNode& group, uint64_t line_n
 void SettlementConditions::check_transaction(const XmlNode& transaction, uint64_t line_number) {
   has_early_expiry_ = has_early_group_expiry_;
   check_common_elements(transaction, line_number);
+  checker_.run_new_payment_check([&] { check_due_times(transaction); });
   check_expiry(transaction, "AddtlDtTm/XpryDtTm");
-  if (const XmlNode* start_time = transaction.find_element("SttlmTmReq/FrTm")) {
-    check_start_time("SttlmTmReq/FrTm", add_settlement_date(transaction, start_time->text), time_zone_,
-                     checker_.get_options());
-  }
   check_absence(transaction, refused_transaction_elements);
   if (!is_queue_mode()) check_absence(transaction, std::array{rejection_time});
+}
+
+void SettlementConditions::check_due_times(const XmlNode& transaction) {
+  const PaymentFileOptions& options = checker_.get_options();
+  for (const XmlNode* date :
+       {group_.find_element("IntrBkSttlmDt"), transaction.find_element("IntrBkSttlmDt")}) {
+    if (date == nullptr || date->text == due_date_) continue;
+    check_start_time("IntrBkSttlmDt", date->text, time_zone_, options);
+    due_date_ = date->text;
+  }
+  if (const XmlNode* start_time = transaction.find_element("SttlmTmReq/FrTm"))
+    check_start_time("SttlmTmReq/FrTm", add_settlement_date(transaction, start_time->text), time_zone_,
+                     options);
 }
 
 std::string SettlementConditions::add_settlement_date(const XmlNode& transaction,
@@ -231,7 +241,6 @@ void SettlementConditions::check_common_elements(const XmlNode& section, uint64_
 void SettlementConditions::check_settlement_date(const std::string& date, uint64_t line_number) {
   if (date == checked_date_) return;
   const PaymentFileOptions& options = checker_.get_options();
-  check_start_time("IntrBkSttlmDt", date, time_zone_, options);
   if (parse_xml_time("IntrBkSttlmDt", date, time_zone_) + absl::Hours(24) <
       to_time(options.get_current_time())) {
     checker_.record_warning(

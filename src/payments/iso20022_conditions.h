@@ -37,6 +37,7 @@ class SettlementConditions {
   std::optional<Timestamp> find_queue_deadline(const XmlNode& transaction) const;
   // Checks the elements that both a group header and a transaction can have.
   void check_common_elements(const XmlNode& section, uint64_t line_number);
+  void check_due_times(const XmlNode& transaction);
   void check_settlement_date(const std::string& date, uint64_t line_number);
   void check_expiry(const XmlNode& section, std::string_view path);
 
@@ -45,7 +46,8 @@ class SettlementConditions {
   Timestamp created_at_ = 0;
   bool has_early_group_expiry_ = false;
   bool has_early_expiry_ = false;
-  absl::TimeZone time_zone_;  // Of the dates and times that state no UTC offset.
+  absl::TimeZone time_zone_;             // Of the dates and times that state no UTC offset.
+  std::optional<std::string> due_date_;  // The latest IntrBkSttlmDt that was not in the future.
   std::optional<std::string> checked_date_;
 };
 

@@ -164,10 +164,11 @@ class MessageReader {
     checker_.set_current_transfer(transfer);
     transfer.debtor_account = resolve_debtor(group_.get_root(), transaction, checker_).name;
     transfer.creditor_account = resolve_creditor(group_.get_root(), transaction, checker_).name;
-    if (receiver_ != nullptr && receiver_->name != transfer.creditor_account) {
+    checker_.run_new_payment_check([&] {
+      if (receiver_ == nullptr || receiver_->name == transfer.creditor_account) return;
       throw_error(ErrorCode::invalid_argument, "AppHdr/To is {}, but the transaction pays {}",
                   receiver_->name, transfer.creditor_account);
-    }
+    });
     transfer.payload.assign(payload_prefix_).append(section_.get_xml()).append(payload_suffix_);
     return instruction_;
   }

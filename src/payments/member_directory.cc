@@ -19,6 +19,10 @@ std::string normalize_bic(std::string_view bic) {
   return key;
 }
 
+std::string get_institution_bic(std::string_view bic) {
+  return to_uppercase(bic.substr(0, institution_bic_size));
+}
+
 MemberDirectory::MemberDirectory(const Configuration& configuration,
                                  const std::map<std::string, std::string>& bic_aliases)
     : configuration_(configuration) {
@@ -44,20 +48,15 @@ MemberDirectory::MemberDirectory(const Configuration& configuration,
   }
 }
 
-const MemberRecord* MemberDirectory::find_member(std::string_view name_or_bic,
-                                                 const AdmissionCheck& precedes_admission) const {
-  if (const auto match = members_by_name_.find(std::string(name_or_bic)); match != members_by_name_.end()) {
-    return match->second;
-  }
+const MemberRecord* MemberDirectory::find_by_exact_name(std::string_view name) const {
+  const auto match = members_by_name_.find(std::string(name));
+  return match == members_by_name_.end() ? nullptr : match->second;
+}
+
+const MemberRecord* MemberDirectory::find_member(std::string_view name_or_bic) const {
+  if (const MemberRecord* member = find_by_exact_name(name_or_bic)) return member;
   const std::string bic = normalize_bic(name_or_bic);
   auto match = members_by_bic_.find(bic);
-  if (bic.size() == branch_bic_size) {
-    const auto primary = members_by_bic_.find(bic.substr(0, institution_bic_size));
-    const bool is_alias = match != members_by_bic_.end() &&
-                          (match->second == nullptr || normalize_bic(match->second->bic) != bic);
-    if (primary != members_by_bic_.end() && !is_alias && precedes_admission(primary->first))
-      return primary->second;
-  }
   // An unlisted branch belongs to the member that has the BIC of its primary office. If another member is a
   // branch of that institution, the code can as well be that member's, mistyped.
   if (match == members_by_bic_.end() && bic.size() == branch_bic_size) {

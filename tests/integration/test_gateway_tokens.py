@@ -96,3 +96,21 @@ def test_invalid_file_prevents_the_start(shared_cluster, tmp_path, text, message
     arguments = ("--member", "bank01", "--token-file", tmp_path / "token", "--port", 0)
     error = shared_cluster.run_command("gateway", *arguments, check=False).stderr
     assert message in error and READER not in error and PAYER not in error
+
+
+@pytest.mark.parametrize(
+    "token, method, status", [(READER, "POST", 403), (MONITOR, "POST", 403), (READER, "GET", 200)]
+)
+def test_unfinished_uploads_of_other_scopes_stop_no_payment(shared_cluster, tmp_path, token, method, status):
+    write_tokens(tmp_path / "token", f"{READER} read\n{MONITOR} metrics\n{PAYER} submit\n")
+    gateway = Gateway(shared_cluster, "bank04", tmp_path / "token")
+    connections = [gateway.open_connection() for _ in range(20)]
+    for connection in connections:
+        connection.putrequest(method, "/v1/transfers?reference=a")
+        connection.putheader("Authorization", f"Bearer {token}")
+        connection.putheader("Transfer-Encoding", "chunked")
+        connection.endheaders(b"1\r\n[\r\n")
+    headers = {"Authorization": f"Bearer {PAYER}"}
+    assert gateway.send_request("POST", "/v1/transfers", TRANSFER, headers=headers)[0] == 200
+    responses = [connection.getresponse() for connection in connections]
+    assert {(response.status, response.will_close) for response in responses} == {(status, True)}

@@ -95,7 +95,8 @@ def test_rejected_expired_and_changed_transfers_are_reported(shared_cluster, tmp
     result = shared_cluster.run_command("submit", path, "--member", "bank01", check=False)
     assert result.returncode == 3 and "small: AM05" in result.stdout
     assert get_balance(shared_cluster, "bank04", "USD") == 200
-    original_receipt = Path(summary["receipt_directory"], "small.tlog-proof").read_text()
+    original_receipt = Path(summary["receipt_directory"], "../previous/receipts/small.tlog-proof").read_text()
+    assert not Path(summary["receipt_directory"], "small.tlog-proof").exists()
     assert Verifier.load_files(shared_cluster.genesis_path).verify_receipt(original_receipt).is_settled
 
 

@@ -6,7 +6,7 @@
 #include "api/reference.h"
 #include "common/file.h"
 #include "common/text.h"
-#include "payments/branch_admissions.h"
+#include "payments/executed_transfers.h"
 #include "payments/instruction_submitter.h"
 #include "presentation/created_at.h"
 #include "presentation/formats.h"
@@ -173,6 +173,8 @@ void run_check(SubmitCommandOptions& options) {
     fmt::print(stderr,
                "warning: the ledger did not answer, so the check uses the members and currencies of the "
                "local history\n");
+  } else {
+    options.submission.file.executed_transfers = std::make_shared<ExecutedTransfers>(*client);
   }
   options.submission.file.min_duplicate_window_seconds =
       client->get_context().get_configurations()->find_min_duplicate_window();
@@ -199,8 +201,7 @@ void run_submit(SubmitCommandOptions& options) {
   SubmissionSummary summary;
   try {
     const auto client = connect_submitter(options);
-    submission.file.precedes_branch_admission =
-        std::bind_front(&BranchAdmissions::precedes_admission, BranchAdmissions(*client));
+    submission.file.executed_transfers = std::make_shared<ExecutedTransfers>(*client);
     summary = submit_payment_file(submission, directory, *client);
   } catch (...) {
     directory.move_previous_receipts();

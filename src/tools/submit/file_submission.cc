@@ -28,21 +28,30 @@ constexpr size_t transfers_per_progress_update = 1024;
 constexpr size_t max_listed_failure_count = 10;
 
 // Percent-encodes the characters of a reference that are unsafe in a file name.
-std::string format_receipt_file_name(const TransferBody& transfer) {
+std::string format_receipt_file_name(std::string_view reference, bool is_duplicate) {
   std::string name;
-  for (const char character : transfer.fields.reference) {
+  for (const char character : reference) {
     const bool is_safe = absl::ascii_isalnum(character) || character == '-' || character == '_';
     name += is_safe ? std::string(1, character) : fmt::format("%{:02X}", character);
   }
   // The receipt of a duplicate must not replace that of the original.
-  return name + (transfer.result.outcome == Outcome::duplicate ? ".duplicate.tlog-proof" : ".tlog-proof");
+  return name + (is_duplicate ? ".duplicate.tlog-proof" : ".tlog-proof");
+}
+
+std::string format_receipt_file_name(const TransferBody& transfer) {
+  return format_receipt_file_name(transfer.fields.reference, transfer.result.outcome == Outcome::duplicate);
 }
 
 // Writes the status report and the receipt files, and counts the outcomes.
 class ResultWriter {
  public:
-  ResultWriter(PaymentFormat format, const Configuration& configuration, SubmissionSummary& summary)
-      : report_writer_(format, configuration), summary_(summary), report_file_(summary.report_path) {
+  ResultWriter(PaymentFormat format, const Configuration& configuration, const ResultDirectory& directory,
+               SubmissionSummary& summary)
+      : report_writer_(format, configuration),
+        directory_(directory),
+        summary_(summary),
+        report_file_(summary.report_path),
+        earlier_file_names_(directory.list_receipt_files()) {
     report_writer_.append_header(text_, get_current_timestamp());
   }
 
@@ -51,6 +60,7 @@ class ResultWriter {
     report_file_.write_text(text_);
     text_.clear();
     count_outcome(instruction.transfer.reference, answer);
+    if (!earlier_file_names_.empty()) move_earlier_receipts(instruction.transfer.reference, answer);
     if (const auto& receipt = answer.receipt; receipt && !summary_.receipt_directory.empty()) {
       BufferedFile file(receipt_paths_.emplace_back(summary_.receipt_directory /
                                                     format_receipt_file_name(receipt->get_transfer())),
@@ -74,6 +84,19 @@ class ResultWriter {
   }
 
  private:
+  // An earlier run's receipt under the name of `reference` would pass for this instruction's.
+  void move_earlier_receipts(const std::string& reference, const InstructionAnswer& answer) {
+    if (answer.receipt && !summary_.receipt_directory.empty())
+      earlier_file_names_.erase(format_receipt_file_name(answer.receipt->get_transfer()));
+    for (const bool is_duplicate : {false, true}) {
+      for (const std::string& spelling : {reference, normalize_reference(reference)}) {
+        const std::string name = format_receipt_file_name(spelling, is_duplicate);
+        if (earlier_file_names_.erase(name) > 0)
+          directory_.move_to_previous(directory_.get_receipt_directory() / name);
+      }
+    }
+  }
+
   void count_outcome(const std::string& reference, const InstructionAnswer& answer) {
     if (answer.is_replay) ++summary_.replayed_count;
     const StatusFields status = describe_status(answer);
@@ -90,8 +113,10 @@ class ResultWriter {
 
   StatusReportWriter report_writer_;
   ReceiptFormatter receipt_formatter_;
+  const ResultDirectory& directory_;
   SubmissionSummary& summary_;
   AtomicOutputFile report_file_;
+  std::set<std::string> earlier_file_names_;  // The receipt files that this run has not written or moved.
   ProgressLine progress_;
   std::string text_;
   size_t result_count_ = 0;
@@ -301,7 +326,7 @@ bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Clie
       withdraw_from_other_journals(summary.journal_path, client.get_context(), spool, client.get_name());
   summary.revoked_count += withdraw_revoked_receipts(journal, summary.journal_path);
   directory.keep_receipts();
-  ResultWriter results(format, *configuration, summary);
+  ResultWriter results(format, *configuration, directory, summary);
   const std::filesystem::path partial_path = summary.journal_path.string() + ".partial";
   std::filesystem::remove(partial_path);
   ReceiptJournal new_journal(partial_path, ReceiptJournal::Access::read_write, client.get_context());

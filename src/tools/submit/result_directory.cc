@@ -34,11 +34,18 @@ std::filesystem::path ResultDirectory::get_report_path(PaymentFormat format) con
   return path_ / (format == PaymentFormat::csv ? "status.csv" : "pacs.002.xml");
 }
 
-void ResultDirectory::move_previous_receipts() const {
-  if (are_receipts_kept_ || !std::filesystem::is_directory(get_receipt_directory())) return;
+std::set<std::string> ResultDirectory::list_receipt_files() const {
+  std::set<std::string> names;
+  if (!std::filesystem::is_directory(get_receipt_directory())) return names;
   for (const auto& entry : std::filesystem::directory_iterator(get_receipt_directory())) {
-    if (entry.path().extension() == ".tlog-proof") move_to_previous(entry.path());
+    if (entry.path().extension() == ".tlog-proof") names.insert(entry.path().filename());
   }
+  return names;
+}
+
+void ResultDirectory::move_previous_receipts() const {
+  if (are_receipts_kept_) return;
+  for (const std::string& name : list_receipt_files()) move_to_previous(get_receipt_directory() / name);
 }
 
 void ResultDirectory::move_to_previous(const std::filesystem::path& file_path) const {

@@ -19,10 +19,11 @@ class ResultDirectory {
   void keep_receipts() { are_receipts_kept_ = true; }
   // For a run that has failed. Journals stay, since the name of each identifies its file's content.
   void move_previous_receipts() const;
+  void move_to_previous(const std::filesystem::path& file_path) const;
+  // Returns the names of the receipt files.
+  std::set<std::string> list_receipt_files() const;
 
  private:
-  void move_to_previous(const std::filesystem::path& file_path) const;
-
   std::filesystem::path path_;
   BufferedFile lock_;
   bool are_receipts_kept_ = false;

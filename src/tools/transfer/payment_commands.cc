@@ -63,8 +63,8 @@ std::variant<TransferAnswer, ListedPayment> look_up_payment(Client& client,
   ReferenceKey key{client.get_name(), options.reference};
   if (!options.created_at.empty()) key.created_at = parse_timestamp(options.created_at);
   const StatusQuery query{.key = key, .include_receipt = true};
-  const Result<TransferAnswer> result =
-      capture_error([&] { return resolve_resend_status(client, query, client.get_status(query)); });
+  const Result<TransferAnswer> result = check_named_payment(
+      key, capture_error([&] { return resolve_resend_status(client, query, client.get_status(query)); }));
   const auto* answer = std::get_if<TransferAnswer>(&result);
   if (answer != nullptr && answer->receipt) return *answer;
   if (std::optional<ListedPayment> payment = find_listed_payment(client, key)) return *std::move(payment);

@@ -2,10 +2,13 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "api/reference.h"
 #include "common/file.h"
+#include "common/text.h"
 #include "crypto/random_text.h"
 #include "payload/payload_check.h"
 #include "payments/instruction_checker.h"
+#include "payments/replay_lookup.h"
 #include "presentation/created_at.h"
 #include "tools/common/connect.h"
 #include "tools/common/output_option.h"
@@ -37,13 +40,28 @@ TransferRequest build_request(const WriteOptions& options, Client& client) {
     request.payload = read_text_file(options.payload_path, max_payload_bytes);
   if (request.reference.empty()) request.reference = generate_random_hex(16);
   request.created_at =
-      options.created_at.empty() ? get_current_timestamp() : parse_created_at(options.created_at);
-  check_payload(*client.get_context().get_configuration(), request.get_view()).require_no_mismatch();
+      options.created_at.empty() ? get_current_timestamp() : parse_timestamp(options.created_at);
   return request;
+}
+
+// Returns the answer of a request that must not be sent, but has executed before. Throws if it has not.
+std::optional<TransferAnswer> check_request(Client& client, const TransferRequest& request,
+                                            bool has_created_at) {
+  // The local history can give a BIC to its former holder.
+  const auto configuration = is_payment_message(to_byte_view(request.payload))
+                                 ? client.refresh_configuration()
+                                 : client.get_context().get_configuration();
+  const std::optional<Error> refusal =
+      find_new_payment_refusal(*configuration, request, get_max_created_at());
+  if (!refusal) return std::nullopt;
+  validate_normalized_transfer(request.get_view());
+  if (auto replay = find_replay(client, request, has_created_at)) return replay;
+  throw Error(*refusal);
 }
 
 TransferAnswer submit_request(Client& client, const TransferRequest& request, bool resolves_time) {
   try {
+    if (auto replay = check_request(client, request, !resolves_time)) return *std::move(replay);
     return resolves_time ? client.submit_by_reference(request) : client.submit_transfer(request);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::unavailable)

@@ -38,6 +38,23 @@ class ReadTest : public testing::Test {
   const EntryId id_ = client_->submit_transfer(transfer_).id.value();
 };
 
+TEST_F(ReadTest, MalformedQueryFailsAtOnceAndReachesNoReplica) {
+  for (const std::string& text : {std::string("M\xfcller"), std::string(size_t{8} << 20, 'x')}) {
+    size_t error_count = 0;
+    const auto count_error = [&error_count](const auto& result) {
+      EXPECT_EQ(std::get<Error>(result).get_code(), ErrorCode::invalid_argument);
+      ++error_count;
+    };
+    client_->get_status_async({ReferenceKey{"bank01", text}}, count_error);
+    client_->get_status_async({ReferenceKey{text, "a"}}, count_error);
+    client_->find_original_async(text, count_error);
+    client_->get_balance_async({text, "EUR"}, count_error, /*replica=*/0);
+    client_->get_balance_async({"bank01", text}, count_error, /*replica=*/0);
+    ASSERT_EQ(error_count, 5);
+    expect_every_balance_read_correct();
+  }
+}
+
 TEST_F(ReadTest, ReadsCarryTheReceiptedIndexAndReachEveryReplica) {
   for (ReplicaId replica = 0; replica < replica_count; ++replica) {
     while (cluster_.get_log(replica).min_commit_indexes.empty()) expect_every_balance_read_correct();

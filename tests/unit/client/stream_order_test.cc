@@ -168,8 +168,10 @@ TEST_F(SignedStreamTest, OriginCannotRemoveTheOrderByReportingAnOldFormatVersion
 TEST_F(SignedStreamTest, UncheckedBatchOutsideTheStreamHasVersion4) {
   TransferRequest transfer = make_transfer("old");
   transfer.created_at = 1;
-  cluster_.create_client()->submit_transfer(transfer);
-  const SharedBatch batch = cluster_.list_batches().at(0);
+  const auto client = cluster_.create_client();
+  client->submit_transfer(make_transfer("proves the ledger time"));
+  client->submit_transfer(transfer);
+  const SharedBatch batch = cluster_.list_batches().back();
   EXPECT_FALSE(batch->stream);
   EXPECT_EQ(batch->get_version(), format_version_4);
 }

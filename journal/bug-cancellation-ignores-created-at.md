@@ -1,0 +1,13 @@
+# A cancellation ended a payment with another `created_at`
+
+**Found by** a tester (a model).
+
+**How it showed.** `payment cancel --created-at` for the second use of a reference cancelled the first, on the command line and at the gateway.
+
+**Cause.** A status query with `created_at` also returns a conflicting use, and neither caller compared the receipt.
+
+**Fix.** `check_named_payment` requires equal times, for cancellations and amendments. The refusal names the payment's time.
+
+**Cost.** A resend is named by its reference alone, or with the original's time.
+
+**Tests.** `tests/integration/test_reused_reference_targets.py`.
