@@ -72,6 +72,7 @@ void Connection::start_session() {
   is_established_ = true;
   get_session();
   set_timer(keepalive_interval_, [this] { check_liveness(); });
+  handle_session_start();
   tls_.set_input(early_input_);
   process_input();
   early_input_ = Bytes();

@@ -65,6 +65,8 @@ class Connection : public SocketHandler, public std::enable_shared_from_this<Con
 
   // The handshake is complete. An override must lead to start_session or close_connection.
   virtual void handle_handshake() { start_session(); }
+  // Runs in start_session, on the loop that serves the connection, before any call is read.
+  virtual void handle_session_start() {}
   // On a server, returns the stream for a new call, or null if there is no such method.
   virtual std::shared_ptr<Stream> accept_call(const CallHeaders& /*headers*/) { return nullptr; }
   // Runs before the socket is closed.

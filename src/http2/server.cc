@@ -47,9 +47,18 @@ class Server::ServerConnection final : public Connection {
  private:
   void handle_handshake() override {
     client_key_ = tls_.get_party_key();
+    if (client_key_ && !tls_.get_peer_key()) session_expiry_time_ = Clock::now() + tls_.get_peer_lifetime();
     assign_quota();
     loop_index_ = server_.established_count_++ % server_.loops_.size();
     move_to_loop(server_.loops_[loop_index_]);
+  }
+
+  // A session certificate stands for its issuer only until it expires, also in calls that are open then.
+  void handle_session_start() override {
+    if (!session_expiry_time_) return;
+    expiry_timer_ = loop_->schedule_task(*session_expiry_time_, [weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->close_connection("the session certificate has expired");
+    });
   }
 
   std::shared_ptr<Stream> accept_call(const CallHeaders& headers) override {
@@ -58,7 +67,10 @@ class Server::ServerConnection final : public Connection {
     return server_.options_.accept_call({headers, client_key_, *loop_, loop_index_});
   }
 
-  void handle_close() override { table_->remove_socket(table_key_); }
+  void handle_close() override {
+    loop_->cancel_task(expiry_timer_);
+    table_->remove_socket(table_key_);
+  }
 
   void assign_quota() {
     std::shared_ptr<Quota> quota = client_key_ ? server_.options_.find_quota(*client_key_) : nullptr;
@@ -74,6 +86,8 @@ class Server::ServerConnection final : public Connection {
   SocketTable* table_ = &server_.handshaking_sockets_;
   SocketTable::Key table_key_;
   std::optional<PublicKey> client_key_;
+  std::optional<TimePoint> session_expiry_time_;  // Set if the client has a session certificate.
+  EventLoop::TimerId expiry_timer_;
   size_t loop_index_ = 0;
 };
 

@@ -243,6 +243,13 @@ bool is_session_current(const X509& certificate) {
          X509_cmp_time(X509_get0_notAfter(&certificate), &max_expiry_time) < 0;
 }
 
+std::chrono::seconds get_remaining_lifetime(const X509& certificate) {
+  int day_count = 0;
+  int second_count = 0;
+  ASN1_TIME_diff(&day_count, &second_count, /*from=*/nullptr, X509_get0_notAfter(&certificate));
+  return std::chrono::days(day_count) + std::chrono::seconds(second_count);
+}
+
 std::optional<PublicKey> get_certificate_key(const X509& certificate) {
   const EVP_PKEY* key = X509_get0_pubkey(&certificate);
   if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519) return std::nullopt;

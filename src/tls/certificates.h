@@ -60,6 +60,8 @@ void request_party_certificate(SSL_CTX& context);
 std::optional<PublicKey> find_session_issuer(X509& certificate);
 // Whether `certificate` expires after now, and within max_session_lifetime.
 bool is_session_current(const X509& certificate);
+// Negative if `certificate` has expired.
+std::chrono::seconds get_remaining_lifetime(const X509& certificate);
 
 // Both are empty if the certificate's key is not an Ed25519 key.
 std::optional<PublicKey> get_certificate_key(const X509& certificate);

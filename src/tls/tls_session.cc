@@ -75,6 +75,10 @@ std::optional<PublicKey> TlsSession::get_party_key() const {
   return find_session_issuer(*SSL_get0_peer_certificate(ssl_.get()));
 }
 
+std::chrono::seconds TlsSession::get_peer_lifetime() const {
+  return get_remaining_lifetime(*SSL_get0_peer_certificate(ssl_.get()));
+}
+
 size_t TlsSession::decrypt_bytes(std::span<uint8_t> plaintext) {
   if (input_.empty() && SSL_has_pending(ssl_.get()) == 0) return 0;
   size_t size = 0;

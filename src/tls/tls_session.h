@@ -26,6 +26,8 @@ class TlsSession {
   std::optional<PublicKey> get_peer_key() const;
   // The same, or the key that issued the peer's session certificate. The handshake checks its expiry.
   std::optional<PublicKey> get_party_key() const;
+  // The time until the peer's certificate expires. Requires a complete handshake.
+  std::chrono::seconds get_peer_lifetime() const;
 
   // `ciphertext` must stay valid until it is consumed.
   void set_input(ByteView ciphertext) { input_ = ciphertext; }

@@ -88,6 +88,22 @@ TEST_F(CredentialsTest, SessionCertificateStandsForItsIssuerWhileItIsCurrent) {
   EXPECT_EQ(parse_certificate_key(create_party_identity(key).certificate_pem), std::nullopt);
 }
 
+TEST_F(CredentialsTest, OpenCallEndsWhenItsSessionCertificateExpires) {
+  const SigningKey key(std::make_shared<WrappingSigner>(client_key_));
+  const http2::TlsContext context = http2::create_client_context(key);
+  const auto lifetime = std::chrono::seconds(5);
+  const auto start_time = http2::Clock::now();
+  install_identity(*context, create_party_identity(key, lifetime));
+  http2::EventLoop loop("client", ThreadClass::relay);
+  // The server answers only a message, and this call sends none.
+  const auto call = http2::BlockingStream::open_call(
+      loop, {fmt::format("127.0.0.1:{}", server_.get_port()), server_key_.get_public_key(), context},
+      {"/test/GetCaller", start_time + 6 * lifetime});
+  EXPECT_EQ(call->wait_for_status().code, http2::StatusCode::unavailable);
+  // A certificate's times have whole seconds.
+  EXPECT_GE(http2::Clock::now() - start_time, lifetime - std::chrono::seconds(2));
+}
+
 TEST_F(CredentialsTest, OtherCertificatesOfAKeyAreNoSessionCertificates) {
   client_key_ = SigningKey(std::make_shared<WrappingSigner>(client_key_));
   const std::string no_key = to_hex(PublicKey{});
