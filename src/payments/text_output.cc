@@ -21,6 +21,18 @@ bool requires_csv_quotes(char character) {
   return (mask >> std::min<unsigned char>(character, 63) & 1) != 0;
 }
 
+// A spreadsheet with such a delimiter ignores the quotes of a field that follows a comma, so a cell or a row
+// can begin after any of these characters, and with a quote.
+bool can_end_cell(char character) {
+  return std::string_view(";\t\r\n").find(character) != std::string_view::npos;
+}
+
+bool starts_formula_cell(std::string_view text) {
+  const size_t offset = text.find_first_not_of(" \"");
+  return offset != std::string_view::npos &&
+         std::string_view("=+-@").find(text[offset]) != std::string_view::npos;
+}
+
 void append_csv_field(std::string& output, std::string_view field) {
   const bool is_quoted = std::ranges::any_of(field, requires_csv_quotes);
   if (is_quoted) output += '"';
@@ -29,7 +41,10 @@ void append_csv_field(std::string& output, std::string_view field) {
     output += field;
     return;
   }
-  for (const char character : field) output.append(character == '"' ? 2 : 1, character);
+  for (size_t offset = 0; offset < field.size(); ++offset) {
+    output.append(field[offset] == '"' ? 2 : 1, field[offset]);
+    if (can_end_cell(field[offset]) && starts_formula_cell(field.substr(offset + 1))) output += '\'';
+  }
   output += '"';
 }
 

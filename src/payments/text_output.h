@@ -15,7 +15,8 @@ void append_xml_text(std::string& output, std::string_view text);
 void append_xml_element(std::string& output, std::string_view name, std::string_view text);
 
 // Appends one RFC 4180 row. A field that a spreadsheet would evaluate as a formula gets a leading
-// apostrophe. A negative decimal number is left as it is.
+// apostrophe. So does such text after a semicolon, tab or line end. A field that is a negative decimal number
+// is left as it is.
 void append_csv_row(std::string& output, std::initializer_list<std::string_view> fields);
 
 }  // namespace lemark
