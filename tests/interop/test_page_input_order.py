@@ -1,6 +1,8 @@
 """No later, stray or partial input makes the browser verifier's verdicts wrong or misleading."""
 
 import re
+import struct
+import textwrap
 from dataclasses import replace
 from datetime import timedelta
 from itertools import permutations
@@ -21,8 +23,9 @@ from interop.receipt_vectors import (
 )
 from interop.statement_vectors import STATEMENT_VECTORS, UETR, encode_balance, encode_entry, format_statement
 from interop.verifier_page import VerifierPage
-from lemark import EntryKind, Transfer
+from lemark import EntryKind, Outcome, Transfer
 from lemark.encoding import encode_integer
+from lemark.transfer import encode_transfer
 
 RECEIPT = format_receipt()
 CUT_RECEIPT = VECTORS["insufficient_funds"].receipt.split("\n\n", 1)[1]
@@ -84,6 +87,63 @@ def test_older_history_never_restores_a_revoked_receipt(page, add_files, old_his
 def test_older_history_does_not_replace_a_damaged_one(page, add_files, name):
     assert f"{name}: history link" in add_files("genesis.toml", name, "revoked.receipt")
     assert f"{name}: history link" in add_files("empty_history") and page.get_verdicts() == ["invalid"]
+
+
+DAMAGED_HISTORIES = {
+    "zeroed": bytes(512) + RECOVERY_HISTORY.encode()[512:],
+    "empty": b"",
+    "utf-16": RECOVERY_HISTORY.encode("utf-16"),
+    "no-header": RECOVERY_HISTORY.split("\n", 1)[1].encode(),
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGED_HISTORIES)
+@pytest.mark.parametrize("name", ["History (2).txt", "download"])
+def test_history_with_a_damaged_start_stays_until_it_is_removed(page, add_files, tmp_path, damage, name):
+    (tmp_path / name).write_bytes(DAMAGED_HISTORIES[damage])
+    results = [add_files(step) for step in ("genesis.toml", name, "empty_history", "revoked.receipt")]
+    assert name in results[-1] and not page.driver.find_elements(By.CSS_SELECTOR, ".settled")
+    if name == "download" and damage in ("zeroed", "empty"):  # Nothing shows what this file was.
+        assert page.get_verdicts() == ["invalid", "settled"] and "A damaged history could" in results[-1]
+        page.driver.find_element(By.CSS_SELECTOR, "#receipt button").click()
+    else:
+        assert page.get_verdicts() == ["invalid"]
+        page.driver.find_element(By.CSS_SELECTOR, "#history button").click()
+    add_files("good.receipt")
+    assert page.get_verdicts() == ["settled"] and page.driver.find_elements(By.CSS_SELECTOR, ".settled")
+
+
+def test_reply_that_quotes_its_receipt_has_one_verdict(page, add_files):
+    add_files("genesis.toml")
+    page.paste_text(f"Here it is again.\n\n{RECEIPT}\nEarlier:\n{textwrap.indent(RECEIPT, '> ', bool)}")
+    assert page.get_verdicts() == ["settled"]
+
+
+def format_payment_receipt(index, outcome, amount_minor=500):
+    kind = EntryKind.EVENT if outcome == Outcome.QUEUED else EntryKind.TRANSFER
+    _, fields = encode_transfer("bank01", Transfer("Q-1", "bank01", "bank02", amount_minor, "EUR"), TIME)
+    body = fields + bytes(32) + struct.pack("<BQQq", outcome, 0, 0, 3)
+    return format_receipt(encode_leaf(kind, body, index), index)
+
+
+OPENING_RECEIPT = format_payment_receipt(3, Outcome.QUEUED)
+
+
+@pytest.mark.parametrize(
+    "texts, outcomes",
+    [
+        ((RECEIPT, TEXTS["evidence"]), "1 settled. Not counted"),
+        ((OPENING_RECEIPT, format_payment_receipt(6, Outcome.SETTLED)), "1 settled. Not counted"),
+        ((format_payment_receipt(6, Outcome.CANCELLED), OPENING_RECEIPT), "1 rejected. Not counted"),
+        ((OPENING_RECEIPT, format_payment_receipt(6, Outcome.DUPLICATE)), "1 open; 1 rejected."),
+        ((OPENING_RECEIPT, format_payment_receipt(6, Outcome.SETTLED, 501)), "1 open; 1 settled."),
+    ],
+    ids=["evidence", "settled", "cancelled", "duplicate", "other-payment"],
+)
+def test_page_counts_each_payment_once(add_files, tmp_path, texts, outcomes):
+    for name, text in zip("ab", texts):
+        (tmp_path / name).write_text(text)
+    assert f"Outcomes: {outcomes}" in add_files("genesis.toml", "a", "b")
 
 
 @pytest.mark.parametrize("is_pasted", [False, True])

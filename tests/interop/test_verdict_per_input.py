@@ -8,8 +8,9 @@ from datetime import datetime
 import pytest
 from selenium.webdriver.common.by import By
 
-from interop.receipt_vectors import GENESIS, VECTORS, format_genesis, format_receipt
+from interop.receipt_vectors import GENESIS, VECTORS, encode_transfer_leaf, format_genesis, format_receipt
 from interop.statement_vectors import STATEMENT_VECTORS, UETR
+from lemark import Outcome
 from support.programs import SOURCE_DIRECTORY, run_lemark, run_lemark_json
 
 TEXTS = {
@@ -25,6 +26,8 @@ TEXTS = {
     "of_configuration_1": format_receipt(configuration_number=1),
     "receipt.toml": format_receipt(),
     "empty": "",
+    "other_payment": format_receipt(index=6),
+    "other_rejection": format_receipt(encode_transfer_leaf(Outcome.INSUFFICIENT_FUNDS, index=7), index=7),
 }
 
 
@@ -56,7 +59,7 @@ def test_page_lists_every_file_with_failures_first(page, add_files, tmp_path):
 
 
 def test_page_counts_outcomes_and_lists_a_rejection_first(page, add_files):
-    result = add_files("genesis.toml", "majority", "receipt.toml", "insufficient_funds")
+    result = add_files("genesis.toml", "majority", "other_payment", "other_rejection")
     assert result.startswith("All 3 inputs are authentic. Outcomes: 1 rejected; 2 settled.")
     assert page.get_verdicts() == ["rejected", "settled", "settled"]
 

@@ -4,7 +4,7 @@ import { decodeText, encodeText, normalizeTextFile } from "./encoding.js";
 import { parseGenesis } from "./genesis.js";
 import { hasEmbeddedFile, proofHeaders, splitPastedText } from "./pasted_text.js";
 import { getHeaderLine } from "./proof_file.js";
-import { historyHeader } from "./verifier.js";
+import { historyHeader, recoveryHeader } from "./verifier.js";
 
 const maxInputBytes = 64 << 20;
 const pastedTextName = "Pasted text";
@@ -12,10 +12,22 @@ const pastedTextName = "Pasted text";
 // The second half of a receipt is a valid checkpoint, so only its name tells the two apart.
 const isReceiptName = (name) => name.startsWith(pastedTextName) || /\.(receipt|tlog-proof)\b/i.test(name);
 
-// An input of no known format counts as a receipt, so that a damaged receipt gets a verdict too.
+const isHistoryName = (name) => /history/i.test(name);
+
+// Without zero bytes, UTF-16 has these lines too. Evidence and statements encode their links.
+const hasHistoryLine = (text) =>
+  [historyHeader, recoveryHeader].some((header) => text.replaceAll("\0", "").includes(header));
+
+// An input of no known format counts as a receipt, so that a damaged receipt gets a verdict too. Unless its name
+// tells, it `mayBeHistory`, which could revoke other inputs.
+function classifyUnknownInput(name) {
+  if (isReceiptName(name)) return { slot: "receipt" };
+  return isHistoryName(name) ? { slot: "history" } : { slot: "receipt", mayBeHistory: true };
+}
+
 async function classifyInput(name, text, bytes) {
   const header = getHeaderLine(text);
-  if (header === historyHeader) return { slot: "history" };
+  if (hasHistoryLine(text)) return { slot: "history" };
   if (proofHeaders.includes(header)) return { slot: "receipt" };
   if (name === "history.txt") return { slot: "history" };
   if (/^\S+\n\d+\n\S{44}\nterm /.test(normalizeTextFile(text))) {
@@ -25,7 +37,9 @@ async function classifyInput(name, text, bytes) {
         "To use a checkpoint of your own, add it as a file named *.checkpoint",
     );
   }
-  if (!name.toLowerCase().endsWith(".toml") && !text.includes("[[replicas]]")) return { slot: "receipt" };
+  if (!name.toLowerCase().endsWith(".toml") && !text.includes("[[replicas]]")) {
+    return classifyUnknownInput(name);
+  }
   try {
     await parseGenesis(bytes);
     return { slot: "genesis" };
@@ -43,12 +57,13 @@ async function readInput(file) {
     const text = decodeText(bytes);
     return { name, text, bytes, ...(await classifyInput(name, text, bytes)) };
   } catch (error) {
-    return { name, slot: name === "history.txt" ? "history" : "receipt", error };
+    return { name, ...classifyUnknownInput(name), error };
   }
 }
 
+// A reply can quote the file that it holds.
 const splitIntoFiles = (name, text) =>
-  splitPastedText(text).map(
+  [...new Set(splitPastedText(text))].map(
     (part, index, parts) =>
       new File([encodeText(part)], parts.length > 1 ? `${name}, part ${index + 1}` : name),
   );
@@ -56,7 +71,7 @@ const splitIntoFiles = (name, text) =>
 // Returns the input of `file`, or those of the files in a saved mail.
 export async function readInputs(file) {
   const input = await readInput(file);
-  const isMail = /\.eml$/i.test(file.name) && input.slot === "receipt" && hasEmbeddedFile(input.text ?? "");
+  const isMail = /\.eml$/i.test(file.name) && hasEmbeddedFile(input.text ?? "");
   return isMail ? Promise.all(splitIntoFiles(file.name, input.text).map(readInput)) : [input];
 }
 

@@ -48,9 +48,9 @@ function storeHistories(inputs) {
   slots.history.inputs = [...earlierInputs, ...inputs];
 }
 
-// An input that has had no verdict yet is never replaced.
+// An input that has had no verdict yet is never replaced, nor is one that may be a damaged history.
 function removeReportedInputs(slot, isReplaced = () => true) {
-  slot.inputs = slot.inputs.filter((input) => !(input.wasReported && isReplaced(input)));
+  slot.inputs = slot.inputs.filter((input) => !input.wasReported || input.mayBeHistory || !isReplaced(input));
 }
 
 async function storeFiles(files) {
@@ -95,7 +95,8 @@ const needsAttention = ({ elements: [banner] }) => banner.matches(".rejected, .o
 
 function formatOutcomeCounts(proofs) {
   const counts = new Map();
-  for (const outcome of proofs.map(getOutcome)) counts.set(outcome, (counts.get(outcome) ?? 0) + 1);
+  for (const outcome of proofs.filter(({ isRepetition }) => !isRepetition).map(getOutcome))
+    counts.set(outcome, (counts.get(outcome) ?? 0) + 1);
   return [...counts].map(([outcome, count]) => `${count} ${outcome}`).join("; ");
 }
 
@@ -117,7 +118,9 @@ function listVerdictElements(verdicts) {
       : checkpoints.length > 0
         ? `${checkpoints.length} of ${verdicts.length} inputs can only serve as your checkpoint.`
         : `All ${verdicts.length} inputs are authentic.`;
-  const counts = proofs.length > 0 ? ` Outcomes: ${formatOutcomeCounts(proofs)}.` : "";
+  const repetitionCount = proofs.filter(({ isRepetition }) => isRepetition).length;
+  const repetitions = repetitionCount > 0 ? ` Not counted, as repetitions: ${repetitionCount}.` : "";
+  const counts = proofs.length > 0 ? ` Outcomes: ${formatOutcomeCounts(proofs)}.${repetitions}` : "";
   return [createElement("p", `summary ${className}`, summary + counts), ...articles];
 }
 

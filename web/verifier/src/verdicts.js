@@ -1,10 +1,12 @@
-// Verifies each input separately. A verdict is { isValid, elements }, and has `isCheckpoint` if its input is one.
+// Verifies each input separately. A verdict is { isValid, elements }, and has `isCheckpoint` if its input is one,
+// and `isRepetition` if another verdict is about the same payment.
 
 import { LineReader, areBytesEqual, normalizeTextFile, quoteText } from "./encoding.js";
 import { evidenceHeaders, verifyEvidence } from "./evidence.js";
 import { parseGenesis } from "./genesis.js";
 import { isAlteredByMail } from "./pasted_text.js";
 import { applyProvedRecoveries, getHeaderLine } from "./proof_file.js";
+import { markRepetitions } from "./repetitions.js";
 import { addReservation, createCheckpointReport, createErrorReport, createReceiptReport } from "./report.js";
 import { statementHeaders, verifyStatement } from "./statement.js";
 import { createStatementReport } from "./statement_report.js";
@@ -14,7 +16,7 @@ async function createVerdict(input, verifyInput) {
   try {
     if (!crypto.subtle) throw new Error("browsers allow cryptography only in a local file or over HTTPS");
     if (input.error) throw input.error;
-    return { isValid: true, elements: await verifyInput(input) };
+    return { isValid: true, inputName: input.name, ...(await verifyInput(input)) };
   } catch ({ name, message }) {
     const cause =
       name === "NotSupportedError" ? "this browser lacks Ed25519; use a current version" : message;
@@ -40,7 +42,7 @@ class OwnCheckpoints {
       const verdict = await createVerdict(input, async ({ name, text }) => {
         const certificate = await verifier.readCertificate(new LineReader(normalizeTextFile(text)));
         checkpoints.push(certificate.checkpoint);
-        return createCheckpointReport(name, certificate);
+        return { elements: createCheckpointReport(name, certificate) };
       });
       if (!this.verdicts[index]?.isValid) this.verdicts[index] = { ...verdict, isCheckpoint: true };
     }
@@ -64,24 +66,30 @@ function compareCheckpoints(checkpoints, ownCheckpoints) {
     : "Not compared: only an evidence file can prove consistency with it";
 }
 
+// Returns the `elements` of the report, and the `leaf` of a receipt or of evidence.
 async function verifyProof(verifier, { name, text }, ownCheckpoints) {
+  const createReport = (receipt, comparison) => ({
+    elements: createReceiptReport(name, receipt, comparison),
+    leaf: receipt.leaf,
+  });
   const compareWithOwn = async (checkpoints) =>
     compareCheckpoints(checkpoints, await ownCheckpoints.verifyAll(verifier));
   const header = getHeaderLine(text);
   if (header === receiptHeader) {
     const receipt = await verifier.verifyReceipt(text);
-    return createReceiptReport(name, receipt, await compareWithOwn([receipt.checkpoint]));
+    return createReport(receipt, await compareWithOwn([receipt.checkpoint]));
   }
   if (statementHeaders.includes(header)) {
     const statement = await verifyStatement(verifier, text);
-    return createStatementReport(name, verifier, statement, await compareWithOwn(statement.checkpoints));
+    const comparison = await compareWithOwn(statement.checkpoints);
+    return { elements: createStatementReport(name, verifier, statement, comparison) };
   }
   if (!evidenceHeaders.includes(header)) {
     const cause = header === "" ? "it is empty" : `its first line is ${quoteText(header)}`;
     throw new Error(`this is not a receipt, evidence file or statement: ${cause}`);
   }
   const evidence = await verifyEvidence(verifier, text);
-  if (ownCheckpoints.inputs.length === 0) return createReceiptReport(name, evidence, null);
+  if (ownCheckpoints.inputs.length === 0) return createReport(evidence, null);
   const { checkpoint, linkedCheckpoint } = evidence;
   const validCheckpoints = await ownCheckpoints.verifyAll(verifier);
   if (!linkedCheckpoint || !validCheckpoints.some((own) => areCheckpointsEqual(own, linkedCheckpoint))) {
@@ -91,11 +99,7 @@ async function verifyProof(verifier, { name, text }, ownCheckpoints) {
         "or ask for `lemark evidence export --checkpoint`",
     );
   }
-  return createReceiptReport(
-    name,
-    evidence,
-    compareCheckpoints([checkpoint, linkedCheckpoint], validCheckpoints),
-  );
+  return createReport(evidence, compareCheckpoints([checkpoint, linkedCheckpoint], validCheckpoints));
 }
 
 // Returns the verifier of the current one among the histories, or the verdict on a genesis or history input that
@@ -147,6 +151,15 @@ function addRecoveryReservations(elements, verifier, known) {
   );
 }
 
+function addUnknownFileReservation(elements, names) {
+  if (names.length === 0) return;
+  addReservation(
+    elements,
+    "unless an unreadable file revokes it",
+    `A damaged history could revoke this. Remove the files to verify, and add them without ${names.join(", ")}.`,
+  );
+}
+
 // A recovery that an input proves applies to all. Adds such an input to the set `recoveryInputs`, whose
 // recoveries stay in force when other inputs replace it.
 export async function createVerdicts(known, proofInputs, checkpointInputs, recoveryInputs) {
@@ -158,13 +171,18 @@ export async function createVerdicts(known, proofInputs, checkpointInputs, recov
   }
   const ownCheckpoints = new OwnCheckpoints(checkpointInputs);
   await ownCheckpoints.verifyAll(verifier);
+  const unknownNames = proofInputs.filter(({ mayBeHistory }) => mayBeHistory).map(({ name }) => name);
   const verdicts = [];
   for (const input of proofInputs) {
     // With a copy, the other links of one file cannot change the verdict on another.
     const copy = verifier.copyHistory();
     const verdict = await createVerdict(input, () => verifyProof(copy, input, ownCheckpoints));
-    if (verdict.isValid) addRecoveryReservations(verdict.elements, copy, known);
+    if (verdict.isValid) {
+      addRecoveryReservations(verdict.elements, copy, known);
+      addUnknownFileReservation(verdict.elements, unknownNames);
+    }
     verdicts.push(verdict);
   }
+  markRepetitions(verdicts);
   return [...verdicts, ...ownCheckpoints.verdicts];
 }
