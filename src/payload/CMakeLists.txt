@@ -1,2 +1,1 @@
-find_package(LibXml2 REQUIRED)
-lemark_add_library(payload lemark_receipt LibXml2::LibXml2)
+lemark_add_library(payload lemark_receipt)

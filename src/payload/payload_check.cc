@@ -2,18 +2,14 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <libxml/parser.h>
-
-#include <mutex>
 
 #include "common/text.h"
 #include "operations/payment_options.h"
+#include "payload/message_parser.h"
 #include "receipt/amount.h"
 
 namespace lemark {
 namespace {
-
-using Elements = std::vector<xmlNode*>;
 
 constexpr size_t institution_code_size = 8;
 // From the ledger outward.
@@ -22,53 +18,81 @@ constexpr std::string_view debtor_agents[] = {
 constexpr std::string_view creditor_agents[] = {"InstdAgt",   "IntrmyAgt1", "IntrmyAgt2",
                                                 "IntrmyAgt3", "CdtrAgt",    "Cdtr"};
 
-// It turns the ASCII characters of UTF-16 into bytes.
-std::string remove_zero_bytes(ByteView payload) {
-  std::string text(to_string_view(payload));
-  std::erase(text, '\0');
-  return text;
+// Throws if `text`, a value that is compared, has a character that parsers may strip or fold differently.
+std::string normalize_value(std::string_view name, std::u32string_view text) {
+  std::string value;
+  for (const char32_t code : text) {
+    if (code > '~') throw_error(ErrorCode::invalid_argument, "{} has a character that is not ASCII", name);
+    value += absl::ascii_toupper(static_cast<unsigned char>(code));
+  }
+  return std::string(absl::StripAsciiWhitespace(value));
 }
 
-// An entity could hide the message's name.
-bool may_be_payment_message(std::string_view text) {
-  for (const std::string_view name : {"FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf"}) {
-    for (size_t offset = text.find(name, 1); offset != text.npos; offset = text.find(name, offset + 1)) {
-      if (text[offset - 1] == '<' || text[offset - 1] == ':') return true;
+class Message {
+ public:
+  explicit Message(ByteView payload) : text_(decode_message_text(payload)), elements_(parse_message(text_)) {}
+
+  // Returns nullptr if there is none.
+  const MessageElement* find_transaction() const {
+    return find_only_element(0, elements_.size(), "CdtTrfTxInf", true);
+  }
+
+  // Returns nullptr if `parent` is null or has no such element.
+  const MessageElement* find_element(const MessageElement* parent, std::string_view name,
+                                     bool is_recursive = false) const {
+    if (parent == nullptr) return nullptr;
+    return find_only_element(get_index(*parent) + 1, parent->end_index, name, is_recursive);
+  }
+
+  const MessageElement* find_parent(const MessageElement& element) const {
+    return element.parent_index ? &elements_[*element.parent_index] : nullptr;
+  }
+
+  // Of a value in several parts, parsers return the first, the last or all.
+  std::string read_value(const MessageElement& element, std::string_view name) const {
+    if (element.end_index != get_index(element) + 1 || element.text_parts.size() > 1)
+      throw_error(ErrorCode::invalid_argument, "{} has markup in its value", name);
+    return element.text_parts.empty() ? "" : normalize_value(name, element.text_parts.front());
+  }
+
+ private:
+  size_t get_index(const MessageElement& element) const { return &element - elements_.data(); }
+
+  const MessageElement* find_only_element(size_t first_index, size_t end_index, std::string_view name,
+                                          bool is_recursive) const {
+    const MessageElement* found = nullptr;
+    size_t count = 0;
+    for (size_t index = first_index; index < end_index;
+         index = is_recursive ? index + 1 : elements_[index].end_index) {
+      const auto to_code = [](char character) { return static_cast<char32_t>(character); };
+      if (!std::ranges::equal(elements_[index].name, name, {}, {}, to_code)) continue;
+      found = &elements_[index];
+      ++count;
     }
+    if (count > 1) throw_error(ErrorCode::invalid_argument, "it has {} {} elements, expected 1", count, name);
+    return found;
   }
-  return text.find("<!ENTITY") != text.npos;
-}
 
-void collect_elements(xmlNode* parent, std::string_view name, bool is_recursive, Elements& elements) {
-  for (xmlNode* child = xmlFirstElementChild(parent); child != nullptr;
-       child = xmlNextElementSibling(child)) {
-    if (name == reinterpret_cast<const char*>(child->name)) elements.push_back(child);
-    if (is_recursive) collect_elements(child, name, true, elements);
+  const std::u32string text_;
+  const std::vector<MessageElement> elements_;
+};
+
+std::string read_currency_code(const MessageElement& amount) {
+  std::string code;
+  for (const auto& [name, value] : amount.attributes) {
+    if (name.ends_with(U":Ccy")) throw_error(ErrorCode::invalid_argument, "Ccy has a namespace prefix");
+    if (name == U"Ccy") code = normalize_value("Ccy", value);
   }
+  return code;
 }
 
-// Returns nullptr if `parent` is null or has no such element.
-xmlNode* find_only_element(xmlNode* parent, std::string_view name, bool is_recursive = false) {
-  Elements elements;
-  collect_elements(parent, name, is_recursive, elements);
-  if (elements.size() > 1)
-    throw_error(ErrorCode::invalid_argument, "it has {} {} elements, expected 1", elements.size(), name);
-  return elements.empty() ? nullptr : elements.front();
-}
-
-// Frees `text`, and returns it trimmed and in upper case.
-std::string take_text(xmlChar* text) {
-  const std::unique_ptr<xmlChar, xmlFreeFunc> owner(text, xmlFree);
-  return absl::AsciiStrToUpper(
-      absl::StripAsciiWhitespace(text == nullptr ? "" : reinterpret_cast<char*>(text)));
-}
-
-void compare_amount(const Configuration& configuration, const Transfer& transfer, xmlNode* transaction) {
-  xmlNode* element = find_only_element(transaction, "IntrBkSttlmAmt");
-  if (element == nullptr || xmlFirstElementChild(element) != nullptr)
+void compare_amount(const Configuration& configuration, const Transfer& transfer, const Message& message,
+                    const MessageElement* transaction) {
+  const MessageElement* element = message.find_element(transaction, "IntrBkSttlmAmt");
+  if (element == nullptr)
     throw_error(ErrorCode::invalid_argument, "it has no transaction with an IntrBkSttlmAmt");
-  const std::string amount = take_text(xmlNodeGetContent(element));
-  const std::string code = take_text(xmlGetNoNsProp(element, BAD_CAST "Ccy"));
+  const std::string amount = message.read_value(*element, "IntrBkSttlmAmt");
+  const std::string code = read_currency_code(*element);
   const CurrencyRecord* currency = configuration.find_currency(transfer.currency);
   const unsigned minor_digits = currency == nullptr ? 0 : currency->minor_digits;
   const auto amount_minor = capture_error(
@@ -95,14 +119,19 @@ const MemberRecord* find_named_member(std::span<const MemberRecord> members, con
 
 // An identifier of no member contradicts nothing, since a member can act for any other bank.
 void compare_agent(std::span<const MemberRecord> members, std::string_view account,
-                   std::span<const std::string_view> agent_names, xmlNode* transaction) {
+                   std::span<const std::string_view> agent_names, const Message& message,
+                   const MessageElement& transaction) {
   for (const std::string_view name : agent_names) {
-    xmlNode* agent = find_only_element(transaction, name);
-    if (agent == nullptr) agent = find_only_element(find_only_element(transaction->parent, "GrpHdr"), name);
+    const MessageElement* agent = message.find_element(&transaction, name);
+    if (agent == nullptr)
+      agent = message.find_element(message.find_element(message.find_parent(transaction), "GrpHdr"), name);
     if (agent == nullptr) continue;
+    const MessageElement* institution = message.find_element(agent, "FinInstnId");
     for (const std::string_view identifier_name : {"BICFI", "BIC", "MmbId"}) {
-      xmlNode* identifier = find_only_element(find_only_element(agent, "FinInstnId"), identifier_name, true);
-      const MemberRecord* member = find_named_member(members, take_text(xmlNodeGetContent(identifier)));
+      const MessageElement* identifier = message.find_element(institution, identifier_name, true);
+      if (identifier == nullptr) continue;
+      const MemberRecord* member =
+          find_named_member(members, message.read_value(*identifier, identifier_name));
       if (member == nullptr || member->name == get_account_owner(account)) continue;
       throw_error(ErrorCode::invalid_argument, "{} is {}, but the transfer has {}", name, member->name,
                   quote_text(account));
@@ -113,32 +142,17 @@ void compare_agent(std::span<const MemberRecord> members, std::string_view accou
 
 void compare_message(const Configuration& configuration, std::span<const MemberRecord> members,
                      const Transfer& transfer) {
-  static std::once_flag is_initialized;
-  std::call_once(is_initialized, xmlInitParser);
-  const std::string_view text = to_string_view(transfer.payload);
-  const std::unique_ptr<xmlParserCtxt, decltype(&xmlFreeParserCtxt)> parser(xmlNewParserCtxt(),
-                                                                            xmlFreeParserCtxt);
-  const std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> document(
-      xmlCtxtReadMemory(parser.get(), text.data(), static_cast<int>(text.size()), nullptr, nullptr,
-                        XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING),
-      xmlFreeDoc);
-  // libxml2 takes a zero byte for the end of the input.
-  if (!document || parser->nsWellFormed == 0 || parser->input->cur != parser->input->end)
-    throw_error(ErrorCode::invalid_argument, "it is not one well-formed XML document");
-  xmlNode* transaction = find_only_element(xmlDocGetRootElement(document.get()), "CdtTrfTxInf", true);
-  compare_amount(configuration, transfer, transaction);
-  compare_agent(members, transfer.debtor_account, debtor_agents, transaction);
-  compare_agent(members, transfer.creditor_account, creditor_agents, transaction);
+  const Message message(transfer.payload);
+  const MessageElement* transaction = message.find_transaction();
+  compare_amount(configuration, transfer, message, transaction);
+  compare_agent(members, transfer.debtor_account, debtor_agents, message, *transaction);
+  compare_agent(members, transfer.creditor_account, creditor_agents, message, *transaction);
 }
 
 PayloadCheck compare_payload(const Configuration& configuration, std::span<const MemberRecord> members,
                              const Transfer& transfer) {
-  const std::string text = remove_zero_bytes(transfer.payload);
-  if (!may_be_payment_message(text)) return {};
-  const std::string reason =
-      absl::StrContains(text, "<!DOCTYPE")
-          ? "it has a DOCTYPE"
-          : describe_failure([&] { compare_message(configuration, members, transfer); });
+  if (!is_payment_message(transfer.payload)) return {};
+  const std::string reason = describe_failure([&] { compare_message(configuration, members, transfer); });
   return {true, reason.empty() ? "" : "the payment message contradicts its transfer: " + reason};
 }
 
@@ -153,8 +167,6 @@ std::string_view PayloadCheck::get_verdict() const {
 void PayloadCheck::require_no_mismatch() const {
   if (!mismatch.empty()) throw_error(ErrorCode::invalid_argument, "{}", mismatch);
 }
-
-bool is_payment_message(ByteView payload) { return may_be_payment_message(remove_zero_bytes(payload)); }
 
 PayloadCheck check_payload(const Configuration& configuration, const Transfer& transfer) {
   return compare_payload(configuration, configuration.members, transfer);

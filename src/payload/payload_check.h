@@ -3,6 +3,7 @@
 // Replicas parse no XML, so a member can attach a pacs.008 for 1,000,000 to a transfer of 0.01. Whoever reads
 // a payload therefore compares it with its transfer. docs/formats.md defines the comparison.
 
+#include "payload/payload_text.h"
 #include "receipt/batch.h"
 #include "receipt/entry_configurations.h"
 #include "receipt/leaf.h"
@@ -19,9 +20,6 @@ struct PayloadCheck {
   // Throws Error(invalid_argument) for a mismatch.
   void require_no_mismatch() const;
 };
-
-// It reads bytes, so that a malformed message counts too.
-bool is_payment_message(ByteView payload);
 
 // For a transfer that is not sent yet, with the latest `configuration`.
 PayloadCheck check_payload(const Configuration& configuration, const Transfer& transfer);

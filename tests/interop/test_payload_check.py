@@ -6,7 +6,9 @@ from datetime import timedelta
 import pytest
 
 import lemark
+from interop.payload_vectors import BICS, MATCHES, MESSAGE, MISMATCHES, PAYLOADS, VERDICTS
 from interop.verifiers import get_browser_verdicts, get_cpp_verdicts, get_python_verdict
+from lemark.__main__ import verify_text
 from support.gateway import Gateway
 from support.governance import apply_change
 from support.ledger_stages import finish_upgrade
@@ -17,80 +19,33 @@ from support.programs import run_lemark, run_lemark_json
 from support.queued_payments import QUEUED_AMOUNT, QUEUED_AMOUNT_MINOR, fund_member, wait_until_ended
 
 
-def format_agent(name, bic):
-    return f"<{name}><FinInstnId><BICFI>{bic}</BICFI></FinInstnId></{name}>"
-
-
-AMOUNT = '<IntrBkSttlmAmt Ccy="EUR">10.50</IntrBkSttlmAmt>'
-TRANSACTION = (
-    f"<CdtTrfTxInf><PmtId><EndToEndId>Rechnung-ä</EndToEndId></PmtId>{AMOUNT}"
-    f"{format_agent('DbtrAgt', '{bank01}')}{format_agent('CdtrAgt', '{bank02}')}</CdtTrfTxInf>"
-)
-MESSAGE = (
-    '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>'
-    f"<GrpHdr><NbOfTxs>7</NbOfTxs></GrpHdr>{TRANSACTION}</FIToFICstmrCdtTrf></Document>"
-)
-PREFIXED_MESSAGE = MESSAGE.replace("<", "<p:").replace("<p:/", "</p:").replace("xmlns", "xmlns:p")
-MATCHES = {
-    "plain": MESSAGE,
-    "prefixed": PREFIXED_MESSAGE,
-    "declared": '\ufeff<?xml version="1.0" encoding="UTF-8"?>\n' + MESSAGE,
-    "spelling": MESSAGE.replace("10.50", " +010.500\n").replace("EUR", "eur"),
-    "pacs009": MESSAGE.replace("FIToFICstmrCdtTrf", "FICdtTrf"),
-    "branch": MESSAGE.replace("{bank02}", "{bank02}123"),
-    "indirect": MESSAGE.replace("{bank02}", "OTHRGB2L"),
-    "intermediary": MESSAGE.replace("{bank02}", "{bank03}").replace(
-        AMOUNT, AMOUNT + format_agent("IntrmyAgt1", "{bank02}")
-    ),
-}
-UNCHECKED = {"text": "1000000 EUR", "invoice": "<Invoice><IntrBkSttlmAmt>7</IntrBkSttlmAmt></Invoice>"}
-MISMATCHES = {
-    "amount": MESSAGE.replace("10.50", "1000000.00"),
-    "shifted": MESSAGE.replace("10.50", "105.0"),
-    "fraction": MESSAGE.replace("10.50", "10.501"),
-    "prefixed-amount": PREFIXED_MESSAGE.replace("10.50", "1050"),
-    "currency": MESSAGE.replace("EUR", "GBP"),
-    "debtor": MESSAGE.replace("{bank01}", "{bank03}"),
-    "creditor": MESSAGE.replace("{bank02}", "{bank03}123"),
-    "instructed": MESSAGE.replace("</GrpHdr>", format_agent("InstdAgt", "{bank03}") + "</GrpHdr>"),
-    "no-amount": MESSAGE.replace(AMOUNT, ""),
-    "two-amounts": MESSAGE.replace(AMOUNT, AMOUNT * 2),
-    "two-transactions": MESSAGE.replace(TRANSACTION, TRANSACTION * 2),
-    "two-documents": MESSAGE * 2,
-    "zero-byte": MESSAGE + "\0" + MESSAGE.replace("10.50", "1000000.00"),
-    "undeclared-prefix": PREFIXED_MESSAGE.replace("xmlns:p", "xmlns:q"),
-    "truncated": MESSAGE[:-5],
-    "entity": '<!DOCTYPE d [<!ENTITY m "&#60;&#70;ICdtTrf/>">]><d>&m;</d>',
-}
-TEXTS = MATCHES | UNCHECKED | MISMATCHES
-
-
 @pytest.fixture(scope="module")
 def payments(shared_cluster):
-    """Maps each name of TEXTS to its receipt and payload."""
-    bics = {"bank01": "AAAADEFF001", "bank02": "BBBBFRPP", "bank03": "AAAADEFF"}
-    apply_change(shared_cluster, *(f"--bic={name}={bic}" for name, bic in bics.items()))
+    """Maps each name of PAYLOADS to its receipt and payload."""
+    apply_change(shared_cluster, *(f"--bic={name}={bic}" for name, bic in BICS.items()))
     client, payments = shared_cluster.connect_client("bank01"), {}
-    for name, text in TEXTS.items():
-        payload = text.format(**bics).encode()
+    for name, payload in PAYLOADS.items():
         transfer = lemark.Transfer(name, "bank01", "bank02", 1050, "EUR", payload=payload)
         payments[name] = client.submit_transfer(transfer).receipt, payload
     return payments
 
 
 def test_all_verifiers_of_evidence_agree(shared_cluster, payments, browser, tmp_path):
-    genesis_path, paths = shared_cluster.genesis_path, [tmp_path / name for name in TEXTS]
+    genesis_path, paths = shared_cluster.genesis_path, [tmp_path / name for name in PAYLOADS]
     for path in paths:
         options = ("--member", "bank01", "--reference", path.name, "--output", path)
-        expected = "match" if path.name in MATCHES else "unchecked" if path.name in UNCHECKED else "mismatch"
+        expected = VERDICTS[path.name]
         assert shared_cluster.run_json("evidence", "export", *options)["payload_check"] == expected, path.name
-    expected_verdicts = {name: "invalid" if name in MISMATCHES else "settled" for name in TEXTS}
+        verifier = lemark.Verifier.load_files(genesis_path)
+        evidence = lemark.verify_evidence(verifier, path.read_text(), allow_mismatch=True)
+        assert evidence.payload_verdict == expected, path.name
+    expected_verdicts = {name: "invalid" if name in MISMATCHES else "settled" for name in PAYLOADS}
     for verdicts in (
         get_cpp_verdicts(genesis_path, paths, None),
         [get_python_verdict(genesis_path, path, None) for path in paths],
         get_browser_verdicts(browser, [(genesis_path, path) for path in paths]),
     ):
-        assert dict(zip(TEXTS, verdicts)) == expected_verdicts
+        assert dict(zip(PAYLOADS, verdicts)) == expected_verdicts
     options = ("--genesis", genesis_path, "--allow-mismatch")
     report = run_lemark_json("evidence", "verify", tmp_path / "amount", *options)
     assert "1000000.00 EUR" in report["payload_mismatch"] and report["amount"] == "10.50"
@@ -109,7 +64,7 @@ def test_creditor_gets_the_money_but_not_the_message(shared_cluster, payments, t
     gateway = Gateway(shared_cluster, "bank02", tmp_path / "token")
     client = shared_cluster.connect_client("bank02")
     _, page = gateway.send_request("GET", "/v1/incoming-payments")
-    assert [payment["reference"] for payment in page["payments"]] == list(TEXTS)
+    assert [payment["reference"] for payment in page["payments"]] == list(PAYLOADS)
     for name, (receipt, payload) in payments.items():
         path = f"/v1/transactions/{receipt.leaf.transaction_id}/payload"
         status, body = gateway.send_request("GET", path)
@@ -118,7 +73,7 @@ def test_creditor_gets_the_money_but_not_the_message(shared_cluster, payments, t
             with pytest.raises(lemark.PayloadMismatchError):
                 client.get_payload(receipt)
             status, body = gateway.send_request("GET", path + "?allow_mismatch=true")
-        assert (status, body) == (200, payload.decode())
+        assert (status, body) == (200, payload.decode(errors="surrogateescape"))
         assert client.get_payload(receipt, allow_mismatch=name in MISMATCHES) == payload
 
 
@@ -127,7 +82,11 @@ def test_camt053_omits_the_details(shared_cluster, payments, tmp_path):
     result = shared_cluster.run_command("statement", "export", *options, "--camt053", tmp_path / "camt.xml")
     assert result.stderr.count("contradicts its transfer") == len(MISMATCHES)
     report = (tmp_path / "camt.xml").read_text()
-    assert (report.count("<Ntry>"), report.count("Rechnung-ä")) == (len(TEXTS), len(MATCHES))
+    assert report.count("<Ntry>") == len(PAYLOADS)
+    # The statement's reader needs a message element, and has a limit of depth.
+    detailed_names = set(MATCHES) - {"bare-transaction", "nested"}
+    entries = dict(zip(PAYLOADS, report.split("<Ntry>")[1:]))
+    assert {name for name, entry in entries.items() if "Rechnung-ä" in entry} == detailed_names
 
 
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
@@ -167,6 +126,7 @@ def check_evidence_without_the_entry_configuration(cluster, browser, complete_pa
         is_incomplete = expected == "incomplete"
         assert ("NOT COMPARED" in run_lemark(*arguments).stdout) == is_incomplete
         verifier = lemark.Verifier.load_files(genesis_path, history_path)
+        assert ("NOT COMPARED" in verify_text(verifier, evidence_path.read_text(), None)) == is_incomplete
         assert lemark.verify_evidence(verifier, evidence_path.read_text()).is_payload_match != is_incomplete
         assert get_browser_verdicts(browser, [(genesis_path, history_path, evidence_path)]) == ["settled"]
         text = browser.execute_script('return document.getElementById("result").textContent')

@@ -33,7 +33,7 @@ class Gateway:
                 method, path, json.dumps(body) if isinstance(body, (dict, list)) else body, all_headers
             )
             response = connection.getresponse()
-            text = response.read().decode()
+            text = response.read().decode(errors="surrogateescape")
         finally:
             connection.close()
         return (

@@ -15,6 +15,12 @@ from .receipt import Receipt
 from .statement import STATEMENT_HEADERS, Statement, verify_statement
 from .verifier import Verifier
 
+_PAYLOAD_NOTICES = {
+    "match": ", a payment message that matches the transfer",
+    "incomplete": "\nNOT COMPARED: the payload's agents, since the file does not show which BICs apply. "
+    "The history file may.",
+}
+
 
 def describe_receipt(receipt: Receipt) -> str:
     transfer = receipt.leaf.body
@@ -67,7 +73,7 @@ def verify_text(verifier: Verifier, text: str, checkpoint_path: Path | None) -> 
     evidence = verify_evidence(verifier, text, read_text_file(checkpoint_path) if checkpoint_path else None)
     return (
         f"{describe_receipt(evidence.receipt)}\nSigned by {evidence.receipt.transfer.member}, "
-        f"with a payload of {len(evidence.payload)} bytes"
+        f"with a payload of {len(evidence.payload)} bytes{_PAYLOAD_NOTICES.get(evidence.payload_verdict, '')}"
     )
 
 

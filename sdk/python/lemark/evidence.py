@@ -5,9 +5,9 @@ from dataclasses import dataclass
 from .authorization import Authorization, verify_authorization
 from .certificate import Checkpoint
 from .encoding import DIGEST_SIZE, KEY_SIZE, SIGNATURE_SIZE, ByteReader, LineReader
-from .errors import VerificationError
+from .errors import PayloadMismatchError, VerificationError
 from .merkle import verify_consistency
-from .payload import check_payload
+from .payload import PayloadVerdict, compare_payload
 from .proof_file import ProofFileReader
 from .receipt import Receipt
 from .verifier import Verifier
@@ -21,7 +21,8 @@ class Evidence:
     payload: bytes
     linked_checkpoint: Checkpoint | None  # Consistent with that of the receipt.
     unknown_recoveries: tuple[int, ...] = ()  # The configuration numbers of those that only the file proves.
-    is_payload_match: bool = False  # The result of check_payload, which `allow_mismatch` skips.
+    is_payload_match: bool = False  # The result of check_payload. False with `allow_mismatch`.
+    payload_verdict: PayloadVerdict = "unchecked"  # "mismatch" only with `allow_mismatch`.
 
 
 def _read_proof(reader: ByteReader) -> tuple[bytes, ...]:
@@ -69,5 +70,11 @@ def verify_evidence(
     linked = None if encoded_link is None else _verify_checkpoint_link(verifier, receipt, encoded_link)
     if checkpoint_text is not None and linked != verifier.verify_checkpoint(checkpoint_text):
         raise VerificationError("the evidence has no consistency proof to the given checkpoint")
-    is_payload_match = not allow_mismatch and check_payload(verifier, receipt, payload)
-    return Evidence(receipt, payload, linked, lines.report_added_recoveries(), is_payload_match)
+    try:
+        verdict = compare_payload(verifier, receipt, payload)
+    except PayloadMismatchError:
+        if not allow_mismatch:
+            raise
+        verdict = "mismatch"
+    is_payload_match = not allow_mismatch and verdict == "match"
+    return Evidence(receipt, payload, linked, lines.report_added_recoveries(), is_payload_match, verdict)

@@ -1,42 +1,73 @@
 """Compares an ISO 20022 payload with its transfer, as docs/formats.md defines. Replicas parse no XML."""
 
 import re
-from collections.abc import Sequence
-from string import whitespace
-from xml.etree import ElementTree
-from xml.etree.ElementTree import Element
+from collections.abc import Iterable, Sequence
+from typing import Literal
 
 from .configuration import Configuration, Member
 from .errors import PayloadMismatchError
 from .leaf import EntryKind, ExecutedTransfer, Outcome
+from .message_parser import WHITE_SPACE, MessageElement, parse_message
+from .payload_text import decode_message_text, is_payment_message
 from .receipt import Receipt
 from .verifier import Verifier
 
+PayloadVerdict = Literal["match", "mismatch", "incomplete", "unchecked"]
 _Members = Sequence[Member]
 
-# An entity could hide the message's name.
-_MESSAGE_PATTERN = re.compile(rb"[<:](FIToFICstmrCdtTrf|FICdtTrf|FinInstnCdtTrf)|<!ENTITY")
 # From the ledger outward.
 _DEBTOR_AGENTS = "InstgAgt PrvsInstgAgt3 PrvsInstgAgt2 PrvsInstgAgt1 PrvsInstgAgt DbtrAgt Dbtr".split()
 _CREDITOR_AGENTS = "InstdAgt IntrmyAgt1 IntrmyAgt2 IntrmyAgt3 CdtrAgt Cdtr".split()
 
 
-def _find_only_element(parent: Element, path: str) -> Element | None:
-    elements = parent.findall(re.sub(r"\w+", r"{*}\g<0>", path))
-    if len(elements) > 1:
-        raise ValueError(f"it has {len(elements)} {path.split('/')[-1]} elements, expected 1")
-    return elements[0] if elements else None
+def _normalize_value(name: str, text: str) -> str:
+    """Parsers and libraries may strip or fold other characters than ASCII differently."""
+    if re.search("[^\0-~]", text):
+        raise ValueError(f"{name} has a character that is not ASCII")
+    return text.strip(WHITE_SPACE).upper()
 
 
-def _normalize_text(text: str | None) -> str:
-    return (text or "").strip(whitespace).encode().upper().decode()
+def _find_only_element(elements: Iterable[MessageElement], name: str) -> MessageElement | None:
+    found = [element for element in elements if element.name == name]
+    if len(found) > 1:
+        raise ValueError(f"it has {len(found)} {name} elements, expected 1")
+    return found[0] if found else None
 
 
-def _compare_amount(configuration: Configuration, transfer: ExecutedTransfer, root: Element) -> None:
-    element = _find_only_element(root, ".//CdtTrfTxInf/IntrBkSttlmAmt")
-    if element is None or len(element) > 0:
+class _Message:
+    def __init__(self, payload: bytes) -> None:
+        self._elements = parse_message(decode_message_text(payload))
+        self.transaction = _find_only_element(self._elements, "CdtTrfTxInf")
+
+    def find_element(
+        self, parent: MessageElement | None, name: str, is_recursive: bool = False
+    ) -> MessageElement | None:
+        if parent is None:
+            return None
+        descendants = self._elements[parent.index + 1 : parent.end_index]
+        children = (element for element in descendants if element.parent_index == parent.index)
+        return _find_only_element(descendants if is_recursive else children, name)
+
+    def find_header(self) -> MessageElement | None:
+        index = self.transaction.parent_index if self.transaction else None
+        return None if index is None else self.find_element(self._elements[index], "GrpHdr")
+
+
+def _read_value(element: MessageElement) -> str:
+    """Of a value in several parts, parsers return the first, the last or all."""
+    if element.end_index != element.index + 1 or len(element.text_parts) > 1:
+        raise ValueError(f"{element.name} has markup in its value")
+    return _normalize_value(element.name, "".join(element.text_parts))
+
+
+def _compare_amount(configuration: Configuration, transfer: ExecutedTransfer, message: _Message) -> None:
+    element = message.find_element(message.transaction, "IntrBkSttlmAmt")
+    if element is None:
         raise ValueError("it has no transaction with an IntrBkSttlmAmt")
-    amount, code = _normalize_text(element.text), _normalize_text(element.get("Ccy"))
+    amount = _read_value(element)
+    if any(name.endswith(":Ccy") for name in element.attributes):
+        raise ValueError("Ccy has a namespace prefix")
+    code = _normalize_value("Ccy", element.attributes.get("Ccy", ""))
     digits_by_code = {record.code: record.minor_digits for record in configuration.currencies}
     digits = digits_by_code.get(transfer.currency, 0)
     units, fraction = divmod(transfer.amount_minor, 10**digits)
@@ -59,22 +90,23 @@ def _compare_identifier(members: _Members, owner: str, agent_name: str, identifi
         raise ValueError(f"{agent_name} is {name}, but the transfer has {owner!r}")
 
 
-def _compare_agent(members: _Members, account: str, agent_names: list[str], root: Element) -> None:
+def _compare_agent(members: _Members, account: str, agent_names: list[str], message: _Message) -> None:
     for name in agent_names:
-        for path in (f".//CdtTrfTxInf/{name}", f".//CdtTrfTxInf/../GrpHdr/{name}"):
-            if (agent := _find_only_element(root, path)) is None:
-                continue
-            for identifier_name in ("BICFI", "BIC", "MmbId"):
-                if (element := _find_only_element(agent, f"FinInstnId//{identifier_name}")) is not None:
-                    owner = account.partition("/")[0]
-                    _compare_identifier(members, owner, name, _normalize_text(element.text))
-            return
+        agent = message.find_element(message.transaction, name)
+        agent = agent or message.find_element(message.find_header(), name)
+        if agent is None:
+            continue
+        institution = message.find_element(agent, "FinInstnId")
+        for identifier_name in ("BICFI", "BIC", "MmbId"):
+            if element := message.find_element(institution, identifier_name, is_recursive=True):
+                _compare_identifier(members, account.partition("/")[0], name, _read_value(element))
+        return
 
 
-def _describe_agent_mismatch(members: _Members, transfer: ExecutedTransfer, root: Element) -> str:
+def _describe_agent_mismatch(members: _Members, transfer: ExecutedTransfer, message: _Message) -> str:
     try:
-        _compare_agent(members, transfer.debtor_account, _DEBTOR_AGENTS, root)
-        _compare_agent(members, transfer.creditor_account, _CREDITOR_AGENTS, root)
+        _compare_agent(members, transfer.debtor_account, _DEBTOR_AGENTS, message)
+        _compare_agent(members, transfer.creditor_account, _CREDITOR_AGENTS, message)
     except ValueError as error:
         return str(error)
     return ""
@@ -86,6 +118,28 @@ def _may_be_final_leaf(receipt: Receipt) -> bool:
     return is_transfer and receipt.transfer.outcome != Outcome.DUPLICATE and any(receipt.leaf_bytes[-8:])
 
 
+def compare_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> PayloadVerdict:
+    """As check_payload, but returns "match", "incomplete" or "unchecked"."""
+    payload = bytes(payload)
+    if not is_payment_message(payload):
+        return "unchecked"
+    configuration, transfer = verifier.find_entry_configuration(receipt), receipt.transfer
+    # A currency never changes, but the BICs of another configuration can name other members.
+    members = configuration.members if configuration else ()
+    try:
+        message = _Message(payload)
+        _compare_amount(configuration or receipt.certificate.configuration, transfer, message)
+        if not (reason := _describe_agent_mismatch(members, transfer, message)):
+            return "match" if configuration else "incomplete"
+        if configuration and _may_be_final_leaf(receipt):
+            for opening in verifier.list_opening_configurations(configuration, transfer.created_at):
+                if not _describe_agent_mismatch(opening.members if opening else (), transfer, message):
+                    return "incomplete"
+    except ValueError as error:
+        reason = str(error)
+    raise PayloadMismatchError(f"the payment message contradicts its transfer: {reason}")
+
+
 def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
     """Returns True for a pacs.008 or pacs.009 that agrees with the transfer, and False for any other content.
 
@@ -93,26 +147,4 @@ def check_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> bool:
     Also returns False if all but the agents agree, and `verifier` cannot tell which BICs apply.
     The caller has verified `payload` against the receipt's payload digest.
     """
-    ascii_text = payload.replace(b"\0", b"")  # ASCII characters in UTF-16.
-    if not _MESSAGE_PATTERN.search(ascii_text):
-        return False
-    configuration, transfer = verifier.find_entry_configuration(receipt), receipt.transfer
-    # A currency never changes, but the BICs of another configuration can name other members.
-    members = configuration.members if configuration else ()
-    try:
-        if b"<!DOCTYPE" in ascii_text:
-            raise ValueError("it has a DOCTYPE")
-        root = ElementTree.fromstring(payload)
-        _find_only_element(root, ".//CdtTrfTxInf")
-        _compare_amount(configuration or receipt.certificate.configuration, transfer, root)
-        if not (reason := _describe_agent_mismatch(members, transfer, root)):
-            return configuration is not None
-        if configuration and _may_be_final_leaf(receipt):
-            for opening in verifier.list_opening_configurations(configuration, transfer.created_at):
-                if not _describe_agent_mismatch(opening.members if opening else (), transfer, root):
-                    return False
-    except (ElementTree.ParseError, LookupError):
-        reason = "it is not one well-formed XML document"
-    except ValueError as error:
-        reason = str(error)
-    raise PayloadMismatchError(f"the payment message contradicts its transfer: {reason}")
+    return compare_payload(verifier, receipt, payload) == "match"

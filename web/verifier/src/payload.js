@@ -1,31 +1,59 @@
 // Compares an ISO 20022 payload with its transfer, as docs/formats.md defines. Replicas parse no XML.
 
+import { parseMessage, stripXmlWhiteSpace } from "./message_parser.js";
+import { decodeMessageText, isPaymentMessage } from "./payload_text.js";
 import { duplicateOutcome, formatAmount } from "./report.js";
 
-// An entity could hide the message's name.
-const messagePattern = /[<:](FIToFICstmrCdtTrf|FICdtTrf|FinInstnCdtTrf)|<!ENTITY/;
 // From the ledger outward.
 const debtorAgents = "InstgAgt PrvsInstgAgt3 PrvsInstgAgt2 PrvsInstgAgt1 PrvsInstgAgt DbtrAgt Dbtr".split(
   " ",
 );
 const creditorAgents = "InstdAgt IntrmyAgt1 IntrmyAgt2 IntrmyAgt3 CdtrAgt Cdtr".split(" ");
 
-function findOnlyElement(parent, selector) {
-  const elements = parent?.querySelectorAll(`:scope ${selector}`) ?? [];
-  if (elements.length > 1)
-    throw new Error(`it has ${elements.length} ${elements[0].localName} elements, expected 1`);
-  return elements[0];
+function findOnlyElement(elements, name) {
+  const found = elements.filter((element) => element.name === name);
+  if (found.length > 1) throw new Error(`it has ${found.length} ${name} elements, expected 1`);
+  return found[0];
 }
 
-function normalizeText(text) {
-  return (text ?? "").trim().toUpperCase();
+class Message {
+  constructor(payload) {
+    this.elements = parseMessage(decodeMessageText(payload));
+    this.transaction = findOnlyElement(this.elements, "CdtTrfTxInf");
+  }
+
+  findElement(parent, name, isRecursive = false) {
+    const descendants = parent ? this.elements.slice(parent.index + 1, parent.endIndex) : [];
+    return findOnlyElement(
+      descendants.filter(({ parentIndex }) => isRecursive || parentIndex === parent.index),
+      name,
+    );
+  }
+
+  findHeader() {
+    return this.findElement(this.elements[this.transaction.parentIndex], "GrpHdr");
+  }
 }
 
-function compareAmount(configuration, fields, transaction) {
-  const element = findOnlyElement(transaction, "> IntrBkSttlmAmt");
-  if (!element || element.childElementCount > 0)
-    throw new Error("it has no transaction with an IntrBkSttlmAmt");
-  const [amount, code] = [element.textContent, element.getAttribute("Ccy")].map(normalizeText);
+// Parsers and libraries may strip or fold other characters than ASCII differently.
+function normalizeValue(name, text) {
+  if (/[^\0-~]/.test(text)) throw new Error(`${name} has a character that is not ASCII`);
+  return stripXmlWhiteSpace(text).toUpperCase();
+}
+
+// Of a value in several parts, parsers return the first, the last or all.
+function readValue({ name, index, endIndex, textParts }) {
+  if (endIndex !== index + 1 || textParts.length > 1) throw new Error(`${name} has markup in its value`);
+  return normalizeValue(name, textParts.join(""));
+}
+
+function compareAmount(configuration, fields, message) {
+  const element = message.findElement(message.transaction, "IntrBkSttlmAmt");
+  if (!element) throw new Error("it has no transaction with an IntrBkSttlmAmt");
+  const amount = readValue(element);
+  if ([...element.attributes.keys()].some((name) => name.endsWith(":Ccy")))
+    throw new Error("Ccy has a namespace prefix");
+  const code = normalizeValue("Ccy", element.attributes.get("Ccy") ?? "");
   const digits = configuration.currencies.find((record) => record.code === fields.currency)?.minorDigits ?? 0;
   const [, units, fraction = ""] = /^\+?(?=\.?\d)(\d*)(?:\.(\d*))?$/.exec(amount) ?? [];
   const isEqual =
@@ -49,24 +77,24 @@ function compareIdentifier(members, owner, agentName, identifier) {
   }
 }
 
-function compareAgent(members, account, agentNames, transaction) {
+function compareAgent(members, account, agentNames, message) {
   for (const name of agentNames) {
     const agent =
-      findOnlyElement(transaction, `> ${name}`) ??
-      findOnlyElement(transaction.parentElement, `> GrpHdr > ${name}`);
+      message.findElement(message.transaction, name) ?? message.findElement(message.findHeader(), name);
     if (!agent) continue;
+    const institution = message.findElement(agent, "FinInstnId");
     for (const identifierName of ["BICFI", "BIC", "MmbId"]) {
-      const identifier = normalizeText(findOnlyElement(agent, `> FinInstnId ${identifierName}`)?.textContent);
-      compareIdentifier(members, account.split("/")[0], name, identifier);
+      const element = message.findElement(institution, identifierName, true);
+      if (element) compareIdentifier(members, account.split("/")[0], name, readValue(element));
     }
     return;
   }
 }
 
-function findAgentMismatch(members, fields, transaction) {
+function findAgentMismatch(members, fields, message) {
   try {
-    compareAgent(members, fields.debtorAccount, debtorAgents, transaction);
-    compareAgent(members, fields.creditorAccount, creditorAgents, transaction);
+    compareAgent(members, fields.debtorAccount, debtorAgents, message);
+    compareAgent(members, fields.creditorAccount, creditorAgents, message);
     return null;
   } catch (error) {
     return error;
@@ -83,23 +111,17 @@ export function checkPayload(verifier, receipt, payload) {
   const [configuration, fields] = [verifier.findEntryConfiguration(receipt), receipt.leaf.body.fields];
   // A currency never changes, but the BICs of another configuration can name other members.
   const members = configuration?.members ?? [];
-  const text = new TextDecoder().decode(payload);
-  const asciiText = text.replaceAll("\0", ""); // ASCII characters in UTF-16.
-  if (!messagePattern.test(asciiText)) return "unchecked";
+  if (!isPaymentMessage(payload)) return "unchecked";
   try {
-    if (asciiText.includes("<!DOCTYPE")) throw new Error("it has a DOCTYPE");
-    const document = new DOMParser().parseFromString(text, "application/xml");
-    if (document.querySelector("parsererror"))
-      throw new Error("it is not one well-formed XML document in UTF-8");
-    const transaction = findOnlyElement(document.documentElement, "CdtTrfTxInf");
-    compareAmount(configuration ?? receipt.configuration, fields, transaction);
-    const mismatch = findAgentMismatch(members, fields, transaction);
+    const message = new Message(payload);
+    compareAmount(configuration ?? receipt.configuration, fields, message);
+    const mismatch = findAgentMismatch(members, fields, message);
     if (!mismatch) return configuration ? "match" : "incomplete";
     const openings =
       configuration && mayBeFinalLeaf(receipt.leaf)
         ? verifier.listOpeningConfigurations(configuration, fields.createdAt)
         : [];
-    if (openings.every((opening) => findAgentMismatch(opening?.members ?? [], fields, transaction)))
+    if (openings.every((opening) => findAgentMismatch(opening?.members ?? [], fields, message)))
       throw mismatch;
     return "incomplete";
   } catch (error) {
