@@ -6,6 +6,7 @@ from .configuration import Configuration
 from .errors import (
     InvalidArgumentError,
     LemarkError,
+    LostEntriesError,
     NotFoundError,
     PayloadLostError,
     PayloadMismatchError,
@@ -45,6 +46,7 @@ __all__ = [
     "InvalidArgumentError",
     "Leaf",
     "LemarkError",
+    "LostEntriesError",
     "Mode",
     "NotFoundError",
     "OpenPayment",

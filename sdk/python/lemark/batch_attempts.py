@@ -3,9 +3,10 @@
 import threading
 
 from .encoding import DIGEST_SIZE
-from .leaf import OUTCOME_OFFSET
+from .leaf import BODY_OFFSET, OUTCOME_OFFSET
 from .receipt import Receipt
 
+_FIELDS_SLICE = slice(BODY_OFFSET, OUTCOME_OFFSET - DIGEST_SIZE)
 _COMMITMENT_SLICE = slice(OUTCOME_OFFSET - DIGEST_SIZE, OUTCOME_OFFSET)
 
 
@@ -14,14 +15,17 @@ class BatchAttempts:
 
     def __init__(self) -> None:
         self.commitments: list[bytes] = []
-        self.claimed_indexes: set[int] = set()  # The entries that were answered without is_replay.
+        # The fields of the entries that were answered without is_replay. An index would not do, because a
+        # queued payment has two entries.
+        self.claimed_transfers: set[bytes] = set()
         self._lock = threading.Lock()
 
     def resolve_replay(self, receipt: Receipt) -> bool:
         """Of the answers with an entry that one of these attempts created, only the first is no replay."""
         if receipt.leaf_bytes[_COMMITMENT_SLICE] not in self.commitments:
             return True
+        fields = receipt.leaf_bytes[_FIELDS_SLICE]
         with self._lock:
-            is_claimed = receipt.index in self.claimed_indexes
-            self.claimed_indexes.add(receipt.index)
+            is_claimed = fields in self.claimed_transfers
+            self.claimed_transfers.add(fields)
         return is_claimed

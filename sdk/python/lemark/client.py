@@ -18,10 +18,10 @@ from .answers import Answer, Balance, Status
 from .balance import BalanceReader
 from .configuration import Configuration
 from .connections import Connections
-from .encoding import encode_integer, parse_decimal
+from .encoding import encode_integer, parse_decimal, validate_time
 from .errors import InvalidArgumentError, NotFoundError, UnavailableError
 from .external_signer import CheckedSigner
-from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
+from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page
 from .feed_subscription import FeedSubscription
 from .identity import CHECKED_CONDITION, UNCHECKED_CONDITION, PaymentIdentity
 from .keys import Signer, is_pkcs11_uri, load_signing_key
@@ -41,7 +41,9 @@ from .payment_search import PaymentSearch, find_payments
 from .queue_options import Priority
 from .reader import read_reference, read_status
 from .receipt import Receipt
-from .submission import ResultCallback, Submission
+from .resend_status import resolve_resend_status
+from .signed_transfer import read_payload
+from .submission import ResultCallback, Submission, TransferSequence
 from .submitter import Submitter
 from .transfer import (
     Operation,
@@ -49,6 +51,8 @@ from .transfer import (
     encode_transfer,
     encode_transfer_condition,
     is_uuid,
+    normalize_reference,
+    validate_texts,
     validate_transfer,
 )
 from .transfer_list import submit_list
@@ -59,8 +63,8 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 _WATCH_WAIT_MS = 1000
 # The ledger refuses a batch, retryably, while a created_at in it is further ahead than this.
 _MAX_CLOCK_SKEW = timedelta(seconds=5)
-# Keeps the sum of the current time and any `timeout`, such as math.inf, within the range of datetime.
-_MAX_POSTDATED_SECONDS = 1e9
+# Keeps any `timeout`, such as math.inf, within the ranges of datetime and of a lock's timeout.
+_MAX_TIMEOUT_SECONDS = 1e9
 
 
 def _normalize_transfer(transfer: Transfer) -> Transfer:
@@ -85,7 +89,7 @@ class Client:
         history_path: str | Path | None = None,
     ) -> None:
         self.name = name
-        self._timeout = timeout
+        self._timeout = timeout = min(timeout, _MAX_TIMEOUT_SECONDS)
         if not isinstance(key, Ed25519PrivateKey):
             key = CheckedSigner(key, timeout)
         self._connections = Connections(verifier, key, Path(history_path) if history_path else None)
@@ -95,9 +99,10 @@ class Client:
         self._submitter = self._create_submitter()
         # By whether their transfers become valid within the timeout.
         self._postdated_submitters: dict[bool, Submitter] = {}
+        self._thread_state = threading.local()  # Has `sequences`, the TransferSequence of each submitter.
         self._has_sent_funding = False  # A transfer that opens or credits an account of this member.
         self._postdated_lock = threading.Lock()
-        self._postdated_interval = timedelta(seconds=min(_MAX_POSTDATED_SECONDS, timeout)) + _MAX_CLOCK_SKEW
+        self._postdated_interval = timedelta(seconds=timeout) + _MAX_CLOCK_SKEW
 
     @classmethod
     def from_directory(
@@ -177,14 +182,19 @@ class Client:
     def submit_transfer_async(self, transfer: Transfer) -> "Future[Answer]":
         """Requires created_at. The future's callbacks must not block.
 
-        Blocks only while the queue is full.
+        Blocks only while the queue is full, for up to the timeout. If a transfer fails that may not have
+        executed, so do this thread's unanswered ones, which it may fund.
         """
         if transfer.created_at is None:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
         self._check_process()
         transfers, future = [_normalize_transfer(transfer)], AnswerFuture()
+        submitter = self._select_submitter(transfers)
+        sequences = self._thread_state.__dict__.setdefault("sequences", {})
+        if (sequence := sequences.get(submitter)) is None or sequence.failure:
+            sequence = sequences[submitter] = TransferSequence()
         self._start_transfers(
-            self._select_submitter(transfers), transfers, AnswerFuture.set_outcome, [future]
+            submitter, transfers, AnswerFuture.set_outcome, [future], sequence, transfer.created_at
         )
         return future
 
@@ -200,15 +210,45 @@ class Client:
         return submit_list(self._connections, transfers, start_transfers)
 
     def get_balance(self, account: str, currency: str) -> Balance:
+        validate_texts(account=account, currency=currency)
         return self._balance_reader.read_balance(account, currency, self._get_deadline())
 
     def get_status(
         self, reference: str, created_at: datetime | None = None, member: str | None = None
     ) -> Answer:
-        """`member` defaults to this client. `created_at` narrows the search and permits EXPIRED."""
-        return read_reference(
-            self._connections, member or self.name, reference, created_at, self._get_deadline()
-        )
+        """`member` defaults to this client. `created_at` narrows the search and permits EXPIRED.
+
+        This client's ISO 20022 resend under another reference has the status of its original.
+        """
+        return self._read_status(reference, created_at, self._select_member(member))[1]
+
+    def _read_status(self, reference: str, created_at: datetime | None, member: str) -> tuple[Answer, Answer]:
+        """Returns the status of the reference's own entry, and that of its payment."""
+        validate_texts(reference=reference)
+        if created_at is not None:
+            validate_time(created_at)
+        connections, deadline = self._connections, self._get_deadline()
+        answer = read_reference(connections, member, reference, created_at, deadline)
+        if answer.receipt is None:
+            self._require_member(member)
+        if member != self.name:
+            return answer, answer
+        return answer, resolve_resend_status(connections, member, reference, created_at, answer, deadline)
+
+    def _select_member(self, member: str | None) -> str:
+        validate_texts(member=member or self.name)
+        return member or self.name
+
+    def _require_member(self, name: str) -> None:
+        """A name that is no member's has no transfers, which must not pass for UNKNOWN or EXPIRED."""
+
+        def is_member() -> bool:
+            return any(member.name == name for member in self._connections.verifier.configuration.members)
+
+        if not is_member():
+            self._connections.poll_configuration()
+            if not is_member():
+                raise NotFoundError(f"{name} is not a member")
 
     def get_transaction_status(self, transaction_id: TransactionId | str) -> Answer:
         term, _, index = str(transaction_id).partition(".")
@@ -219,7 +259,7 @@ class Client:
 
     def list_open_payments(self, member: str | None = None) -> OpenPaymentList:
         """`member` defaults to this client."""
-        return read_open_payments(self._connections, member or self.name, self._get_deadline())
+        return read_open_payments(self._connections, self._select_member(member), self._get_deadline())
 
     def cancel_payment(self, reference: str, created_at: datetime | None = None) -> Answer:
         """Returns the status of the payment, which may have settled first: check `is_cancelled`."""
@@ -260,16 +300,24 @@ class Client:
         """If the history has lost the opening event, only the list of open payments has the payment."""
         error: Exception
         try:
-            answer = self.get_status(reference, created_at)
-            if answer.receipt is not None:
+            own_answer, answer = self._read_status(reference, created_at, self.name)
+            entry = own_answer.receipt.transfer if own_answer.receipt else None
+            if entry and created_at not in (None, entry.created_at):
+                error = NotFoundError(
+                    f"reference {reference!r} has no payment with created_at {created_at}, but one with "
+                    f"{entry.created_at}"
+                )
+            elif answer.receipt is not None:
                 return answer, answer.receipt
-            error = NotFoundError(
-                f"reference {reference!r} has no committed payment: its status is {answer.status.name}"
-            )
+            else:
+                error = NotFoundError(
+                    f"reference {reference!r} has no committed payment: its status is {answer.status.name}"
+                )
         except UnavailableError as status_error:
             error = status_error
         for payment in self.list_open_payments().payments:
-            if payment.reference == reference and created_at in (None, payment.created_at):
+            is_named = normalize_reference(payment.reference) == normalize_reference(reference)
+            if is_named and created_at in (None, payment.created_at):
                 return None, payment
         raise error
 
@@ -309,7 +357,7 @@ class Client:
     ) -> PaymentSearch:
         """Lists the committed entries that a payment with one of up to 4,096 `identities` may repeat."""
         return find_payments(
-            self._connections, member or self.name, identities, first_index, self._get_deadline()
+            self._connections, self._select_member(member), identities, first_index, self._get_deadline()
         )
 
     def read_transfers(
@@ -332,7 +380,7 @@ class Client:
         if cursor is not None and not 0 <= cursor < 1 << 64:
             raise InvalidArgumentError(f"cursor is {cursor}, expected an unsigned 64-bit integer")
         request = ledger_pb2.WatchRequest(
-            member=member or self.name,
+            member=self._select_member(member),
             cursor=cursor,
             start_at_end=cursor is None,
             include_events=include_events,
@@ -355,7 +403,9 @@ class Client:
         if cursor is None:
             cursor = self.read_transfers(None, member).next_cursor
         feed = ledger_pb2.WatchRequest(
-            member=member or self.name, include_events=include_events, include_payloads=include_payloads
+            member=self._select_member(member),
+            include_events=include_events,
+            include_payloads=include_payloads,
         )
         return self._follow_feed(cursor, feed, incoming_only)
 
@@ -418,19 +468,24 @@ class Client:
         transfers: list[Transfer],
         deliver_result: ResultCallback,
         keys: Iterable[object],
+        sequence: TransferSequence,
+        now: datetime,
     ) -> None:
-        now, create_submission = datetime.now(timezone.utc), self._create_submission
-        submitter.add_submissions(
-            [create_submission(deliver_result, key, item, now) for item, key in zip(transfers, keys)]
-        )
+        create_submission = partial(self._create_submission, deliver_result, sequence, now)
+        submitter.add_submissions(list(map(create_submission, keys, transfers)))
 
     def _create_submission(
-        self, deliver_result: ResultCallback, key: object, transfer: Transfer, now: datetime
+        self,
+        deliver_result: ResultCallback,
+        sequence: TransferSequence,
+        now: datetime,
+        key: object,
+        transfer: Transfer,
     ) -> Submission:
         created_at = transfer.created_at or now
         record, fields = encode_transfer(self.name, transfer, created_at)
         submission = Submission(
-            transfer.reference, created_at, record, fields, UNCHECKED_CONDITION, deliver_result, key
+            transfer.reference, created_at, record, fields, UNCHECKED_CONDITION, deliver_result, key, sequence
         )
         if (transfer.condition or transfer.mode) and (condition := encode_transfer_condition(transfer)):
             submission.condition = condition

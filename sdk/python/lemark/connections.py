@@ -3,6 +3,7 @@
 import itertools
 import os
 import random
+import sys
 import threading
 import time
 from collections.abc import Callable, Collection, Iterator
@@ -20,6 +21,7 @@ from .encoding import DIGEST_SIZE
 from .errors import (
     InvalidArgumentError,
     LemarkError,
+    LostEntriesError,
     NotFoundError,
     PermissionDeniedError,
     UnavailableError,
@@ -60,6 +62,7 @@ _PERMANENT_ERRORS = {
     grpc.StatusCode.PERMISSION_DENIED: PermissionDeniedError,
     grpc.StatusCode.UNAUTHENTICATED: PermissionDeniedError,
 }
+_LOST_ENTRIES_SUFFIX = " were lost in a disaster recovery"
 _INITIAL_ATTEMPT_SECONDS = 1.0
 _MIN_STATUS_TIMEOUT_SECONDS = 0.25
 _MAX_STATUS_TIMEOUT_SECONDS = 2.0
@@ -102,6 +105,8 @@ class RetrySchedule:
 
     def record_failure(self, replica: Replica, error: Any) -> None:
         """Takes a grpc.RpcError or a LemarkError. Raises if a retry would fail in the same way."""
+        if isinstance(error, LostEntriesError):
+            raise error
         if isinstance(error, AttemptTimeoutError):
             self._attempt_seconds *= 2
         if isinstance(error, LemarkError):
@@ -128,6 +133,7 @@ class Connections:
         self._identity = create_tls_identity(key)
         self._lock = threading.Lock()
         self._history_lock = threading.Lock()
+        self._history_file_lock = threading.Lock()
         self._channels: dict[Replica, grpc.Channel] = {}
         # Only for status polls, while an upload occupies the replica's first channel.
         self._secondary_channels: dict[Replica, grpc.Channel] = {}
@@ -173,12 +179,21 @@ class Connections:
             file_status = self._history_path.stat()
             if (version := (file_status.st_mtime_ns, file_status.st_size)) == self._history_file_version:
                 return
-            verifier = Verifier(self.verifier.configurations[0])
-            verifier.add_history(self._history_path.read_text("utf-8", errors="replace"))
-        except (OSError, LemarkError):  # The file may be missing or incomplete.
+            # One thread verifies each version, and the others wait for it.
+            with self._history_file_lock:
+                if version != self._history_file_version:
+                    self._adopt_history(self._history_path.read_text("utf-8", errors="replace"))
+                    self._history_file_version = version
+        except OSError:  # The file may be missing.
+            return
+
+    def _adopt_history(self, text: str) -> None:
+        verifier = Verifier(self.verifier.configurations[0])
+        try:
+            verifier.add_history(text)
+        except LemarkError:  # An incomplete file gets another version when it is complete.
             return
         with self._history_lock, self._lock:
-            self._history_file_version = version
             if verifier.has_new_recovery(self.verifier):
                 self.verifier, self.commit_index, self._certificates = verifier, 0, {}
                 self.fork_detector = ForkDetector()
@@ -396,9 +411,24 @@ class Connections:
         old_count = sum(0 < version < FORMAT_VERSION_4 for version in versions)
         return SALTED_FORMAT_VERSION if old_count >= min(2, len(voters)) else 0
 
-    def review_error(self, error: Any, configuration_number: int) -> Any:
-        """Returns `error`, or a retryable one instead of a denial that may be a lagging replica's."""
-        if isinstance(error, LemarkError) or not _is_denial(error):
+    def reports_lost_entries(self, message: str, max_index: int = sys.maxsize) -> bool:
+        """True if a replica's `message` reports a loss, and governors have signed one up to `max_index`."""
+        return message.endswith(_LOST_ENTRIES_SUFFIX) and any(
+            lost_range.start <= max_index
+            for recovery in self.verifier.list_recoveries()
+            for lost_range in recovery.lost_ranges
+        )
+
+    def review_error(self, error: Any, configuration_number: int, max_index: int = sys.maxsize) -> Any:
+        """Returns `error`, or a retryable one instead of a denial that may be a lagging replica's.
+
+        A loss of entries up to `max_index` becomes a LostEntriesError.
+        """
+        if isinstance(error, LemarkError):
+            return error
+        if self.reports_lost_entries(error.details() or "", max_index):
+            return LostEntriesError(error.details())
+        if not _is_denial(error):
             return error
         return error if self.confirm_denial(configuration_number) else UnavailableError(error.details())
 

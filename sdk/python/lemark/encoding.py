@@ -34,7 +34,7 @@ def encode_list(elements: Sequence[Element], encode_element: Callable[[Element],
 
 
 def validate_time(time: datetime) -> None:
-    if time.tzinfo is None or not _EPOCH <= time <= _MAX_TIME:
+    if not isinstance(time, datetime) or time.tzinfo is None or not _EPOCH <= time <= _MAX_TIME:
         raise InvalidArgumentError(f"time {time} must have a time zone and be after 1970, and before 10000")
 
 

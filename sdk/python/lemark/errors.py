@@ -59,5 +59,9 @@ class UnavailableError(LemarkError):
     """The request timed out. A submitted transfer may still commit: submit it again unchanged."""
 
 
-class PayloadLostError(UnavailableError):
-    """The payload is in a lost range of a disaster recovery, so a retry fails too. The receipt is valid."""
+class LostEntriesError(UnavailableError):
+    """The answer is in a lost range of a disaster recovery, so a retry fails too."""
+
+
+class PayloadLostError(LostEntriesError):
+    """The payload is in a lost range. The receipt is valid."""

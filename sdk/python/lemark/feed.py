@@ -3,13 +3,10 @@
 import hashlib
 from dataclasses import dataclass, replace
 
-import grpc
-
-from .authorization import Authorization, verify_authorization
 from .configuration import Replica
 from .connections import Connections
 from .cursor import CursorCodec
-from .errors import InvalidArgumentError, PayloadLostError, UnavailableError, VerificationError
+from .errors import InvalidArgumentError, UnavailableError, VerificationError
 from .leaf import EntryKind, ExecutedTransfer
 from .reader import read_with_confirmation
 from .receipt import Receipt
@@ -18,7 +15,6 @@ from .v1 import ledger_pb2
 
 ALL_MEMBERS = "*"  # As the member of an auditor's feed.
 _FULL_PAGE_BYTES = 512 << 10  # Approximately.
-_LOST_ENTRIES_SUFFIX = " were lost in a disaster recovery"
 
 
 @dataclass(frozen=True)
@@ -160,69 +156,6 @@ def read_page(
     if isinstance(result, InvalidArgumentError):
         raise result
     return result
-
-
-def _is_payload_lost(connections: Connections, index: int, error: grpc.RpcError) -> bool:
-    """A queued payment's leaf does not name its opening event, so any earlier signed range may contain it."""
-    return (
-        error.code() == grpc.StatusCode.UNAVAILABLE
-        and (error.details() or "").endswith(_LOST_ENTRIES_SUFFIX)
-        and any(
-            lost_range.start <= index
-            for recovery in connections.verifier.list_recoveries()
-            for lost_range in recovery.lost_ranges
-        )
-    )
-
-
-def read_payload(connections: Connections, expected_receipt: Receipt, deadline: float) -> bytes:
-    """Raises PayloadLostError only if two replicas report a loss, and governors have signed one."""
-    index = expected_receipt.index
-    loss_reporters: set[Replica] = set()
-
-    def read_replica(replica: Replica, timeout: float) -> tuple[Receipt, bytes] | PayloadLostError:
-        request = ledger_pb2.GetSignedTransferRequest(index=index, min_commit_index=connections.commit_index)
-        try:
-            response = connections.call_replica(
-                replica, "GetSignedTransfer", request, ledger_pb2.GetSignedTransferResponse, timeout
-            )
-        except grpc.RpcError as error:
-            if not _is_payload_lost(connections, index, error):
-                raise
-            return PayloadLostError(f"the payload of entry {index} was lost in a disaster recovery")
-        receipt = connections.verify_range(replica, response.receipt)[0]
-        if receipt.index != index:
-            raise VerificationError(f"the receipt is that of entry {receipt.index}, expected {index}")
-        authorization = Authorization(
-            response.public_key,
-            response.signature,
-            response.transfer_count,
-            response.offset,
-            response.batch_root,
-            response.proof,
-        )
-        verify_authorization(connections.verifier.configurations, receipt, response.payload, authorization)
-        return receipt, response.payload
-
-    def confirm_loss(
-        replica: Replica, result: tuple[Receipt, bytes] | PayloadLostError
-    ) -> tuple[Receipt, bytes] | PayloadLostError | None:
-        if not isinstance(result, PayloadLostError):
-            return result
-        loss_reporters.add(replica)
-        return result if len(loss_reporters) > 1 else None
-
-    result = read_with_confirmation(connections, deadline, read_replica, confirm_loss)
-    if isinstance(result, PayloadLostError):
-        raise result
-    receipt, payload = result
-    if receipt.leaf_bytes != expected_receipt.leaf_bytes:
-        raise VerificationError(
-            f"index {index} holds transaction {receipt.leaf.transaction_id}, not the receipt's "
-            f"{expected_receipt.leaf.transaction_id}; a disaster recovery has revoked the receipt, "
-            "or it is from another ledger"
-        )
-    return payload
 
 
 class SequenceChecker:

@@ -6,10 +6,12 @@ from datetime import datetime
 from enum import IntEnum
 from typing import NamedTuple
 
-from .encoding import to_microseconds
+from .encoding import ByteReader, to_microseconds
 from .errors import InvalidArgumentError
 
 _MAX_FINGERPRINT_COUNT = 3
+_NONCE_BYTES = 16
+_POSITION_BYTES = struct.calcsize("<QQ?")
 _MESSAGE_FIELDS = struct.Struct("<QQ??")
 _FINGERPRINT_FIELDS = struct.Struct("<BQ?")
 _IDENTITY_BYTES = _MESSAGE_FIELDS.size + _MAX_FINGERPRINT_COUNT * _FINGERPRINT_FIELDS.size
@@ -102,6 +104,21 @@ def encode_condition(condition: TransferCondition, options: bytes = b"") -> byte
         + _encode_optional("Q", (duplicate_of,) if duplicate_of else None)
         + _encode_optional("Q", (to_microseconds(condition.deadline),) if condition.deadline else None)
         + options
+    )
+
+
+def decode_condition_proof(encoded: bytes) -> TransferCondition:
+    """Takes the preimage of a transfer's salt: a nonce, the batch's position and the condition.
+
+    The result omits the deadline.
+    """
+    reader = ByteReader(encoded[_NONCE_BYTES:])
+    reader.read_raw(_POSITION_BYTES if reader.read_integer(1) else 0)
+    reader.read_raw(1)  # Whether the transfer is checked, and has options.
+    return TransferCondition(
+        decode_identity(reader.read_raw(_IDENTITY_BYTES)) if reader.read_integer(1) else None,
+        (reader.read_integer(8), reader.read_integer(8)) if reader.read_integer(1) else None,
+        reader.read_integer(8) if reader.read_integer(1) else None,
     )
 
 

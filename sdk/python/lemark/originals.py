@@ -2,22 +2,22 @@
 
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from dataclasses import replace
-from datetime import timedelta
+from datetime import datetime, timedelta
 from hashlib import sha256
 from operator import attrgetter
-from queue import SimpleQueue
 
 from .answers import Answer, Status
 from .connections import Connections, RetrySchedule
 from .encoding import DIGEST_SIZE
-from .errors import InvalidArgumentError, ReusedReferenceError, UnavailableError
+from .errors import InvalidArgumentError, LostEntriesError, ReusedReferenceError, UnavailableError
 from .identity import UNCHECKED_CONDITION
 from .leaf import BODY_OFFSET, OUTCOME_OFFSET
 from .reader import MAX_QUERY_COUNT, read_reference, read_references
 from .receipt import Receipt
-from .submission import Submission
+from .submission import Submission, TransferSequence
 from .transfer import Transfer, decode_transfer, encode_transfer, is_uuid
 
 # A replica interleaves the archive reads of a group, so a large one can get no answer within the timeout. A
@@ -54,8 +54,8 @@ def has_same_content(transfer: Transfer, original: Receipt) -> bool:
     )
 
 
-def _is_uncommitted(answer: Answer) -> bool:
-    return answer.status == Status.PENDING and not answer.is_open
+def _is_uncommitted(answer: Answer | LostEntriesError) -> bool:
+    return isinstance(answer, Answer) and answer.status == Status.PENDING and not answer.is_open
 
 
 def _create_replay_answer(status: Answer) -> Answer:
@@ -83,7 +83,7 @@ def _has_payment(answer: Answer, opening_event: Receipt) -> bool:
 
 
 class OriginalResolver:
-    """Has its own thread, so that no new transfer waits for a lookup in an archive."""
+    """Has a thread for each sequence, so that no other transfer waits for its lookups in an archive."""
 
     def __init__(
         self, connections: Connections, member: str, resubmit: Callable[[list[Submission]], None]
@@ -91,31 +91,50 @@ class OriginalResolver:
         self._connections = connections
         self._member = member
         self._resubmit = resubmit
-        self._lists: SimpleQueue[tuple[list[Submission], float] | None] = SimpleQueue()
-        self._worker = threading.Thread(target=self._run_worker, name="lemark-lookup", daemon=True)
-        self._worker.start()
+        # The waiting lists with their remaining seconds, of each sequence that has a worker.
+        self._lists: dict[TransferSequence, deque[tuple[list[Submission], float]]] = {}
+        self._changed = threading.Condition()
 
     def add_submissions(self, submissions: list[Submission]) -> None:
-        if submissions:
-            self._lists.put((submissions, max(item.deadline for item in submissions) - time.monotonic()))
+        by_sequence: dict[TransferSequence, list[Submission]] = {}
+        for submission in submissions:
+            by_sequence.setdefault(submission.sequence, []).append(submission)
+        for sequence, items in by_sequence.items():
+            remaining_seconds = max(item.deadline for item in items) - time.monotonic()
+            with self._changed:
+                if sequence not in self._lists:
+                    self._lists[sequence] = deque()
+                    worker = threading.Thread(target=self._run_worker, name="lemark-lookup", args=[sequence])
+                    worker.daemon = True
+                    worker.start()
+                self._lists[sequence].append((items, remaining_seconds))
 
-    def join_worker(self) -> None:
-        self._lists.put(None)
-        self._worker.join()
+    def join_workers(self) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: not self._lists)
 
-    def _run_worker(self) -> None:
-        for submissions, remaining_seconds in iter(self._lists.get, None):
-            self._resolve_list(submissions, remaining_seconds)
+    def _run_worker(self, sequence: TransferSequence) -> None:
+        while True:
+            with self._changed:
+                if not (lists := self._lists[sequence]):
+                    del self._lists[sequence]
+                    return self._changed.notify_all()
+                submissions, remaining_seconds = lists.popleft()
+            try:
+                self._resolve_list(submissions, remaining_seconds)
+            except Exception as error:  # A caller waits for each result, so no error may end the thread.
+                # Each waiting lookup would take another timeout.
+                with self._changed:
+                    submissions = [*submissions, *(item for items, _ in lists for item in items)]
+                    lists.clear()
+                for submission in submissions:
+                    submission.set_result(error)
 
     def _resolve_list(self, submissions: list[Submission], remaining_seconds: float) -> None:
         group_size = _MIN_GROUP_SIZE
         while group := submissions[:group_size]:
             submissions, start_time = submissions[group_size:], time.monotonic()
-            try:
-                self._resolve_group(group, remaining_seconds)
-            except Exception as error:  # A caller waits for each result, so no error may end the thread.
-                for submission in group:
-                    submission.set_result(error)
+            self._resolve_group(group, remaining_seconds)
             rate = len(group) / (time.monotonic() - start_time)
             group_size = int(rate * remaining_seconds * _GROUP_TIMEOUT_SHARE)
             group_size = min(max(group_size, _MIN_GROUP_SIZE), MAX_QUERY_COUNT)
@@ -130,20 +149,26 @@ class OriginalResolver:
             submission.deadline = deadline
             # Without one, the skip was false, or a disaster recovery has discarded the original since.
             answer = answers[submission.reference]
-            if submission.opening_event is not None:
+            if isinstance(answer, LostEntriesError):
+                submission.set_result(answer)
+            elif submission.opening_event is not None:
                 self._report_payment(submission, submission.opening_event, answer)
             elif answer.receipt:
                 self._apply_original(submission, answer.receipt, answer)
         self._resubmit([submission for submission in group if not submission.is_answered])
 
-    def _read_originals(self, references: list[str], timeout: float) -> dict[str, Answer]:
-        answers = dict(zip(references, read_references(self._connections, self._member, references, timeout)))
+    def _read_originals(self, references: list[str], timeout: float) -> dict[str, Answer | LostEntriesError]:
+        def read_answers(references: list[str]) -> dict[str, Answer | LostEntriesError]:
+            keys = [(reference, None) for reference in references]
+            return dict(zip(references, read_references(self._connections, self._member, keys, timeout)))
+
+        answers = read_answers(references)
         schedule = RetrySchedule(time.monotonic() + timeout, self._connections.is_closed)
         schedule.last_failure = "an earlier transfer with the same reference is still pending"
         attempts = iter(schedule)
         while pending := [key for key, answer in answers.items() if _is_uncommitted(answer)]:
             next(attempts)
-            answers.update(zip(pending, read_references(self._connections, self._member, pending, timeout)))
+            answers.update(read_answers(pending))
         return answers
 
     def _report_payment(self, submission: Submission, opening_event: Receipt, status: Answer) -> None:
@@ -161,16 +186,16 @@ class OriginalResolver:
         if not (has_uuid and has_created_at) and submission.created_at - fields.created_at > window:
             return submission.set_result(_create_reused_reference_error(original, has_uuid or has_created_at))
         created_at = submission.created_at if has_created_at else fields.created_at
-        if not has_same_content(transfer, original):
-            # The ledger retains the original for as long as a created_at up to the original's can execute. So
-            # the transfer cannot settle, whichever clock and duplicate window this client has.
-            submission.created_at = min(created_at, fields.created_at)
-            submission.record, submission.fields = encode_transfer(
-                self._member, replace(transfer, reference=fields.reference), submission.created_at
-            )
-            submission.condition = UNCHECKED_CONDITION
+        is_equal = has_same_content(transfer, original)
+        has_other_time = not has_uuid and created_at != fields.created_at
+        if has_other_time and created_at < fields.created_at:
+            # It gets what a plain transfer would: the receipt of an earlier use, AM05 or EXPIRED.
+            return self._convert_to_duplicate(submission, fields.reference, created_at)
+        if has_other_time or not is_equal:
+            # With the original's content and time, it would be the original's retry.
+            max_created_at = fields.created_at - timedelta(microseconds=is_equal)
             submission.expiry_error = create_other_content_error(original)
-            return
+            return self._convert_to_duplicate(submission, fields.reference, min(created_at, max_created_at))
         # Before format version 4, a UUID can have been paid several times, and each use keeps its receipt.
         if created_at < fields.created_at:
             use = read_reference(
@@ -179,3 +204,12 @@ class OriginalResolver:
             if use.receipt and has_same_content(transfer, use.receipt):
                 status = use
         submission.set_result(_create_replay_answer(status))
+
+    def _convert_to_duplicate(self, submission: Submission, reference: str, created_at: datetime) -> None:
+        """The ledger retains the original for as long as a `created_at` up to the original's can execute.
+
+        So the transfer cannot settle, whichever clock and duplicate window this client has.
+        """
+        transfer = replace(decode_transfer(submission.record), reference=reference)
+        submission.record, submission.fields = encode_transfer(self._member, transfer, created_at)
+        submission.created_at, submission.condition = created_at, UNCHECKED_CONDITION

@@ -19,7 +19,7 @@ from .call_pair import CallPair
 from .configuration import Replica
 from .connections import AttemptTimeoutError, Connections, RetrySchedule
 from .encoding import to_microseconds
-from .errors import LemarkError, UnavailableError, VerificationError
+from .errors import LemarkError, LostEntriesError, UnavailableError, VerificationError
 from .leaf import ExecutedTransfer, Outcome, TransactionId
 from .queue_options import PaymentState
 from .receipt import Receipt
@@ -28,6 +28,9 @@ from .transfer import is_uuid, is_valid_name, normalize_reference
 from .v1 import ledger_pb2
 
 Value = TypeVar("Value")
+
+# A reference, and optionally a created_at.
+ReferenceKey = tuple[str, datetime | None]
 
 MAX_QUERY_COUNT = 256
 _CONFIRMATION_RETRY_SECONDS = 0.02
@@ -42,11 +45,12 @@ def read_with_retries(
     read_replica: Callable[[Replica, float], Value],
     unconfirmed_replicas: Sequence[Replica] = (),
     pair: CallPair | None = None,
+    max_index: int = sys.maxsize,
 ) -> Value:
     """Calls `read_replica(replica, timeout)` until it succeeds, or two replicas refuse it for one reason.
 
     It avoids `unconfirmed_replicas` while another replica is healthy, and always the last of them.
-    It prefers the replica that `pair` has already called.
+    It prefers the replica that `pair` has already called. The read needs no entry after `max_index`.
     """
     schedule = RetrySchedule(deadline, connections.is_closed)
     excluded = unconfirmed_replicas[-1] if unconfirmed_replicas else None
@@ -66,7 +70,7 @@ def read_with_retries(
             with exclude_alternative(excluded):
                 return read_replica(replica, timeout)
         except (grpc.RpcError, LemarkError) as error:
-            failure = connections.review_error(error, configuration_number)
+            failure = connections.review_error(error, configuration_number, max_index)
         try:
             schedule.record_failure(replica, failure)
         except LemarkError as refusal:
@@ -92,6 +96,7 @@ def read_with_confirmation(
     confirm_answer: Callable[[Replica, Value], Value | None],
     first_source: Replica | None = None,
     pair: CallPair | None = None,
+    max_index: int = sys.maxsize,
 ) -> Value:
     """Asks one replica after another, until `confirm_answer` returns a value. `first_source` has answered."""
 
@@ -100,7 +105,7 @@ def read_with_confirmation(
 
     sources = [first_source] if first_source else []
     while True:
-        source, answer = read_with_retries(connections, deadline, read_with_source, sources, pair)
+        source, answer = read_with_retries(connections, deadline, read_with_source, sources, pair, max_index)
         confirmed = answer if has_one_voter(connections) else confirm_answer(source, answer)
         if confirmed is not None:
             return confirmed
@@ -143,7 +148,7 @@ def _verify_status(
         answer.receipt = connections.verify_range(replica, response.receipt)[0]
         if not _matches_request(answer.receipt, request):
             raise VerificationError(f"the receipt of entry {answer.receipt.index} is for another transfer")
-        if is_by_reference and answer.receipt.is_opening_event != answer.is_open:
+        if is_by_reference and not request.first_use and answer.receipt.is_opening_event != answer.is_open:
             raise VerificationError("exactly an open payment has the receipt of an opening event")
     elif answer.status == Status.PENDING:
         answer.pending_id = TransactionId(response.transaction_id.term, response.transaction_id.index)
@@ -194,8 +199,8 @@ def _query_replica(
     request: ledger_pb2.ReadRequest,
     timeout: float,
     deadline: float,
-) -> dict[int, ledger_pb2.GetStatusResponse]:
-    """Returns the statuses by query ID, even of a failed call.
+) -> dict[int, ledger_pb2.GetStatusResponse | LostEntriesError]:
+    """Returns the statuses and the reported losses by query ID, even of a failed call.
 
     `timeout` restarts while they arrive, unless the tracker expects another replica to be faster.
     """
@@ -227,14 +232,18 @@ def _query_replica(
     threading.Thread(
         target=context.run, args=[cancel_after_timeout], name="lemark-timeout", daemon=True
     ).start()
-    statuses: dict[int, ledger_pb2.GetStatusResponse] = {}
+    statuses: dict[int, ledger_pb2.GetStatusResponse | LostEntriesError] = {}
     try:
         with tracker.track_call(replica, responses, 0, query_count * _EXPECTED_ANSWER_BYTES, is_upload=True):
             for response in responses:
                 progress_time = time.monotonic()
                 for message in response.answers:
-                    if message.HasField("status") and message.query_id < query_count:
+                    if message.query_id >= query_count:
+                        continue
+                    if message.HasField("status"):
                         statuses[message.query_id] = message.status
+                    elif connections.reports_lost_entries(message.failure.message):
+                        statuses[message.query_id] = LostEntriesError(message.failure.message)
     except grpc.RpcError as error:
         if statuses:
             return statuses
@@ -246,74 +255,96 @@ def _query_replica(
     return statuses
 
 
+def _create_first_answers(expiry_source: Replica | None) -> dict[Replica, Answer]:
+    return {expiry_source: Answer(Status.EXPIRED, commit_index=sys.maxsize)} if expiry_source else {}
+
+
+def _create_reference_request(member: str, key: ReferenceKey) -> ledger_pb2.GetStatusRequest:
+    reference, created_at = key
+    return ledger_pb2.GetStatusRequest(
+        reference=ledger_pb2.GetStatusRequest.Reference(
+            member=member,
+            # Replicas prefer the caller's own spelling, but refuse one that they cannot have stored.
+            reference=reference if is_valid_name(reference) else normalize_reference(reference),
+            created_at=to_microseconds(created_at) if created_at else None,
+        ),
+        include_receipt=True,
+        any_spelling=True,
+    )
+
+
 def read_references(
-    connections: Connections, member: str, references: list[str], lookup_timeout: float
-) -> list[Answer]:
-    """Reads the status of up to MAX_QUERY_COUNT references, in one call per replica.
+    connections: Connections,
+    member: str,
+    keys: Sequence[ReferenceKey],
+    lookup_timeout: float,
+    first_source: Replica | None = None,
+) -> list[Answer | LostEntriesError]:
+    """Reads the status of up to MAX_QUERY_COUNT `keys`, in one call per replica.
 
-    It fails once a whole `lookup_timeout` has passed without a confirmed answer.
+    It fails once a whole `lookup_timeout` has passed without a confirmed answer. `first_source` has already
+    answered EXPIRED for each key.
     """
-    queries = {
-        reference: ledger_pb2.GetStatusRequest(
-            reference=ledger_pb2.GetStatusRequest.Reference(member=member, reference=reference),
-            include_receipt=True,
-            any_spelling=True,
-        )
-        for reference in references
-    }
-    unconfirmed_answers: dict[str, dict[Replica, Answer]] = {reference: {} for reference in queries}
-    confirmed_answers: dict[str, Answer] = {}
+    Results = dict[ReferenceKey, Answer | LostEntriesError]
+    queries = {key: _create_reference_request(member, key) for key in keys}
+    unconfirmed_answers = {key: _create_first_answers(first_source) for key in queries}
+    loss_reporters: dict[ReferenceKey, Replica] = {}
+    confirmed_answers: Results = {}
 
-    def read_replica(replica: Replica, timeout: float) -> dict[str, Answer]:
+    def read_replica(replica: Replica, timeout: float) -> Results:
         request = ledger_pb2.ReadRequest()
-        for reference in unconfirmed_answers:
-            queries[reference].min_commit_index = connections.commit_index
-            request.queries.add(status=queries[reference])
+        for key in unconfirmed_answers:
+            queries[key].min_commit_index = connections.commit_index
+            request.queries.add(status=queries[key])
         statuses = _query_replica(connections, replica, request, timeout, deadline)
-        answers = {}
-        for query_id, query in enumerate(entry.status for entry in request.queries):
+        answers: Results = {}
+        for query_id, key in enumerate(unconfirmed_answers):
             if query_id in statuses:
                 status = statuses[query_id]
             elif statuses:  # The next replica gets the rest.
                 continue
             else:  # If the query fails again, the call raises its error.
                 status = connections.call_replica(
-                    replica, "GetStatus", query, ledger_pb2.GetStatusResponse, timeout
+                    replica, "GetStatus", queries[key], ledger_pb2.GetStatusResponse, timeout
                 )
-            answers[query.reference.reference] = _verify_status(connections, replica, query, status)
+            if isinstance(status, LostEntriesError):
+                answers[key] = status
+            else:
+                answers[key] = _verify_status(connections, replica, queries[key], status)
         return answers
 
-    def confirm_answers(replica: Replica, answers: dict[str, Answer]) -> dict[str, Answer] | None:
-        for reference, answer in answers.items():
-            if result := _confirm_status(unconfirmed_answers[reference], queries[reference], replica, answer):
-                confirmed_answers[reference] = result
-                del unconfirmed_answers[reference]
+    def confirm_answers(replica: Replica, answers: Results) -> Results | None:
+        for key, answer in answers.items():
+            result: Answer | LostEntriesError | None
+            if isinstance(answer, Answer):
+                result = _confirm_status(unconfirmed_answers[key], queries[key], replica, answer)
+            else:
+                result = answer if loss_reporters.setdefault(key, replica) != replica else None
+            if result:
+                confirmed_answers[key] = result
+                del unconfirmed_answers[key]
         return None if unconfirmed_answers else confirmed_answers
 
     while unconfirmed_count := len(unconfirmed_answers):
         deadline = time.monotonic() + lookup_timeout
         try:
-            answers = read_with_confirmation(connections, deadline, read_replica, confirm_answers)
+            answers = read_with_confirmation(
+                connections, deadline, read_replica, confirm_answers, first_source
+            )
         except UnavailableError:
             if len(unconfirmed_answers) == unconfirmed_count:
                 raise
             continue
         confirmed_answers.update(answers)  # A single voter's answers need no confirmation.
-        for reference in answers:
-            unconfirmed_answers.pop(reference, None)
-    return [confirmed_answers[reference] for reference in references]
+        for key in answers:
+            unconfirmed_answers.pop(key, None)
+    return [confirmed_answers[key] for key in keys]
 
 
-def read_status(
-    connections: Connections,
-    request: ledger_pb2.GetStatusRequest,
-    deadline: float,
-    first_source: Replica | None = None,
-) -> Answer:
-    """`first_source` has already answered EXPIRED."""
+def read_status(connections: Connections, request: ledger_pb2.GetStatusRequest, deadline: float) -> Answer:
     request.include_receipt = True
     request.any_spelling = request.HasField("reference")
-    pair = CallPair(connections, is_enabled=first_source is None and not _can_prove_status(request))
+    pair = CallPair(connections, is_enabled=not _can_prove_status(request))
 
     def read_replica(replica: Replica, timeout: float) -> Answer:
         response = pair.call_replica(replica, "GetStatus", request, ledger_pb2.GetStatusResponse, timeout)
@@ -322,27 +353,16 @@ def read_status(
         is_discarded = connections.verifier.is_resume_checkpoint_id(key.term, key.index)
         return Answer(Status.INVALID) if is_discarded else answer
 
-    answers = {first_source: Answer(Status.EXPIRED, commit_index=sys.maxsize)} if first_source else {}
+    answers: dict[Replica, Answer] = {}
 
     def confirm_answer(replica: Replica, answer: Answer) -> Answer | None:
         return _confirm_status(answers, request, replica, answer)
 
     with pair:
-        return read_with_confirmation(connections, deadline, read_replica, confirm_answer, first_source, pair)
+        return read_with_confirmation(connections, deadline, read_replica, confirm_answer, pair=pair)
 
 
 def read_reference(
-    connections: Connections,
-    member: str,
-    reference: str,
-    created_at: datetime | None,
-    deadline: float,
-    first_source: Replica | None = None,
+    connections: Connections, member: str, reference: str, created_at: datetime | None, deadline: float
 ) -> Answer:
-    key = ledger_pb2.GetStatusRequest.Reference(
-        member=member,
-        # Replicas prefer the caller's own spelling, but refuse one that they cannot have stored.
-        reference=reference if is_valid_name(reference) else normalize_reference(reference),
-        created_at=to_microseconds(created_at) if created_at else None,
-    )
-    return read_status(connections, ledger_pb2.GetStatusRequest(reference=key), deadline, first_source)
+    return read_status(connections, _create_reference_request(member, (reference, created_at)), deadline)

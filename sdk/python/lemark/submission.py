@@ -1,5 +1,6 @@
 """One transfer between its caller and its result."""
 
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import datetime
@@ -7,12 +8,23 @@ from typing import Any
 
 from .answers import Answer
 from .batch_attempts import BatchAttempts
-from .errors import LemarkError
+from .errors import InvalidArgumentError, LemarkError, LostEntriesError
 from .receipt import Receipt
 
 # Called once per submission, with its `key`, on a thread of the submitter. One callback serves many
 # submissions, because a closure for each would add to the garbage collector's work.
 ResultCallback = Callable[[Any, Answer | Exception], object]
+
+
+class TransferSequence:
+    """The transfers of one list, or those that one thread has submitted with submit_transfer_async.
+
+    Each may fund a later one. So once one has failed that may not have executed, none is signed again.
+    """
+
+    def __init__(self) -> None:
+        self.failure: Exception | None = None
+        self.result_lock = threading.Lock()  # The timer and a worker can end a submission at once.
 
 
 @dataclass(slots=True)
@@ -24,6 +36,7 @@ class Submission:
     condition: bytes  # An encoded TransferCondition.
     deliver_result: ResultCallback
     key: object
+    sequence: TransferSequence
     deadline: float = 0.0
     has_created_at: bool = True  # Otherwise the library has chosen it.
     is_resolved_by_caller: bool = False  # The result can have a skip_reason.
@@ -32,10 +45,21 @@ class Submission:
     opening_event: Receipt | None = None  # A replayed one, whose payment may have ended.
     is_answered: bool = False
 
+    def claim_result(self) -> bool:
+        """Returns True only once, to the caller that is to deliver the result."""
+        with self.sequence.result_lock:
+            was_answered, self.is_answered = self.is_answered, True
+        return not was_answered
+
+    def fail_sequence(self, error: Exception) -> None:
+        """Ends the transfer with `error`, and unless a retry would get that again, stops its successors."""
+        if not self.is_answered and not isinstance(error, (InvalidArgumentError, LostEntriesError)):
+            self.sequence.failure = self.sequence.failure or error
+        self.set_result(error)
+
     def set_result(self, result: Answer | Exception) -> None:
-        if self.is_answered:
+        if not self.claim_result():
             return
-        self.is_answered = True
         if self.skipped_attempts and isinstance(result, Answer) and result.receipt and result.is_replay:
             entry = self.opening_event or result.receipt
             result.is_replay = all(item.resolve_replay(entry) for item in self.skipped_attempts)

@@ -1,14 +1,16 @@
 """Batches transfers, sends them to a nearby replica, and retries until each has a verified answer.
 
 A batch stays in the StreamOrder until a receipt proves that it has executed, or it has failed, or two
-replicas report that execution has skipped it. So no single replica can make a later batch pass it.
+replicas report that execution has skipped it. So no single replica can make a later batch pass it. After
+a failure, no transfer of the same TransferSequence is signed again.
 """
 
 import random
+import secrets
 import struct
 import threading
 import time
-from collections import deque
+from collections.abc import Iterator
 from copy import deepcopy
 from dataclasses import dataclass, field, replace
 
@@ -22,6 +24,7 @@ from .encoding import DIGEST_SIZE
 from .errors import (
     InvalidArgumentError,
     LemarkError,
+    LostEntriesError,
     PermissionDeniedError,
     UnavailableError,
     VerificationError,
@@ -32,15 +35,14 @@ from .keys import Signer
 from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind
 from .originals import OriginalResolver, create_other_content_error, has_same_content
 from .queue_options import PaymentState
-from .reader import has_one_voter, read_reference, read_with_retries
+from .reader import MAX_QUERY_COUNT, has_one_voter, read_reference, read_references, read_with_retries
 from .receipt import Receipt
 from .stream_order import OpenBatch, Stage, StreamOrder
 from .submission import Submission
+from .submission_queue import SubmissionQueue
 from .submit_stream import Exchange, SubmitStream
 from .transfer import (
     FORMAT_VERSION_4,
-    MAX_BATCH_BYTES,
-    MAX_BATCH_TRANSFER_COUNT,
     SALTED_FORMAT_VERSION,
     StreamCondition,
     decode_transfer,
@@ -50,8 +52,6 @@ from .transfer import (
 from .v1 import ledger_pb2
 
 _MAX_IN_FLIGHT_BATCH_COUNT = 4
-_MAX_QUEUE_BYTES = 16 << 20
-_BATCH_OVERHEAD_BYTES = 256
 _MAX_CLOCK_SKEW_SECONDS = 5
 # After this long without an answer, batches avoid the replica, and for that long.
 _STALL_SECONDS = 3.0
@@ -89,6 +89,22 @@ class _Batch:
     attempts: BatchAttempts = field(default_factory=BatchAttempts)
     start_time: float = field(default_factory=time.monotonic)
 
+    def remove_ended_submissions(self) -> bool:
+        """Also ends those whose sequence has failed. Returns whether any remains. Only between attempts."""
+        # In this order, since the timer sets a sequence's failure before it ends the transfer.
+        self.submissions = [item for item in self.submissions if not item.is_answered]
+        failures = {
+            sequence: failure
+            for sequence in {item.sequence for item in self.submissions}
+            if (failure := sequence.failure)
+        }
+        if failures:
+            for submission in self.submissions:
+                if submission.sequence in failures:
+                    submission.set_result(failures[submission.sequence])
+            self.submissions = [item for item in self.submissions if item.sequence not in failures]
+        return bool(self.submissions)
+
 
 def _restore_leaves(batch: _Batch, run: ledger_pb2.SubmitResponse.ReceiptRun) -> None:
     """Encodes the leaves that the latest attempt has created. They are verified like any others."""
@@ -116,16 +132,13 @@ class Submitter:
         self._connections = connections
         self._member = member
         self._key = key
-        self._timeout = timeout
         self._writable_replica: Replica | None = None
         self._bypassed_replica: Replica | None = None
         self._bypass_deadline = 0.0
         self._progress_time = 0.0  # Of the latest batch that was answered in full.
         self._stream: SubmitStream | None = None
-        self._queue: deque[Submission] = deque()
-        self._queue_bytes = 0
-        self._queue_lock = threading.Lock()
-        self._queue_changed = threading.Condition(self._queue_lock)
+        self._queue = SubmissionQueue(timeout, connections.is_closed, self._create_timeout_error)
+        self.add_submissions = self._queue.add_submissions
         self._send_lock = threading.Lock()
         self._order = StreamOrder()
         self._last_failure = ""  # A batch that times out unsent reports that of the batch before it.
@@ -137,53 +150,24 @@ class Submitter:
         for worker in self._workers:
             worker.start()
 
-    def add_submissions(self, submissions: list[Submission]) -> None:
-        """Blocks while the queue is full."""
-        with self._queue_lock:
-            while self._queue_bytes >= _MAX_QUEUE_BYTES:
-                self._queue_changed.wait()
-            if self._connections.is_closed.is_set():
-                raise UnavailableError("the client is closed")
-            if not self._queue:
-                self._queue_changed.notify_all()
-            deadline = time.monotonic() + self._timeout
-            for submission in submissions:
-                submission.deadline = submission.deadline or deadline
-                self._queue.append(submission)
-                self._queue_bytes += len(submission.record)
-
     def join_workers(self) -> None:
         """Requires that the connections are closed. The remaining submissions fail."""
-        with self._queue_lock:
-            self._queue_changed.notify_all()
+        self._queue.wake_workers()
         for worker in self._workers:
             worker.join()
-        self._resolver.join_worker()
+        self._resolver.join_workers()
 
-    def _take_batch(self) -> list[Submission]:
-        """The batch is empty once the client is closed."""
-        batch: list[Submission] = []
-        record_bytes = condition_bytes = 0
-        with self._queue_lock:
-            self._queue_changed.wait_for(lambda: self._queue or self._connections.is_closed.is_set())
-            for _ in range(min(len(self._queue), MAX_BATCH_TRANSFER_COUNT)):
-                condition_bytes += len(self._queue[0].condition)
-                batch_bytes = record_bytes + len(self._queue[0].record) + condition_bytes
-                if batch_bytes > MAX_BATCH_BYTES - _BATCH_OVERHEAD_BYTES:
-                    break
-                record_bytes += len(self._queue[0].record)
-                batch.append(self._queue.popleft())
-            self._queue_bytes -= record_bytes
-            self._queue_changed.notify_all()
-        return batch
+    def _create_timeout_error(self) -> UnavailableError:
+        failure = self._last_failure or "no attempt has had an answer"
+        return UnavailableError(f"the request timed out; last failure: {failure}")
 
     def _run_worker(self) -> None:
         while True:
             with self._send_lock:
                 # A full batch is signed while the previous one is in flight. A smaller one can still grow.
-                if len(self._queue) < MAX_BATCH_TRANSFER_COUNT:
+                if not self._queue.has_full_batch():
                     self._order.wait_until_sent()
-                if not (submissions := self._take_batch()):
+                if not (submissions := self._queue.take_batch()):
                     return
                 batch = _Batch(
                     submissions, max(item.deadline for item in submissions), self._order.add_batch()
@@ -192,9 +176,10 @@ class Submitter:
                 self._submit_batch(batch)
             except Exception as error:  # A caller waits for each result, so no error may end the thread.
                 for submission in submissions:
-                    submission.set_result(error)
+                    submission.fail_sequence(error)
             finally:
                 self._order.remove_batch(batch.open_batch)
+                self._queue.release_batch(submissions)
 
     def _select_origin(self, excluded: Replica | None, deadline: float) -> Replica | None:
         connections = self._connections
@@ -211,17 +196,18 @@ class Submitter:
     def _submit_batch(self, batch: _Batch) -> None:
         schedule = RetrySchedule(batch.deadline, self._connections.is_closed)
         schedule.last_failure = self._last_failure or schedule.last_failure
-        window_seconds = self._connections.verifier.configuration.duplicate_window_seconds
-        min_time = time.time() - window_seconds - _MAX_CLOCK_SKEW_SECONDS
-        if all(item.created_at.timestamp() < min_time for item in batch.submissions):
-            self._order.remove_batch(batch.open_batch)  # It creates no entry, and can wait for an archive.
         start_time = time.monotonic()
         refusing_replica = None
+        if not batch.remove_ended_submissions():
+            return
         for timeout in schedule:
+            if self._order.contains_batch(batch.open_batch) and self._has_expired(batch, timeout):
+                self._order.remove_batch(batch.open_batch)  # It creates no entry, and may need an archive.
             self._connections.reload_history_file()
             target = self._select_origin(refusing_replica, batch.deadline)
             if target is None:
                 schedule.last_failure = "no reachable replica is the leader, or follows one"
+                self._last_failure = schedule.last_failure
                 start_time = time.monotonic()
                 continue
             configuration_number = self._connections.verifier.configuration.number
@@ -254,13 +240,26 @@ class Submitter:
                 # The later batches wait for this one. The jitter keeps clients from resuming together.
                 delay_seconds = min(refusal.retry_delay_ms / 1000, _MAX_RETRY_DELAY_SECONDS, timeout)
                 self._connections.is_closed.wait(delay_seconds * random.uniform(1, 1.25))
-            batch.submissions = [item for item in batch.submissions if not item.is_answered]
-            self._last_failure = schedule.last_failure if batch.submissions else ""
+            self._last_failure = schedule.last_failure if batch.remove_ended_submissions() else ""
             if not batch.submissions:
                 return
             if time.monotonic() >= max(start_time, self._progress_time) + _STALL_SECONDS:
                 start_time = time.monotonic()
                 self._bypassed_replica, self._bypass_deadline = target, start_time + _BYPASS_SECONDS
+
+    def _has_expired(self, batch: _Batch, timeout: float) -> bool:
+        """Only the ledger can tell, since this host's clock and its duplicate window may be wrong."""
+        connections = self._connections
+        window_seconds = connections.verifier.configuration.duplicate_window_seconds
+        created_at = max(item.created_at for item in batch.submissions)
+        if created_at.timestamp() >= time.time() - window_seconds - _MAX_CLOCK_SKEW_SECONDS:
+            return False
+        deadline, unused_reference = time.monotonic() + timeout, secrets.token_hex(16)
+        try:
+            answer = read_reference(connections, self._member, unused_reference, created_at, deadline)
+        except LemarkError:
+            return False
+        return answer.status == Status.EXPIRED
 
     def _record_failure(self, replica: Replica) -> None:
         self._writable_replica = None
@@ -268,8 +267,7 @@ class Submitter:
 
     def _run_attempt(self, origin: Replica, batch: _Batch, timeout: float) -> ledger_pb2.SubmitError:
         """Returns why transfers are unanswered. That is empty if they only need another position."""
-        conditions = [item.condition for item in batch.submissions]
-        is_checked = conditions.count(UNCHECKED_CONDITION) < len(conditions)
+        is_checked = any(item.condition != UNCHECKED_CONDITION for item in batch.submissions)
         min_version = FORMAT_VERSION_4 if is_checked else SALTED_FORMAT_VERSION
         version = self._connections.confirm_format_version(origin, min_version, timeout)
         if version == 0:
@@ -278,6 +276,10 @@ class Submitter:
             return ledger_pb2.SubmitError(message=_INACTIVE_VERSION_MESSAGE)
         position = self._order.assign_position(batch.open_batch)
         try:
+            # The batch that this one has waited for may have failed.
+            if not batch.remove_ended_submissions():
+                return ledger_pb2.SubmitError()
+            conditions = [item.condition for item in batch.submissions]
             request = ledger_pb2.SubmitRequest(forward=True, compact_receipts=True)
             request.batch = sign_batch(
                 self._connections.verifier.configuration.origin,
@@ -297,6 +299,8 @@ class Submitter:
                 other_skips = self._confirm_skips(origin, batch, request)
                 skips = {offset: reason for offset, reason in skips.items() if offset in other_skips}
             self._deliver_skips(origin, batch, skips)
+            if self._connections.reports_lost_entries(response.error.message):
+                self._end_lost_submissions(batch)
             return response.error
         finally:
             if all(item.is_answered for item in batch.submissions):
@@ -394,7 +398,7 @@ class Submitter:
         self._resolve_originals(
             batch, [item for item in batch.submissions if item.opening_event and not item.is_answered]
         )
-        if batch.attempts.claimed_indexes:
+        if batch.attempts.claimed_transfers:
             self._order.remove_batch(batch.open_batch, has_entry=True)
         return {offset: reason for offset, reason in skips.items() if offset < len(batch.submissions)}
 
@@ -428,24 +432,42 @@ class Submitter:
             else:
                 used_submissions.append(submission)
         self._resolve_originals(batch, used_submissions)
-        for submission in old_submissions:
-            self._confirm_expiry(source, batch, submission)
+        for submission, answer in self._read_statuses(batch, old_submissions, source):
+            self._deliver_expiry(batch, submission, answer)
+
+    def _read_statuses(
+        self, batch: _Batch, submissions: list[Submission], expiry_source: Replica | None = None
+    ) -> Iterator[tuple[Submission, Answer | LostEntriesError]]:
+        for offset in range(0, len(submissions), MAX_QUERY_COUNT):
+            group = submissions[offset : offset + MAX_QUERY_COUNT]
+            keys = [(item.reference, item.created_at) for item in group]
+            timeout = batch.deadline - time.monotonic()
+            answers = read_references(self._connections, self._member, keys, timeout, expiry_source)
+            yield from zip(group, answers)
+
+    def _end_lost_submissions(self, batch: _Batch) -> None:
+        """The error of a response can be that of any of its unanswered transfers."""
+        unanswered = [item for item in batch.submissions if not item.is_answered]
+        for submission, answer in self._read_statuses(batch, unanswered):
+            if isinstance(answer, LostEntriesError):
+                submission.set_result(answer)
 
     def _resolve_originals(self, batch: _Batch, submissions: list[Submission]) -> None:
         """The resolver gets copies, so that `batch` counts these as answered."""
-        copies = [
-            replace(item, skipped_attempts=(*item.skipped_attempts, batch.attempts)) for item in submissions
-        ]
-        for submission in submissions:
-            submission.is_answered = True
-        self._resolver.add_submissions(copies)
-
-    def _confirm_expiry(self, source: Replica, batch: _Batch, submission: Submission) -> None:
-        reference, created_at = submission.reference, submission.created_at
-        answer = read_reference(
-            self._connections, self._member, reference, created_at, batch.deadline, source
+        self._resolver.add_submissions(
+            [
+                replace(item, skipped_attempts=(*item.skipped_attempts, batch.attempts), is_answered=False)
+                for item in submissions
+                if item.claim_result()
+            ]
         )
-        if answer.receipt is None:
+
+    def _deliver_expiry(
+        self, batch: _Batch, submission: Submission, answer: Answer | LostEntriesError
+    ) -> None:
+        if isinstance(answer, LostEntriesError):
+            submission.set_result(answer)
+        elif answer.receipt is None:
             if answer.status == Status.EXPIRED:
                 submission.set_result(submission.expiry_error or answer)
         elif submission.is_resolved_by_caller:
@@ -453,7 +475,6 @@ class Submitter:
         elif submission.condition != UNCHECKED_CONDITION:
             self._resolve_originals(batch, [submission])
         elif _matches_in_any_spelling(submission, answer.receipt):
-            answer.is_replay = batch.attempts.resolve_replay(answer.receipt)
-            submission.set_result(answer)
+            submission.set_result(replace(answer, is_replay=batch.attempts.resolve_replay(answer.receipt)))
         else:
             submission.set_result(create_other_content_error(answer.receipt))

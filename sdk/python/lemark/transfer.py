@@ -24,6 +24,7 @@ MAX_AMOUNT_MINOR = 10**18 - 1
 SALTED_FORMAT_VERSION = 2
 CONDITIONAL_FORMAT_VERSION = 3
 FORMAT_VERSION_4 = 4
+EMPTY_PAYLOAD_DIGEST = sha256().digest()
 
 _SALT_SEED_BYTES = 16
 _SALT_TAG = encode_string("lemark/salt/v1")
@@ -106,12 +107,14 @@ class StreamCondition:
 
 @lru_cache(maxsize=4096)
 def _check_accounts(operation: Operation, debtor_account: str, creditor_account: str, currency: str) -> None:
+    if operation not in set(Operation):
+        raise InvalidArgumentError(f"operation is {operation!r}, expected an Operation")
     _validate_name("debtor_account", debtor_account)
     if operation == Operation.TRANSFER:
         _validate_name("creditor_account", creditor_account)
     elif creditor_account:
-        raise InvalidArgumentError(f"{operation.name} requires an empty creditor_account")
-    if not _match_currency(currency):
+        raise InvalidArgumentError(f"{Operation(operation).name} requires an empty creditor_account")
+    if not isinstance(currency, str) or not _match_currency(currency):
         raise InvalidArgumentError(f"currency {currency!r} must be three upper-case letters")
 
 
@@ -125,8 +128,15 @@ def is_valid_name(name: str) -> bool:
 
 
 def _validate_name(field_name: str, name: str) -> None:
-    if not is_valid_name(name):
-        raise InvalidArgumentError(f"{field_name} {name[:80]!r} must have 1 to 64 printable ASCII characters")
+    if not isinstance(name, str) or not is_valid_name(name):
+        raise InvalidArgumentError(f"{field_name} {name!r:.80} must have 1 to 64 printable ASCII characters")
+
+
+def validate_texts(**texts: object) -> None:
+    """Checks the arguments of a read, by their names. Protobuf would raise its own errors."""
+    for name, text in texts.items():
+        if not isinstance(text, str) or re.search("[\ud800-\udfff]", text):
+            raise InvalidArgumentError(f"{name} is {text!r:.80}, expected a str without surrogates")
 
 
 def is_uuid(text: str) -> bool:
@@ -141,11 +151,12 @@ def normalize_reference(reference: str) -> str:
 
 def validate_transfer(transfer: Transfer) -> str:
     """Returns the normalised reference."""
-    reference = normalize_reference(transfer.reference)
+    reference = transfer.reference
+    reference = normalize_reference(reference) if isinstance(reference, str) else reference
     _validate_name("reference", reference)
     _check_accounts(transfer.operation, transfer.debtor_account, transfer.creditor_account, transfer.currency)
     if not transfer.creditor_account and transfer.amount_minor:
-        raise InvalidArgumentError(f"{transfer.operation.name} requires amount_minor 0")
+        raise InvalidArgumentError(f"{Operation(transfer.operation).name} requires amount_minor 0")
     if type(transfer.amount_minor) is not int or not 0 <= transfer.amount_minor <= MAX_AMOUNT_MINOR:
         raise InvalidArgumentError(
             f"amount_minor {transfer.amount_minor!r} is not an int from 0 to {MAX_AMOUNT_MINOR}"
@@ -170,7 +181,7 @@ def encode_transfer_condition(transfer: Transfer) -> bytes | None:
             raise InvalidArgumentError('priority and expires_at require mode="queue"')
         return encode_condition(transfer.condition) if transfer.condition else None
     if transfer.operation != Operation.TRANSFER:
-        raise InvalidArgumentError(f"{transfer.operation.name} has no mode")
+        raise InvalidArgumentError(f"{Operation(transfer.operation).name} has no mode")
     condition = transfer.condition or TransferCondition()
     if transfer.expires_at is not None:
         validate_time(transfer.expires_at)
@@ -225,6 +236,10 @@ def encode_batch_statement(origin: str, member: str, tree_size: int, root: bytes
 def compute_signature_commitment(public_key: bytes, tree_size: int, root: bytes, signature: bytes) -> bytes:
     tag = encode_string("lemark/signature/v1")
     return sha256(tag + public_key + encode_integer(tree_size, 4) + root + signature).digest()
+
+
+def compute_condition_salt(condition_proof: bytes) -> bytes:
+    return sha256(_CONDITION_PROOF_TAG + condition_proof).digest()
 
 
 def _derive_salts(
