@@ -4,6 +4,7 @@
 
 #include "common/varint.h"
 #include "ledger/frame_check.h"
+#include "receipt/entry_configurations.h"
 
 namespace lemark {
 namespace {
@@ -82,6 +83,9 @@ ModelCheck::ModelCheck(WorkerPool& pool, const Configuration& genesis, const Sha
       model_(start ? start->get_configurations().get_latest() : genesis,
              start ? create_time_model(start->manifest.summary.time) : TimeModel{}) {
   if (!start) return;
+  const ConfigurationHistory& history = start->get_configurations();
+  for (uint64_t number = history.get_genesis().number + 1; number <= history.get_latest().number; ++number)
+    model_.restore_configuration_start(find_configuration_start(history, number));
   tasks_.push_back(run_on_pool(account_thread_, [this, start] { restore_accounts(*start); }));
   tasks_.push_back(run_on_pool(reference_thread_, [this, start] { restore_references(*start); }));
 }

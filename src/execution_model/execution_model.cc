@@ -78,6 +78,7 @@ void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
   const LogIndex index = leaf.id.index;
   if (leaf.ledger_time != time_.ledger_time) finish_frame();
   time_.start_frame(leaf.ledger_time, leaf.frame_version, leaf.time_report.is_step);
+  const uint64_t previous_number = configuration_.number;
   if (leaf.kind == EntryKind::governance) apply_governance(std::get<ByteView>(leaf.body), leaf.id);
   if (leaf.kind == EntryKind::configuration) {
     if (!pending_configuration_) throw ModelViolation(index, "activates a configuration without a proposal");
@@ -85,6 +86,7 @@ void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
     activate_configuration(std::move(*pending_configuration_));
     pending_configuration_.reset();
   }
+  if (configuration_.number != previous_number) configuration_starts_.push_back(index);
   if (leaf.kind == EntryKind::checkpoint || is_final_leaf(leaf)) return check_scheduled_leaf(leaf);
   const auto* body = std::get_if<TransferBody>(&leaf.body);
   has_control_entry_ |= body == nullptr;
@@ -104,6 +106,7 @@ void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
     throw ModelViolation(index,
                          fmt::format("is {}, expected {}", format_result(stated), format_result(expected)));
   }
+  check_configuration_count(leaf, index);
 }
 
 void ExecutionModel::check_scheduled_leaf(const KeyedLeaf& leaf) {
@@ -124,7 +127,7 @@ void ExecutionModel::check_scheduled_leaf(const KeyedLeaf& leaf) {
   }
   if (expects_checkpoint)
     throw ModelViolation(leaf.id.index, "is not the checkpoint that ends the scheduler's run");
-  const auto [key, commitment, result] = scheduled_leaves_->front();
+  const auto [key, commitment, result, opening_index] = scheduled_leaves_->front();
   scheduled_leaves_->pop_front();
   const auto* body = std::get_if<TransferBody>(&leaf.body);
   if (body == nullptr || QueueModel::compute_payment_key(body->fields) != key ||
@@ -133,6 +136,18 @@ void ExecutionModel::check_scheduled_leaf(const KeyedLeaf& leaf) {
   if (const ExecutionResult stated = remove_salt(*body); stated != result)
     throw ModelViolation(leaf.id.index,
                          fmt::format("is {}, expected {}", format_result(stated), format_result(result)));
+  check_configuration_count(leaf, opening_index);
+}
+
+void ExecutionModel::check_configuration_count(const Leaf& leaf, LogIndex opening_index) const {
+  if (configuration_.rules_version < 3) return;
+  uint64_t expected = 1;
+  for (auto start = configuration_starts_.rbegin();
+       start != configuration_starts_.rend() && *start > opening_index; ++start)
+    ++expected;
+  if (const uint64_t stated = read_configuration_count(std::get<TransferBody>(leaf.body)); stated != expected)
+    throw ModelViolation(leaf.id.index,
+                         fmt::format("has the configuration count {}, expected {}", stated, expected));
 }
 
 void ExecutionModel::finish_frame() { time_.finish_frame(configuration_.duplicate_window_seconds); }

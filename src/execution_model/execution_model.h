@@ -23,6 +23,8 @@ class ExecutionModel {
   // pieces to restore_table_piece.
   explicit ExecutionModel(Configuration configuration, TimeModel time = {}, QueueLimits limits = {});
   void restore_account(std::string_view name, std::string_view currency, Account account);
+  // Takes, in order, the index after which each configuration of the snapshot applies.
+  void restore_configuration_start(LogIndex index) { configuration_starts_.push_back(index); }
   void restore_table_piece(ByteView piece) { queues_.restore_piece(piece); }
 
   // Appends the input of ReferenceModel for `leaf`, which is the next leaf.
@@ -40,6 +42,7 @@ class ExecutionModel {
   bool is_final_leaf(const Leaf& leaf) const { return scheduled_leaves_ || queues_.is_final_leaf(leaf); }
   // `leaf` is a final leaf or a checkpoint.
   void check_scheduled_leaf(const KeyedLeaf& leaf);
+  void check_configuration_count(const Leaf& leaf, LogIndex opening_index) const;
   void apply_governance(ByteView body, EntryId id);
   // Those that cannot queue payments before `next`, if a disaster recovery may have lost the same change.
   void pause_new_members(const Configuration& next, Term term);
@@ -56,6 +59,7 @@ class ExecutionModel {
 
   Configuration configuration_;
   std::optional<Configuration> pending_configuration_;
+  std::vector<LogIndex> configuration_starts_;
   TimeModel time_;
   QueueModel queues_;
   bool has_control_entry_ = false;                                     // Since the last checkpoint.

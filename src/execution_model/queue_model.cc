@@ -183,7 +183,7 @@ void QueueModel::end_payment(Run& run, const Payment& payment, Outcome outcome) 
     creditor.balance_minor += static_cast<int64_t>(payment.amount_minor);
     result = {outcome, ++debtor.sequence, ++creditor.sequence};
   }
-  run.leaves.push_back({payment.key, payment.signature_commitment, result});
+  run.leaves.push_back({payment.key, payment.signature_commitment, result, payment.index});
   const std::string member = get_payer(remove_payment(payment.key).debtor);
   if (!run.keeps_pauses && !has_payments(member)) pause_ids_.erase(hash_member_name(member));
 }

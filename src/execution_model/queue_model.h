@@ -58,6 +58,7 @@ class QueueModel {
     NameKey key{};
     Digest signature_commitment{};
     ExecutionResult result;
+    LogIndex opening_index = 0;
   };
   // Changes the accounts, and returns the leaves that the run must have. Without `keeps_pauses`, a pause ends
   // with its last payment.

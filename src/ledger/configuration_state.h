@@ -13,7 +13,7 @@ namespace lemark {
 struct FrameInput;
 
 // The latest execution rules that this program implements.
-constexpr uint32_t max_rules_version = 2;
+constexpr uint32_t max_rules_version = 3;
 
 // A change between its governance entry and its configuration entry. Meanwhile, checkpoints need
 // majorities of both configurations' voters, and no transfer executes.

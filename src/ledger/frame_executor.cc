@@ -23,6 +23,20 @@ ExecutionResult make_duplicate_result(LogIndex original_index) {
   return {.outcome = Outcome::duplicate, .detail = static_cast<int64_t>(original_index)};
 }
 
+// Governors can activate the rules before format version 5, and a recovery from an old backup keeps them. See
+// make_transfer_body.
+void request_configuration_counts(const FrameInput& input, std::span<TransferResult> results) {
+  auto next_result = results.begin();
+  for (const SharedBatch& batch : input.batches) {
+    for (const BatchItem& item : batch->items) {
+      TransferResult& transfer = *next_result++;
+      if (input.salt_key && batch->items.size() > 1 && transfer.disposition == Disposition::appended &&
+          can_have_configuration_count(item.fields.operation, transfer.result.outcome))
+        transfer.result.detail = 1;
+    }
+  }
+}
+
 }  // namespace
 
 FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
@@ -126,6 +140,8 @@ FrameOutput FrameExecutor::execute_entries() {
     get_scheduler().apply_configuration(previous, get_configuration(), changes_.end.time.retention_horizon);
   if (has_recovery_) get_scheduler().pause_members(get_configuration());
   execute_transfers();
+  if (!has_version_5_ && get_configuration().rules_version >= configuration_count_rules_version)
+    request_configuration_counts(input_, output_.results);
   schedule_payments();
   if (output_.ends_with_checkpoint) ++output_.entry_count;
 
@@ -145,8 +161,9 @@ void FrameExecutor::schedule_payments() {
   if (has_control_entry || end.configuration_state->pending || input_.is_resume_checkpoint) return;
   if (has_version_5_) output_.time_report.clock_time = input_.time_report.clock_time;
   state_.scheduler_clock_time = output_.time_report.clock_time;
-  auto [entries, has_backlog] = get_scheduler().run_scheduler(get_next_index(), input_.salt_key.value(),
-                                                              output_.time_report.clock_time);
+  auto [entries, has_backlog] =
+      get_scheduler().run_scheduler(get_next_index(), input_.salt_key.value(), output_.time_report.clock_time,
+                                    end.configuration_state->history);
   state_.has_scheduler_backlog = has_backlog;
   ++state_.scheduler_run_count;
   output_.entry_count += entries.size();

@@ -1,6 +1,7 @@
 #include "ledger/payment_scheduler.h"
 
 #include "common/codec.h"
+#include "receipt/entry_configurations.h"
 
 namespace lemark {
 namespace {
@@ -122,7 +123,9 @@ bool PaymentScheduler::is_paused(std::string_view member) const {
 }
 
 PaymentScheduler::Run PaymentScheduler::run_scheduler(LogIndex first_index, const SaltKey& salt_key,
-                                                      Timestamp clock_time) && {
+                                                      Timestamp clock_time,
+                                                      const ConfigurationHistory& history) && {
+  history_ = &history;
   clock_time_ = clock_time;
   first_index_ = first_index;
   salt_key_ = salt_key;
@@ -243,7 +246,8 @@ std::vector<NettingAccount> PaymentScheduler::collect_candidates(const std::stri
 void PaymentScheduler::end_payment(OpenPayment payment, const ExecutionResult& result) {
   const LogIndex index = first_index_ + run_.entries.size();
   TransferBody body{get_transfer_fields(payment), payment.signature_commitment, result};
-  add_salt(body, salt_key_, index);
+  const bool has_count = history_->get_latest().rules_version >= configuration_count_rules_version;
+  add_salt(body, salt_key_, index, has_count ? count_configurations_since(*history_, payment.index) : 0);
   run_.entries.emplace_back(encode_fields(body));
   payments_.erase_record(payment.key);
   if (result.outcome == Outcome::settled) payments_.mark_account(payment.creditor_id);

@@ -7,6 +7,8 @@
 
 namespace lemark {
 
+class ConfigurationHistory;
+
 // Opens the payments that must wait, and ends them (docs/execution.md, "The queue"). One instance serves one
 // frame. Its entries depend only on the replicated state and the frame's times, so no leader can select them.
 class PaymentScheduler {
@@ -39,7 +41,8 @@ class PaymentScheduler {
   };
   // Call it directly before a checkpoint. `first_index` is that of the first entry of the run, and
   // `clock_time` that of the TimeReport.
-  Run run_scheduler(LogIndex first_index, const SaltKey& salt_key, Timestamp clock_time) &&;
+  Run run_scheduler(LogIndex first_index, const SaltKey& salt_key, Timestamp clock_time,
+                    const ConfigurationHistory& history) &&;
 
  private:
   bool has_version_5_recovery() const { return finality_.max_lost_created_at != 0; }
@@ -67,6 +70,7 @@ class PaymentScheduler {
   Timestamp clock_time_ = 0;
   LogIndex first_index_ = 0;
   SaltKey salt_key_{};
+  const ConfigurationHistory* history_ = nullptr;
   Run run_;
 };
 

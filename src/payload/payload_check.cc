@@ -7,6 +7,7 @@
 #include "operations/payment_options.h"
 #include "payload/message_parser.h"
 #include "receipt/amount.h"
+#include "receipt/leaf_salt.h"
 
 namespace lemark {
 namespace {
@@ -187,8 +188,13 @@ PayloadCheck check_payload(const EntryConfigurations& configurations,
   const Transfer transfer{
       fields.operation,        fields.reference,    fields.created_at, fields.debtor_account,
       fields.creditor_account, fields.amount_minor, fields.currency,   payload};
-  if (const Configuration* configuration =
-          configurations.find_configuration(leaf.id.index, certifying_configuration)) {
+  const Configuration* configuration =
+      configurations.find_configuration(leaf.id.index, certifying_configuration);
+  if (configuration != nullptr && configuration->rules_version >= configuration_count_rules_version) {
+    const Configuration* opening =
+        configurations.find_opening_configuration(std::get<TransferBody>(leaf.body), *configuration);
+    if (opening != nullptr) return check_payload(*opening, transfer);
+  } else if (configuration != nullptr) {
     PayloadCheck check = check_payload(*configuration, transfer);
     const auto may_match = [&](const Configuration* opening) {
       return opening == nullptr || (opening->rules_version >= queue_rules_version &&

@@ -1,8 +1,8 @@
 #include "receipt/entry_configurations.h"
 
+#include "common/text.h"
 #include "operations/payment_options.h"
-#include "receipt/line_reader.h"
-#include "receipt/receipt.h"
+#include "receipt/leaf_salt.h"
 
 namespace lemark {
 namespace {
@@ -10,26 +10,51 @@ namespace {
 // Execution's max_clock_skew, which docs/formats.md fixes for every verifier.
 constexpr Duration max_created_at_lead = std::chrono::seconds(5);
 
+// Returns the index and the ledger time of the entry after which configuration `number` applies. No transfer
+// executes between a governance entry and the activation of its change.
+std::pair<LogIndex, Timestamp> read_start(const ConfigurationHistory& history, uint64_t number) {
+  if (number == history.get_genesis().number) return {};
+  if (const Checkpoint* checkpoint = history.find_resume_checkpoint(number - 1))
+    return {checkpoint->id.index, UINT64_MAX};
+  // The link is a verified receipt. Its leaf can have 300 KB, so only the header is decoded.
+  constexpr std::string_view leaf_prefix = "\nextra ";
+  constexpr size_t encoded_header_size = 56;
+  const std::string_view link = history.get_link(number);
+  const Bytes header =
+      parse_base64(link.substr(link.find(leaf_prefix) + leaf_prefix.size(), encoded_header_size));
+  std::string_view tag;
+  Leaf leaf;
+  ByteReader(header).read_fields(tag, leaf.kind, leaf.id, leaf.ledger_time);
+  return {leaf.id.index, leaf.ledger_time};
+}
+
 }  // namespace
 
-// No transfer executes between a governance entry and the activation of its change.
-EntryConfigurations::Start EntryConfigurations::find_start(const ConfigurationHistory& history,
-                                                           const Configuration& configuration) {
-  const uint64_t number = configuration.number;
-  if (number == history.get_genesis().number) return {&configuration};
-  if (const Checkpoint* checkpoint = history.find_resume_checkpoint(number - 1))
-    return {&configuration, checkpoint->id.index, UINT64_MAX};
-  const std::string link = normalize_text_file(history.get_link(number));
-  LineReader reader(link);
-  reader.expect_line("receipt header", receipt_header);
-  const Bytes encoded_leaf = parse_base64(reader.read_line("extra", "extra "));
-  const Leaf leaf = parse_leaf(encoded_leaf);
-  return {&configuration, leaf.id.index, leaf.ledger_time};
+LogIndex find_configuration_start(const ConfigurationHistory& history, uint64_t number) {
+  return read_start(history, number).first;
+}
+
+uint64_t count_configurations_since(const ConfigurationHistory& history, LogIndex index) {
+  const uint64_t latest_number = history.get_latest().number;
+  uint64_t number = latest_number;
+  while (find_configuration_start(history, number) >= index) --number;
+  return latest_number - number + 1;
 }
 
 EntryConfigurations::EntryConfigurations(const ConfigurationHistory& history) {
-  for (const Configuration* configuration : history.list_configurations())
-    starts_.push_back(find_start(history, *configuration));
+  for (const Configuration* configuration : history.list_configurations()) {
+    const auto [index, ledger_time] = read_start(history, configuration->number);
+    starts_.push_back({configuration, index, ledger_time});
+  }
+}
+
+const Configuration* EntryConfigurations::find_opening_configuration(const TransferBody& body,
+                                                                     const Configuration& executing) const {
+  const uint64_t count = read_configuration_count(body);
+  const auto start = std::find_if(starts_.rbegin(), starts_.rend(), [&](const Start& other) {
+    return other.configuration->number + count == executing.number + 1;
+  });
+  return count == 0 || start == starts_.rend() ? nullptr : start->configuration;
 }
 
 const Configuration* EntryConfigurations::find_configuration(

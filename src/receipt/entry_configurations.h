@@ -1,8 +1,14 @@
 #pragma once
 
 #include "receipt/configuration_history.h"
+#include "receipt/leaf.h"
 
 namespace lemark {
+
+// The index of the entry after which configuration `number` of `history` applies. Takes constant time.
+LogIndex find_configuration_start(const ConfigurationHistory& history, uint64_t number);
+// The number of configurations from that of entry `index` through the latest. `history` has no gap.
+uint64_t count_configurations_since(const ConfigurationHistory& history, LogIndex index);
 
 // A receipt can have the certificate of a later configuration than its entry, in which a BIC has passed to
 // another member. This class finds the configuration under which a transfer has executed.
@@ -16,8 +22,14 @@ class EntryConfigurations {
   const Configuration* find_configuration(LogIndex index,
                                           const Configuration& certifying_configuration) const;
 
-  // A final leaf does not show that its payment has waited in the queue. Returns the configurations before
-  // `executing` under which a payment with `created_at` can have opened, with nullptr for each omitted one.
+  // Returns the configuration that the salt of `body` names, or nullptr if the history omits it. `executing`,
+  // that of its leaf, must have configuration_count_rules_version.
+  const Configuration* find_opening_configuration(const TransferBody& body,
+                                                  const Configuration& executing) const;
+
+  // Before that, a final leaf does not show that its payment has waited in the queue. Returns the
+  // configurations before `executing` under which a payment with `created_at` can have opened, with nullptr
+  // for each omitted one.
   std::vector<const Configuration*> list_opening_configurations(const Configuration& executing,
                                                                 Timestamp created_at) const;
 
@@ -28,8 +40,6 @@ class EntryConfigurations {
     LogIndex index = 0;
     Timestamp ledger_time = 0;  // UINT64_MAX for a recovery, whose link has no ledger time.
   };
-
-  static Start find_start(const ConfigurationHistory& history, const Configuration& configuration);
 
   std::vector<Start> starts_;  // In order of their numbers.
 };

@@ -1,5 +1,7 @@
 #include "receipt/leaf_salt.h"
 
+#include <bit>
+
 #include "common/codec.h"
 #include "operations/operation_table.h"
 
@@ -15,6 +17,15 @@ ExecutionResult replace_salt(Operation operation, ExecutionResult result, uint64
   return result;
 }
 
+// The code of a count with n bits is n - 1 zero bits, and then the count.
+int count_secret_bits(int count_bit_count) { return 65 - 2 * count_bit_count; }
+
+uint64_t prefix_count(uint64_t count, uint64_t salt) {
+  const int secret_bit_count = count_secret_bits(static_cast<int>(std::bit_width(count)));
+  LEMARK_CHECK(secret_bit_count > 0, "configuration count {} is out of range", count);
+  return count << secret_bit_count | salt >> (64 - secret_bit_count);
+}
+
 uint64_t compute_leaf_salt(const SaltKey& salt_key, LogIndex index) {
   FixedBuffer<sizeof index> message;
   BasicByteWriter(message).write_fields(index);
@@ -25,16 +36,26 @@ uint64_t compute_leaf_salt(const SaltKey& salt_key, LogIndex index) {
 
 TransferBody make_transfer_body(const SignedBatch& batch, const BatchItem& item,
                                 const ExecutionResult& result, const std::optional<SaltKey>& salt_key,
-                                LogIndex index) {
+                                FormatVersion frame_version, LogIndex index) {
+  TransferBody body{item.fields, batch.signature_commitment, result};
   // The commitment of a single transfer is secret already.
-  const bool has_salt = salt_key && batch.items.size() > 1;
-  return {
-      item.fields, batch.signature_commitment,
-      has_salt ? replace_salt(item.fields.operation, result, compute_leaf_salt(*salt_key, index)) : result};
+  if (salt_key && batch.items.size() > 1)
+    add_salt(body, *salt_key, index, frame_version >= format_version_5 || result.detail != 0 ? 1 : 0);
+  return body;
 }
 
-void add_salt(TransferBody& body, const SaltKey& salt_key, LogIndex index) {
-  body.result = replace_salt(body.fields.operation, body.result, compute_leaf_salt(salt_key, index));
+void add_salt(TransferBody& body, const SaltKey& salt_key, LogIndex index, uint64_t configuration_count) {
+  uint64_t salt = compute_leaf_salt(salt_key, index);
+  if (configuration_count != 0 && can_have_configuration_count(body.fields.operation, body.result.outcome))
+    salt = prefix_count(configuration_count, salt);
+  body.result = replace_salt(body.fields.operation, body.result, salt);
+}
+
+uint64_t read_configuration_count(const TransferBody& body) {
+  const auto salt = static_cast<uint64_t>(body.result.detail);
+  if (salt == 0 || !can_have_configuration_count(body.fields.operation, body.result.outcome)) return 1;
+  const int secret_bit_count = count_secret_bits(std::countl_zero(salt) + 1);
+  return secret_bit_count > 0 ? salt >> secret_bit_count : 0;
 }
 
 ExecutionResult remove_salt(const TransferBody& body) {

@@ -272,7 +272,7 @@ LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBat
       const size_t offset = transfer_count++;
       if (offset >= results.size() || results[offset].disposition != Disposition::appended) continue;
       const TransferBody body = make_transfer_body(*batch, item, results[offset].result, frame.salt_key,
-                                                   header.first_index + leaves.size());
+                                                   frame.version, header.first_index + leaves.size());
       append_entry(get_entry_kind(body), body);
     }
   }

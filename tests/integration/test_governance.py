@@ -95,9 +95,9 @@ def test_rotated_governor_key_cannot_sign(cluster, tmp_path):
 
 
 def test_unimplemented_rules_version_is_not_activated(cluster):
-    path = propose_change(cluster, "--rules-version", 3)
+    path = propose_change(cluster, "--rules-version", 4)
     assert "upgrade it first" in cluster.run_command("governance", "submit", path, check=False).stderr
-    assert get_configuration(cluster)["rules_version"] == 2
+    assert get_configuration(cluster)["rules_version"] == 3
 
 
 def test_running_clients_follow_a_change(cluster, tmp_path):

@@ -45,5 +45,5 @@ def test_longer_window_revives_no_expired_transfer(cluster, tmp_path, is_change_
 def test_unsupported_rules_version_is_refused(cluster, tmp_path):
     backup = back_up_ledger(cluster, tmp_path / "backup")
     cluster.stop_all()
-    check_refusal(cluster, backup, "needs rules_version 3", "--rules-version", 3)
-    prepare_recovery(cluster, [backup], ["r3", "r4", "r5"], "--rules-version", 2).check_returncode()
+    check_refusal(cluster, backup, "needs rules_version 4", "--rules-version", 4)
+    prepare_recovery(cluster, [backup], ["r3", "r4", "r5"], "--rules-version", 3).check_returncode()

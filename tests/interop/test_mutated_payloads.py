@@ -5,7 +5,6 @@ import json
 import random
 import subprocess
 from collections import Counter
-from datetime import timedelta
 from decimal import Decimal
 from pathlib import Path
 from xml.etree import ElementTree
@@ -15,7 +14,6 @@ from interop.payload_vectors import BICS, MATCHES, PAYLOADS
 from lemark.payload import compare_payload
 from support.gateway import Gateway
 from support.governance import apply_change
-from support.payments import get_current_time
 from support.programs import TIMEOUT_SECONDS
 
 PAYLOAD_COUNT = 4000
@@ -89,9 +87,8 @@ def test_readers_agree_on_mutated_payloads(cluster, tmp_path):
     payloads = [mutate_payload(generator, generator.choice(originals)) for _ in range(PAYLOAD_COUNT)]
     apply_change(cluster, *(f"--bic={name}={bic}" for name, bic in BICS.items()))
     client, verifier = cluster.connect_client("bank01"), lemark.Verifier.load_files(cluster.genesis_path)
-    created_at = get_current_time() + timedelta(seconds=5)  # No transfer can have opened before the change.
     answers = client.submit_transfers(
-        lemark.Transfer(f"p{index}", "bank01", "bank02", 1050, "EUR", created_at, payload)
+        lemark.Transfer(f"p{index}", "bank01", "bank02", 1050, "EUR", payload=payload)
         for index, payload in enumerate(payloads)
     )
     verdicts = [

@@ -173,6 +173,18 @@ def test_verdicts_use_the_bics_at_the_time_of_the_transfer(cluster, browser, tmp
 
 
 def test_admission_while_a_payment_waits_makes_no_mismatch(cluster, browser, tmp_path):
+    check_admission_while_a_payment_waits(cluster, browser, tmp_path, "match")
+
+
+def test_admission_while_a_payment_waits_is_incomplete_with_rules_version_2(browser, tmp_path):
+    with start_release_cluster(tmp_path / "cluster") as cluster:
+        restart_processes(cluster, "r1", "r2")
+        finish_upgrade(cluster, "upgraded")
+        apply_change(cluster, "--rules-version", 2)
+        check_admission_while_a_payment_waits(cluster, browser, tmp_path, "incomplete")
+
+
+def check_admission_while_a_payment_waits(cluster, browser, tmp_path, expected):
     admit_member(cluster, tmp_path, "primary", "ABCDDEFF")
     sender, client = MessageSender(cluster, tmp_path), cluster.connect_client("bank01")
     sender.bics["bank02"] = "ABCDDEFF500"
@@ -203,10 +215,29 @@ def test_admission_while_a_payment_waits_makes_no_mismatch(cluster, browser, tmp
     ):
         assert list(verdicts) == ["settled", "invalid"]
     report = run_lemark_json("evidence", "verify", paths[0], "--genesis", genesis_path)
-    assert report["payload_check"] == "incomplete"
+    verifier = lemark.Verifier.load_files(genesis_path)
+    assert lemark.verify_evidence(verifier, paths[0].read_text()).payload_verdict == expected
+    assert report["payload_check"] == expected
     options = ("--account", "primary", "--currency", "EUR", "--output", tmp_path / "statement")
     cluster.run_command("statement", "export", *options, "--camt053", tmp_path / "camt.xml")
     assert "<Ustrd>Invoice" in (tmp_path / "camt.xml").read_text()
+
+
+def test_backdated_batch_excuses_no_wrong_agent(cluster, browser, tmp_path):
+    client, created_at = cluster.connect_client("bank01"), get_current_time()
+    apply_change(cluster, *(f"--bic={name}={bic}" for name, bic in BICS.items()))
+    options = {"created_at": created_at, "payload": PAYLOADS["creditor"]}
+    transfers = [
+        lemark.Transfer(mode, "bank01", "bank02", 1050, "EUR", mode=mode, **options)
+        for mode in ("immediate", "queue")
+    ]
+    paths = [tmp_path / transfer.reference for transfer in transfers]
+    for path, answer in zip(paths, client.submit_transfers(transfers)):
+        assert answer.is_settled and any(answer.receipt.leaf_bytes[-8:]), "the leaf has no salt"
+        options = ("--member", "bank01", "--reference", path.name, "--output", path)
+        assert cluster.run_json("evidence", "export", *options)["payload_check"] == "mismatch"
+        assert get_python_verdict(cluster.genesis_path, path, None) == "invalid"
+        assert get_browser_verdicts(browser, [(cluster.genesis_path, path)]) == ["invalid"]
 
 
 def test_bics_of_rules_version_1_excuse_no_wrong_agent_in_a_batch(browser, tmp_path):

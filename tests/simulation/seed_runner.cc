@@ -7,6 +7,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "receipt/leaf_salt.h"
 #include "simulation/coverage.h"
 #include "simulation/random_simulation.h"
 
@@ -60,7 +61,7 @@ SeedResult run_queue_seed(uint64_t seed, bool is_verbose) {
   ClusterOptions options = draw_cluster_options(seed);
   options.is_verbose = is_verbose;
   options.has_queue_clients = true;
-  options.replica.genesis.rules_version = queue_rules_version;
+  options.replica.genesis.rules_version = configuration_count_rules_version;
   return run_simulation(options, run_random_simulation);
 }
 

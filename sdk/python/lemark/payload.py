@@ -10,11 +10,13 @@ from .leaf import EntryKind, ExecutedTransfer, Outcome
 from .message_parser import WHITE_SPACE, MessageElement, parse_message
 from .payload_text import decode_message_text, is_payment_message
 from .receipt import Receipt
+from .transfer import Operation
 from .verifier import Verifier
 
 PayloadVerdict = Literal["match", "mismatch", "incomplete", "unchecked"]
 _Members = Sequence[Member]
 
+_CONFIGURATION_COUNT_RULES_VERSION = 3
 # From the ledger outward.
 _DEBTOR_AGENTS = "InstgAgt PrvsInstgAgt3 PrvsInstgAgt2 PrvsInstgAgt1 PrvsInstgAgt DbtrAgt Dbtr".split()
 _CREDITOR_AGENTS = "InstdAgt IntrmyAgt1 IntrmyAgt2 IntrmyAgt3 CdtrAgt Cdtr".split()
@@ -118,12 +120,27 @@ def _may_be_final_leaf(receipt: Receipt) -> bool:
     return is_transfer and receipt.transfer.outcome != Outcome.DUPLICATE and any(receipt.leaf_bytes[-8:])
 
 
+def _find_opening_configuration(
+    verifier: Verifier, receipt: Receipt, executing: Configuration
+) -> Configuration | None:
+    """A transfer's salt starts with the Elias gamma code of its configuration count (docs/formats.md)."""
+    salt, transfer = int.from_bytes(receipt.leaf_bytes[-8:], "little"), receipt.transfer
+    if salt == 0 or transfer.operation != Operation.TRANSFER or transfer.outcome == Outcome.DUPLICATE:
+        return executing
+    secret_bit_count = 2 * salt.bit_length() - 65
+    number = executing.number + 1 - (salt >> secret_bit_count) if secret_bit_count > 0 else -1
+    return verifier.find_configuration(number) if number >= 0 else None
+
+
 def compare_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> PayloadVerdict:
     """As check_payload, but returns "match", "incomplete" or "unchecked"."""
     payload = bytes(payload)
     if not is_payment_message(payload):
         return "unchecked"
     configuration, transfer = verifier.find_entry_configuration(receipt), receipt.transfer
+    has_count = configuration and configuration.rules_version >= _CONFIGURATION_COUNT_RULES_VERSION
+    if configuration and has_count:
+        configuration = _find_opening_configuration(verifier, receipt, configuration)
     # A currency never changes, but the BICs of another configuration can name other members.
     members = configuration.members if configuration else ()
     try:
@@ -131,7 +148,7 @@ def compare_payload(verifier: Verifier, receipt: Receipt, payload: bytes) -> Pay
         _compare_amount(configuration or receipt.certificate.configuration, transfer, message)
         if not (reason := _describe_agent_mismatch(members, transfer, message)):
             return "match" if configuration else "incomplete"
-        if configuration and _may_be_final_leaf(receipt):
+        if configuration and not has_count and _may_be_final_leaf(receipt):
             for opening in verifier.list_opening_configurations(configuration, transfer.created_at):
                 if not _describe_agent_mismatch(opening.members if opening else (), transfer, message):
                     return "incomplete"

@@ -1,9 +1,11 @@
 // Compares an ISO 20022 payload with its transfer, as docs/formats.md defines. Replicas parse no XML.
 
+import { operations } from "./leaf.js";
 import { parseMessage, stripXmlWhiteSpace } from "./message_parser.js";
 import { decodeMessageText, isPaymentMessage } from "./payload_text.js";
 import { duplicateOutcome, formatAmount } from "./report.js";
 
+const configurationCountRulesVersion = 3;
 // From the ledger outward.
 const debtorAgents = "InstgAgt PrvsInstgAgt3 PrvsInstgAgt2 PrvsInstgAgt1 PrvsInstgAgt DbtrAgt Dbtr".split(
   " ",
@@ -105,10 +107,23 @@ function findAgentMismatch(members, fields, message) {
 const mayBeFinalLeaf = ({ kind, body }) =>
   kind === "transfer" && body.outcome !== duplicateOutcome && body.detail !== 0n;
 
+// A transfer's salt starts with the Elias gamma code of its configuration count (docs/formats.md).
+function findOpeningConfiguration(verifier, { fields, outcome, detail }, executing) {
+  if (detail === 0n || operations[fields.operation].name !== "transfer" || outcome === duplicateOutcome)
+    return executing;
+  const salt = BigInt.asUintN(64, detail);
+  const secretBitCount = 2 * salt.toString(2).length - 65;
+  const number = secretBitCount > 0 ? executing.number + 1n - (salt >> BigInt(secretBitCount)) : -1n;
+  return number >= 0n ? verifier.findConfiguration(number) : null;
+}
+
 // Throws if `payload` is a payment message that contradicts the transfer of `receipt`.
 // Returns "match", "unchecked", or "incomplete" if `verifier` cannot tell which BICs apply.
 export function checkPayload(verifier, receipt, payload) {
-  const [configuration, fields] = [verifier.findEntryConfiguration(receipt), receipt.leaf.body.fields];
+  const [executing, { body }] = [verifier.findEntryConfiguration(receipt), receipt.leaf];
+  const { fields } = body;
+  const hasCount = executing?.rulesVersion >= configurationCountRulesVersion;
+  const configuration = hasCount ? findOpeningConfiguration(verifier, body, executing) : executing;
   // A currency never changes, but the BICs of another configuration can name other members.
   const members = configuration?.members ?? [];
   if (!isPaymentMessage(payload)) return "unchecked";
@@ -118,7 +133,7 @@ export function checkPayload(verifier, receipt, payload) {
     const mismatch = findAgentMismatch(members, fields, message);
     if (!mismatch) return configuration ? "match" : "incomplete";
     const openings =
-      configuration && mayBeFinalLeaf(receipt.leaf)
+      configuration && !hasCount && mayBeFinalLeaf(receipt.leaf)
         ? verifier.listOpeningConfigurations(configuration, fields.createdAt)
         : [];
     if (openings.every((opening) => findAgentMismatch(opening?.members ?? [], fields, message)))

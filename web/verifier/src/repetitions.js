@@ -4,7 +4,7 @@ import { toHex } from "./encoding.js";
 import { queuedOutcome } from "./leaf.js";
 import { createElement, duplicateOutcome } from "./report.js";
 
-const getEntryKey = ({ term, index }) => `${term}.${index}`;
+const getEntryKey = ({ term, index, kind, body }) => `${term}.${index} ${kind} ${body.outcome}`;
 // A queued payment's opening event and its final leaf have the same fields.
 const getPaymentKey = ({ body: { fields } }) =>
   JSON.stringify(
