@@ -8,6 +8,7 @@
 | A list executed out of order after the duplicate window had grown | A batch that looked expired by the client's clock and window left the stream | It leaves only once two replicas answer `EXPIRED` for its time and an unused reference |
 | A call took two to five timeouts | A batch had the latest of its deadlines, and the wait for the queue had none | The deadline starts with the call, and a timer ends each transfer at its own |
 | A repeated list blocked for a timeout per 32 transfers, and with it all other lookups | One thread continued after each failure | Each sequence has its own thread, and stops at a failure |
+| A retry whose receipt was in an unreadable archive stopped all new payments | No batch could follow a refused attempt | Twice a second, a successor may follow it. Execution decides whether that is in order |
 | A lost payment failed its whole list | The permanent error was retried, and given to a whole group | Two replicas confirm it per transfer, as `LostEntriesError` |
 | 50,000 expired transfers never got their answers | One read per transfer | 256 per read |
 | All threads verified an updated history file | No lock | One thread verifies each version |

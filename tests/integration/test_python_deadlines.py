@@ -10,6 +10,8 @@ from unittest.mock import Mock
 import pytest
 
 from lemark import Status, Transfer, UnavailableError, Verifier, originals, reader, submission_queue
+from lemark.submit_stream import SubmitStream
+from lemark.v1.ledger_pb2 import SubmitResponse
 from support.governance import apply_change
 from support.payments import create_transfers, get_current_time
 from support.programs import TIMEOUT_SECONDS
@@ -64,6 +66,25 @@ def test_failed_lookup_ends_its_list_and_delays_no_other_call(shared_cluster, mo
         assert is_blocked.wait(TIMEOUT_SECONDS) and client.submit_transfer(other).is_replay
         is_released.set()
         assert isinstance(future.exception(), UnavailableError) and failure_counts == [True]
+
+
+def test_retry_without_a_receipt_delays_no_new_payment(shared_cluster, monkeypatch):
+    client, (retry, new) = shared_cluster.connect_client("bank01"), create_transfers("archived", 2)
+    client.submit_transfer(retry)
+    dispatch_response, has_failed = SubmitStream._dispatch_response, threading.Event()
+
+    def fail_retry(stream, response):
+        if any(run.is_replay for run in response.receipts):
+            error = {"code": "UNAVAILABLE", "message": "the archive is unreadable"}
+            response = SubmitResponse(request_id=response.request_id, is_final=True, error=error)
+            has_failed.set()
+        dispatch_response(stream, response)
+
+    monkeypatch.setattr(SubmitStream, "_dispatch_response", fail_retry)
+    future = client.submit_transfer_async(retry)
+    assert has_failed.wait(TIMEOUT_SECONDS) and client.submit_transfer(new).is_settled and not future.done()
+    monkeypatch.undo()
+    assert future.result().is_replay
 
 
 def test_expiries_of_a_list_are_confirmed_together(shared_cluster, monkeypatch):

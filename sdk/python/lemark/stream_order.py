@@ -16,7 +16,7 @@ class Stage(IntEnum):
     WAITING = 0  # There is no attempt, or the latest one has failed.
     ASSIGNED = 1
     JOINED = 2  # The attempt is on a Submit call that is known to work.
-    ORDERED = 3  # The origin has responded without an error.
+    ORDERED = 3  # The origin has responded without an error, or with one that may follow the execution.
 
 
 @dataclass(eq=False)

@@ -58,6 +58,7 @@ _STALL_SECONDS = 3.0
 _BYPASS_SECONDS = 10.0
 # Bounds the effect of one replica's retry_delay_ms.
 _MAX_RETRY_DELAY_SECONDS = 1.0
+_SUCCESSOR_PROBE_INTERVAL_SECONDS = 0.5
 _MAX_AGE_MS = (1 << 32) - 1
 _TRANSFER_LEAF_PREFIX = LEAF_TAG + bytes([EntryKind.TRANSFER])
 _pack_leaf_header = struct.Struct("<QQQ").pack
@@ -197,6 +198,7 @@ class Submitter:
         schedule = RetrySchedule(batch.deadline, self._connections.is_closed)
         schedule.last_failure = self._last_failure or schedule.last_failure
         start_time = time.monotonic()
+        next_probe_time = start_time + _SUCCESSOR_PROBE_INTERVAL_SECONDS
         refusing_replica = None
         if not batch.remove_ended_submissions():
             return
@@ -235,6 +237,11 @@ class Submitter:
                     refusing_replica = target
                 if refusal.code == ledger_pb2.SubmitError.NOT_LEADER:
                     self._record_failure(target)
+                if refusal.code == ledger_pb2.SubmitError.UNAVAILABLE and time.monotonic() >= next_probe_time:
+                    # It may be a retry that has advanced the stream, and lacks only an archived receipt. Then
+                    # a successor of this attempt executes, and otherwise it is out of order.
+                    self._order.set_stage(batch.open_batch, Stage.ORDERED)
+                    next_probe_time = time.monotonic() + _SUCCESSOR_PROBE_INTERVAL_SECONDS
                 if refusal.message:
                     schedule.last_failure = f"{target.name}: {refusal.message}"
                 # The later batches wait for this one. The jitter keeps clients from resuming together.
