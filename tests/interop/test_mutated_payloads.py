@@ -9,6 +9,8 @@ from decimal import Decimal
 from pathlib import Path
 from xml.etree import ElementTree
 
+import pytest
+
 import lemark
 from interop.payload_vectors import BICS, MATCHES, PAYLOADS
 from lemark.payload import compare_payload
@@ -81,6 +83,7 @@ def read_amounts(payload):
     return [amount.text for element in transactions for amount in element.findall("{*}IntrBkSttlmAmt")]
 
 
+@pytest.mark.filterwarnings("ignore:invalid escape sequence")  # Expat tries the codec that a vector declares.
 def test_readers_agree_on_mutated_payloads(cluster, tmp_path):
     generator = random.Random(1)
     originals = [PAYLOADS[name] for name in (*MATCHES, *MATCHES, *PAYLOADS) if len(PAYLOADS[name]) < 3000]

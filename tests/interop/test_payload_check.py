@@ -83,8 +83,8 @@ def test_camt053_omits_the_details(shared_cluster, payments, tmp_path):
     assert result.stderr.count("contradicts its transfer") == len(MISMATCHES)
     report = (tmp_path / "camt.xml").read_text()
     assert report.count("<Ntry>") == len(PAYLOADS)
-    # The statement's reader needs a message element, and has a limit of depth.
-    detailed_names = set(MATCHES) - {"bare-transaction", "nested"}
+    # The statement's reader needs a message element, and limits the depth and the namespace names.
+    detailed_names = set(MATCHES) - {"bare-transaction", "nested", "extensions"}
     entries = dict(zip(PAYLOADS, report.split("<Ntry>")[1:]))
     assert {name for name, entry in entries.items() if "Rechnung-ä" in entry} == detailed_names
 
@@ -196,8 +196,8 @@ def check_admission_while_a_payment_waits(cluster, browser, tmp_path, expected):
         payment = lemark.Transfer(name, "bank01", name, QUEUED_AMOUNT_MINOR, "EUR", **options)
         assert client.submit_transfer(payment).is_open
     admit_member(cluster, tmp_path, "branch", "ABCDDEFF500")
-    apply_change(cluster, "--debit-cap", "bank02:EUR=1")
-    fund_member(cluster, "bank01", "bank03")
+    apply_change(cluster, "--debit-cap", "branch:EUR=1")
+    fund_member(cluster, "bank01", "bank02")
     assert client.get_payload(wait_until_ended(client, "primary").receipt) == payload
     assert client.cancel_payment("bank02").is_cancelled
     with pytest.raises(lemark.PayloadMismatchError):
