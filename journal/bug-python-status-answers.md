@@ -8,6 +8,8 @@
 | An auditor got `EXPIRED` for a settled transfer | `member` defaulted to the auditor, or was mistyped | An absence for a name that is no member raises `NotFoundError` |
 | A queued transfer with a used reference and another `created_at` was a replay | It had the rule of UUIDs | It follows the shared table of reference decisions |
 | A cancellation hit a payment with another `created_at` | A status query also returns a conflicting use | The times must be equal |
+| A settled transfer got `PermissionDeniedError` after a suspension | The denial of a retry ended the call | Each denied transfer is looked up. If that is denied too after an unanswered attempt, the outcome is unknown |
+| A retry dated in the repeated hour of daylight saving time had "other content" | Such a `datetime` equals none of another zone | Times become UTC on input |
 | Two answers for one queued payment both lacked `is_replay` | The claim was by index, and the payment has two | The claim is by the transfer's fields |
 
 An alias entry of release 1.2.0 stores its keys as hashes that Python cannot compute. For such a reference, `get_status` raises an error that names the original, instead of reporting the alias's rejection.

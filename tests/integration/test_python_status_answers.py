@@ -2,13 +2,23 @@
 
 import uuid
 from dataclasses import replace
-from datetime import timedelta
+from datetime import timedelta, tzinfo
 
 import pytest
 
-from lemark import InvalidArgumentError, NotFoundError, Status, Transfer, originals
+from lemark import (
+    InvalidArgumentError,
+    NotFoundError,
+    PermissionDeniedError,
+    Status,
+    Transfer,
+    UnavailableError,
+    originals,
+)
+from lemark.submitter import Submitter
+from support.governance import apply_change
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr
-from support.payments import get_current_time
+from support.payments import create_transfers, get_current_time
 from support.queued_payments import QUEUED_AMOUNT, QUEUED_AMOUNT_MINOR, fund_member, wait_until_ended
 
 # What the resend changes in its transaction and in its message, and whether it is certain to be a replay.
@@ -96,6 +106,41 @@ def test_copy_of_a_queued_payment_is_a_replay_after_it_has_settled(cluster, monk
     copy = replace(payment, created_at=payment.created_at - timedelta(seconds=1))
     first, second = client.submit_transfers([payment, copy])
     assert (first.is_open, first.is_replay, second.is_settled, second.is_replay) == (True, False, True, True)
+
+
+class RepeatedHourZone(tzinfo):
+    """Every time is ambiguous, as in the hour that the end of daylight saving time repeats."""
+
+    def utcoffset(self, time):
+        return timedelta(hours=2 - time.fold)
+
+
+def test_time_in_a_repeated_hour_names_its_payment(cluster):
+    client, payment = cluster.connect_client("bank01"), create_queued_payment("autumn")
+    payment.created_at = (payment.created_at + timedelta(hours=2)).replace(tzinfo=RepeatedHourZone())
+    assert client.submit_transfer(payment).is_open
+    assert client.cancel_payment("autumn", payment.created_at).is_cancelled
+    wait_until_ended(client, "autumn")
+    assert client.submit_transfer(replace(payment, mode=None)).is_replay
+
+
+def test_transfer_that_settled_before_a_suspension_gets_its_receipt(cluster, monkeypatch):
+    client, (paid, unpaid) = cluster.connect_client("bank01"), create_transfers("suspended", 2)
+    send_batch = Submitter._send_batch
+
+    def lose_response(*arguments):
+        monkeypatch.undo()
+        assert send_batch(*arguments).receipts
+        apply_change(cluster, "--suspend-member", "bank01")
+        raise UnavailableError("the response is lost")
+
+    monkeypatch.setattr(Submitter, "_send_batch", lose_response)
+    answer = client.submit_transfer(paid)
+    assert answer.is_settled and not answer.is_replay
+    with pytest.raises(PermissionDeniedError) as caught:
+        client.submit_transfers([paid, replace(paid, amount_minor=9), unpaid])
+    replay, *errors = caught.value.results
+    assert replay.is_replay and all(isinstance(error, PermissionDeniedError) for error in errors)
 
 
 @pytest.mark.parametrize("text", ["M\udcfcller", b"bank01", 7])

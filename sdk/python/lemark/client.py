@@ -18,7 +18,7 @@ from .answers import Answer, Balance, Status
 from .balance import BalanceReader
 from .configuration import Configuration
 from .connections import Connections
-from .encoding import encode_integer, parse_decimal, validate_time
+from .encoding import encode_integer, parse_decimal, to_utc
 from .errors import InvalidArgumentError, NotFoundError, UnavailableError
 from .external_signer import CheckedSigner
 from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page
@@ -225,8 +225,7 @@ class Client:
     def _read_status(self, reference: str, created_at: datetime | None, member: str) -> tuple[Answer, Answer]:
         """Returns the status of the reference's own entry, and that of its payment."""
         validate_texts(reference=reference)
-        if created_at is not None:
-            validate_time(created_at)
+        created_at = None if created_at is None else to_utc(created_at)
         connections, deadline = self._connections, self._get_deadline()
         answer = read_reference(connections, member, reference, created_at, deadline)
         if answer.receipt is None:
@@ -299,6 +298,7 @@ class Client:
     ) -> tuple[Answer | None, Receipt | OpenPayment]:
         """If the history has lost the opening event, only the list of open payments has the payment."""
         error: Exception
+        created_at = None if created_at is None else to_utc(created_at)
         try:
             own_answer, answer = self._read_status(reference, created_at, self.name)
             entry = own_answer.receipt.transfer if own_answer.receipt else None
@@ -483,6 +483,8 @@ class Client:
         transfer: Transfer,
     ) -> Submission:
         created_at = transfer.created_at or now
+        if created_at.tzinfo is not timezone.utc:
+            created_at = to_utc(created_at)
         record, fields = encode_transfer(self.name, transfer, created_at)
         submission = Submission(
             transfer.reference, created_at, record, fields, UNCHECKED_CONDITION, deliver_result, key, sequence

@@ -38,6 +38,12 @@ def validate_time(time: datetime) -> None:
         raise InvalidArgumentError(f"time {time} must have a time zone and be after 1970, and before 10000")
 
 
+def to_utc(time: datetime) -> datetime:
+    """A time in the repeated hour at the end of daylight saving time equals none of another zone."""
+    validate_time(time)
+    return time.astimezone(timezone.utc)
+
+
 def to_microseconds(time: datetime) -> int:
     validate_time(time)
     return (time - _EPOCH) // _MICROSECOND

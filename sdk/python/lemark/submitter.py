@@ -46,6 +46,7 @@ from .transfer import (
     SALTED_FORMAT_VERSION,
     StreamCondition,
     decode_transfer,
+    is_uuid,
     normalize_reference,
     sign_batch,
 )
@@ -89,6 +90,7 @@ class _Batch:
     open_batch: OpenBatch
     attempts: BatchAttempts = field(default_factory=BatchAttempts)
     start_time: float = field(default_factory=time.monotonic)
+    has_open_attempt: bool = False  # One has failed in such a way that it may have executed.
 
     def remove_ended_submissions(self) -> bool:
         """Also ends those whose sequence has failed. Returns whether any remains. Only between attempts."""
@@ -124,6 +126,12 @@ def _restore_leaves(batch: _Batch, run: ledger_pb2.SubmitResponse.ReceiptRun) ->
 def _matches_in_any_spelling(submission: Submission, receipt: Receipt) -> bool:
     transfer = decode_transfer(submission.record)
     return receipt.transfer.created_at == submission.created_at and has_same_content(transfer, receipt)
+
+
+def _repeats_entry(submission: Submission, receipt: Receipt) -> bool:
+    if submission.has_created_at and not is_uuid(submission.reference):
+        return _matches_in_any_spelling(submission, receipt)
+    return has_same_content(decode_transfer(submission.record), receipt)
 
 
 class Submitter:
@@ -174,7 +182,10 @@ class Submitter:
                     submissions, max(item.deadline for item in submissions), self._order.add_batch()
                 )
             try:
-                self._submit_batch(batch)
+                try:
+                    self._submit_batch(batch)
+                except PermissionDeniedError as denial:
+                    raise self._answer_denied_batch(batch, denial) from None
             except Exception as error:  # A caller waits for each result, so no error may end the thread.
                 for submission in submissions:
                     submission.fail_sequence(error)
@@ -226,7 +237,10 @@ class Submitter:
                     if refusing_replica is not None:
                         raise
                     refusing_replica = target
+                else:
+                    batch.has_open_attempt |= bool(batch.attempts.commitments)
             else:
+                batch.has_open_attempt |= refusal.code == ledger_pb2.SubmitError.UNAVAILABLE
                 if error_type := _PERMANENT_ERRORS.get(refusal.code):
                     # One replica's word does not end a submission.
                     if refusing_replica is not None:
@@ -451,6 +465,23 @@ class Submitter:
             timeout = batch.deadline - time.monotonic()
             answers = read_references(self._connections, self._member, keys, timeout, expiry_source)
             yield from zip(group, answers)
+
+    def _answer_denied_batch(self, batch: _Batch, denial: PermissionDeniedError) -> LemarkError:
+        """Delivers the receipts of transfers that have executed before. Returns the error for the others."""
+        unanswered = [item for item in batch.submissions if not item.is_answered]
+        try:
+            for submission, answer in self._read_statuses(batch, unanswered):
+                if isinstance(answer, LostEntriesError):
+                    submission.set_result(answer)
+                elif answer.receipt and _repeats_entry(submission, answer.receipt):
+                    is_replay = batch.attempts.resolve_replay(answer.receipt)
+                    submission.set_result(replace(answer, is_replay=is_replay))
+                elif answer.pending_id:
+                    submission.fail_sequence(UnavailableError(f"its entry is still pending, and {denial}"))
+        except PermissionDeniedError:
+            if batch.has_open_attempt:
+                return UnavailableError(f"an earlier attempt may have executed, but now {denial}")
+        return denial
 
     def _end_lost_submissions(self, batch: _Batch) -> None:
         """The error of a response can be that of any of its unanswered transfers."""
