@@ -8,6 +8,7 @@ from datetime import datetime, timedelta, timezone
 import pytest
 
 from lemark import InvalidArgumentError, Transfer, UnavailableError, submitter, transfer_list
+from lemark.submission import Submission
 from lemark.v1 import ledger_pb2
 from support.governance import run_transfer
 from support.recovery import back_up_replica, recover_ledger
@@ -43,12 +44,12 @@ def test_error_of_a_list_has_the_receipts_of_the_other_transfers(shared_cluster)
 def test_permanent_error_of_a_list_does_not_hide_an_unknown_outcome(shared_cluster, monkeypatch):
     client = shared_cluster.connect_client("bank01")
     refused, lost = create_refused_transfer(client), create_transfer()
-    set_result = submitter.Submission.set_result
+    set_result = Submission.set_result
 
     def lose_result(submission, result):
         set_result(submission, UnavailableError("lost") if submission.reference == lost.reference else result)
 
-    monkeypatch.setattr(submitter.Submission, "set_result", lose_result)
+    monkeypatch.setattr(Submission, "set_result", lose_result)
     with pytest.raises(UnavailableError) as caught:
         client.submit_transfers([refused, lost])
     assert list(map(type, caught.value.results)) == [InvalidArgumentError, UnavailableError]

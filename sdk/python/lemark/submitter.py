@@ -7,49 +7,27 @@ a failure, no transfer of the same TransferSequence is signed again.
 
 import random
 import secrets
-import struct
 import threading
 import time
-from collections.abc import Iterator
 from copy import deepcopy
-from dataclasses import dataclass, field, replace
 
 import grpc
 
-from .answers import Answer, SkipReason, Status
-from .batch_attempts import BatchAttempts
+from .answers import Status
+from .batch_answers import BatchAnswers, Skips
 from .configuration import Replica
 from .connections import Connections, RetrySchedule
-from .encoding import DIGEST_SIZE
-from .errors import (
-    InvalidArgumentError,
-    LemarkError,
-    LostEntriesError,
-    PermissionDeniedError,
-    UnavailableError,
-    VerificationError,
-)
+from .errors import InvalidArgumentError, LemarkError, PermissionDeniedError, UnavailableError
 from .external_signer import SigningError
 from .identity import UNCHECKED_CONDITION
 from .keys import Signer
-from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind
-from .originals import OriginalResolver, create_other_content_error, has_same_content
-from .queue_options import PaymentState
-from .reader import MAX_QUERY_COUNT, has_one_voter, read_reference, read_references, read_with_retries
-from .receipt import Receipt
-from .stream_order import OpenBatch, Stage, StreamOrder
-from .submission import Submission
+from .originals import OriginalResolver
+from .reader import has_one_voter, read_reference, read_with_retries
+from .stream_order import Stage, StreamOrder
 from .submission_queue import SubmissionQueue
 from .submit_stream import Exchange, SubmitStream
-from .transfer import (
-    FORMAT_VERSION_4,
-    SALTED_FORMAT_VERSION,
-    StreamCondition,
-    decode_transfer,
-    is_uuid,
-    normalize_reference,
-    sign_batch,
-)
+from .transfer import FORMAT_VERSION_4, SALTED_FORMAT_VERSION, StreamCondition, sign_batch
+from .transfer_batch import TransferBatch
 from .v1 import ledger_pb2
 
 _MAX_IN_FLIGHT_BATCH_COUNT = 4
@@ -61,14 +39,6 @@ _BYPASS_SECONDS = 10.0
 _MAX_RETRY_DELAY_SECONDS = 1.0
 _SUCCESSOR_PROBE_INTERVAL_SECONDS = 0.5
 _MAX_AGE_MS = (1 << 32) - 1
-_TRANSFER_LEAF_PREFIX = LEAF_TAG + bytes([EntryKind.TRANSFER])
-_pack_leaf_header = struct.Struct("<QQQ").pack
-_pack_leaf_result = struct.Struct("<BQQq").pack
-_PREFIX_END = len(_TRANSFER_LEAF_PREFIX)
-_FIELDS_END = OUTCOME_OFFSET - DIGEST_SIZE
-# Reading a member of an enumeration is slow.
-_COMMITTED = Status.COMMITTED
-_SKIP_REASONS = frozenset(SkipReason)
 _PERMANENT_ERRORS: dict[int, type[LemarkError]] = {
     ledger_pb2.SubmitError.INVALID_ARGUMENT: InvalidArgumentError,
     ledger_pb2.SubmitError.BAD_SIGNATURE: PermissionDeniedError,
@@ -78,60 +48,6 @@ _INACTIVE_VERSION_MESSAGE = (
     "the ledger has not activated format version 4, which a transfer with a UUID, with an identity or "
     "without created_at requires; finish the upgrade of all replicas"
 )
-
-# What one replica reports, without proof, about the transfers that have no entry. None stands for EXPIRED.
-_Skips = dict[int, SkipReason | None]
-
-
-@dataclass
-class _Batch:
-    submissions: list[Submission]  # Those of the latest attempt.
-    deadline: float
-    open_batch: OpenBatch
-    attempts: BatchAttempts = field(default_factory=BatchAttempts)
-    start_time: float = field(default_factory=time.monotonic)
-    has_open_attempt: bool = False  # One has failed in such a way that it may have executed.
-
-    def remove_ended_submissions(self) -> bool:
-        """Also ends those whose sequence has failed. Returns whether any remains. Only between attempts."""
-        # In this order, since the timer sets a sequence's failure before it ends the transfer.
-        self.submissions = [item for item in self.submissions if not item.is_answered]
-        failures = {
-            sequence: failure
-            for sequence in {item.sequence for item in self.submissions}
-            if (failure := sequence.failure)
-        }
-        if failures:
-            for submission in self.submissions:
-                if submission.sequence in failures:
-                    submission.set_result(failures[submission.sequence])
-            self.submissions = [item for item in self.submissions if item.sequence not in failures]
-        return bool(self.submissions)
-
-
-def _restore_leaves(batch: _Batch, run: ledger_pb2.SubmitResponse.ReceiptRun) -> None:
-    """Encodes the leaves that the latest attempt has created. They are verified like any others."""
-    compact, commitment = run.compact_leaves, batch.attempts.commitments[-1]
-    term, ledger_time = compact.term, compact.ledger_time
-    columns = compact.outcomes, compact.debtor_sequences, compact.creditor_sequences, compact.details
-    pairs = zip(batch.submissions[run.first_offset :], map(_pack_leaf_result, *columns))
-    try:
-        for index, (submission, result) in enumerate(pairs, run.receipts.first_index):
-            header = _TRANSFER_LEAF_PREFIX + _pack_leaf_header(term, index, ledger_time)
-            run.receipts.leaves.append(b"".join((header, submission.fields, commitment, result)))
-    except struct.error as error:
-        raise VerificationError(f"compact_leaves has a field out of range: {error}") from None
-
-
-def _matches_in_any_spelling(submission: Submission, receipt: Receipt) -> bool:
-    transfer = decode_transfer(submission.record)
-    return receipt.transfer.created_at == submission.created_at and has_same_content(transfer, receipt)
-
-
-def _repeats_entry(submission: Submission, receipt: Receipt) -> bool:
-    if submission.has_created_at and not is_uuid(submission.reference):
-        return _matches_in_any_spelling(submission, receipt)
-    return has_same_content(decode_transfer(submission.record), receipt)
 
 
 class Submitter:
@@ -152,6 +68,7 @@ class Submitter:
         self._order = StreamOrder()
         self._last_failure = ""  # A batch that times out unsent reports that of the batch before it.
         self._resolver = OriginalResolver(connections, member, self.add_submissions)
+        self._answers = BatchAnswers(connections, member, self._order, self._resolver)
         self._workers = [
             threading.Thread(target=self._run_worker, name="lemark-submitter", daemon=True)
             for _ in range(_MAX_IN_FLIGHT_BATCH_COUNT)
@@ -178,14 +95,14 @@ class Submitter:
                     self._order.wait_until_sent()
                 if not (submissions := self._queue.take_batch()):
                     return
-                batch = _Batch(
+                batch = TransferBatch(
                     submissions, max(item.deadline for item in submissions), self._order.add_batch()
                 )
             try:
                 try:
                     self._submit_batch(batch)
                 except PermissionDeniedError as denial:
-                    raise self._answer_denied_batch(batch, denial) from None
+                    raise self._answers.answer_denied_batch(batch, denial) from None
             except Exception as error:  # A caller waits for each result, so no error may end the thread.
                 for submission in submissions:
                     submission.fail_sequence(error)
@@ -205,7 +122,7 @@ class Submitter:
             return connections.select_replica((), excluded)
         return origin
 
-    def _submit_batch(self, batch: _Batch) -> None:
+    def _submit_batch(self, batch: TransferBatch) -> None:
         schedule = RetrySchedule(batch.deadline, self._connections.is_closed)
         schedule.last_failure = self._last_failure or schedule.last_failure
         start_time = time.monotonic()
@@ -268,7 +185,7 @@ class Submitter:
                 start_time = time.monotonic()
                 self._bypassed_replica, self._bypass_deadline = target, start_time + _BYPASS_SECONDS
 
-    def _has_expired(self, batch: _Batch, timeout: float) -> bool:
+    def _has_expired(self, batch: TransferBatch, timeout: float) -> bool:
         """Only the ledger can tell, since this host's clock and its duplicate window may be wrong."""
         connections = self._connections
         window_seconds = connections.verifier.configuration.duplicate_window_seconds
@@ -286,7 +203,7 @@ class Submitter:
         self._writable_replica = None
         self._connections.tracker.record_failure(replica)
 
-    def _run_attempt(self, origin: Replica, batch: _Batch, timeout: float) -> ledger_pb2.SubmitError:
+    def _run_attempt(self, origin: Replica, batch: TransferBatch, timeout: float) -> ledger_pb2.SubmitError:
         """Returns why transfers are unanswered. That is empty if they only need another position."""
         is_checked = any(item.condition != UNCHECKED_CONDITION for item in batch.submissions)
         min_version = FORMAT_VERSION_4 if is_checked else SALTED_FORMAT_VERSION
@@ -315,13 +232,13 @@ class Submitter:
                 request.reference_checks.extend([request.SPELLINGS] * len(conditions))
             if (response := self._send_batch(origin, batch, request, timeout)) is None:
                 return ledger_pb2.SubmitError()
-            skips = self._deliver_receipts(origin, batch, response)
+            skips = self._answers.deliver_receipts(origin, batch, response)
             if skips and self._needs_confirmation(batch):
                 other_skips = self._confirm_skips(origin, batch, request)
                 skips = {offset: reason for offset, reason in skips.items() if offset in other_skips}
-            self._deliver_skips(origin, batch, skips)
+            self._answers.deliver_skips(origin, batch, skips)
             if self._connections.reports_lost_entries(response.error.message):
-                self._end_lost_submissions(batch)
+                self._answers.end_lost_submissions(batch)
             return response.error
         finally:
             if all(item.is_answered for item in batch.submissions):
@@ -330,7 +247,7 @@ class Submitter:
             self._order.set_stage(batch.open_batch, Stage.WAITING)
 
     def _send_batch(
-        self, replica: Replica, batch: _Batch, request: ledger_pb2.SubmitRequest, timeout: float
+        self, replica: Replica, batch: TransferBatch, request: ledger_pb2.SubmitRequest, timeout: float
     ) -> ledger_pb2.SubmitResponse | None:
         """Returns the final response, or None without sending if the previous batch's attempt has failed."""
         order, open_batch = self._order, batch.open_batch
@@ -346,7 +263,7 @@ class Submitter:
             return None
         return self._read_responses(replica, batch, exchange, len(request.batch), timeout)
 
-    def _set_times(self, request: ledger_pb2.SubmitRequest, timeout: float, batch: _Batch) -> float:
+    def _set_times(self, request: ledger_pb2.SubmitRequest, timeout: float, batch: TransferBatch) -> float:
         """Returns `timeout` with an allowance for the upload."""
         timeout += self._connections.tracker.estimate_transfer_seconds(len(request.batch))
         now = time.monotonic()
@@ -356,7 +273,7 @@ class Submitter:
         return timeout
 
     def _read_responses(
-        self, replica: Replica, batch: _Batch, exchange: Exchange, byte_count: int, timeout: float
+        self, replica: Replica, batch: TransferBatch, exchange: Exchange, byte_count: int, timeout: float
     ) -> ledger_pb2.SubmitResponse:
         """Returns the final one. `timeout` does not run while the link carries the batch."""
         tracker, start_time = self._connections.tracker, time.monotonic()
@@ -371,148 +288,22 @@ class Submitter:
                     self._order.set_stage(batch.open_batch, Stage.ORDERED)
         return response
 
-    def _needs_confirmation(self, batch: _Batch) -> bool:
+    def _needs_confirmation(self, batch: TransferBatch) -> bool:
         return self._order.contains_batch(batch.open_batch) and not has_one_voter(self._connections)
 
-    def _confirm_skips(self, origin: Replica, batch: _Batch, request: ledger_pb2.SubmitRequest) -> _Skips:
+    def _confirm_skips(
+        self, origin: Replica, batch: TransferBatch, request: ledger_pb2.SubmitRequest
+    ) -> Skips:
         """Sends the attempt to another replica, which executes it if `origin` has only claimed a skip."""
 
-        def send_copy(replica: Replica, timeout: float) -> _Skips:
+        def send_copy(replica: Replica, timeout: float) -> Skips:
             copy = deepcopy(request)
             timeout = self._set_times(copy, timeout, batch)
             exchange = SubmitStream(self._connections, replica, copy, timeout).first_exchange
             response = self._read_responses(replica, batch, exchange, len(copy.batch), timeout)
-            skips = self._deliver_receipts(replica, batch, response)
+            skips = self._answers.deliver_receipts(replica, batch, response)
             if not skips and response.HasField("error"):
                 raise UnavailableError(response.error.message)
             return skips
 
         return read_with_retries(self._connections, batch.deadline, send_copy, [origin])
-
-    def _deliver_receipts(
-        self, source: Replica, batch: _Batch, response: ledger_pb2.SubmitResponse
-    ) -> _Skips:
-        skips: _Skips = dict.fromkeys(response.expired_offsets)
-        for skipped in response.skipped_transfers:
-            if skipped.reason in _SKIP_REASONS:
-                skips[skipped.offset] = SkipReason(skipped.reason)
-        for run in response.receipts:
-            if run.HasField("compact_leaves"):
-                _restore_leaves(batch, run)
-            receipts = self._connections.verify_range(source, run.receipts)
-            pairs = zip(batch.submissions[run.first_offset :], receipts)
-            for offset, (submission, receipt) in enumerate(pairs, run.first_offset):
-                leaf = receipt.leaf_bytes
-                is_equal = (
-                    leaf[BODY_OFFSET:_FIELDS_END] == submission.fields
-                    and leaf[:_PREFIX_END] == _TRANSFER_LEAF_PREFIX
-                )
-                if not is_equal and not self._check_unequal_receipt(submission, receipt):
-                    # A transfer from before the duplicate window gets the original's receipt, not AM05.
-                    skips[offset] = None
-                elif not is_equal and receipt.is_opening_event:
-                    self._deliver_opening_event(batch, submission, receipt)
-                elif not submission.is_answered:
-                    submission.set_result(
-                        Answer(_COMMITTED, receipt, None, batch.attempts.resolve_replay(receipt))
-                    )
-        self._resolve_originals(
-            batch, [item for item in batch.submissions if item.opening_event and not item.is_answered]
-        )
-        if batch.attempts.claimed_transfers:
-            self._order.remove_batch(batch.open_batch, has_entry=True)
-        return {offset: reason for offset, reason in skips.items() if offset < len(batch.submissions)}
-
-    def _deliver_opening_event(self, batch: _Batch, submission: Submission, receipt: Receipt) -> None:
-        """A retry gets the opening event even after the payment has ended, so it needs a lookup."""
-        if submission.is_answered:
-            return
-        if batch.attempts.resolve_replay(receipt):
-            submission.opening_event = receipt
-        else:
-            submission.set_result(Answer(Status.PENDING, receipt, payment_state=PaymentState.QUEUED))
-
-    def _check_unequal_receipt(self, submission: Submission, receipt: Receipt) -> bool:
-        """Returns whether only the kind or the spelling differs. Raises for another reference."""
-        fields = receipt.transfer
-        if fields.member != self._member or normalize_reference(fields.reference) != submission.reference:
-            raise VerificationError(f"the receipt for {submission.reference!r} is that of another transfer")
-        return _matches_in_any_spelling(submission, receipt)
-
-    def _deliver_skips(self, source: Replica, batch: _Batch, skips: _Skips) -> None:
-        used_submissions, old_submissions = [], []
-        for offset, reason in sorted(skips.items()):
-            if (submission := batch.submissions[offset]).is_answered:
-                continue
-            if reason is None:
-                old_submissions.append(submission)
-            elif submission.expiry_error:
-                submission.set_result(submission.expiry_error)
-            elif submission.is_resolved_by_caller:
-                submission.set_result(Answer(Status.UNKNOWN, skip_reason=reason))
-            else:
-                used_submissions.append(submission)
-        self._resolve_originals(batch, used_submissions)
-        for submission, answer in self._read_statuses(batch, old_submissions, source):
-            self._deliver_expiry(batch, submission, answer)
-
-    def _read_statuses(
-        self, batch: _Batch, submissions: list[Submission], expiry_source: Replica | None = None
-    ) -> Iterator[tuple[Submission, Answer | LostEntriesError]]:
-        for offset in range(0, len(submissions), MAX_QUERY_COUNT):
-            group = submissions[offset : offset + MAX_QUERY_COUNT]
-            keys = [(item.reference, item.created_at) for item in group]
-            timeout = batch.deadline - time.monotonic()
-            answers = read_references(self._connections, self._member, keys, timeout, expiry_source)
-            yield from zip(group, answers)
-
-    def _answer_denied_batch(self, batch: _Batch, denial: PermissionDeniedError) -> LemarkError:
-        """Delivers the receipts of transfers that have executed before. Returns the error for the others."""
-        unanswered = [item for item in batch.submissions if not item.is_answered]
-        try:
-            for submission, answer in self._read_statuses(batch, unanswered):
-                if isinstance(answer, LostEntriesError):
-                    submission.set_result(answer)
-                elif answer.receipt and _repeats_entry(submission, answer.receipt):
-                    is_replay = batch.attempts.resolve_replay(answer.receipt)
-                    submission.set_result(replace(answer, is_replay=is_replay))
-                elif answer.pending_id:
-                    submission.fail_sequence(UnavailableError(f"its entry is still pending, and {denial}"))
-        except PermissionDeniedError:
-            if batch.has_open_attempt:
-                return UnavailableError(f"an earlier attempt may have executed, but now {denial}")
-        return denial
-
-    def _end_lost_submissions(self, batch: _Batch) -> None:
-        """The error of a response can be that of any of its unanswered transfers."""
-        unanswered = [item for item in batch.submissions if not item.is_answered]
-        for submission, answer in self._read_statuses(batch, unanswered):
-            if isinstance(answer, LostEntriesError):
-                submission.set_result(answer)
-
-    def _resolve_originals(self, batch: _Batch, submissions: list[Submission]) -> None:
-        """The resolver gets copies, so that `batch` counts these as answered."""
-        self._resolver.add_submissions(
-            [
-                replace(item, skipped_attempts=(*item.skipped_attempts, batch.attempts), is_answered=False)
-                for item in submissions
-                if item.claim_result()
-            ]
-        )
-
-    def _deliver_expiry(
-        self, batch: _Batch, submission: Submission, answer: Answer | LostEntriesError
-    ) -> None:
-        if isinstance(answer, LostEntriesError):
-            submission.set_result(answer)
-        elif answer.receipt is None:
-            if answer.status == Status.EXPIRED:
-                submission.set_result(submission.expiry_error or answer)
-        elif submission.is_resolved_by_caller:
-            submission.set_result(Answer(Status.UNKNOWN, skip_reason=SkipReason.REFERENCE_USED))
-        elif submission.condition != UNCHECKED_CONDITION:
-            self._resolve_originals(batch, [submission])
-        elif _matches_in_any_spelling(submission, answer.receipt):
-            submission.set_result(replace(answer, is_replay=batch.attempts.resolve_replay(answer.receipt)))
-        else:
-            submission.set_result(create_other_content_error(answer.receipt))
