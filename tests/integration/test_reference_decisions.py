@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from lemark import Transfer
+from lemark import InvalidArgumentError, Transfer
 from support.gateway import Gateway
 from support.governance import apply_change, run_transfer
 from support.payments import CSV_HEADER, get_current_time
@@ -49,6 +49,23 @@ def connect_gateway(cluster, directory):
     return submit_transfer
 
 
+def connect_python(cluster, _):
+    client = cluster.connect_client("bank01")
+
+    def submit_transfer(reference, amount, mode, created_at):
+        amount_minor = client.configuration.parse_amount(amount, "EUR")
+        transfer = Transfer(reference, "bank01", "bank02", amount_minor, "EUR", created_at, mode=mode)
+        try:
+            answer = client.submit_transfer(transfer)
+        except InvalidArgumentError:
+            return "refused", None
+        if answer.receipt is None:
+            return answer.status.name.lower(), None
+        return answer.receipt.transfer.outcome.name.lower(), str(answer.receipt.leaf.transaction_id)
+
+    return submit_transfer
+
+
 def connect_file(cluster, directory):
     gateway = Gateway(cluster, "bank01", directory / "token")
 
@@ -65,7 +82,9 @@ def connect_file(cluster, directory):
     return submit_transfer
 
 
-@pytest.mark.parametrize("connect_interface", [connect_command, connect_gateway, connect_file])
+@pytest.mark.parametrize(
+    "connect_interface", [connect_command, connect_gateway, connect_python, connect_file]
+)
 def test_interface_follows_the_table(start_cluster, tmp_path, connect_interface):
     cluster = start_cluster("--duplicate-window", 120 * 3600, replicas=1)
     rows = [row for row in ROWS if row["age"] is not None or connect_interface is not connect_file]
