@@ -2,11 +2,9 @@
 
 import pytest
 
-from lemark import Transfer
 from support.gateway import Gateway
 from support.known_issues import require_setup
 from support.lost_openings import recover_without_opening_events
-from support.payments import get_current_time
 
 pytestmark = pytest.mark.own_assertion
 
