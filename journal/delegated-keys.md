@@ -3,7 +3,7 @@
 ## Problem
 
 A bank had one key, which spent without limit and served TLS. Its theft stopped the whole bank, even for incoming payments, until two governors acted.
-[Execution](../docs/execution.md#keys) has the rules, and [keys](../docs/keys.md) the guide.
+`docs/execution.md` in commit 0ed619c0 has the rules, and [keys](../docs/keys.md) the guide.
 
 ## Decisions
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Nothing linked a return to its payment, so one payment was returned twice. The state has no settled payments, and keeping them would cost every transfer.
-A return must still be limited by an original of any age, and a disaster recovery can revoke that original. [Execution](../docs/execution.md#returns) has the rules, and [treasury](../docs/treasury.md#return-or-recall-a-payment) the guide.
+A return must still be limited by an original of any age, and a disaster recovery can revoke that original. `docs/execution.md` in commit 0ed619c0 has the rules, and its `docs/treasury.md` the guide.
 
 ## Decisions
 

@@ -84,8 +84,11 @@ run_idle_lint() {
   run_step lint chrt --idle 0 scripts/lint.sh
 }
 
-# Without the release in the git history, its tests skip.
-build_previous_release() { scripts/build_previous_release.sh || (($? == 3)); }
+# Without a release in the git history, its tests skip.
+build_previous_releases() {
+  local release
+  for release in 1.2.0 1.3.0; do scripts/build_previous_release.sh $release || (($? == 3)) || return; done
+}
 
 export TSAN_OPTIONS="suppressions=$PWD/tests/support/thread_sanitizer_suppressions.txt"
 
@@ -113,7 +116,7 @@ mkdir -p "$log_directory"
 
 if has_stage release; then
   run_step release-build build_preset release
-  start_steps run_step previous-release-build build_previous_release
+  run_step previous-release-build build_previous_releases
 fi
 start_steps run_idle_builds
 build_pid=$!

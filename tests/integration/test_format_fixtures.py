@@ -23,7 +23,7 @@ from support.programs import (
 from support.stored_replica import find_free_addresses, recover_replica, run_replica
 
 
-@pytest.fixture(params=["v1", "v2", "v3"])
+@pytest.fixture(params=["v1", "v2", "v3", "v4"])
 def stored(request, tmp_path):
     """A copy of the fixture, as a stopped cluster."""
     return Cluster(shutil.copytree(SOURCE_DIRECTORY / "tests/fixtures" / request.param, tmp_path / "stored"))

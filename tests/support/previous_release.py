@@ -1,4 +1,4 @@
-"""Runs the programs of the previous release, 1.2.0, which it builds from the repository's history."""
+"""Runs the programs of release 1.2.0 or 1.3.0, which it builds from the repository's history."""
 
 import functools
 import json
@@ -17,12 +17,12 @@ MISSING_COMMIT_STATUS = 3
 
 
 @functools.cache
-def build_previous_release():
+def build_previous_release(release="1.2.0"):
     """Returns the directory of its sources, which has the programs in bin/."""
     script = SOURCE_DIRECTORY / "scripts/build_previous_release.sh"
-    result = subprocess.run([script], stdout=subprocess.PIPE, text=True)
+    result = subprocess.run([script, release], stdout=subprocess.PIPE, text=True)
     if result.returncode == MISSING_COMMIT_STATUS and os.environ.get("CI") != "true":
-        pytest.skip("the git history lacks the previous release")
+        pytest.skip(f"the git history lacks release {release}")
     result.check_returncode()
     return Path(result.stdout.strip())
 
@@ -34,9 +34,9 @@ def get_release_program(name="lemarkd"):
 class PreviousReleaseCluster(Cluster):
     """Its commands, and the processes that they start, are those of the previous release."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, release="1.2.0"):
         super().__init__(directory)
-        self.source_directory = build_previous_release()
+        self.source_directory = build_previous_release(release)
         self.bin_directory = self.source_directory / "bin"
 
     def run_command(self, *arguments, **options):

@@ -1,4 +1,4 @@
-"""A ledger of the previous release is upgraded one process at a time, under load from clients of both."""
+"""A ledger of an earlier release is upgraded one process at a time, under load from clients of both."""
 
 import json
 import shutil
@@ -11,7 +11,7 @@ from client_load import BenchLoad, PythonLoad, start_python_client
 from lemark import Verifier, verify_evidence
 from support.cluster import Cluster
 from support.history import SMALL_HISTORY, format_directories_option, get_history_metric
-from support.previous_release import PreviousReleaseCluster, build_previous_release
+from support.previous_release import PreviousReleaseCluster
 from support.programs import (
     BIN_DIRECTORY,
     SOURCE_DIRECTORY,
@@ -27,14 +27,15 @@ MEMBER_NAMES = [f"bank{number:02}" for number in range(1, 11)]
 SETTINGS = SMALL_HISTORY | {"segment_bytes": 65536, "history.segment_entry_count": 256}
 TIMEOUT_OPTION = ("--timeout", TIMEOUT_SECONDS)
 FILE_ROW_COUNT = 300
-PREVIOUS_FORMAT_VERSION = 3
+FORMAT_VERSIONS_BY_RELEASE = {"1.2.0": 3, "1.3.0": 4}
 
 
 class Upgrade:
     """`old` and `new` run the commands of the two releases on the same cluster."""
 
-    def __init__(self, directory):
-        self.old = PreviousReleaseCluster(directory / "cluster")
+    def __init__(self, directory, release):
+        self.old = PreviousReleaseCluster(directory / "cluster", release)
+        self.old_format_version = FORMAT_VERSIONS_BY_RELEASE[release]
         self.new = Cluster(directory / "cluster")
         self.archives = [directory / "archive0", directory / "archive1"]
         self.file_directory = directory / "files"
@@ -112,11 +113,10 @@ def read_feed(cluster, member, *options):
     return [entry for entry in entries if entry["operation"] == "transfer"]
 
 
-@pytest.fixture
-def upgrade(tmp_path):
+@pytest.fixture(params=FORMAT_VERSIONS_BY_RELEASE)
+def upgrade(request, tmp_path):
     """Its teardown validates the traces of both releases."""
-    build_previous_release()
-    upgrade = Upgrade(tmp_path)
+    upgrade = Upgrade(tmp_path, request.param)
     with reserve_ports(3 * len(REPLICA_NAMES) + 2) as ports, ExitStack() as stack:
         stack.callback(upgrade.new.tear_down)
         upgrade.old.start_all(
@@ -148,13 +148,13 @@ def upgrade_processes(upgrade):
     upgrade.restart_process(old, "r2", erases_data=True)
     upgrade.move_leadership("r2")
     for name in ("r0", "r1"):
-        assert new.get_metric(name, "lemark_format_version") == PREVIOUS_FORMAT_VERSION
+        assert new.get_metric(name, "lemark_format_version") == upgrade.old_format_version
 
     new.kill_replicas("r2")
     new.start_replica("r2")
     new.wait_until_healthy()
     latest_version = new.run_json("replica", "list")["replicas"][0]["max_peer_protocol_version"]
-    assert latest_version > PREVIOUS_FORMAT_VERSION
+    assert latest_version > upgrade.old_format_version
     for name in REPLICA_NAMES:
         wait_until(
             lambda: new.get_metric(name, "lemark_format_version") == latest_version,

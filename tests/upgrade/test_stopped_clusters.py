@@ -1,4 +1,4 @@
-"""Ledgers of releases 1.0.0 and 1.1.0 upgrade in place with all replicas stopped, and pay nothing again."""
+"""Ledgers of earlier releases upgrade in place with all replicas stopped, and pay nothing again."""
 
 import shutil
 from datetime import datetime
@@ -9,6 +9,7 @@ from lemark import Transfer
 from support.audit import run_audit, submit_archived_history
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
 from support.programs import wait_until
+from support.queued_payments import fund_member, get_balance_minor, wait_until_ended
 from support.stored_cluster import unpack_cluster
 
 
@@ -67,3 +68,25 @@ def test_stopped_cluster_upgrades_and_pays_nothing_again(tmp_path, release):
         cluster.stop_all()
         report = run_audit(cluster, cluster.directory / "data", "--archive", directory / "archive1")
         assert report["problems"] == []
+
+
+def test_queued_payments_of_version_4_execute_as_before(tmp_path):
+    directory = tmp_path / "stored"
+    with unpack_cluster("1.3.0", directory) as (cluster, expected):
+        audit_arguments = cluster, cluster.directory / "data", "--archive", directory / "archive1"
+        assert run_audit(*audit_arguments)["problems"] == []
+        cluster.start_all()
+        wait_until(lambda: cluster.get_metric("r0", "lemark_format_version") == 5, "version 5 is active")
+        client = cluster.connect_client("bank01")
+        for reference, leaf in expected["leaves"].items():
+            assert client.get_status(reference).receipt.leaf_bytes.hex() == leaf
+        statuses = MessageSender(cluster, directory).send_text(expected["message"])
+        assert statuses == [("ACSC", expected["message_transaction_id"], True)]
+        assert get_balance_minor(cluster, "bank02") == expected["balance_minor"]
+
+        payer = cluster.connect_client("bank03")
+        assert payer.get_status("open").is_open
+        fund_member(cluster, "bank03", "bank02")
+        assert wait_until_ended(payer, "open").is_settled
+        cluster.stop_all()
+        assert run_audit(*audit_arguments)["problems"] == []
