@@ -78,7 +78,7 @@ void Submitter::submit_transfer(const Transfer& transfer, const TransferConditio
 
 void Submitter::fail_transfers(const Error& error) {
   while (!batches_.empty()) fail_batch(batches_.begin(), error);
-  while (auto batch = queue_.take_batch(true)) fail_queued_batch(*batch, error);
+  while (auto batch = queue_.take_batch(true)) fail_batch(add_batch(std::move(*batch)), error);
 }
 
 void Submitter::advance_state() {
@@ -422,6 +422,7 @@ void Submitter::set_postdated(Batch& batch, bool is_postdated) {
 }
 
 void Submitter::fail_batch(BatchMap::iterator position, const Error& error) {
+  if (error.get_code() == ErrorCode::permission_denied) look_up_denied_transfers(position->second, error);
   std::vector<TransferCall> calls = std::move(position->second.calls);
   erase_batch(position);
   for (TransferCall& call : calls) call.fail_call(error);

@@ -125,6 +125,9 @@ class Submitter {
   void finish_confirmation(BatchMap::iterator position, Skips skips, const Skips& other_skips);
   void deliver_skips(Batch& batch, const Skips& skips);
   void confirm_expiry(Batch& batch, uint32_t offset, ReplicaId unconfirmed_replica);
+  // An earlier attempt or call can have executed before a suspension, and a suspended member can still read.
+  // Answers each transfer with its entry, or else with `error`.
+  void look_up_denied_transfers(Batch& batch, const Error& error);
   // Ends the attempt in flight. The unanswered transfers are signed again, at `retry_time` or later.
   void prepare_attempt(BatchMap::iterator position, TimePoint retry_time);
   void prepare_retry(BatchMap::iterator position, const Error& error, Duration retry_delay = {});

@@ -24,13 +24,18 @@ Transfer to_transfer(const BatchItem& item) {
           fields.creditor_account, fields.amount_minor, fields.currency,   item.payload};
 }
 
+TransferAnswer create_skipped_answer(SkipReason reason, const Transfer& transfer,
+                                     const TransferCondition& condition,
+                                     std::shared_ptr<BatchAttempts> attempts) {
+  auto request = std::make_shared<TransferRequest>(TransferRequest::from_view(transfer));
+  // The library may send it again.
+  if (condition.options) request->condition = {.deadline = condition.deadline, .options = condition.options};
+  return {.skip_reason = reason, .skipped_transfer = std::move(request), .attempts = std::move(attempts)};
+}
+
 TransferAnswer create_skipped_answer(SkipReason reason, const BatchItem& item,
                                      std::shared_ptr<BatchAttempts> attempts) {
-  auto transfer = std::make_shared<TransferRequest>(TransferRequest::from_view(to_transfer(item)));
-  // The library may send it again.
-  if (item.condition.options)
-    transfer->condition = {.deadline = item.condition.deadline, .options = item.condition.options};
-  return {.skip_reason = reason, .skipped_transfer = std::move(transfer), .attempts = std::move(attempts)};
+  return create_skipped_answer(reason, to_transfer(item), item.condition, std::move(attempts));
 }
 
 // Ignores the spelling of the references, which the caller has compared.
@@ -324,6 +329,38 @@ void Submitter::confirm_expiry(Batch& batch, uint32_t offset, ReplicaId unconfir
                         callback(capture_error(
                             [&] { return check_expiry_answer(std::move(result), item.fields, *attempts); }));
                       });
+}
+
+void Submitter::look_up_denied_transfers(Batch& batch, const Error& error) {
+  auto next_call = batch.calls.begin();
+  const auto look_up_transfer = [&](const Transfer& transfer, const TransferCondition& condition) {
+    TransferCall& call = *next_call++;
+    // The sender of a payment with an identity makes its own lookups.
+    if (call.is_answered() || condition.identity) return false;
+    call.relations.link.record_failure(error);
+    const ReferenceKey key{connections_.get_name(), std::string(transfer.reference), transfer.created_at};
+    reader_.read_status(
+        {.key = key, .include_receipt = true}, {.wait_while_pending = true, .deadline = batch.deadline},
+        [skipped = create_skipped_answer(SkipReason::reference_used, transfer, condition, batch.attempts),
+         is_checked = condition.is_checked, error,
+         callback = call.take_callback()](Result<TransferAnswer> result) {
+          if (const auto* failure = std::get_if<Error>(&result))
+            return callback(is_retryable(*failure) ? mark_outcome_unknown(*failure) : error);
+          auto& answer = std::get<TransferAnswer>(result);
+          if (!answer.receipt) return callback(error);
+          if (is_checked) return callback(skipped);
+          const TransferFields fields = answer.receipt->get_transfer().fields;
+          const TransferRequest& request = *skipped.skipped_transfer;
+          if (request.created_at != fields.created_at || !has_same_content(request, fields))
+            return callback(error);
+          answer.is_replay = skipped.is_replay_of(*answer.receipt);
+          callback(std::move(result));
+        });
+    return false;
+  };
+  if (batch.builder) return batch.builder->remove_transfers(look_up_transfer);
+  if (!batch.signed_batch) return;
+  for (const BatchItem& item : batch.signed_batch->items) look_up_transfer(to_transfer(item), item.condition);
 }
 
 void Submitter::prepare_attempt(BatchMap::iterator position, TimePoint retry_time) {

@@ -70,7 +70,7 @@ void submit_items(const ClientContext& context, size_t count, const Submit& subm
                         callback = std::move(callback)](Result<std::vector<Answer>> answers) {
     const auto current_history = context.get_configurations();
     if (current_history == history ||
-        list_recoveries(*current_history).size() == list_recoveries(*history).size())
+        get_last_recovery_salt(*current_history) == get_last_recovery_salt(*history))
       return callback(std::move(answers));
     callback(Error(ErrorCode::unavailable,
                    "a disaster recovery may have revoked receipts of this request; repeat it"));

@@ -90,9 +90,23 @@ void TokenFile::reload_tokens() {
   // An unchanged file is not opened, so a lack of file descriptors revokes no token.
   if (adopted_content_.read_failure.empty() && adopted_content_.version == read_version()) return;
   const Content content = read_content();
-  if (std::exchange(last_read_content_, content) != content || content == adopted_content_) return;
-  if (const std::string failure = adopt_content(content); !failure.empty()) spdlog::warn("{}", failure);
+  const Content previous = std::exchange(last_read_content_, content);
+  if (!content.has_same_text(previous)) return revoke_absent_scopes(previous, content);
+  const bool is_new = !content.has_same_text(adopted_content_);
+  const std::string failure = adopt_content(content);
+  if (!is_new) return;
+  if (!failure.empty()) spdlog::warn("{}", failure);
   spdlog::info("loaded {} tokens from {}", list_.tokens.size(), path_.string());
+}
+
+void TokenFile::revoke_absent_scopes(const Content& previous, const Content& content) {
+  std::map<Digest, TokenScopes> granted_scopes;
+  for (const Content* version : {&previous, &content}) {
+    for (const auto& [digest, scopes] : parse_token_list(version->text).tokens)
+      granted_scopes[digest] |= scopes;
+  }
+  const std::lock_guard lock(mutex_);
+  for (auto& [digest, scopes] : list_.tokens) scopes &= granted_scopes[digest];
 }
 
 TokenFile::FileVersion TokenFile::read_version() const {

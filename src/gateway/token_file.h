@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -27,6 +28,7 @@ class TokenFile {
   // Thread-safe. Returns no scope for an unknown token.
   TokenScopes find_scopes(std::string_view token) const;
   // Adopts content that the previous call has also read, and thus never that of an unfinished write.
+  // While the content keeps changing, it revokes what neither of the two has granted.
   void reload_tokens();
 
  private:
@@ -36,9 +38,12 @@ class TokenFile {
     std::string text;
     std::string read_failure;
 
-    bool operator==(const Content&) const = default;
+    bool has_same_text(const Content& other) const {
+      return text == other.text && read_failure == other.read_failure;
+    }
   };
 
+  void revoke_absent_scopes(const Content& previous, const Content& content);
   FileVersion read_version() const;
   Content read_content() const;
   // Returns a description of the content's defect, or "".

@@ -4,6 +4,7 @@
 #include "payments/blocking_calls.h"
 #include "payments/field_parsers.h"
 #include "payments/resolved_reference.h"
+#include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
@@ -57,8 +58,9 @@ bool may_be_resend_status(const Client& client, const StatusQuery& query, const 
   return !answer.id && (key->created_at || key->created_day);
 }
 
-TransferAnswer resolve_resend_status(Client& client, const StatusQuery& query, const TransferAnswer& answer) {
-  if (!may_be_resend_status(client, query, answer)) return answer;
+namespace {
+
+TransferAnswer read_resend_status(Client& client, const StatusQuery& query, const TransferAnswer& answer) {
   const auto& key = std::get<ReferenceKey>(query.key);
   const std::optional<Receipt> first_use = find_first_uses(client, {key.reference}).front();
   if (!first_use || !(answer.receipt || may_be_resend_status(client, query, {.receipt = first_use})))
@@ -79,6 +81,21 @@ TransferAnswer resolve_resend_status(Client& client, const StatusQuery& query, c
           .id = result.get_leaf().id,
           .receipt = result,
           .commit_index = answer.commit_index};
+}
+
+}  // namespace
+
+// After a disaster recovery, an index of an earlier read can name another entry.
+TransferAnswer resolve_resend_status(Client& client, const StatusQuery& query, const TransferAnswer& answer) {
+  if (!may_be_resend_status(client, query, answer)) return answer;
+  ClientContext& context = client.get_context();
+  const uint64_t recovery_salt = get_last_recovery_salt(*context.get_configurations());
+  Result<TransferAnswer> result = capture_error([&] { return read_resend_status(client, query, answer); });
+  if (get_last_recovery_salt(*context.get_configurations()) != recovery_salt ||
+      (answer.receipt && !context.is_receipt_valid(*answer.receipt)))
+    throw_error(ErrorCode::unavailable, "a disaster recovery has interrupted the lookup; repeat it");
+  if (const auto* error = std::get_if<Error>(&result)) throw *error;
+  return std::get<TransferAnswer>(std::move(result));
 }
 
 }  // namespace lemark

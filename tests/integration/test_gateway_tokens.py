@@ -1,6 +1,7 @@
 """The gateway's bearer tokens: their scopes, and changes of their file while it runs."""
 
 import json
+import time
 
 import pytest
 
@@ -114,3 +115,20 @@ def test_unfinished_uploads_of_other_scopes_stop_no_payment(shared_cluster, tmp_
     assert gateway.send_request("POST", "/v1/transfers", TRANSFER, headers=headers)[0] == 200
     responses = [connection.getresponse() for connection in connections]
     assert {(response.status, response.will_close) for response in responses} == {(status, True)}
+
+
+@pytest.mark.parametrize("has_changing_comment", [False, True])
+def test_removed_token_is_revoked_while_its_file_keeps_being_replaced(
+    shared_cluster, tmp_path, has_changing_comment
+):
+    path, new_path = tmp_path / "token", tmp_path / "token.new"
+    write_tokens(path, f"{READER} read\n{SUCCESSOR} read\n")
+    gateway = Gateway(shared_cluster, "bank01", path)
+    for count in range(1000):
+        write_tokens(new_path, f"# {count * has_changing_comment}\n{SUCCESSOR} read\n")
+        new_path.replace(path)
+        statuses = [get_statuses(gateway, token)[0] for token in (READER, SUCCESSOR)]
+        if statuses != [200, 200]:
+            break
+        time.sleep(0.01)
+    assert statuses == [401, 200]

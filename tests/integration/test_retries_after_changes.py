@@ -1,4 +1,4 @@
-"""A payment that has settled keeps its answer after a BIC has moved, or after a reset of ledger time."""
+"""A payment that has settled keeps its answer after a change of BICs, a time reset or a suspension."""
 
 import csv
 import json
@@ -132,3 +132,19 @@ def test_requests_of_a_wrong_date_are_replays_after_a_reset_of_ledger_time(start
     (response,) = raw_client.submit_batches(batch)
     assert [run.first_offset for run in response.receipts] == [0] and response.HasField("error")
     assert sender.get_paid_minor() == 200
+
+
+def test_suspended_member_gets_the_receipts_of_its_repeated_requests(cluster, tmp_path):
+    gateway = Gateway(cluster, "bank01", tmp_path / "token")
+    payments = [
+        PAYMENT | {"reference": "dated", "created_at": get_current_time().isoformat()},
+        PAYMENT | {"reference": "undated"},
+        PAYMENT | {"reference": generate_uetr(), "mode": "queue"},
+    ]
+    originals = gateway.send_request("POST", "/v1/transfers", payments)[1]
+    apply_change(cluster, "--suspend-member", "bank01")
+    replays = [original | {"is_replay": True} for original in originals]
+    assert gateway.send_request("POST", "/v1/transfers", payments) == (200, replays)
+    assert run_transfer(cluster, "bank01", "bank02", "--reference", "undated").returncode == 0
+    for payment in (PAYMENT | {"reference": "new"}, payments[0] | {"amount": "2.00"}):
+        assert gateway.send_request("POST", "/v1/transfers", payment)[0] == 403

@@ -6,8 +6,9 @@ from urllib.parse import urlencode
 import pytest
 
 from support.gateway import Gateway
+from support.governance import apply_change, run_transfer
 from support.payments import CSV_HEADER, get_current_time
-from support.queued_payments import queue_payment
+from support.queued_payments import get_balance_minor, queue_payment
 
 
 def test_command_with_another_created_at_leaves_the_open_payment(shared_cluster, tmp_path):
@@ -43,3 +44,25 @@ def test_unpaid_row_keeps_no_earlier_receipt_file(shared_cluster, tmp_path, age_
     assert submit_row(50, timedelta(days=age_days), "--max-receipt-files", max_file_count) == 3
     assert not (results / f"receipts/{name}.tlog-proof").exists()
     assert (results / f"previous/receipts/{name}.tlog-proof").read_text() == receipt
+
+
+@pytest.mark.parametrize("is_original_retained", [False, True])
+def test_row_that_is_rejected_in_queue_mode_pays_in_no_rerun(start_cluster, tmp_path, is_original_retained):
+    cluster, path, reference = start_cluster(replicas=1), tmp_path / "fees.csv", "F" * 64
+    original_time = (get_current_time() - timedelta(days=3)).isoformat()
+    options = ("--reference", reference, "--created-at", original_time)
+    run_transfer(cluster, "bank01", "bank03", *options, check=True)
+    path.write_text(f"{CSV_HEADER}{reference},{get_current_time().isoformat()},bank01,bank02,50,EUR\n")
+
+    def check_rejection(mode):
+        result = cluster.run_command("submit", path, "--member", "bank01", "--mode", mode, check=False)
+        assert result.returncode == 3 and "AM05" in result.stdout, result.stdout + result.stderr
+
+    if is_original_retained:
+        check_rejection("queue")
+    apply_change(cluster, "--duplicate-window", 3600)
+    if not is_original_retained:
+        check_rejection("queue")
+    for mode in ("immediate", "queue"):
+        check_rejection(mode)
+    assert get_balance_minor(cluster, "bank02") == 0

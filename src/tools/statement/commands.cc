@@ -64,7 +64,7 @@ StatementSummary summarize_statement_file(ConfigurationHistory history, const st
 // A disaster recovery during an export can have revoked entries that verify under `history`.
 void require_same_recoveries(ClientContext& context, const ConfigurationHistory& history) {
   context.reload_configurations();
-  if (list_recoveries(*context.get_configurations()).size() != list_recoveries(history).size())
+  if (get_last_recovery_salt(*context.get_configurations()) != get_last_recovery_salt(history))
     throw_error(ErrorCode::unavailable,
                 "a disaster recovery has taken place during the export; run it again");
 }

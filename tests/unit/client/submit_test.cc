@@ -157,6 +157,26 @@ TEST(RefusedRetryTest, FullQueueLeavesTheOutcomeUnknown) {
   cluster.set_behavior(0, {});
 }
 
+TEST_F(SubmitTest, DenialOfTheRetryOfAPaidTransferYieldsItsReceipt) {
+  const auto deny_batches = [] {
+    return std::optional(Error(ErrorCode::permission_denied, "it is suspended"));
+  };
+  const auto deny_retries = [deny_batches, is_first = true]() mutable {
+    return std::exchange(is_first, false) ? std::nullopt : deny_batches();
+  };
+  const auto lose_receipts = [](v1::SubmitResponse& response) {
+    if (response.receipts().empty()) return;
+    response.clear_receipts();
+    response.mutable_error()->set_code(v1::SubmitError::UNAVAILABLE);
+  };
+  cluster_.set_behavior(0, {.refuse_batch = deny_retries, .edit_submit_response = lose_receipts});
+  for (const ReplicaId replica : {1, 2}) cluster_.set_behavior(replica, {.refuse_batch = deny_batches});
+  const TransferAnswer answer = client_->submit_transfer(make_transfer("a"));
+  EXPECT_EQ(get_outcome(answer), Outcome::settled);
+  EXPECT_FALSE(answer.is_replay);
+  EXPECT_ERROR(client_->submit_transfer(make_transfer("b")), permission_denied, "suspended");
+}
+
 TEST_F(SubmitTest, DestructorEndsACallbackThatAlwaysResubmits) {
   constexpr size_t max_call_count = 1000;
   cluster_.set_leader(no_replica);
