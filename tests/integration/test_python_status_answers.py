@@ -47,12 +47,22 @@ def test_status_of_a_resend_equals_that_of_the_command(shared_cluster, tmp_path,
     uetr = generate_uetr()
     transaction = sender.format_transaction(uetr, **fields | transaction_changes)
     sender.send_text(format_message(transactions=[transaction], **message | message_changes))
-    for created_at in (None, message["created_at"]):
+    for created_at in (None, message["created_at"], message["created_at"] - timedelta(seconds=1)):
         options = ["--reference", uetr, *(["--created-at", created_at.isoformat()] if created_at else [])]
         report = shared_cluster.run_json("status", "--member", "bank01", *options, check=False)
         receipt = client.get_status(uetr, created_at).receipt
         assert (receipt and str(receipt.leaf.transaction_id)) == report.get("transaction_id")
         assert is_replay == (report.get("transaction_id") == original.transaction_id)
+
+
+def test_time_from_before_the_window_of_a_resend_is_expired(shared_cluster, tmp_path):
+    sender, client = MessageSender(shared_cluster, tmp_path), shared_cluster.connect_client("bank01")
+    uetrs, created_at = [generate_uetr(), generate_uetr()], get_current_time()
+    for uetr in uetrs:
+        transaction = sender.format_transaction(uetr, "old")
+        sender.send_text(format_message("old", [transaction], created_at=created_at))
+    assert client.get_status(uetrs[1], created_at - timedelta(hours=1)).is_settled
+    assert client.get_status(uetrs[1], created_at - timedelta(days=30)).status == Status.EXPIRED
 
 
 def test_resend_of_an_open_payment_is_open_and_cancels_it(cluster, tmp_path):

@@ -151,10 +151,14 @@ class OriginalResolver:
             answer = answers[submission.reference]
             if isinstance(answer, LostEntriesError):
                 submission.set_result(answer)
-            elif submission.opening_event is not None:
-                self._report_payment(submission, submission.opening_event, answer)
-            elif answer.receipt:
-                self._apply_original(submission, answer.receipt, answer)
+                continue
+            try:
+                if submission.opening_event is not None:
+                    self._report_payment(submission, submission.opening_event, answer)
+                elif answer.receipt:
+                    self._apply_original(submission, answer.receipt, answer)
+            except LostEntriesError as error:
+                submission.set_result(error)
         self._resubmit([submission for submission in group if not submission.is_answered])
 
     def _read_originals(self, references: list[str], timeout: float) -> dict[str, Answer | LostEntriesError]:
@@ -187,23 +191,24 @@ class OriginalResolver:
             return submission.set_result(_create_reused_reference_error(original, has_uuid or has_created_at))
         created_at = submission.created_at if has_created_at else fields.created_at
         is_equal = has_same_content(transfer, original)
-        has_other_time = not has_uuid and created_at != fields.created_at
-        if has_other_time and created_at < fields.created_at:
-            # It gets what a plain transfer would: the receipt of an earlier use, AM05 or EXPIRED.
-            return self._convert_to_duplicate(submission, fields.reference, created_at)
-        if has_other_time or not is_equal:
-            # With the original's content and time, it would be the original's retry.
-            max_created_at = fields.created_at - timedelta(microseconds=is_equal)
-            submission.expiry_error = create_other_content_error(original)
-            return self._convert_to_duplicate(submission, fields.reference, min(created_at, max_created_at))
-        # Before format version 4, a UUID can have been paid several times, and each use keeps its receipt.
-        if created_at < fields.created_at:
+        is_replay = is_equal and (has_uuid or created_at == fields.created_at)
+        # The transfer can have got its answer before the original executed. Before format version 4, even a
+        # UUID can have been paid several times, and each use keeps its own receipt.
+        if created_at < fields.created_at and (is_replay or not has_uuid):
             use = read_reference(
                 self._connections, self._member, submission.reference, created_at, submission.deadline
             )
+            if use.status == Status.EXPIRED and not has_uuid:
+                return submission.set_result(use)
             if use.receipt and has_same_content(transfer, use.receipt):
-                status = use
-        submission.set_result(_create_replay_answer(status))
+                if has_uuid or use.receipt.transfer.created_at == created_at:
+                    status, is_replay = use, True
+        if is_replay:
+            return submission.set_result(_create_replay_answer(status))
+        # With the original's content and time, it would be the original's retry.
+        max_created_at = fields.created_at - timedelta(microseconds=is_equal)
+        submission.expiry_error = create_other_content_error(original)
+        self._convert_to_duplicate(submission, fields.reference, min(created_at, max_created_at))
 
     def _convert_to_duplicate(self, submission: Submission, reference: str, created_at: datetime) -> None:
         """The ledger retains the original for as long as a `created_at` up to the original's can execute.

@@ -18,6 +18,7 @@ from .receipt import Receipt
 from .signed_transfer import SignedTransfer, read_signed_transfer
 from .transfer import EMPTY_PAYLOAD_DIGEST, is_uuid, normalize_reference
 from .v1.ledger_pb2 import GetStatusRequest
+from .verifier import Verifier
 
 _ALIAS_HEADER = b"lemark-alias/1\n"
 _MARKER_PREFIX = "lemark-message/"
@@ -62,10 +63,18 @@ def _repeats_first_use(entry: SignedTransfer, first_use: SignedTransfer) -> bool
     return keys.has_same_values(other) and (has_any_date or keys.dates == other.dates)
 
 
-def _names_resend(resend: SignedTransfer, created_at: datetime) -> bool:
-    """The entry of a postdated resend has another created_at than its message."""
-    transfer = resend.receipt.transfer
-    if is_uuid(normalize_reference(transfer.reference)):
+def _names_resend(verifier: Verifier, resend: SignedTransfer, created_at: datetime, status: Status) -> bool:
+    """Other copies of a resend, and the message of a postdated one, have other times than its entry.
+
+    As for an original, only a time stays EXPIRED that could have had this answer before the entry.
+    """
+    receipt, transfer = resend.receipt, resend.receipt.transfer
+    configuration = verifier.find_entry_configuration(receipt) or receipt.certificate.configuration
+    window = timedelta(seconds=configuration.duplicate_window_seconds)
+    has_uuid = is_uuid(normalize_reference(transfer.reference))
+    if created_at < min(receipt.leaf.ledger_time - window, transfer.created_at):
+        return has_uuid and status != Status.EXPIRED
+    if has_uuid or created_at <= transfer.created_at + window:
         return True
     keys = read_transaction_keys(transfer, resend.payload)
     try:
@@ -117,7 +126,9 @@ def resolve_resend_status(
     first_use = entry if result.index == receipt.index else _read_entry(connections, result.index, deadline)
     if created_at is not None:
         if answer.receipt is None:
-            is_named = _get_original_index(result) != 0 and _names_resend(first_use, created_at)
+            is_named = _get_original_index(result) != 0 and _names_resend(
+                connections.verifier, first_use, created_at, answer.status
+            )
         else:  # A later entry can record another identity of the first use.
             is_named = first_use is entry or _repeats_first_use(entry, first_use)
         if not is_named:
