@@ -17,8 +17,9 @@ struct ExpirationRule {
 };
 
 // Returns the rules of a GetBucketLifecycleConfiguration response that can delete the current version of an
-// object, or move it to a storage class that is not known to be readable at once. Throws Error(unavailable)
-// if `response_body` is no such response.
+// object, or move it to a storage class that is not known to be readable at once, in Amazon's or Google's
+// syntax. A rule that is not understood is among them. Throws Error(unavailable) if `response_body` is no
+// such response.
 std::vector<ExpirationRule> parse_expiration_rules(ByteView response_body);
 
 }  // namespace lemark

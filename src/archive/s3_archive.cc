@@ -222,8 +222,9 @@ class S3Archive final : public Archive {
     for (const ExpirationRule& rule : rules) {
       if (!(key_prefix_ + name).starts_with(rule.key_prefix)) continue;
       throw_error(ErrorCode::unavailable,
-                  "the lifecycle rule {} may delete {}, or move it to offline storage; remove its expiration "
-                  "and such transitions, or give it a prefix outside {}",
+                  "the lifecycle rule {} may delete {}, or move it to offline storage, or is not understood; "
+                  "remove its expiration "
+                  "and such actions, or give it a prefix outside {}",
                   quote_text(rule.id), name, get_location());
     }
   }
@@ -234,6 +235,8 @@ class S3Archive final : public Archive {
     const std::string code = parse_error_code(response);
     // A server that does not implement the call accepts no rules either.
     if (code == "NoSuchLifecycleConfiguration" || code == "NotImplemented") return {};
+    // Garage has no body for a bucket without rules, only a status.
+    if ((response.status == 404 || response.status == 204) && response.body.empty()) return {};
     if (response.status != 200) {
       throw_error(ErrorCode::unavailable,
                   "{} returned HTTP status {} with error code {}; reading the lifecycle rules needs the "
@@ -369,9 +372,12 @@ class S3Archive final : public Archive {
       response.status = 500;
     curl_easy_getinfo(handle.get(), CURLINFO_FILETIME_T, &response.modification_time);
     curl_header* header = nullptr;
-    response.has_expiration =
-        curl_easy_header(handle.get(), "x-amz-expiration", 0, CURLH_HEADER, -1, &header) == CURLHE_OK &&
-        std::string_view(header->value).find("expiry-date") != std::string_view::npos;
+    const auto has_header = [&](const char* name) {
+      return curl_easy_header(handle.get(), name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK;
+    };
+    response.has_expiration = has_header("x-goog-expiration") ||
+                              (has_header("x-amz-expiration") &&
+                               std::string_view(header->value).find("expiry-date") != std::string_view::npos);
     curl_easy_reset(handle.get());
     const std::lock_guard lock(mutex_);
     idle_handles_.push_back(std::move(handle));

@@ -120,7 +120,8 @@ LedgerMatch ArchiveRegistry::match_segments(Archive& archive, LogIndex index) co
     const auto range = parse_manifest_name(name);
     if (!range) continue;
     if (result == LedgerMatch::same || ++inspected_count > max_inspected_manifest_count) break;
-    const Bytes encoded = archive.read_back_object(name, max_segment_manifest_bytes);
+    const Bytes encoded =
+        read_encoded_manifest([&](size_t max_bytes) { return archive.read_back_object(name, max_bytes); });
     if (name != format_object_name(*range, ObjectKind::manifest, compute_sha256({encoded}))) continue;
     const SegmentManifest manifest = parse_segment_manifest(encoded);
     const auto is_listed = [&](ObjectKind kind, const Extent& extent) {

@@ -6,7 +6,8 @@ namespace {
 // Throws an Error unless the manifest `name` ends with `last_index`, and is an anchor.
 SegmentAnchor read_archived_anchor(const History& history, const ConfigurationHistory& configurations,
                                    Archive& archive, const std::string& name, LogIndex last_index) {
-  const Bytes encoded = archive.read_range(name, 0, max_segment_manifest_bytes);
+  const Bytes encoded =
+      read_encoded_manifest([&](size_t max_bytes) { return archive.read_range(name, 0, max_bytes); });
   const SegmentManifest manifest = parse_segment_manifest(encoded);
   const Checkpoint& checkpoint = manifest.certificate.checkpoint;
   verify_commit_certificate(configurations.get_certifying_configuration(checkpoint), manifest.certificate);

@@ -334,7 +334,7 @@ void History::append_commit(const std::optional<MerkleFrontier>& start,
     if (committed.frame->version < format_version_4) spellings_.add_leaves(*committed.leaves);
     spellings_.add_scanned_range({header.first_index, header.get_last_id().index});
     builders.back()->append_frame(committed);
-    if (is_segment_end(options_, *committed.frame, builders.back()->get_frame_bytes())) {
+    if (is_segment_end(options_, *committed.frame, builders.back()->get_size())) {
       builders.push_back(std::make_shared<SegmentBuilder>(builders.back()->get_end_frontier()));
     }
   }

@@ -40,6 +40,8 @@ void FrameChunk::add_frame(const Frame& frame) {
 }
 
 Extent make_extent(ByteView object, size_t begin, size_t end) {
+  if (end > UINT32_MAX)
+    throw_error(ErrorCode::invalid_argument, "an object has {} bytes, and the limit is {}", end, UINT32_MAX);
   return {static_cast<uint32_t>(begin), static_cast<uint32_t>(end - begin),
           compute_sha256({object.subspan(begin, end - begin)})};
 }
@@ -72,7 +74,19 @@ void verify_extent(ByteView content, const Extent& extent) {
 }
 
 Bytes encode_segment_manifest(const SegmentManifest& manifest) {
-  return encode_fields(manifest_tag, manifest);
+  Bytes encoded = encode_fields(manifest_tag, manifest);
+  if (encoded.size() > max_segment_manifest_bytes) {
+    throw_error(ErrorCode::invalid_argument, "the manifest of segment {} has {} bytes, and the limit is {}",
+                manifest.range.first_index, encoded.size(), max_segment_manifest_bytes);
+  }
+  return encoded;
+}
+
+// An archive call's deadline grows with its max_bytes, so the first read asks for less than the limit.
+Bytes read_encoded_manifest(const std::function<Bytes(size_t max_bytes)>& read_prefix) {
+  constexpr size_t first_read_bytes = size_t{4} << 20;
+  Bytes encoded = read_prefix(first_read_bytes);
+  return encoded.size() < first_read_bytes ? encoded : read_prefix(max_segment_manifest_bytes);
 }
 
 SegmentManifest parse_segment_manifest(ByteView encoded) {

@@ -14,7 +14,9 @@ namespace lemark {
 // part of its first and last ones.
 constexpr unsigned block_level = 6;
 constexpr unsigned page_level = 12;
-constexpr size_t max_segment_manifest_bytes = size_t{4} << 20;
+// An index has less than 4 GiB, since an Extent has 32 bits. It then has at most 2^20 buckets, whose extents
+// take 40 MiB. So this admits every manifest of release 1.3.0, which did not bound the keys of a segment.
+constexpr size_t max_segment_manifest_bytes = size_t{64} << 20;
 
 // The entries from first_index to last_index, inclusive.
 struct IndexRange {
@@ -105,7 +107,7 @@ struct EncodedSegment {
   Bytes index_object;
 };
 
-// Describes the bytes [begin, end) of `object`.
+// Describes the bytes [begin, end) of `object`. Throws Error(invalid_argument) if `end` exceeds 32 bits.
 Extent make_extent(ByteView object, size_t begin, size_t end);
 // The extents between consecutive `offsets`, which are not empty.
 std::vector<Extent> make_extents(ByteView object, std::span<const size_t> offsets);
@@ -114,7 +116,10 @@ ByteView slice_extent(ByteView object, const Extent& extent);
 // Throws Error(corrupt_data) unless `content` has the size and the digest of `extent`.
 void verify_extent(ByteView content, const Extent& extent);
 
+// Throws Error(invalid_argument) if the result would exceed max_segment_manifest_bytes.
 Bytes encode_segment_manifest(const SegmentManifest& manifest);
+// Reads a manifest of unknown size. `read_prefix` returns up to `max_bytes` from the start of its object.
+Bytes read_encoded_manifest(const std::function<Bytes(size_t max_bytes)>& read_prefix);
 // Throws Error(invalid_argument) if `encoded` is malformed or inconsistent.
 SegmentManifest parse_segment_manifest(ByteView encoded);
 

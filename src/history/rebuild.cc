@@ -98,21 +98,18 @@ class LogSource final : public HistorySource {
     std::map<LogIndex, MerkleFrontier> starts;
     while (true) {
       starts[tree.get_size()] = build_frontier(tree.get_node_reader(), tree.get_size());
-      const std::vector<SharedFrame> frames = read_log_file_frames(tree.get_size(), last_index);
-      if (frames.back()->header.get_last_id().index >= last_index) break;
-      for (const SharedFrame& frame : frames) append_frame_to_tree(frame, tree);
+      append_segment_frames(last_index, tree);
+      if (tree.get_size() > last_index) break;
     }
     starts_.merge(starts);
   }
 
-  std::vector<SharedFrame> read_log_file_frames(LogIndex index, LogIndex last_index) {
-    std::vector<SharedFrame> frames;
-    for (uint64_t frame_bytes = 0;;) {
-      for (const SharedFrame& frame : read_frames(index)) {
-        frames.push_back(frame);
-        frame_bytes += frame->encoded.size();
-        index = frame->header.get_last_id().index + 1;
-        if (index > last_index || is_segment_end(options_, *frame, frame_bytes)) return frames;
+  // Extends `tree` to the end of the segment that starts at its size, or through `last_index`.
+  void append_segment_frames(LogIndex last_index, MerkleTree& tree) {
+    for (SegmentSize size;;) {
+      for (const SharedFrame& frame : read_frames(tree.get_size())) {
+        size.add_frame(append_frame_to_tree(frame, tree));
+        if (tree.get_size() > last_index || is_segment_end(options_, *frame, size)) return;
       }
     }
   }
@@ -276,7 +273,8 @@ class ArchiveSource final : public HistorySource {
   }
 
   SegmentRecord read_record(const std::string& name, LogIndex index) {
-    const Bytes encoded = archive_.read_range(name, 0, max_segment_manifest_bytes);
+    const Bytes encoded =
+        read_encoded_manifest([&](size_t max_bytes) { return archive_.read_range(name, 0, max_bytes); });
     const SegmentRecord record{
         .range = parse_segment_manifest(encoded).range,
         .manifest = {0, static_cast<uint32_t>(encoded.size()), compute_sha256({encoded})},
@@ -385,7 +383,7 @@ void SegmentRebuild::add_frames(std::span<const SharedFrame> frames) {
     if (is_complete()) return;
     const FrameHeader& header = frame->header;
     if (header.get_last_id().index > last_index_ ||
-        builder_->get_frame_bytes() + frame->encoded.size() > max_rebuilt_bytes) {
+        builder_->get_size().frame_bytes + frame->encoded.size() > max_rebuilt_bytes) {
       throw_error(ErrorCode::invalid_argument, "frame at index {} does not fit entries {} to {}",
                   header.first_index, get_next_index(), last_index_);
     }

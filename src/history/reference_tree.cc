@@ -16,8 +16,6 @@ constexpr uint64_t max_base_block_count = (key_value_mask + 1) / fanout;
 constexpr uint8_t table_format_version = 3;
 // With the default segment size, the top spans have 2^45 entries.
 constexpr unsigned max_level = 7;
-// Only references that were chosen for their hash can exceed this. Their table is then never built.
-constexpr size_t max_table_entry_count = 2 * fanout * max_segment_entry_count;
 // The layouts of 64 tables share a file.
 constexpr unsigned layout_file_shift = 6;
 
@@ -63,6 +61,7 @@ ReferenceTree::ReferenceTree(FileSystem& file_system, const std::filesystem::pat
                              const LogStore& log)
     : base_block_count_(
           std::clamp<uint64_t>(options.segment_entry_count >> block_level, 1, max_base_block_count)),
+      max_table_entry_count_(options.max_table_entry_count),
       segments_(segments),
       tables_(file_system, directory, compute_sha256({mac_key, get_format_id()}), options, log,
               layout_file_shift) {}
@@ -211,13 +210,19 @@ bool ReferenceTree::has_inputs(TableId id) const {
 }
 
 // The tables of a level are built in the order of their IDs. A span with an abandoned entry gets none, since
-// a copy of that entry can return.
+// a copy of that entry can return. Nor does an oversized span.
 std::optional<ReferenceTree::TableId> ReferenceTree::select_next_table() const {
-  const auto find_abandoned_range = [this](TableId id) {
-    return segments_.get_lost_ranges().find_abandoned_range(get_span_range(id.level, id.span));
+  const auto find_skipped_range = [this](TableId id) -> std::optional<IndexRange> {
+    const IndexRange range = get_span_range(id.level, id.span);
+    if (oversized_spans_.contains({id.level, id.span})) return range;
+    // A span that contains an oversized one lacks a child.
+    for (const auto& [level, span] : oversized_spans_) {
+      if (level < id.level && range.contains_index(get_span_range(level, span).first_index)) return range;
+    }
+    return segments_.get_lost_ranges().find_abandoned_range(range);
   };
   for (const IndexRange range : tables_.get_damaged_ranges()) {
-    if (const TableId id = TableId::from_index(range.first_index); !find_abandoned_range(id)) return id;
+    if (const TableId id = TableId::from_index(range.first_index); !find_skipped_range(id)) return id;
   }
   const std::vector<IndexRange> gaps = tables_.get_catalog().get_gaps();
   const auto find_absent_table = [&](TableId first_id) {
@@ -226,7 +231,7 @@ std::optional<ReferenceTree::TableId> ReferenceTree::select_next_table() const {
   };
   for (unsigned level = 1; level <= max_level; ++level) {
     TableId id = find_absent_table({level});
-    while (const auto range = find_abandoned_range(id))
+    while (const auto range = find_skipped_range(id))
       id = find_absent_table({level, get_span_number(level, range->last_index) + 1});
     if (has_inputs(id)) return id;
   }
@@ -236,10 +241,13 @@ std::optional<ReferenceTree::TableId> ReferenceTree::select_next_table() const {
 bool ReferenceTree::build_next_table() {
   const std::optional<TableId> id = select_next_table();
   if (!id) return false;
+  std::vector<uint64_t> entries = id->level == 1 ? read_segment_entries(id->span) : read_child_entries(*id);
+  if (entries.size() > max_table_entry_count_) {
+    oversized_spans_.emplace(id->level, id->span);
+    return true;
+  }
   // Sorted, a table does not depend on this replica's segment boundaries, and replicas share its objects.
-  std::vector<uint64_t> entries =
-      sort_by_buckets(id->level == 1 ? read_segment_entries(id->span) : read_child_entries(*id),
-                      std::identity(), std::identity());
+  entries = sort_by_buckets(std::move(entries), std::identity(), std::identity());
   entries.erase(std::unique(entries.begin(), entries.end()), entries.end());
   if (entries.empty()) entries.push_back(0);  // Archives store no empty object. No reference has this key.
   EncodedSegment table{{.range = {id->to_index(), id->to_index()}}};
@@ -253,7 +261,8 @@ std::vector<uint64_t> ReferenceTree::read_segment_entries(uint64_t span) {
   const uint64_t block_count = get_span_block_count(1);
   std::vector<uint64_t> entries;
   entries.reserve(range.get_entry_count());
-  for (LogIndex index = range.first_index; index <= range.last_index;) {
+  for (LogIndex index = range.first_index;
+       index <= range.last_index && entries.size() <= max_table_entry_count_;) {
     const auto record = segments_.get_catalog().find_record_from(index);
     if (!record || !record->range.contains_index(index)) {
       throw_error(ErrorCode::unavailable, "entry {} is not sealed", index);
@@ -285,10 +294,7 @@ std::vector<uint64_t> ReferenceTree::read_child_entries(TableId id) {
       if ((entry & ~suffix_mask) != min_entry) continue;
       entries.push_back((entry & ~child_mask) << fanout_bit_count | (first_block + (entry & child_mask)));
     }
-    if (entries.size() > max_table_entry_count) {
-      throw_error(ErrorCode::overloaded, "reference table {} exceeds {} entries", id.to_index(),
-                  max_table_entry_count);
-    }
+    if (entries.size() > max_table_entry_count_) break;
   }
   return entries;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <climits>
+#include <set>
 
 #include "history/segment_store.h"
 
@@ -77,12 +78,17 @@ class ReferenceTree {
   bool visit_span(unsigned level, uint64_t span, IndexRange range, const Search& search);
   bool has_inputs(TableId id) const;
   std::optional<TableId> select_next_table() const;
+  // Both stop early once the result exceeds max_table_entry_count_.
   std::vector<uint64_t> read_segment_entries(uint64_t span);
   std::vector<uint64_t> read_child_entries(TableId id);
 
   const uint64_t base_block_count_;  // Of a span of level 0.
+  const size_t max_table_entry_count_;
   SegmentStore& segments_;
   SegmentStore tables_;
+  // The level and number of each span whose table would exceed max_table_entry_count_. Only markers, or
+  // references that were chosen for their hash, cause that. A search then uses the span's children.
+  std::set<std::pair<unsigned, uint64_t>> oversized_spans_;
 };
 
 }  // namespace lemark

@@ -22,6 +22,12 @@ MerkleFrontier get_block_frontier(MerkleFrontier frontier) {
   return frontier;
 }
 
+// Replicas of release 1.2.0 seal earlier frames too, and must get the same key table.
+std::span<const EntryPayment> get_indexed_payments(const CommittedFrame& committed) {
+  if (!committed.payments || committed.frame->version < format_version_4) return {};
+  return *committed.payments;
+}
+
 }  // namespace
 
 CommittedFrame make_committed_frame(SharedFrame frame, std::shared_ptr<const LeafList> leaves,
@@ -36,9 +42,17 @@ CommittedFrame make_committed_frame(SharedFrame frame, std::shared_ptr<const Lea
   return committed;
 }
 
-bool is_segment_end(const HistoryOptions& options, const Frame& frame, uint64_t frame_bytes) {
+// The keys of a key import are not counted, since segment_bytes bounds them: no frame compresses that entry.
+void SegmentSize::add_frame(const CommittedFrame& committed) {
+  frame_bytes += committed.frame->encoded.size();
+  for (const EntryPayment& payment : get_indexed_payments(committed))
+    payment_key_count += payment.identity.fingerprints.size() + (payment.identity.message_key != 0 ? 1 : 0);
+}
+
+bool is_segment_end(const HistoryOptions& options, const Frame& frame, SegmentSize size) {
   const LogIndex end_index = frame.header.first_index + frame.header.entry_count;
-  return frame_bytes >= options.segment_bytes ||
+  return size.frame_bytes >= options.segment_bytes ||
+         size.payment_key_count >= options.segment_payment_key_count ||
          end_index / options.segment_entry_count != frame.header.first_index / options.segment_entry_count;
 }
 
@@ -138,9 +152,7 @@ SegmentBuilder::SegmentBuilder(const MerkleFrontier& start)
 void SegmentBuilder::append_frame(const CommittedFrame& committed) {
   const Frame& frame = *committed.frame;
   const LeafList& leaves = *committed.leaves;
-  // Replicas of release 1.2.0 seal earlier frames too, and must get the same key table.
-  std::span<const EntryPayment> payments;
-  if (committed.payments && frame.version >= format_version_4) payments = *committed.payments;
+  std::span<const EntryPayment> payments = get_indexed_payments(committed);
   const std::lock_guard lock(mutex_);
   LEMARK_CHECK(
       frame.header.first_index == end_frontier_.tree_size && leaves.size() == frame.header.entry_count,
@@ -158,7 +170,7 @@ void SegmentBuilder::append_frame(const CommittedFrame& committed) {
   for (const Digest& root : committed.block_roots) block_tree_.append_leaf_hash(root);
   end_frontier_ = committed.end_frontier;
   append_to_chunks(frame, chunks_);
-  frame_bytes_ += frame.encoded.size();
+  size_.add_frame(committed);
 }
 
 void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf, FormatVersion version) {
@@ -299,9 +311,9 @@ TimeRange SegmentBuilder::get_created_at_range() const {
   return created_at_;
 }
 
-uint64_t SegmentBuilder::get_frame_bytes() const {
+SegmentSize SegmentBuilder::get_size() const {
   const std::lock_guard lock(mutex_);
-  return frame_bytes_;
+  return size_;
 }
 
 MerkleFrontier SegmentBuilder::get_end_frontier() const {

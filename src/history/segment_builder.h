@@ -25,8 +25,15 @@ struct CommittedFrame {
 CommittedFrame make_committed_frame(SharedFrame frame, std::shared_ptr<const LeafList> leaves,
                                     const MerkleTree& tree);
 
-// True if a segment ends with `frame`. `frame_bytes` is the size of its frames, including `frame`.
-bool is_segment_end(const HistoryOptions& options, const Frame& frame, uint64_t frame_bytes);
+struct SegmentSize {
+  uint64_t frame_bytes = 0;
+  uint64_t payment_key_count = 0;
+
+  void add_frame(const CommittedFrame& committed);
+};
+
+// True if a segment ends with `frame`. `size` includes `frame`.
+bool is_segment_end(const HistoryOptions& options, const Frame& frame, SegmentSize size);
 
 // Adds the next frame of a segment to its `chunks`, whose encoding gives the digest of the frames object.
 void append_to_chunks(const Frame& frame, std::vector<FrameChunk>& chunks);
@@ -53,7 +60,7 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   LogIndex get_first_index() const { return first_index_; }
   IndexRange get_range() const;
   TimeRange get_created_at_range() const;
-  uint64_t get_frame_bytes() const;
+  SegmentSize get_size() const;
   MerkleFrontier get_end_frontier() const;
   // `certificate` bounds the reader of an unclosed segment, and must be for one of its tree sizes.
   // The reader takes frames from `log`.
@@ -82,7 +89,7 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   std::array<uint64_t, 256> recent_key_entries_{};
   std::array<uint64_t, 1024> recent_member_entries_{};
   std::vector<FrameChunk> chunks_;
-  uint64_t frame_bytes_ = 0;
+  SegmentSize size_;
   TimeRange created_at_;
   std::shared_ptr<const CommitCertificate> closing_certificate_;
   std::vector<TreeNode> closing_nodes_;  // Sorted. They cover the certified leaves after the segment.

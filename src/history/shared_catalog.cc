@@ -111,7 +111,11 @@ std::optional<CatalogExtension> SharedCatalog::build_extension(const CatalogRoot
     const auto record = find_archived_record(tree.get_store(), index);
     if (!record) break;
     if (std::exchange(index, record->range.first_index) != record->range.first_index) continue;
-    if (tree.get_last_covered_index(*record) <= last_index) extension.tables.push_back(*record);
+    // Release 1.3.0 has built tables beyond the limit, which other replicas may lack.
+    const bool is_oversized =
+        record->stored_bytes / sizeof(uint64_t) > history_.get_options().max_table_entry_count;
+    if (!is_oversized && tree.get_last_covered_index(*record) <= last_index)
+      extension.tables.push_back(*record);
     ++index;
   }
   if (extension.segments.empty() && extension.tables.empty()) return std::nullopt;

@@ -42,6 +42,7 @@ UNSAFE_RESPONSES = {
     "prefix": (build_response(*HARMLESS_RULES, format_rule("<Prefix>a/0</Prefix>")), "may delete"),
     "tag": (build_response(format_rule(f"<Filter>{TAG}</Filter>")), "may delete"),
     "date": (build_response(format_rule("", DATED_EXPIRATION)), "may delete"),
+    "google": (build_response("<Rule><Action><Delete/></Action><Condition/></Rule>"), "may delete"),
     "denied": ((403, "AccessDenied"), "s3:GetLifecycleConfiguration"),
     "truncated": ((200, b"<LifecycleConfiguration><Rule>"), "no LifecycleConfiguration"),
 }
@@ -65,6 +66,15 @@ def test_later_rule_stops_evictions_until_it_is_removed(s3_mock, start_cluster, 
     wait_until_refused(cluster, expected_message)
     s3_mock.lifecycle_response = build_response(*HARMLESS_RULES)
     wait_until_evicted(cluster)
+
+
+@pytest.mark.parametrize("response", [(404, b""), (200, b"<ListBucketResult/>")], ids=["garage", "rclone"])
+def test_bucket_of_a_server_without_rules_gets_history(s3_mock, start_cluster, monkeypatch, response):
+    s3_mock.lifecycle_response = response
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=SMALL_HISTORY)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=7)
+    wait_until_evicted(cluster)
+    assert get_history_metric(cluster, "r0", "evicted_segments") > 0
 
 
 def test_expiration_rule_of_seaweedfs_stops_evictions(start_cluster, tmp_path, monkeypatch):

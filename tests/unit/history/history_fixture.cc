@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "common/codec.h"
 #include "testing/test_batch.h"
 #include "testing/test_genesis.h"
 
@@ -143,6 +144,29 @@ void TestReplica::remove_key_entries(const std::function<bool(uint64_t)>& is_rem
     store.add_segment(segment,
                       store.read_local_object(*record, &segment.manifest, ObjectKind::frames).content);
   }
+}
+
+void TestReplica::add_key_entries(uint64_t position, size_t count, size_t min_bucket_count) {
+  SegmentStore& store = history->get_store();
+  const SegmentRecord record = store.get_catalog().find_record_at(position).value();
+  EncodedSegment segment{store.read_manifest(record),
+                         store.read_local_object(record, nullptr, ObjectKind::index).content};
+  std::vector<uint64_t> entries = store.read_key_entries(record, segment.manifest, 0, UINT64_MAX);
+  for (size_t number = 0; number < count; ++number)
+    entries.push_back(compute_reference_key("bank03", std::to_string(number)));
+  const size_t bucket_count = std::bit_ceil(std::max(min_bucket_count, entries.size() / 1024 + 1));
+  std::ranges::sort(entries);
+  Bytes& object = segment.index_object;
+  object.resize(segment.manifest.buckets.front().offset);
+  std::vector<size_t> offsets;
+  for (const uint64_t entry : entries) {
+    offsets.resize(get_bucket_index(entry, bucket_count) + 1, object.size());
+    ByteWriter(object).write_fields(entry);
+  }
+  offsets.resize(bucket_count + 1, object.size());
+  segment.manifest.buckets = make_extents(object, offsets);
+  segment.manifest.index_object = make_extent(object, 0, object.size());
+  store.add_segment(segment, store.read_local_object(record, &segment.manifest, ObjectKind::frames).content);
 }
 
 void TestReplica::remove_member_index() {

@@ -38,6 +38,9 @@ struct TestReplica {
   void seal_segments();
   // Rewrites every local segment without the key table entries for which `is_removed` is true.
   void remove_key_entries(const std::function<bool(uint64_t)>& is_removed);
+  // Rewrites the local segment at `position` with `count` further entries in its key table, and with empty
+  // buckets up to `min_bucket_count`.
+  void add_key_entries(uint64_t position, size_t count, size_t min_bucket_count = 0);
   // Gives every local segment the format of release 1.0.0.
   void remove_member_index();
   // Runs archiver steps until one makes no progress, removes log segments, and returns the last error.

@@ -123,6 +123,22 @@ const PaymentChain& get_payment_chain() {
   return chain;
 }
 
+TEST(PaymentSegmentTest, SegmentEndsAtItsKeyCountAlsoInARebuildFromTheLog) {
+  SimulatedFileSystem file_system(1);
+  TestReplica replica(file_system, get_payment_chain(), max_segment_entry_count);
+  replica.options.segment_payment_key_count = 4000;
+  replica.restart();
+  replica.commit_from(1);
+  replica.seal_segments();
+  const uint64_t segment_count = replica.get_totals().segment_count;
+  ASSERT_GT(segment_count, 10);
+  const auto last_record = replica.history->get_store().get_catalog().find_record_at(segment_count - 1);
+
+  const auto source = make_log_source(*replica.history, *replica.log, replica.options);
+  EXPECT_EQ(source->find_segment_start({1, last_record->range.last_index}).tree_size,
+            last_record->range.first_index);
+}
+
 // The parameter is segment_entry_count: 64 gives two levels of tables, and 4096 gives many buckets.
 class PaymentFinderTest : public testing::TestWithParam<uint64_t> {
  protected:

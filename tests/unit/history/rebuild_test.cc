@@ -83,6 +83,15 @@ TEST_F(RebuildTest, BackfillsFromAnArchiveAlone) {
   replica_.expect_complete_history();
 }
 
+// Release 1.3.0 gave a segment of many markers this many buckets.
+TEST_F(RebuildTest, BackfillsFromASegmentWhoseManifestHasOver4MiB) {
+  peer_.add_key_entries(0, 0, size_t{1} << 17);
+  ASSERT_GT(peer_.history->get_store().get_catalog().find_record_at(0)->manifest.size, 4 << 20);
+  EXPECT_EQ(peer_.archive_segments(0), "");
+  replica_.rebuild_range(*make_archive_source(*replica_.history, *replica_.options.archives[1], 0), gap_);
+  replica_.expect_complete_history();
+}
+
 TEST_F(RebuildTest, RebuildsADeletedHistoryDirectoryFromTheLog) {
   const uint64_t segment_count = peer_.get_totals().segment_count;
   file_system_.remove_directory("/peer/history");

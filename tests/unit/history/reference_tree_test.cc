@@ -52,6 +52,17 @@ TEST_F(ReferenceTreeTest, NarrowsASearchToOneBlockAlsoFromArchives) {
   replica_.expect_complete_history(331);
 }
 
+TEST_F(ReferenceTreeTest, SpanWithTooManyKeysIsSearchedWithoutTablesAndDelaysNoOther) {
+  replica_.options.max_table_entry_count = 2000;
+  replica_.restart();
+  replica_.commit_from(1);
+  replica_.add_key_entries(0, 4000);
+  EXPECT_EQ(replica_.archive_segments(0), "");
+  // The first span of level 1 has no table, nor has its parent.
+  EXPECT_THAT(find_ranges("absent"), testing::ElementsAre(IndexRange{1, 1023}));
+  replica_.expect_complete_history(331);
+}
+
 TEST_F(ReferenceTreeTest, SearchByDateReadsAtMostTwoTablesAndOneSegment) {
   const auto counts = count_archive_reads(replica_);
   replica_.restart();
