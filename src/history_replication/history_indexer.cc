@@ -135,11 +135,11 @@ void HistoryIndexer::run_archiver() {
   // A restart replays the log from the certified snapshot.
   const LogIndex limit = snapshotter_.get_certified_index() + 1;
   LogStore& log = log_writer_.get_store();
+  const uint64_t required_bytes = log_writer_.get_required_bytes();
   maintenance_.set_certified_root(get_certified_root_());
   runtime_.submit_job(JobQueue::archive, [=, this, &file_system, &log]() -> Completion {
     const ReplicaOptions& options = runtime_.options;
-    const bool is_disk_low =
-        file_system.get_available_bytes(options.data_directory) / 2 < options.min_available_disk_bytes;
+    const bool is_disk_low = file_system.get_available_bytes(options.data_directory) / 2 < required_bytes;
     ArchiverStep step = is_scrub ? maintenance_.scrub_segment() : maintenance_.run_step(is_disk_low);
     const std::string removal_error = describe_failure(
         [&] { log.remove_files_below(std::min(limit, maintenance_.get_first_resident_index())); });

@@ -1,6 +1,6 @@
 #include "io/file_system.h"
 
-#include "common/error.h"
+#include "io/no_space_error.h"
 
 namespace lemark {
 
@@ -25,7 +25,13 @@ void replace_file(FileSystem& file_system, const std::filesystem::path& path, By
                   OpenMode mode) {
   const std::filesystem::path temporary_path = path.string() + ".tmp";
   const auto file = file_system.open_file(temporary_path, mode);
-  file->write_content(content);
+  try {
+    file->write_content(content);
+  } catch (const NoSpaceError&) {
+    // The written part would keep the volume full.
+    describe_failure([&] { file->truncate_to(0); });
+    throw;
+  }
   file->sync_data();
   publish_file(file_system, temporary_path, path);
 }

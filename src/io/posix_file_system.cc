@@ -9,6 +9,7 @@
 #include "common/codec.h"
 #include "common/file.h"
 #include "io/file_system.h"
+#include "io/no_space_error.h"
 #include "io/unreadable_blocks.h"
 
 namespace lemark {
@@ -17,11 +18,15 @@ namespace {
 using std::filesystem::path;
 
 constexpr size_t direct_block_bytes = size_t{512} << 10;
+constexpr std::string_view sync_operation = "sync";
 
 void throw_if_failed(std::error_code code, std::string_view operation, const path& target) {
   if (!code) return;
-  throw_error(code == std::errc::no_such_file_or_directory ? ErrorCode::not_found : ErrorCode::io_failure,
-              "cannot {} {}: {}", operation, target.string(), code.message());
+  const std::string message = fmt::format("cannot {} {}: {}", operation, target.string(), code.message());
+  // A failed sync may have dropped the pages that it could not write.
+  if (is_no_space_code(code.value()) && operation != sync_operation) throw NoSpaceError(target, message);
+  throw Error(code == std::errc::no_such_file_or_directory ? ErrorCode::not_found : ErrorCode::io_failure,
+              message);
 }
 
 // Repeats `system_call` after EINTR, and throws on any other error.
@@ -93,11 +98,11 @@ class PosixFile final : public File {
   }
 
   void sync_data() override {
-    run_system_call("sync", path_, [&] { return ::fdatasync(descriptor_); });
+    run_system_call(sync_operation, path_, [&] { return ::fdatasync(descriptor_); });
   }
 
   void sync_metadata() {
-    run_system_call("sync", path_, [&] { return ::fsync(descriptor_); });
+    run_system_call(sync_operation, path_, [&] { return ::fsync(descriptor_); });
   }
 
   uint64_t get_size() const override { return read_attributes().stx_size; }

@@ -19,6 +19,13 @@ void StorageMonitor::handle_message(const Cause& cause, const StorageNotice& mes
       message, runtime_.get_time() + runtime_.options.election_timeout * timeouts::notice_lifetime};
 }
 
+void StorageMonitor::handle_message(const Cause& cause, const SignerNotice& message) {
+  unconfirmed_expiry_times_.at(cause.sender) =
+      message.is_unconfirmed
+          ? runtime_.get_time() + runtime_.options.election_timeout * timeouts::notice_lifetime
+          : Duration{};
+}
+
 StorageNotice StorageMonitor::get_notice(ReplicaId replica) const {
   if (replica == runtime_.get_self()) return own_notice_;
   const ReceivedNotice& received = notices_.at(replica);
@@ -57,8 +64,26 @@ void StorageMonitor::update_own_notice() {
   messenger_.broadcast_message(notice);
 }
 
+void StorageMonitor::send_signer_notice() {
+  const bool is_unconfirmed = consensus_.is_signer_unconfirmed();
+  const bool has_changed = std::exchange(was_unconfirmed_, is_unconfirmed) != is_unconfirmed;
+  if (!has_changed && (!is_unconfirmed || runtime_.get_time() < next_signer_notice_time_)) return;
+  next_signer_notice_time_ = runtime_.get_time() + runtime_.options.election_timeout / 2;
+  messenger_.broadcast_message(SignerNotice{is_unconfirmed});
+}
+
+ReplicaSet StorageMonitor::get_unconfirmed_replicas() const {
+  ReplicaSet replicas = consensus_.is_signer_unconfirmed() ? to_replica_set(runtime_.get_self()) : 0;
+  const Duration now = runtime_.get_time();
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (now < unconfirmed_expiry_times_[replica]) replicas |= to_replica_set(replica);
+  }
+  return replicas;
+}
+
 void StorageMonitor::update_status() {
   status_ = {};
+  const ReplicaSet unconfirmed = get_unconfirmed_replicas();
   // A voter that cannot co-sign new transfers is the last to count toward a quorum.
   std::vector<std::tuple<bool, uint32_t, ReplicaId>> voters;
   ReplicaSet full_voters = 0;
@@ -71,11 +96,11 @@ void StorageMonitor::update_status() {
     status_.is_vote_pending = status_.is_vote_pending || notice.is_saving_vote;
   }
   if (!consensus_.has_quorum(full_voters | other_voters)) return;
-  if (!consensus_.has_quorum(other_voters)) status_.needed_full_voters = full_voters;
+  if (!consensus_.has_quorum(other_voters, unconfirmed)) status_.needed_full_voters = full_voters;
   std::ranges::sort(voters);
   ReplicaSet quorum = 0;
   for (const auto& [is_impaired, milliseconds, replica] : voters) {
-    if (consensus_.has_quorum(quorum)) break;
+    if (consensus_.has_quorum(quorum, unconfirmed)) break;
     quorum |= to_replica_set(replica);
     status_.quorum_sync_duration =
         std::max<Duration>(status_.quorum_sync_duration, std::chrono::milliseconds(milliseconds));
@@ -85,6 +110,7 @@ void StorageMonitor::update_status() {
 void StorageMonitor::handle_tick() {
   sample_sync_duration();
   update_own_notice();
+  send_signer_notice();
   update_status();
 }
 

@@ -24,6 +24,7 @@ class StorageMonitor : public Component {
   bool is_backfilling(ReplicaId learner) const { return get_notice(learner).is_backfilling; }
 
   void handle_message(const Cause& cause, const StorageNotice& message);
+  void handle_message(const Cause& cause, const SignerNotice& message);
   void handle_tick() override;
 
  private:
@@ -35,6 +36,8 @@ class StorageMonitor : public Component {
   StorageNotice get_notice(ReplicaId replica) const;
   void sample_sync_duration();
   void update_own_notice();
+  void send_signer_notice();
+  ReplicaSet get_unconfirmed_replicas() const;
   void update_status();
 
   StorageStatus& status_;
@@ -46,6 +49,9 @@ class StorageMonitor : public Component {
   std::array<ReceivedNotice, max_replica_count> notices_{};
   StorageNotice own_notice_;
   Duration next_notice_time_{};
+  std::array<Duration, max_replica_count> unconfirmed_expiry_times_{};
+  bool was_unconfirmed_ = false;  // As of the last SignerNotice.
+  Duration next_signer_notice_time_{};
   Duration sync_duration_{};  // The longest since the last expiry, rounded up.
   Duration sync_expiry_time_{};
   EntryId sampled_mark_;

@@ -71,7 +71,7 @@ void ConfigurationExchange::make_progress() {
   // Replacing a file can take seconds on a busy disk. On the signer queue it would delay every co-signature.
   runtime_.submit_job(
       JobQueue::maintenance,
-      [this, &file_system = runtime_.environment.get_file_system(),
+      [this, &file_system = runtime_.environment.get_waiting_file_system(WritePriority::essential),
        history = configurations_.get_configurations(),
        is_removed = !configurations_.has_replica(runtime_.get_self()), saved_number]() -> Completion {
         save_configurations(file_system, runtime_.options.signer_directory, *history, saved_number);

@@ -40,11 +40,12 @@ void ForkMonitor::set_proof(const ForkProof& proof) {
 void ForkMonitor::adopt_proof(const ForkProof& proof) {
   if (proof_) return;
   set_proof(proof);
-  runtime_.submit_job(JobQueue::signer, [&file_system = runtime_.environment.get_file_system(),
-                                         path = get_proof_path(), content = encode_fields(proof)] {
-    replace_file(file_system, path, content);
-    return Completion();
-  });
+  runtime_.submit_job(JobQueue::signer,
+                      [&file_system = runtime_.environment.get_waiting_file_system(WritePriority::essential),
+                       path = get_proof_path(), content = encode_fields(proof)] {
+                        replace_file(file_system, path, content);
+                        return Completion();
+                      });
 }
 
 void ForkMonitor::try_adopt_proof(const std::optional<ForkProof>& proof) {

@@ -72,7 +72,8 @@ TraceRecorder::TraceRecorder(const TraceRecorderOptions& options, const SigningK
                .anchor_path = options.anchor_path,
                .replica = options.replica,
                .backups = std::exchange(options_.backups, {}),
-               .vote_without_backup = options.vote_without_backup},
+               .vote_without_backup = options.vote_without_backup,
+               .disk_space = options.disk_space},
               key),
       checked_sink_(options.replica, writer_) {}
 

@@ -46,6 +46,7 @@ struct TraceRecorderOptions {
   // As in TraceWriterOptions.
   std::optional<std::vector<Bytes>> backups;
   std::optional<SavedVote> vote_without_backup;
+  DiskSpace* disk_space = nullptr;
 };
 
 // The sink of a replica process: trace files, the check, and a file that keeps a halted replica halted.
@@ -67,6 +68,7 @@ class TraceRecorder : public TraceSink {
   }
   PendingBackup prepare_backup() override { return writer_.prepare_backup(); }
   std::function<void()> prepare_sync() override { return writer_.prepare_sync(); }
+  void wait_for_writes() { writer_.wait_for_writes(); }
   void close_trace() { writer_.close_trace(); }
 
  private:

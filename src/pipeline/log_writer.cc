@@ -23,14 +23,28 @@ LogWriter::LogWriter(Runtime& runtime, DiskStatus& status, const Consensus& cons
       status_(status),
       consensus_(consensus),
       log_(log),
-      store_(runtime_.environment.get_file_system(), runtime_.options.data_directory / "log",
+      store_(runtime_.environment.get_waiting_file_system(WritePriority::essential),
+             runtime_.options.data_directory / "log",
              stagger_file_size(runtime_.options.log, runtime_.options.id)),
       available_bytes_(read_available_bytes()) {
   publish_space();
 }
 
 void LogWriter::publish_space() {
-  status_ = {.has_space_for_writes = has_space_for_writes(), .has_space_for_frames = has_space_for_frames()};
+  space_ = runtime_.environment.get_space_status();
+  status_ = {.has_space_for_writes = has_space_for_writes(),
+             .has_space_for_frames = has_space_for_frames(),
+             .log_stall_duration = get_stall_duration()};
+}
+
+// A snapshot must leave the half of the reserve in which followers still store frames.
+uint64_t LogWriter::get_required_bytes() const {
+  const uint64_t min_bytes = runtime_.options.min_available_disk_bytes;
+  return std::max(min_bytes, min_bytes / 2 + runtime_.status.snapshots.expected_bytes);
+}
+
+std::string_view LogWriter::get_full_directory_name() const {
+  return available_bytes_ < get_required_bytes() && !space_.is_waiting ? "data" : space_.directory_name;
 }
 
 uint64_t LogWriter::read_available_bytes() const {
@@ -60,8 +74,7 @@ bool LogWriter::has_capacity() const { return queued_bytes_ + running_bytes_ < m
 
 bool LogWriter::can_store_frame(const Frame& frame) const {
   const uint64_t byte_count = queued_bytes_ + running_bytes_ + frame.encoded.size() + min_spare_bytes;
-  return byte_count <= preallocated_bytes_ ||
-         byte_count + runtime_.options.log.segment_bytes <= available_bytes_;
+  return byte_count <= std::max(preallocated_bytes_, available_bytes_ + space_.reserved_bytes);
 }
 
 Duration LogWriter::get_stall_duration() const {
@@ -69,7 +82,7 @@ Duration LogWriter::get_stall_duration() const {
 }
 
 void LogWriter::handle_tick() {
-  status_.log_stall_duration = get_stall_duration();
+  publish_space();
   if (is_running_ || runtime_.get_time() - job_start_time_ < runtime_.options.heartbeat_interval) return;
   if (certificate_) {
     needs_sync_ = true;

@@ -35,10 +35,15 @@ class LogWriter : public Component {
   // How long the running job has taken so far.
   Duration get_stall_duration() const;
   // A leader refuses writes well before a follower stops storing them.
-  bool has_space_for_writes() const { return available_bytes_ >= runtime_.options.min_available_disk_bytes; }
+  bool has_space_for_writes() const { return get_full_directory_name().empty(); }
   bool has_space_for_frames() const {
-    return available_bytes_ >= runtime_.options.min_available_disk_bytes / 2;
+    return available_bytes_ >= runtime_.options.min_available_disk_bytes / 2 && !space_.is_full;
   }
+  bool is_waiting_for_space() const { return space_.is_waiting; }
+  // Returns "data", "trace" or "signer" while that directory's disk makes the replica refuse writes.
+  std::string_view get_full_directory_name() const;
+  // The free space of the data directory below which writes are refused.
+  uint64_t get_required_bytes() const;
 
   // Whether writing `frame` would succeed, in the reserve or in the preallocated rest of the log segment.
   bool can_store_frame(const Frame& frame) const;
@@ -48,7 +53,6 @@ class LogWriter : public Component {
 
  private:
   uint64_t read_available_bytes() const;
-  // Requires that no job is running.
   void publish_space();
   void start_job();
 
@@ -71,6 +75,7 @@ class LogWriter : public Component {
   Duration job_start_time_{};
   uint64_t available_bytes_;
   uint64_t preallocated_bytes_ = 0;
+  SpaceStatus space_;
 };
 
 }  // namespace lemark

@@ -25,8 +25,8 @@ DurableSigner::DurableSigner(Runtime& runtime, Consensus& consensus, const Confi
       configurations_(configurations),
       messenger_(messenger),
       leader_monitor_(leader_monitor),
-      signer_(runtime_.environment.get_file_system(), runtime_.options.signer_directory,
-              runtime_.environment.open_volatile_record()) {
+      signer_(runtime_.environment.get_waiting_file_system(WritePriority::essential),
+              runtime_.options.signer_directory, runtime_.environment.open_volatile_record()) {
   const auto configuration = configurations_.get_latest();
   const ReplicaRecord* record = configuration->find_replica(runtime_.get_self());
   if (record->public_key != signer_.get_key().get_public_key()) {
@@ -106,11 +106,12 @@ void DurableSigner::check_freshness(const CommitCertificate& certificate, Replic
 
 void DurableSigner::erase_key() {
   spdlog::warn("governors have removed this replica; erasing its key");
-  runtime_.submit_job(JobQueue::signer, [&file_system = runtime_.environment.get_file_system(),
-                                         directory = runtime_.options.signer_directory] {
-    Signer::erase_key(file_system, directory);
-    return Completion();
-  });
+  runtime_.submit_job(JobQueue::signer,
+                      [&file_system = runtime_.environment.get_waiting_file_system(WritePriority::essential),
+                       directory = runtime_.options.signer_directory] {
+                        Signer::erase_key(file_system, directory);
+                        return Completion();
+                      });
 }
 
 void DurableSigner::find_nonce(const Frame& frame, const Cause& cause) {

@@ -207,7 +207,9 @@ bool Leadership::has_disk_space() const {
       get_responsive_followers(runtime_.options.election_timeout * timeouts::check_quorum) |
       to_replica_set(runtime_.get_self());
   if (consensus_.has_quorum(responsive_replicas)) replicas &= responsive_replicas;
-  return runtime_.status.disk.has_space_for_writes && consensus_.has_quorum(replicas);
+  // The last condition also covers the larger quorums of unconfirmed replicas.
+  return runtime_.status.disk.has_space_for_writes && consensus_.has_quorum(replicas) &&
+         runtime_.status.storage.needed_full_voters == 0;
 }
 
 void Leadership::send_heartbeats() {

@@ -7,7 +7,10 @@ namespace {
 constexpr uint64_t max_healthy_lag_factor = 2;
 constexpr Duration max_healthy_read_duration = std::chrono::seconds(2);
 constexpr Duration max_healthy_sync_duration = std::chrono::seconds(3);
-constexpr const char* full_disk_problem = "the data directory's disk is nearly full";
+
+std::string describe_full_disk(const LogWriter& log_writer) {
+  return fmt::format("the {} directory's disk is nearly full", log_writer.get_full_directory_name());
+}
 
 std::string describe_quorum_disks(const StorageStatus& storage) {
   std::string names;
@@ -29,13 +32,14 @@ std::string describe_write_problem(const ReplicaComponents& components) {
         "ledger time is {} s ahead of this replica's clock, by which new transfers expire",
         Duration(std::max(components.ledger.get_time(), horizon) - wall_time) / std::chrono::seconds(1));
   }
-  if (!components.log_writer.has_space_for_writes()) return full_disk_problem;
+  if (!components.log_writer.has_space_for_writes()) return describe_full_disk(components.log_writer);
   return "";
 }
 
 static std::string describe_replication_problem(const ReplicaComponents& components) {
   const Consensus& consensus = components.consensus;
   if (const auto& proof = components.fork_monitor.get_proof()) return describe_fork(*proof);
+  if (components.log_writer.is_waiting_for_space()) return describe_full_disk(components.log_writer);
   // This comes early, since a hung read also causes several of the problems below.
   if (components.history_queries.is_blocked_by_hung_read() ||
       components.runtime.environment.get_read_stall_duration() > max_healthy_read_duration) {
@@ -80,7 +84,7 @@ static std::string describe_replication_problem(const ReplicaComponents& compone
         format_replica_name(consensus.get_self()));
   }
   // Such a replica stores no transfer, which causes the problems below.
-  if (!components.log_writer.has_space_for_frames()) return full_disk_problem;
+  if (!components.log_writer.has_space_for_frames()) return describe_full_disk(components.log_writer);
   if (components.leader_monitor.get_leader() == no_replica) return "no leader is known";
   if (components.status.log.is_outdated(consensus.get_last_id())) {
     return fmt::format(

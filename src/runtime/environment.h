@@ -7,6 +7,7 @@
 #include "common/parallel_loop.h"
 #include "common/types.h"
 #include "io/file_system.h"
+#include "io/space_status.h"
 #include "receipt/configuration.h"
 #include "receipt/format_version.h"
 #include "trace/event.h"
@@ -95,6 +96,10 @@ class Environment {
   // Unpredictable in lemarkd, and seeded in the simulator.
   virtual uint64_t draw_random_number() = 0;
   virtual FileSystem& get_file_system() = 0;
+  // The same files, for the jobs that cannot repeat a write: one that finds no space blocks until there is
+  // some.
+  virtual FileSystem& get_waiting_file_system(WritePriority /*priority*/) { return get_file_system(); }
+  virtual SpaceStatus get_space_status() { return {}; }
   // Durably makes every build that cannot read `version` refuse the replica's directories. Jobs may call it.
   virtual void record_format_version(FormatVersion /*version*/) {}
   // The file of the signer's VolatileRecord, or null.

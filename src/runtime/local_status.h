@@ -82,6 +82,7 @@ struct SnapshotBuildStatus {
   bool has_capacity = true;   // False while so many snapshots wait for the disk that no frame should execute.
   bool is_repairing = false;  // A run of the duplicate window is damaged, so the frames that need it wait.
   Duration repair_duration{};
+  uint64_t expected_bytes = 0;  // An estimate of what the next builds write before they free anything.
 };
 
 // Written by SnapshotFetcher.

@@ -34,6 +34,7 @@ struct CallerUsage {
   std::atomic<size_t> feed_stream_count = 0;
   std::atomic<uint8_t> next_stream_number = 0;
   std::atomic<size_t> active_call_count = 0;
+  std::atomic<size_t> pending_response_bytes = 0;  // See ResponseCharge.
   http2::RateLimiter rate_limiter;
   WorkerPool::FairShare worker_share;
 };

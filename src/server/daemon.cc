@@ -38,9 +38,34 @@ std::optional<SavedVote> load_vote_without_mark(const ServerConfig& config, cons
   return SavedVote{state->term, state->vote};
 }
 
+// A write that waits for space must not keep the process from stopping. Ending it then equals a kill.
+class WritePause {
+ public:
+  void begin_stop() { stop_deadline_ = SteadyClock::now() + 2 * shutdown_timeout; }
+
+  void pause_write() const {
+    // The main thread writes during the start, when no other one receives the signals.
+    if (std::this_thread::get_id() != main_thread_id_) {
+      std::this_thread::sleep_for(sample_interval);
+    } else if (wait_for_stop_signal(sample_interval)) {
+      exit_while_waiting();
+    }
+    if (SteadyClock::now() > stop_deadline_.load()) exit_while_waiting();
+  }
+
+ private:
+  [[noreturn]] static void exit_while_waiting() {
+    spdlog::warn("stopped while a write waited for disk space");
+    exit_process(0);
+  }
+
+  const std::thread::id main_thread_id_ = std::this_thread::get_id();
+  std::atomic<SteadyClock::time_point> stop_deadline_ = SteadyClock::time_point::max();
+};
+
 class Daemon {
  public:
-  Daemon(const ServerConfig& config, const SigningKey& key)
+  Daemon(const ServerConfig& config, const SigningKey& key, DiskSpace& disk_space)
       : config_(config),
         certificate_(config, key),
         trace_recorder_(
@@ -48,10 +73,10 @@ class Daemon {
              config.check_steps, config.sync_trace_before_send, [this] { flush_trace(); },
              StateFile::load_attachments(get_posix_file_system(), config.replica.signer_directory,
                                          key.get_public_key()),
-             load_vote_without_mark(config, key.get_public_key())},
+             load_vote_without_mark(config, key.get_public_key()), &disk_space},
             key),
         callers_(config.limits),
-        host_(config, key, trace_recorder_, callers_, metrics_),
+        host_(config, key, trace_recorder_, callers_, metrics_, disk_space),
         workers_("worker", config.worker_thread_count),
         port_probe_(config.client_listen_address, key),
         monitor_(context_, port_probe_),
@@ -67,7 +92,10 @@ class Daemon {
                              get_anchor_path(config_.replica.signer_directory),
                              config.validator_address,
                              [this] { return host_.get_configurations(); },
-                             {config.trace_retention_bytes, 2 * config.replica.min_available_disk_bytes}},
+                             {config.trace_retention_bytes, 2 * config.replica.min_available_disk_bytes},
+                             std::nullopt,
+                             &disk_space,
+                             [this] { trace_recorder_.wait_for_writes(); }},
         key);
   }
 
@@ -223,17 +251,23 @@ void run_daemon(const ServerConfig& config) {
     lock_directories(config);
     sync_directory_trees(
         {config.replica.signer_directory, config.replica.data_directory, config.trace_directory});
+    WritePause write_pause;
+    DiskSpace disk_space({config.replica.data_directory, config.trace_directory,
+                          config.replica.signer_directory, config.replica.min_available_disk_bytes,
+                          [&] { write_pause.pause_write(); }});
+    disk_space.start_monitoring();
     write_directory_identities(config, key.get_public_key());
     restrict_replica_directories(config);
     if (const auto error = rename_unreadable_trace_files(config.trace_directory,
                                                          get_anchor_path(config.replica.signer_directory)))
       spdlog::error("{}; the trace continues without that file, so its verdict becomes partial",
                     error->what());
-    Daemon daemon(config, key);
+    Daemon daemon(config, key, disk_space);
     // Threads use the daemon from here on, so the process must end without unwinding.
     run_or_exit([&] {
       daemon.start_serving();
       daemon.serve_until_signal();
+      write_pause.begin_stop();
       daemon.shut_down();
     });
     exit_process(0);

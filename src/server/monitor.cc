@@ -75,6 +75,8 @@ ReplicaStatus Monitor::get_status() const {
 std::string Monitor::get_stall_reason() const {
   const std::scoped_lock lock(mutex_);
   if (!request_time_ || std::chrono::steady_clock::now() - *request_time_ < stall_timeout) return "";
+  if (const SpaceStatus space = context_.host.get_space_status(); space.is_waiting)
+    return fmt::format("the replica thread waits for space on the {} directory's disk", space.directory_name);
   return fmt::format("the replica thread has not responded for {} s", stall_timeout.count());
 }
 

@@ -32,7 +32,7 @@ ThreadClass get_thread_class(JobQueue queue) {
 }  // namespace
 
 ReplicaHost::ReplicaHost(const ServerConfig& config, const SigningKey& key, TraceSink& trace_sink,
-                         CallerRegistry& callers, Metrics& metrics)
+                         CallerRegistry& callers, Metrics& metrics, DiskSpace& disk_space)
     : config_(config),
       public_key_(key.get_public_key()),
       trace_sink_(trace_sink),
@@ -40,6 +40,7 @@ ReplicaHost::ReplicaHost(const ServerConfig& config, const SigningKey& key, Trac
       metrics_(metrics),
       configuration_(std::make_shared<Configuration>(config.replica.genesis)),
       configurations_(std::make_shared<ConfigurationHistory>(*config.replica.configuration_history)),
+      disk_space_(disk_space),
       transport_(config.transport, config.replica.id, key, create_transport_handlers()) {
   for (const std::string_view name : queue_names) {
     const auto queue = static_cast<JobQueue>(queues_.size());

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "io/monitored_file_system.h"
+#include "io/waiting_file_system.h"
 #include "replica/replica.h"
 #include "server/callers.h"
 #include "server/message_coalescer.h"
@@ -21,7 +22,7 @@ class ReplicaHost : private Environment {
 
   // Listens for peers.
   ReplicaHost(const ServerConfig& config, const SigningKey& key, TraceSink& trace_sink,
-              CallerRegistry& callers, Metrics& metrics);
+              CallerRegistry& callers, Metrics& metrics, DiskSpace& disk_space);
 
   // Replays the log on the calling thread, and then starts the replica thread.
   void start_replica();
@@ -36,6 +37,7 @@ class ReplicaHost : private Environment {
   std::shared_ptr<const ConfigurationHistory> get_configurations() const;
   const PublicKey& get_public_key() const { return public_key_; }
   const PeerTransport& get_transport() const { return transport_; }
+  SpaceStatus get_space_status() override { return disk_space_.get_status(); }
   // These only on the replica thread.
   // Gives the CallerRegistry the frozen keys, and the replica's configuration, which apply_configuration does
   // only after the answers of the same event.
@@ -73,7 +75,12 @@ class ReplicaHost : private Environment {
   }
   uint64_t draw_random_number() override;
   FileSystem& get_file_system() override { return file_system_; }
-  void record_format_version(FormatVersion version) override { format_guard_.record_version(version); }
+  FileSystem& get_waiting_file_system(WritePriority priority) override {
+    return priority == WritePriority::deferrable ? deferrable_file_system_ : essential_file_system_;
+  }
+  void record_format_version(FormatVersion version) override {
+    disk_space_.run_write(WritePriority::essential, [&] { format_guard_.record_version(version); });
+  }
   std::shared_ptr<File> open_volatile_record() override;
   Duration get_read_stall_duration() override { return file_system_.get_read_stall_duration(); }
   Duration get_scheduling_delay() override { return scheduling_delay_.get_average(); }
@@ -98,6 +105,9 @@ class ReplicaHost : private Environment {
   std::shared_ptr<const Configuration> configuration_;
   std::shared_ptr<const ConfigurationHistory> configurations_;
   MonitoredFileSystem file_system_{get_posix_file_system()};
+  DiskSpace& disk_space_;
+  WaitingFileSystem essential_file_system_{file_system_, disk_space_, WritePriority::essential};
+  WaitingFileSystem deferrable_file_system_{file_system_, disk_space_, WritePriority::deferrable};
   TaskLoop loop_;
   std::atomic<bool> has_unauthenticated_message_ = false;  // At most one waits in loop_.
   SchedulingDelay scheduling_delay_;

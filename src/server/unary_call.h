@@ -2,6 +2,7 @@
 
 #include "rpc/conversions.h"
 #include "server/request_parsing.h"
+#include "server/response_charge.h"
 #include "server/response_check.h"
 #include "server/server_call.h"
 
@@ -28,8 +29,10 @@ class UnaryCallBase : public ServerCall {
  protected:
   // Sends an encoded response, or the status of an Error.
   void finish_call(const Result<std::string>& result);
-  // Thread-safe. Finishes the call with the result of `encode_response`, which runs on `thread`.
-  void post_response(ResponseThread thread, std::function<std::string()> encode_response);
+  // Thread-safe. Finishes the call with the result of `encode_response`, which runs on `thread`
+  // and owns `answer_bytes`. Drops it, and refuses the call, if too many responses to the party are waiting.
+  void post_response(ResponseThread thread, size_t answer_bytes,
+                     std::function<std::string()> encode_response);
 
  private:
   virtual void handle_request(ByteView request) = 0;
@@ -60,7 +63,11 @@ class UnaryCall final : public UnaryCallBase {
   template <typename Value, typename Builder>
   Callback<Value> create_callback(Builder build_response, ResponseThread thread = ResponseThread::rpc) {
     return [this, self = shared_from_this(), build_response, thread](Result<Value> result) {
-      post_response(thread, [this, build_response, result = std::move(result)]() mutable {
+      size_t answer_bytes = 0;
+      if constexpr (requires(const Value& value) { estimate_answer_bytes(value); }) {
+        if (const auto* value = std::get_if<Value>(&result)) answer_bytes = estimate_answer_bytes(*value);
+      }
+      post_response(thread, answer_bytes, [this, build_response, result = std::move(result)]() mutable {
         if (const auto* error = std::get_if<Error>(&result)) throw Error(*error);
         auto& value = std::get<Value>(result);
         const Response response = build_response(value);

@@ -24,6 +24,7 @@ struct PieceStore::State {
   const std::filesystem::path directory;
   std::atomic<bool> has_damaged_piece = false;
   std::atomic<uint64_t> write_count = 0;
+  std::atomic<uint64_t> written_bytes = 0;
 
   std::mutex mutex;  // Guards the rest.
   std::set<PieceId> damaged_pieces;
@@ -94,6 +95,7 @@ void PieceStore::write_piece(const PieceId& id, ByteView content) const {
       state.file_system.open_file(state.directory / temporary_name, OpenMode::create_or_truncate);
   file->write_content(content);
   file->sync_data();
+  state.written_bytes += content.size();
   state.file_system.rename_file(state.directory / temporary_name, get_path(id));
   state.change_damaged_pieces([&](std::set<PieceId>& damaged_pieces) {
     damaged_pieces.erase(id);
@@ -156,6 +158,8 @@ std::shared_ptr<const File> PieceStore::open_piece(const PieceId& id) const {
 }
 
 uint64_t PieceStore::get_write_count() const { return state_->write_count; }
+
+uint64_t PieceStore::get_written_bytes() const { return state_->written_bytes; }
 
 Bytes PieceStore::read_range(const PieceId& id, uint64_t offset, size_t size) const {
   try {

@@ -42,6 +42,7 @@ class PieceStore {
   // Throws Error(not_found) if the file is absent.
   std::shared_ptr<const File> open_piece(const PieceId& id) const;
   uint64_t get_write_count() const;
+  uint64_t get_written_bytes() const;
 
   // A damaged piece keeps its file until a peer's copy replaces it, so that a restart still finds a
   // complete snapshot.

@@ -14,6 +14,10 @@ constexpr uint64_t import_bytes_per_entry = 24;
 // Each queued build holds a reference table in memory, and each candidate its pieces on disk.
 constexpr size_t max_queued_build_count = 4;
 constexpr size_t max_candidate_count = 8;
+// Of an entry's reference record and permanent keys, before any merge.
+constexpr uint64_t stored_bytes_per_entry = 64;
+// The size of the largest build loses this fraction with each smaller one.
+constexpr uint64_t build_size_decay_divisor = 64;
 
 [[noreturn]] void throw_snapshot_mismatch(const SnapshotId& id) {
   throw MemoryCorruption(
@@ -48,7 +52,8 @@ Snapshotter::Snapshotter(Runtime& runtime, SnapshotBuildStatus& status, Ledger& 
       frame_log_(frame_log),
       proposer_(proposer),
       replay_check_(replay_check),
-      store_(runtime_.environment.get_file_system(), runtime_.options.data_directory / "snapshots"),
+      store_(runtime_.environment.get_waiting_file_system(WritePriority::deferrable),
+             runtime_.options.data_directory / "snapshots"),
       last_point_time_(runtime_.get_time()) {
   log_.add_observer(*this);
 }
@@ -159,8 +164,13 @@ void Snapshotter::start_build() {
   const Job run_removal = certified_ ? create_removal_job(store_, log_writer_) : Job();
   runtime_.submit_job(JobQueue::snapshot, [this, run_removal, input = build_queue_.front()]() -> Completion {
     if (run_removal) run_removal();
-    return [this, result = capture_error([&] { return store_.build_snapshot(input->log, input->delta); })] {
+    const uint64_t initial_bytes = store_.get_pieces().get_written_bytes();
+    auto result = capture_error([&] { return store_.build_snapshot(input->log, input->delta); });
+    return [this, result = std::move(result),
+            build_bytes = store_.get_pieces().get_written_bytes() - initial_bytes] {
       is_building_ = false;
+      max_build_bytes_ =
+          std::max(build_bytes, max_build_bytes_ - max_build_bytes_ / build_size_decay_divisor);
       if (const auto* error = std::get_if<Error>(&result)) {
         if (error->get_code() != ErrorCode::corrupt_data) throw *error;
         return;  // It runs again after the repair.
@@ -308,6 +318,8 @@ void Snapshotter::track_repair() {
 
 void Snapshotter::handle_tick() {
   track_repair();
+  // The next merge can be twice as large as any recent one.
+  status_.expected_bytes = std::max(2 * max_build_bytes_, weighted_entry_count_ * stored_bytes_per_entry);
   status_.repair_duration = repair_start_time_ ? runtime_.get_time() - *repair_start_time_ : Duration{};
   if (runtime_.get_time() >= next_signature_time_) send_signatures();
 }

@@ -129,6 +129,7 @@ class Snapshotter : public Component, public LogObserver {
   std::deque<std::shared_ptr<const BuildInput>> build_queue_;
   Duration last_point_time_;  // When the latest snapshot point committed.
   Duration next_build_time_{};
+  uint64_t max_build_bytes_ = 0;  // What the largest recent build has written.
   bool has_unusable_snapshot_ = false;
   bool is_building_ = false;
   bool is_saving_ = false;

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <set>
 
-#include "common/error.h"
+#include "io/no_space_error.h"
 #include "storage/log_file.h"
 
 namespace lemark {
@@ -69,7 +69,14 @@ struct LogStore::State {
       file->truncate_to(offset);
       file->sync_data();
     }
-    file->allocate_space(options.segment_bytes);
+    try {
+      file->allocate_space(options.segment_bytes);
+      allocated_bytes = options.segment_bytes;
+    } catch (const NoSpaceError&) {
+      // The file grows with each record instead, which only makes its syncs slower.
+      file->truncate_to(offset);
+      allocated_bytes = 0;
+    }
     file->write_at(offset, buffer);
     file->sync_data();
     file_system.sync_directory(directory);
@@ -351,7 +358,8 @@ struct LogStore::State {
   LogIndex next_index = 0;
   LogIndex synced_end_index = 0;  // The entries below it are durable.
   uint64_t written_offset = 0;
-  Bytes buffer;  // The records after written_offset.
+  uint64_t allocated_bytes = 0;  // The preallocated size of the active file.
+  Bytes buffer;                  // The records after written_offset.
   std::optional<CommitCertificate> highest_certificate;
   std::shared_ptr<File> previous_file;
 
@@ -433,7 +441,7 @@ void LogStore::sync_records() {
 LogIndex LogStore::get_synced_index() const { return std::max<LogIndex>(state_->synced_end_index, 1) - 1; }
 
 uint64_t LogStore::get_preallocated_bytes() const {
-  const uint64_t segment_bytes = state_->active_file ? state_->options.segment_bytes : 0;
+  const uint64_t segment_bytes = state_->active_file ? state_->allocated_bytes : 0;
   return segment_bytes - std::min(segment_bytes, state_->written_offset + state_->buffer.size());
 }
 

@@ -113,18 +113,24 @@ void TraceAnchorWriter::publish_anchor(TracePosition synced_position) {
   publish_file(get_posix_file_system(), file_.get_path(), path_);
 }
 
-void TraceAnchorWriter::add_records(TracePosition position, ByteView records) {
+void TraceAnchorWriter::add_records(TracePosition position, ByteView records, File* file) {
   tag_ = extend_tag(position.offset == 0 ? 0 : tag_, records, tag_key_);
   const uint64_t packed_position = pack_position({position.file_number, position.offset + records.size()});
   slot_index_ ^= 1;
   const size_t offset = slots_offset + slot_index_ * sizeof(Slot);
+  if (file != nullptr)
+    return file->write_at(offset, encode_fields(Slot{packed_position, tag_, packed_position ^ tag_}));
   file_.store_word(offset + offsetof(Slot, packed_position), packed_position);
   file_.store_word(offset + offsetof(Slot, tag), tag_);
   file_.store_word(offset + offsetof(Slot, parity), packed_position ^ tag_);
 }
 
-void TraceAnchorWriter::save_synced_position(TracePosition position) {
-  file_.store_word(synced_position_offset, pack_position(position));
+void TraceAnchorWriter::save_synced_position(TracePosition position, File* file) {
+  if (file != nullptr) {
+    file->write_at(synced_position_offset, encode_fields(pack_position(position)));
+  } else {
+    file_.store_word(synced_position_offset, pack_position(position));
+  }
   file_.sync_data(synced_position_offset);
 }
 

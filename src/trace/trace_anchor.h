@@ -44,10 +44,12 @@ class TraceAnchorWriter {
 
   // Durably replaces the previous process's anchor.
   void publish_anchor(TracePosition synced_position);
-  // `records` start at `position`.
-  void add_records(TracePosition position, ByteView records);
+  // `records` start at `position`. If `file` is set, both write to it instead of the mapping.
+  void add_records(TracePosition position, ByteView records, File* file = nullptr);
   // Durable on return. Another thread than that of add_records may call it.
-  void save_synced_position(TracePosition position);
+  void save_synced_position(TracePosition position, File* file = nullptr);
+  // Of the published anchor.
+  const std::filesystem::path& get_path() const { return path_; }
 
  private:
   std::filesystem::path path_;

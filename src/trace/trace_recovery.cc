@@ -116,6 +116,8 @@ TraceFileEnd classify_end(const std::filesystem::path& directory, const TraceFil
   if (volatile_position.file_number == 0 || volatile_position > end) return TraceFileEnd::lost;
   // The host keeps the volatile position, so only the anchor can confirm that nothing is missing.
   if (is_anchor_current && anchor->written_position > end) return TraceFileEnd::lost;
+  // Records that waited for a slow disk have had their effects before they reached the anchor.
+  if (is_anchor_current && volatile_position > anchor->written_position) return TraceFileEnd::lost;
   const bool is_confirmed = is_anchor_current && holds_written_position(scan, anchor) &&
                             (anchor->written_position == end || has_interrupted_append(directory, *anchor));
   return is_confirmed ? TraceFileEnd::killed : TraceFileEnd::unconfirmed;

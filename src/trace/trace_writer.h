@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "io/waiting_file_system.h"
+#include "trace/trace_appender.h"
 #include "trace/trace_backup.h"
 #include "trace/trace_file_encoder.h"
 #include "trace/trace_recovery.h"
@@ -20,6 +22,10 @@ struct TraceWriterOptions {
   std::optional<std::vector<Bytes>> backups;
   // Set if `backups` is empty and the signer state is intact and has never permitted a co-signature.
   std::optional<SavedVote> vote_without_backup;
+  // If set, a write that finds no space waits for it, and does not fail.
+  DiskSpace* disk_space = nullptr;
+  // If set, it replaces the file system of the writes that bypass the mappings. Only tests set it.
+  FileSystem* file_system = nullptr;
 };
 
 // Appends events to memory-mapped files, so that a killed process loses none. One thread uses it.
@@ -39,13 +45,21 @@ class TraceWriter : public TraceSink {
   std::function<void()> prepare_sync() override;
   // Makes every recorded event durable.
   void sync_events();
+  // Waits until the files have every event so far, which they lack only while the disk is slow. Thread-safe.
+  void wait_for_writes() { appender_.wait_for_writes(); }
+  // Passes the next events to another thread, until several syncs have been fast. A slow sync has that effect
+  // too.
+  void record_slow_disk() { appender_.record_slow_disk(); }
   // Ends the trace durably with a signed seal. No event may follow.
   void close_trace();
 
  private:
   using TraceFile = std::shared_ptr<MappedFile>;
 
+  FileSystem& select_file_system();
+  TraceFile allocate_file(const std::filesystem::path& path) const;
   TraceFile create_file(uint64_t file_number) const;
+  void sync_file(const MappedFile& trace_file);
   void start_file(TraceFile trace_file, TraceFileHeader header);
   void rotate_file();
   void remove_unused_space(const TraceFileHeader& header) const;
@@ -57,6 +71,8 @@ class TraceWriter : public TraceSink {
   SigningKey key_;
   VolatilePosition volatile_position_;
   TraceAnchorWriter anchor_;
+  std::optional<WaitingFileSystem> waiting_file_system_;
+  TraceAppender appender_{anchor_, select_file_system()};
   TraceFileEncoder encoder_;
   TraceFile trace_file_;
   TracePosition position_;
@@ -65,7 +81,8 @@ class TraceWriter : public TraceSink {
   Timestamp last_sync_time_ = 0;
   std::mutex synced_position_mutex_;
   std::atomic<uint64_t> packed_synced_position_ = 0;  // As the anchor has saved it.
-  std::shared_future<TraceFile> next_file_;           // Ready once the previous file is durable.
+  std::shared_future<void> previous_file_sync_;       // Invalid before the first rotation.
+  std::shared_future<TraceFile> next_file_;           // Ready only once the previous file is durable.
   std::future<void> background_sync_;
 };
 

@@ -25,7 +25,7 @@ void prune_trace(const std::filesystem::path& directory, const PruningRequest& r
   std::vector<uint64_t> numbers = list_trace_files(directory);
   std::erase_if(numbers, [&](uint64_t number) { return number >= request.checkpoint_file_number; });
   uint64_t covered_bytes = 0;
-  while (!numbers.empty()) {
+  while (!numbers.empty() && !request.is_disk_low) {
     covered_bytes += file_size(get_trace_file_path(directory, numbers.back()));
     if (covered_bytes > retention.retained_bytes) break;
     numbers.pop_back();

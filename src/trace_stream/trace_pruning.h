@@ -10,6 +10,7 @@ struct PruningRequest {
   uint64_t checkpoint_file_number = 0;  // The validator's checkpoint covers the segments below it.
   Bytes signed_permit;                  // Empty from a validator of an earlier release.
   bool has_violation = false;           // Whether that checkpoint holds one.
+  bool is_disk_low = false;             // No covered segment is retained then.
 
   bool operator==(const PruningRequest&) const = default;
 };

@@ -166,6 +166,8 @@ class TraceStreamer::State {
       reader.emplace(options_.directory, find_start_position(poll));
       answer.set_pruning_permit(std::string(to_string_view(load_pruning_permit(options_.directory))));
     }
+    // A complete answer has every event that a peer may have cited before the poll.
+    if (options_.wait_for_writes) options_.wait_for_writes();
     add_chunks(answer, *reader, options_.anchor_path);
     // An event in the chunks can cite a replica whose configuration was adopted during the read.
     add_links(answer, *options_.get_configurations(), poll.first_configuration_number());
@@ -176,7 +178,8 @@ class TraceStreamer::State {
   void start_pruning(const v1::TracePoll& poll) {
     if (pruning_.valid() && pruning_.wait_for(Duration::zero()) != std::future_status::ready) return;
     PruningRequest request{poll.checkpoint_segment_number(), to_bytes(to_byte_view(poll.pruning_permit())),
-                           poll.has_violation()};
+                           poll.has_violation(),
+                           options_.disk_space != nullptr && options_.disk_space->is_trace_volume_low()};
     if (request.has_violation)
       request.checkpoint_file_number = parse_pruning_permit(request.signed_permit).file_number;
     if (request == last_pruning_request_) return;
@@ -186,7 +189,9 @@ class TraceStreamer::State {
     last_pruning_request_ = request;
     pruning_ = std::async(std::launch::async, [this, request] {
       try {
-        prune_trace(options_.directory, request, options_.retention);
+        const auto prune = [&] { prune_trace(options_.directory, request, options_.retention); };
+        options_.disk_space != nullptr ? options_.disk_space->run_write(WritePriority::reclaiming, prune)
+                                       : prune();
       } catch (const std::runtime_error& error) {
         // The next checkpoint of the validator causes another attempt.
         spdlog::warn("cannot prune the trace in {}: {}", options_.directory.string(), error.what());

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "io/disk_space.h"
 #include "receipt/configuration_history.h"
 #include "signer/stream_key.h"
 #include "trace_stream/trace_pruning.h"
@@ -19,6 +20,9 @@ struct TraceStreamerOptions {
   std::function<std::shared_ptr<const ConfigurationHistory>()> get_configurations;
   TraceRetention retention;
   std::optional<StreamKeyGrant> grant;  // Set if the streamer's key is a StreamKey.
+  // Both are set while the replica runs.
+  DiskSpace* disk_space = nullptr;
+  std::function<void()> wait_for_writes;  // As in TraceWriter.
 };
 
 // Sends a replica's trace files to the live validator from its own thread, reconnects without a limit, and

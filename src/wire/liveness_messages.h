@@ -29,6 +29,15 @@ struct StorageNotice {
   }
 };
 
+// Repeated while the sender's signer state is unconfirmed, since every quorum with it needs one more voter.
+struct SignerNotice {
+  static constexpr std::string_view name = "signer_notice";
+  static constexpr FormatVersion min_version = format_version_5;
+  bool is_unconfirmed = false;
+
+  static auto tie_fields(auto& self) { return std::tie(self.is_unconfirmed); }
+};
+
 // A follower sends two of these to all peers at once, the second with padding in `tail`. The time between
 // them shows how fast its frames would arrive.
 struct BroadcastProbe {

@@ -527,7 +527,7 @@ using PeerMessage =
                  AddressedBatch, BacklogNotice, UnconfirmedPreVote, UnconfirmedVoteRequest, QualifiedVote,
                  UnconfirmedCoSignature, BandwidthProbe, BandwidthProbeReply, ForwardedProposal,
                  KeyImportRequest, KeyImportSignature, ClockReport, CheckpointRequest, CheckpointReply,
-                 ForkNotice, ReplayNotice, StorageNotice, BroadcastProbe, ForwardedNonce>;
+                 ForkNotice, ReplayNotice, StorageNotice, BroadcastProbe, ForwardedNonce, SignerNotice>;
 
 struct Envelope {
   Stamp stamp;

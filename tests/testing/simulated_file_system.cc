@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/codec.h"
+#include "io/no_space_error.h"
 #include "testing/simulated_inode.h"
 
 namespace lemark {
@@ -199,8 +200,8 @@ class SimulatedFileSystem::OpenFile final : public File {
     const uint64_t current_size = inode_->get_content().size;
     if (state_->capacity_bytes != default_capacity_bytes && size > current_size &&
         size - current_size > state_->get_available_bytes()) {
-      throw_error(ErrorCode::io_failure, "cannot extend {} to {} bytes: no space left on device",
-                  path_.string(), size);
+      throw NoSpaceError(
+          path_, fmt::format("cannot extend {} to {} bytes: no space left on device", path_.string(), size));
     }
   }
 

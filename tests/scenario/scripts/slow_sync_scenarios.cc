@@ -174,6 +174,17 @@ LEMARK_SCENARIO(failed_successor_after_hung_disks_pauses_writes_briefly, 2) {
   LEMARK_REQUIRE(record->has_receipts());
 }
 
+// Five of seven or three of three return, so the quorum of unconfirmed replicas needs the slow disk.
+LEMARK_SCENARIO(slow_disk_that_rebooted_replicas_need_stops_no_commit, 4) {
+  const bool is_small = script.get_options().seed % 2 == 0;
+  script.start_cluster(is_small ? 3 : 7);
+  script.crash_replicas(all_replicas, CrashKind::power_loss);
+  script.start_processes(is_small ? make_set({0, 1, 2}) : make_set({0, 1, 2, 3, 4}));
+  delay_syncs(script, make_set({2}), 4s);
+  script.run_for(40s);
+  LEMARK_REQUIRE(script.read_settled_count(0) == 1);
+}
+
 LEMARK_SCENARIO(false_storage_notices_delay_no_failover, 3) {
   start_three_sites(script, 0);
   const Duration deadline = script.get_cluster().get_context().get_time() + 500ms;

@@ -627,7 +627,8 @@ LEMARK_SCENARIO(frames_after_snapshot_come_from_archived_history, 2) {
   script.wait_until_converged();
 }
 
-// Without its stored snapshot, a replica builds snapshots while it replays.
+// Without its stored snapshot, a replica builds snapshots while it replays. No simulated write waits for
+// space, so this one fails.
 LEMARK_SCENARIO(full_disk_during_replay_stops_replica, 2) {
   start_cluster_with_snapshots(script);
   for (int count = 0; count < 4; ++count) grow_ledger(script);

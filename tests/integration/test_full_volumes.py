@@ -1,0 +1,113 @@
+"""A full volume refuses writes, stops no replica, read or start, and is named until it has space again."""
+
+import contextlib
+import os
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
+
+import pytest
+
+from lemark import LemarkError, Transfer
+from support.governance import run_transfer, select_leader
+from support.programs import wait_until
+from support.volumes import fill_volume, free_volume, mount_volume
+
+NAMES = ("r0", "r1", "r2")
+PARENT_NAMES = {"data": "data", "trace": "traces", "signer": "signers"}
+SETTINGS = {"segment_bytes": 256 << 10, "min_available_disk_bytes": 4 << 20, "trace_retention_bytes": 1 << 30}
+
+
+@contextlib.contextmanager
+def use_volumes(cluster, kind, size_mebibytes, names=NAMES):
+    """Yields the directories of `kind`, each on its own volume."""
+    directories = [cluster.directory / PARENT_NAMES[kind] / name for name in names]
+    # A copy of a signer directory counts as lost, and its anchor confirms no end of a trace.
+    cluster.allow_unconfirmed_tails = kind == "signer"
+    with contextlib.ExitStack() as stack:
+        for name, directory in zip(names, directories):
+            cluster.stop_replica(name)
+            stack.enter_context(mount_volume(directory, size_mebibytes))
+            cluster.start_all()
+            wait_until((directory / "space-reserve").exists, f"{name} has a reserve file")
+        try:
+            yield directories
+            cluster.wait_until_healthy()
+        finally:
+            cluster.stop_all()
+
+
+def list_transfers(prefix, count, payload_bytes=0):
+    now = datetime.now(timezone.utc)
+    return [
+        Transfer(f"{prefix}-{number}", "bank01", "bank02", 1, "EUR", now, os.urandom(payload_bytes))
+        for number in range(count)
+    ]
+
+
+def wait_until_named(cluster, kind, names=NAMES):
+    for name in names:
+        expected_text = f"the {kind} directory's disk"
+        wait_until(lambda: expected_text in cluster.fetch_page(name, "/healthz")[1], f"{name} names its disk")
+
+
+def read_paid_minor(cluster):
+    return cluster.connect_client("bank02").get_balance("bank02", "EUR").balance_minor
+
+
+def require_refused_write(cluster):
+    result = run_transfer(cluster, "bank03", "bank04", "--timeout", 2)
+    assert result.returncode != 0 and "disk" in result.stderr, result
+
+
+@pytest.mark.parametrize("kind", PARENT_NAMES)
+def test_replicas_start_and_serve_reads_without_a_free_byte(start_cluster, kind):
+    cluster = start_cluster(settings=SETTINGS)
+    with use_volumes(cluster, kind, 48) as directories:
+        run_transfer(cluster, "bank01", "bank02", check=True)
+        for directory in directories:
+            fill_volume(directory)
+        wait_until_named(cluster, kind)
+        require_refused_write(cluster)
+        cluster.kill_replicas(*NAMES)
+        for name, directory in zip(NAMES, directories):
+            fill_volume(directory)
+            cluster.run_command("cluster", "start", "--replica", name)
+        cluster.stopped_names.clear()
+        assert read_paid_minor(cluster) == 100
+        for directory in directories:
+            free_volume(directory)
+        cluster.wait_until_healthy()
+        run_transfer(cluster, "bank01", "bank02", check=True)
+
+
+def test_frames_in_flight_are_stored_when_a_majority_of_the_disks_fills(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    with use_volumes(cluster, "data", 128, NAMES[1:]) as directories, ThreadPoolExecutor() as executor:
+        select_leader(cluster, "r0")
+        client = cluster.connect_client("bank01", timeout=5)
+        submission = executor.submit(client.submit_transfers, list_transfers("large", 1000, 40_000))
+        wait_until(lambda: read_paid_minor(cluster) > 0, "a transfer has settled")
+        list(executor.map(fill_volume, directories))
+        with contextlib.suppress(LemarkError):
+            submission.result()
+        assert read_paid_minor(cluster) > 0
+        assert all(cluster.get_pid(name) for name in NAMES)
+        for directory in directories:
+            free_volume(directory)
+        cluster.wait_until_healthy()
+        run_transfer(cluster, "bank01", "bank02", check=True)
+
+
+def test_snapshot_waits_for_space(start_cluster):
+    settings = {**SETTINGS, "segment_bytes": 8 << 20, "min_available_disk_bytes": 0}
+    cluster = start_cluster(replicas=1, settings={**settings, "snapshot_interval_entry_count": 1 << 30})
+    with use_volumes(cluster, "data", 64, ["r0"]) as [directory]:
+        cluster.connect_client("bank01").submit_transfers(list_transfers("early", 10_000))
+        cluster.stop_replica("r0")
+        fill_volume(directory, 200 << 10)
+        cluster.start_replica("r0", settings={"snapshot_interval_entry_count": 5000, "segment_bytes": 4096})
+        wait_until_named(cluster, "data", ["r0"])
+        assert read_paid_minor(cluster) == 10_000
+        free_volume(directory)
+        wait_until((directory / "snapshots/certified").exists, "the snapshot is certified")
+        run_transfer(cluster, "bank01", "bank02", check=True)

@@ -1,0 +1,46 @@
+"""A call is charged for its response, which can be far larger than its request."""
+
+import re
+from pathlib import Path
+
+import grpc
+import pytest
+
+from support.governance import apply_change
+from support.raw_client import RawClient
+
+CALL_COUNT = 3000
+# The limits on pending responses and on buffered messages, and as much again for the allocator.
+MAX_ADDED_BYTES = 2 * (160 << 20)
+
+
+def read_peak_memory_bytes(cluster):
+    status_text = Path(f"/proc/{cluster.get_pid('r0')}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+) kB", status_text)[1]) << 10
+
+
+def test_history_calls_use_bounded_memory_and_count_toward_the_call_rate(start_cluster):
+    cluster = start_cluster(replicas=1, members=400, settings={"rpc_thread_count": 1})
+    member = min(path.stem for path in cluster.directory.glob("keys/bank*.pem"))
+    for offset in range(10):
+        apply_change(cluster, "--debit-cap", f"{member}:EUR={1000 + offset}.00")
+    client = RawClient(cluster, "r0", member)
+    expected_response = client.start_call("GetHistory", first_number=1).result()
+    assert expected_response.ByteSize() * CALL_COUNT > 3 * MAX_ADDED_BYTES
+
+    initial_bytes = read_peak_memory_bytes(cluster)
+    calls = [client.start_call("GetHistory", first_number=1) for _ in range(CALL_COUNT)]
+    codes = {calls.pop().code() for _ in range(CALL_COUNT)}
+    assert codes <= {grpc.StatusCode.OK, grpc.StatusCode.RESOURCE_EXHAUSTED}
+    assert read_peak_memory_bytes(cluster) - initial_bytes < MAX_ADDED_BYTES
+    assert client.start_call("GetHistory", first_number=1).result() == expected_response
+
+    # One response now costs the calls of several seconds.
+    cluster.stop_replica("r0")
+    cluster.start_replica("r0", settings={"max_party_calls_per_second": 2})
+    client = RawClient(cluster, "r0", member)
+    client.start_call("GetHistory", first_number=1).result()
+    next_call = client.start_call("GetHistory", first_number=100)
+    with pytest.raises(grpc.FutureTimeoutError):
+        next_call.result(timeout=1)
+    assert next_call.code() == grpc.StatusCode.OK
