@@ -318,8 +318,8 @@ void Snapshotter::track_repair() {
 
 void Snapshotter::handle_tick() {
   track_repair();
-  // The next merge can be twice as large as any recent one.
-  status_.expected_bytes = std::max(2 * max_build_bytes_, weighted_entry_count_ * stored_bytes_per_entry);
+  // A build that is larger than this waits for space.
+  status_.expected_bytes = std::max(max_build_bytes_, weighted_entry_count_ * stored_bytes_per_entry);
   status_.repair_duration = repair_start_time_ ? runtime_.get_time() - *repair_start_time_ : Duration{};
   if (runtime_.get_time() >= next_signature_time_) send_signatures();
 }

@@ -99,13 +99,13 @@ def test_frames_in_flight_are_stored_when_a_majority_of_the_disks_fills(start_cl
 
 
 def test_snapshot_waits_for_space(start_cluster):
-    settings = {**SETTINGS, "segment_bytes": 8 << 20, "min_available_disk_bytes": 0}
-    cluster = start_cluster(replicas=1, settings={**settings, "snapshot_interval_entry_count": 1 << 30})
+    cluster = start_cluster(replicas=1, settings={**SETTINGS, "min_available_disk_bytes": 0})
     with use_volumes(cluster, "data", 64, ["r0"]) as [directory]:
         cluster.connect_client("bank01").submit_transfers(list_transfers("early", 10_000))
         cluster.stop_replica("r0")
         fill_volume(directory, 200 << 10)
-        cluster.start_replica("r0", settings={"snapshot_interval_entry_count": 5000, "segment_bytes": 4096})
+        cluster.start_replica("r0", settings={"snapshot_interval_entry_count": 5000})
+        wait_until(lambda: "snapshots/pieces" in cluster.read_log("r0"), "a piece waits for space")
         wait_until_named(cluster, "data", ["r0"])
         assert read_paid_minor(cluster) == 10_000
         free_volume(directory)

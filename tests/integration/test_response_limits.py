@@ -1,10 +1,10 @@
 """A call is charged for its response, which can be far larger than its request."""
 
 import re
+import time
 from pathlib import Path
 
 import grpc
-import pytest
 
 from support.governance import apply_change
 from support.raw_client import RawClient
@@ -35,12 +35,11 @@ def test_history_calls_use_bounded_memory_and_count_toward_the_call_rate(start_c
     assert read_peak_memory_bytes(cluster) - initial_bytes < MAX_ADDED_BYTES
     assert client.start_call("GetHistory", first_number=1).result() == expected_response
 
-    # One response now costs the calls of several seconds.
+    # Each response counts as at least five calls, which delay the next call by half a second.
     cluster.stop_replica("r0")
-    cluster.start_replica("r0", settings={"max_party_calls_per_second": 2})
+    cluster.start_replica("r0", settings={"max_party_calls_per_second": 10})
     client = RawClient(cluster, "r0", member)
-    client.start_call("GetHistory", first_number=1).result()
-    next_call = client.start_call("GetHistory", first_number=100)
-    with pytest.raises(grpc.FutureTimeoutError):
-        next_call.result(timeout=1)
-    assert next_call.code() == grpc.StatusCode.OK
+    start_time = time.monotonic()
+    for _ in range(5):
+        client.start_call("GetHistory", first_number=1).result()
+    assert time.monotonic() - start_time > 2
