@@ -30,6 +30,12 @@ uint64_t read_device_number(const std::filesystem::path& directory) {
   return ::stat(directory.c_str(), &attributes) == 0 ? attributes.st_dev : 0;
 }
 
+uint64_t read_reserved_bytes(const std::filesystem::path& directory) {
+  std::error_code code;
+  const uint64_t size = std::filesystem::file_size(directory / reserve_file_name, code);
+  return code ? 0 : size;
+}
+
 void require_available_bytes(const std::filesystem::path& path, uint64_t required_bytes) {
   const uint64_t available_bytes = get_posix_file_system().get_available_bytes(path.parent_path());
   if (available_bytes >= required_bytes) return;
@@ -70,9 +76,7 @@ void DiskSpace::add_volume(std::string_view directory_name, const std::filesyste
   if (std::ranges::count(volumes_, device, &Volume::device) > 0) return;
   Volume& volume =
       volumes_.emplace_back(directory_name, directory, device, min_available_bytes, max_reserved_bytes);
-  std::error_code code;
-  const uint64_t size = std::filesystem::file_size(directory / reserve_file_name, code);
-  volume.reserved_bytes = code ? 0 : size;
+  volume.reserved_bytes = read_reserved_bytes(directory);
 }
 
 DiskSpace::Volume& DiskSpace::find_volume(const std::filesystem::path& path) {
@@ -102,6 +106,7 @@ void DiskSpace::fill_reserve(Volume& volume) {
   const std::lock_guard lock(volume.reserve_mutex);
   const uint64_t available_bytes = file_system.get_available_bytes(volume.directory);
   volume.available_bytes = available_bytes;
+  volume.reserved_bytes = read_reserved_bytes(volume.directory);  // An operator may have removed the file.
   // The reserve file must not be the cause of refused writes, or take back what a write is about to use.
   const uint64_t spare_bytes = available_bytes - std::min(available_bytes, volume.min_available_bytes);
   const uint64_t size = spare_bytes / 2 + volume.reserved_bytes >= volume.max_reserved_bytes

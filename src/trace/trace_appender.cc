@@ -14,7 +14,7 @@ constexpr uint64_t max_unwritten_bytes = uint64_t{64} << 20;
 
 }  // namespace
 
-void TraceAppender::append_records(const MappedFile& segment, TracePosition position, ByteView records) {
+bool TraceAppender::append_records(const MappedFile& segment, TracePosition position, ByteView records) {
   if (slow_sync_count_ > 0 || written_bytes_ != queued_bytes_)
     return queue_records(segment, position, records);
   const auto start_time = std::chrono::steady_clock::now();
@@ -22,6 +22,7 @@ void TraceAppender::append_records(const MappedFile& segment, TracePosition posi
   // No anchor is published before the first header.
   if (position.offset > 0 && std::chrono::steady_clock::now() - start_time > max_store_duration)
     record_slow_disk();
+  return true;
 }
 
 void TraceAppender::store_records(const MappedFile& segment, TracePosition position, ByteView records) {
@@ -32,7 +33,7 @@ void TraceAppender::store_records(const MappedFile& segment, TracePosition posit
   anchor_.add_records(position, records);
 }
 
-void TraceAppender::queue_records(const MappedFile& segment, TracePosition position, ByteView records) {
+bool TraceAppender::queue_records(const MappedFile& segment, TracePosition position, ByteView records) {
   if (!thread_.joinable()) {
     thread_ = std::jthread([this](const std::stop_token& stop_token) {
       pthread_setname_np(pthread_self(), "trace-write");
@@ -51,6 +52,7 @@ void TraceAppender::queue_records(const MappedFile& segment, TracePosition posit
   if (was_idle)
     changed_.wait_for(lock, write_timeout, [&] { return error_ || written_bytes_ == queued_bytes_; });
   if (error_) throw Error(*error_);
+  return written_bytes_ == queued_bytes_;
 }
 
 void TraceAppender::run_writes(const std::stop_token& stop_token) {

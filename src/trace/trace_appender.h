@@ -20,9 +20,9 @@ class TraceAppender {
   TraceAppender(TraceAnchorWriter& anchor, FileSystem& file_system)
       : anchor_(anchor), file_system_(file_system) {}
 
-  // One thread calls it. Throws the Error of an earlier write. On return, a kill keeps `records`, unless
-  // their write is waiting for the disk.
-  void append_records(const MappedFile& segment, TracePosition position, ByteView records);
+  // One thread calls it. Throws the Error of an earlier write. Returns false if the write is still waiting
+  // for the disk, so that a kill can lose `records`.
+  bool append_records(const MappedFile& segment, TracePosition position, ByteView records);
 
   // The rest is thread-safe. This waits until the records of all earlier calls are written, or throws.
   void wait_for_writes();
@@ -40,7 +40,7 @@ class TraceAppender {
   };
 
   void store_records(const MappedFile& segment, TracePosition position, ByteView records);
-  void queue_records(const MappedFile& segment, TracePosition position, ByteView records);
+  bool queue_records(const MappedFile& segment, TracePosition position, ByteView records);
   void run_writes(const std::stop_token& stop_token);
   void write_records(const PendingWrite& write);
 

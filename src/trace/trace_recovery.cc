@@ -116,8 +116,6 @@ TraceFileEnd classify_end(const std::filesystem::path& directory, const TraceFil
   if (volatile_position.file_number == 0 || volatile_position > end) return TraceFileEnd::lost;
   // The host keeps the volatile position, so only the anchor can confirm that nothing is missing.
   if (is_anchor_current && anchor->written_position > end) return TraceFileEnd::lost;
-  // Records that waited for a slow disk have had their effects before they reached the anchor.
-  if (is_anchor_current && volatile_position > anchor->written_position) return TraceFileEnd::lost;
   const bool is_confirmed = is_anchor_current && holds_written_position(scan, anchor) &&
                             (anchor->written_position == end || has_interrupted_append(directory, *anchor));
   return is_confirmed ? TraceFileEnd::killed : TraceFileEnd::unconfirmed;
@@ -240,10 +238,18 @@ std::optional<Error> rename_unreadable_trace_files(const std::filesystem::path& 
 }
 
 VolatilePosition::VolatilePosition(const std::filesystem::path& directory, const PublicKey& public_key)
-    : file_(get_volatile_path(directory, public_key), sizeof(uint64_t)) {}
+    : file_(get_volatile_path(directory, public_key), 2 * sizeof(uint64_t)) {}
 
-TracePosition VolatilePosition::load_position() const {
-  return unpack_position(decode_value<uint64_t>(ByteView(file_.get_bytes())));
+TracePosition VolatilePosition::load_position(const std::optional<TraceAnchor>& anchor) const {
+  const auto [position, pending_position] =
+      decode_value<std::array<uint64_t, 2>>(ByteView(file_.get_bytes()));
+  const bool has_lost_record =
+      anchor && position != 0 && unpack_position(pending_position) > anchor->written_position;
+  return unpack_position(position + (has_lost_record ? 1 : 0));
+}
+
+void VolatilePosition::store_pending_position(TracePosition position) {
+  file_.store_word(sizeof(uint64_t), pack_position(position));
 }
 
 void VolatilePosition::store_position(TracePosition position) {

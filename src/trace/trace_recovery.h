@@ -12,9 +12,12 @@ class VolatilePosition {
  public:
   VolatilePosition(const std::filesystem::path& directory, const PublicKey& public_key);
 
-  // File number 0 means that no position survived.
-  TracePosition load_position() const;
+  // File number 0 means that no position survived. The result is beyond the trace's end if `anchor` lacks a
+  // pending record, which must not be taken for an interrupted append.
+  TracePosition load_position(const std::optional<TraceAnchor>& anchor = std::nullopt) const;
   void store_position(TracePosition position);
+  // The end of a record whose step has its effects before the anchor has it.
+  void store_pending_position(TracePosition position);
   void remove_file();
 
  private:

@@ -33,12 +33,14 @@ TraceWriter::TraceWriter(TraceWriterOptions options, const SigningKey& key)
       has_synced_vote(options_.directory, *anchor, *options_.vote_without_backup)) {
     options_.backups.emplace();
   }
-  const TraceFileHeader header = recover_trace(options_.directory, anchor, volatile_position_.load_position(),
-                                               std::exchange(options_.backups, {}));
+  const TraceFileHeader header =
+      recover_trace(options_.directory, anchor, volatile_position_.load_position(anchor),
+                    std::exchange(options_.backups, {}));
   start_file(create_file(header.file_number), header);
   sync_file(*trace_file_);
   // Only now, because the previous anchor is the evidence for the header.
   anchor_.publish_anchor(position_);
+  volatile_position_.store_pending_position({});
   remove_unused_space(header);
   next_file_ =
       std::async(std::launch::async, [this, number = header.file_number + 1] { return create_file(number); });
@@ -184,10 +186,11 @@ void TraceWriter::remove_unused_space(const TraceFileHeader& header) const {
 }
 
 void TraceWriter::append_records(ByteView records) {
-  appender_.append_records(*trace_file_, position_, records);
+  const bool is_written = appender_.append_records(*trace_file_, position_, records);
   backup_buffer_.add_records(position_, records);
   position_.offset += records.size();
   volatile_position_.store_position(position_);
+  if (!is_written) volatile_position_.store_pending_position(position_);
 }
 
 void TraceWriter::sync_if_due(Timestamp now) {

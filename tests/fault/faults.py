@@ -29,7 +29,8 @@ def list_partition_links(*groups):
 
 
 def list_files(directory):
-    return sorted(path for path in directory.rglob("*") if path.is_file() and path.stat().st_size)
+    paths = (path for path in directory.rglob("*") if path.name != "space-reserve")
+    return sorted(path for path in paths if path.is_file() and path.stat().st_size)
 
 
 def copy_directory(source, destination):

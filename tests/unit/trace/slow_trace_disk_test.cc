@@ -91,5 +91,24 @@ TEST_F(SlowTraceDiskTest, KillDuringAStallLeavesABoundedTail) {
   expect_first_events(trace, 100);
 }
 
+// The segment has the record, but the anchor's write has stalled. The step has had its effects.
+TEST_F(SlowTraceDiskTest, PendingRecordIsNoInterruptedAppend) {
+  const auto run_process = [&] {
+    TraceWriter writer(make_options(), key_);
+    record_events(writer, 0, 1);
+    const Bytes anchor = read_file(get_posix_file_system(), anchor_path_);
+    writer.record_slow_disk();
+    record_events(writer, 1, 2);
+    file_system_.stall_end.count_down();
+    writer.wait_for_writes();
+    get_posix_file_system().open_file(anchor_path_, OpenMode::read_write)->write_at(0, anchor);
+    raise(SIGKILL);
+  };
+  EXPECT_EXIT(run_process(), ::testing::KilledBySignal(SIGKILL), "");
+  file_system_.stall_end.count_down();
+  TraceWriter(make_options(), key_).close_trace();
+  EXPECT_EQ(read_trace().headers.back().previous_end, TraceFileEnd::lost);
+}
+
 }  // namespace
 }  // namespace lemark
