@@ -26,13 +26,13 @@ These were compared by reading the code.
 | Segment manifest | 64 MiB | Shares it, since this fix |
 | Segment index | 32-bit offsets | Shares it, since this fix. A segment's keys take about 32 MiB, plus 40 bytes per entry |
 | Reference table | 32 million keys | Shares it on every level, since this fix |
-| Rebuilt segment | 2^21 entries, 264 MiB | The maxima of the settings, plus one frame |
+| Rebuilt segment | 2^21 entries, 267 MiB | The maxima of the settings, plus one frame |
 | Catalog extension | 1,024 segments, 32 tables, 32 patterns | Uses the same constants |
 | Index layout cache | 16 MiB | Stops appending there. A miss costs one more read |
-| Frame, in the log and from peers | 8 MiB | Batches end at 4 MiB. A governance link could exceed it, which is a bug of its own |
+| Frame, in the log and from peers | 11 MiB | Batches end at 4 MiB. A governance link could exceed the earlier 8 MiB, which was a bug of its own |
 | A frame's decompressed batches | 4.25 MiB | 4 MiB, plus 4 bytes per batch |
 | A frame's results | 262,144 | A transfer has over 16 bytes |
-| History reply | 24 MiB per peer message | Ends at 8 MiB, or after one frame |
+| History reply | 24 MiB per peer message | Ends at the limit of one frame |
 | Snapshot chunk | 4 MiB | The requester selects the size |
 | Table page, key directory piece | None: the manifest states the size | 1 MiB, and 4,096 runs |
 | Snapshot manifest | 64 MiB | No check. It lists pieces and terms, and links are in pieces. The limit needs about a million pieces, or millions of terms |
