@@ -1,4 +1,5 @@
 // A PKCS#11 module for integrations.py: SoftHSM, with SLOW_TOKEN_DELAY_MS added to each signature.
+// For tests, the signature with the number SLOW_TOKEN_FIRST_FAILURE and the next one fail.
 
 #include <dlfcn.h>
 #include <p11-kit/pkcs11.h>
@@ -20,7 +21,12 @@ CK_RV sign_slowly(CK_SESSION_HANDLE session, CK_BYTE_PTR message, CK_ULONG messa
   const std::lock_guard lock(mutex);
   if (delay != nullptr)
     std::this_thread::sleep_for(std::chrono::milliseconds(std::strtol(delay, nullptr, 10)));
-  return softhsm_sign(session, message, message_size, signature, signature_size);
+  const CK_RV status = softhsm_sign(session, message, message_size, signature, signature_size);
+  static const char* const first_failure = std::getenv("SLOW_TOKEN_FIRST_FAILURE");
+  static int64_t signature_count = 0;
+  if (first_failure == nullptr) return status;
+  const int64_t offset = ++signature_count - std::strtol(first_failure, nullptr, 10);
+  return offset == 0 || offset == 1 ? CKR_DEVICE_ERROR : status;
 }
 
 }  // namespace
