@@ -39,7 +39,8 @@ void Admission::submit_batch(Submission submission) {
   // Execution itself checks the references of a batch of version 4.
   const bool is_self_checking =
       submission.batch->get_version() >= format_version_4 && submission.reference_checks.empty();
-  if (is_self_checking || !accepts_submissions(submission.may_forward))
+  if ((is_self_checking && !reference_checker_.has_waiting_batch(submission.batch->member)) ||
+      !accepts_submissions(submission.may_forward))
     return admit_checked_batch(std::move(submission));
   reference_checker_.check_batch(std::move(submission),
                                  [this](Submission checked) { admit_checked_batch(std::move(checked)); });
@@ -60,7 +61,8 @@ bool Admission::try_answer_batch(Submission& submission, const BatchLookup& look
     submission.callback(leader_stream_.create_redirection());
   } else if (auto error = find_member_error(ledger_.get_configuration_state()->configuration, batch)) {
     submission.callback(create_refusal(std::move(*error)));
-  } else if (const auto open = open_batches_.find_batch(batch)) {
+  } else if (const auto open = open_batches_.find_batch(batch);
+             open && !leader_stream_.try_drop_for_retry(*open, batch)) {
     runtime_.environment.increment_counter("retry_joined");
     if (submission.ticket) submission.ticket->leave_queue();
     leader_stream_.add_retry(open, submission.stream_number);

@@ -156,9 +156,9 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
       std::make_shared<TrackedBatch>(TrackedBatch{std::move(submission), list_runs(execution)});
   std::optional<Error>& error = tracked->final_update.error;
   std::vector<SkippedTransfer>& skipped_transfers = tracked->final_update.skipped_transfers;
-  // A joined submission has the results of another batch, which may have signed a condition that it lacks.
-  const auto report_skip = [&](bool has_condition, SkippedTransfer skipped) {
-    if (has_condition) return skipped_transfers.push_back(skipped);
+  // A skip promises that this very batch never executes, which the result of a copy cannot show.
+  const auto report_skip = [&](SkippedTransfer skipped) {
+    if (!execution.has_other_signature) return skipped_transfers.push_back(skipped);
     error =
         Error(ErrorCode::unavailable, "a concurrent batch of the same transfer was skipped; send it again");
   };
@@ -184,17 +184,16 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
         break;
       case Disposition::reference_used:
         if (batch->get_version() >= format_version_4) {
-          skipped_transfers.push_back({offset, SkipReason::reference_used});
+          report_skip({offset, SkipReason::reference_used});
         } else {
           tracked->skipped_offsets.push_back({offset, Disposition::reference_used});
         }
         break;
       case Disposition::search_required:
-        report_skip(batch->items[offset].condition.identity.has_value(),
-                    {offset, SkipReason::search_required});
+        report_skip({offset, SkipReason::search_required});
         break;
       case Disposition::out_of_order:
-        report_skip(batch->stream.has_value(), {offset, SkipReason::out_of_order});
+        report_skip({offset, SkipReason::out_of_order});
         break;
       case Disposition::marker_refused:
         add_permanent_error(

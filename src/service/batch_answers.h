@@ -12,8 +12,9 @@ namespace lemark {
 
 struct BatchExecution {
   std::span<const TransferResult> results;
-  LogIndex first_index = 0;  // Of the batch's first new entry.
-  bool is_replay = false;    // An earlier submission of the same batch has caused the execution.
+  LogIndex first_index = 0;          // Of the batch's first new entry.
+  bool is_replay = false;            // An earlier submission of the same batch has caused the execution.
+  bool has_other_signature = false;  // The results may be those of a differently signed copy.
 };
 
 // Turns the execution of a batch into its client's answers.

@@ -49,6 +49,18 @@ void LeaderStream::add_retry(const OpenBatches::SharedOpenBatch& open, uint8_t s
   queue_.add_retry(open, stream_number);
 }
 
+// A member's only waiting batch can overtake nothing, and it stays so that the leader's timeout continues.
+bool LeaderStream::try_drop_for_retry(OpenBatch& open, const SignedBatch& retry) {
+  if (!open.is_waiting() || !open.is_abandoned() ||
+      retry.signature_commitment == open.queued.batch->signature_commitment)
+    return false;
+  if (open.queued.sender == runtime_.get_self() && open.usage.waiting_bytes == open.get_total_bytes())
+    return false;
+  if (open.group_number) open_batches_.charge_wasted_bytes(open, open.queued.batch->encoded.size());
+  drop_abandoned_batch(open);
+  return true;
+}
+
 void LeaderStream::redirect_batches() {
   while (auto open = queue_.pop_batch([](const MemberUsage& /*usage*/) { return true; }))
     window_.push_back(std::move(open));
@@ -170,6 +182,7 @@ void LeaderStream::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
   const bool is_leader_new = !open.delivery || open.delivery->leader != stream_.first;
   if ((!is_timed && is_cancelled(open)) || (is_leader_new && open.is_abandoned()) || has_expired(open))
     return drop_abandoned_batch(open);
+  open_batches_.replace_abandoned_signature(open);
   if (open.queued.sender == runtime_.get_self()) {
     if (auto results = ledger_.find_originals(*open.queued.batch, consensus_.get_last_id().index))
       return open_batches_.adopt_originals(shared_open, std::move(*results));

@@ -42,6 +42,9 @@ class LeaderStream : public Component {
         omission_clock_(omission_clock) {}
 
   OpenBatch& enqueue_batch(const QueuedBatch& queued, uint8_t stream_number);
+  // Returns true if it has dropped the abandoned batch `open`, since `retry` must follow the earlier batches
+  // of its own stream.
+  bool try_drop_for_retry(OpenBatch& open, const SignedBatch& retry);
   // Keeps the later batches of a client stream behind `open`, which that stream has sent again.
   void add_retry(const OpenBatches::SharedOpenBatch& open, uint8_t stream_number);
   // Sends again what the log lacks. While the ledger is busy, that is only a batch without a group_number.

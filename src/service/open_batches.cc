@@ -16,11 +16,14 @@ SubmissionId derive_first_submission_id(uint64_t secret) {
   return ByteReader(digest).read_value<SubmissionId>();
 }
 
+bool has_same_signature(const OpenBatch& open, const Submission& submission) {
+  return submission.batch->signature_commitment == open.queued.batch->signature_commitment;
+}
+
 // The submission that opened the batch can have been redirected. Its client then claims the entry by its
 // signature.
 bool is_replay_for(const OpenBatch& open, const Submission& submission) {
-  return open.execution.value().is_replay ||
-         submission.batch->signature_commitment != open.queued.batch->signature_commitment;
+  return open.execution.value().is_replay || !has_same_signature(open, submission);
 }
 
 // Overlaps the cache misses of a pass over some SharedOpenBatch values, which may be null. Each was last used
@@ -138,6 +141,20 @@ void OpenBatches::set_group_number(OpenBatch& open, std::optional<uint64_t> grou
   count_batch(open, -1);
   open.group_number = group_number;
   count_batch(open, 1);
+}
+
+void OpenBatches::replace_abandoned_signature(OpenBatch& open) {
+  auto replacement = open.submissions.end();
+  for (auto submission = open.submissions.begin(); submission != open.submissions.end(); ++submission) {
+    if (submission->is_abandoned()) continue;
+    if (has_same_signature(open, *submission)) return;
+    replacement = submission;
+  }
+  if (replacement == open.submissions.end() || open.queued.sender != runtime_.get_self()) return;
+  count_batch(open, -1);
+  open.queued = {replacement->batch, runtime_.get_self(), replacement->lookup_index, create_submission_id()};
+  count_batch(open, 1);
+  std::rotate(open.submissions.begin(), replacement, replacement + 1);
 }
 
 void OpenBatches::set_execution(const SharedOpenBatch& open, OpenBatch::Execution execution) {
@@ -269,7 +286,8 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
                            .first_index = next_index,
                            .frame_last_index = frame.header.get_last_id().index,
                            .was_sent = open->group_number.has_value(),
-                           .is_replay = is_replay});
+                           .is_replay = is_replay,
+                           .has_other_signature = has_other_signature});
       const size_t wasted_count = results.size() - (has_other_signature ? 0 : appended_count);
       const bool advances_stream =
           has_other_signature ? open->queued.batch->stream.has_value() : is_stream_advance(results.front());
@@ -390,8 +408,11 @@ void OpenBatches::make_progress() {
     bool has_original = false;
     for (Submission& submission : std::exchange(open.submissions, {})) {
       const bool is_replay = is_replay_for(open, submission) || std::exchange(has_original, true);
+      const bool has_other_signature =
+          open.execution->has_other_signature || !has_same_signature(open, submission);
       batch_answers_.answer_committed_batch(
-          std::move(submission), {open.execution->results, open.execution->first_index, is_replay});
+          std::move(submission),
+          {open.execution->results, open.execution->first_index, is_replay, has_other_signature});
     }
     finish_batch(open);
   }

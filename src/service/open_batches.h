@@ -45,6 +45,7 @@ struct OpenBatch {
     std::optional<Duration> sample_time;  // Of the execution. One batch per frame is a sample of the stages.
     bool was_sent = false;                // If not, another origin has caused the execution.
     bool is_replay = false;               // Another submission has caused the execution.
+    bool has_other_signature = false;     // The log has a copy of `queued`, with another signature.
   };
 
   QueuedBatch queued;
@@ -75,11 +76,7 @@ struct OpenBatch {
   size_t get_total_bytes() const { return get_charged_bytes(*queued.batch) + predecessor_bytes; }
   bool is_waiting() const { return !execution && !is_finished; }
   // True if no client of this replica waits for the batch.
-  bool is_abandoned() const {
-    return std::ranges::all_of(submissions, [](const Submission& submission) {
-      return submission.is_cancelled && *submission.is_cancelled;
-    });
-  }
+  bool is_abandoned() const { return std::ranges::all_of(submissions, &Submission::is_abandoned); }
 };
 
 // The batches that this replica has to answer. It finds them in its own log, in any role, and answers from
@@ -101,6 +98,9 @@ class OpenBatches : public Component, public FrameObserver {
   void refuse_submissions(const std::function<bool(const Submission&)>& is_selected,
                           const SubmitUpdate& refusal);
   void set_group_number(OpenBatch& open, std::optional<uint64_t> group_number);
+  // Before `open` is sent. If only retries with other signatures still wait for it, it takes the batch of
+  // one, since the abandoned signature has another stream position.
+  void replace_abandoned_signature(OpenBatch& open);
   // For a batch that is answered without being ordered. See ReplayedBatches.
   void record_replay(const SharedBatch& batch, std::optional<LogIndex> lookup_index,
                      bool is_committed = false);

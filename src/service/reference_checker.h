@@ -41,6 +41,10 @@ class ReferenceChecker : public Component {
 
   using Continuation = std::function<void(Submission submission)>;
   void check_batch(Submission submission, Continuation continuation);
+  bool has_waiting_batch(std::string_view member) const {
+    const auto position = queues_.find(member);
+    return position != queues_.end() && !position->second.empty();
+  }
   // Runs the check `any_age` for a batch that the member has yet to sign. It covers each entry that
   // had committed max_barrier_age before the call.
   void check_references(std::string member, ReferenceQuery query, Callback<ReferenceAnswer> callback);

@@ -41,6 +41,8 @@ struct Submission {
   // The origin answers out_of_order itself if it has no predecessor to send. This is premature if another
   // origin has the predecessor, so it is set only after a refusal on the same client stream.
   bool checks_predecessor = false;
+
+  bool is_abandoned() const { return is_cancelled && *is_cancelled; }
 };
 
 }  // namespace lemark
