@@ -18,4 +18,4 @@ Limiting a batch to transfers of similar deadlines would have needed no timer, b
 
 **Tests.** `test_python_failure_order.py`, `test_python_deadlines.py` and `test_python_lost_payments.py`.
 
-**Cost.** After one failure, transfers that do not depend on it fail too, and must be repeated. Lookups of different calls no longer share a read. A batch that looks expired costs two reads.
+**Cost.** After one failure, transfers that do not depend on it fail too, and must be repeated. Lookups of different calls no longer share a read. A batch that looks expired costs two reads. A list took 29.8 instead of 27.2 µs of CPU time per transfer, as the means of three alternating runs on a busy host.
