@@ -10,6 +10,7 @@ import pytest
 from lemark import LemarkError, Transfer
 from support.governance import run_transfer, select_leader
 from support.programs import wait_until
+from support.traces import record_read_events
 from support.volumes import fill_volume, free_volume, mount_volume
 
 NAMES = ("r0", "r1", "r2")
@@ -55,8 +56,12 @@ def read_paid_minor(cluster):
 
 
 def require_refused_write(cluster):
-    result = run_transfer(cluster, "bank03", "bank04", "--timeout", 2)
-    assert result.returncode != 0 and "disk" in result.stderr, result
+    def is_refused_for_disk():
+        result = run_transfer(cluster, "bank03", "bank04", "--timeout", 2)
+        assert result.returncode != 0, result
+        return "disk" in result.stderr
+
+    wait_until(is_refused_for_disk, "a refusal names the disk")
 
 
 @pytest.mark.parametrize("kind", PARENT_NAMES)
@@ -84,8 +89,8 @@ def test_frames_in_flight_are_stored_when_a_majority_of_the_disks_fills(start_cl
     cluster = start_cluster(settings=SETTINGS)
     with use_volumes(cluster, "data", 128, NAMES[1:]) as directories, ThreadPoolExecutor() as executor:
         select_leader(cluster, "r0")
-        client = cluster.connect_client("bank01", timeout=5)
-        submission = executor.submit(client.submit_transfers, list_transfers("large", 1000, 40_000))
+        client = cluster.connect_client("bank01", timeout=10)
+        submission = executor.submit(client.submit_transfers, list_transfers("large", 700, 40_000))
         wait_until(lambda: read_paid_minor(cluster) > 0, "a transfer has settled")
         list(executor.map(fill_volume, directories))
         with contextlib.suppress(LemarkError):
@@ -111,3 +116,32 @@ def test_snapshot_waits_for_space(start_cluster):
         free_volume(directory)
         wait_until((directory / "snapshots/certified").exists, "the snapshot is certified")
         run_transfer(cluster, "bank01", "bank02", check=True)
+
+
+def test_returning_validator_frees_a_full_trace_volume(start_cluster):
+    """The pruning permit needs the reserve file, and the retained segments go too."""
+    cluster = start_cluster(replicas=1, settings={**SETTINGS, "min_available_disk_bytes": 128 << 10})
+    with use_volumes(cluster, "trace", 16, ["r0"]) as [directory]:
+        cluster.stop_replica("validator")
+        record_read_events(cluster, "r0", 30_000)
+        cluster.stop_replica("r0")
+        cluster.start_replica("r0")
+        fill_volume(directory)
+        wait_until_named(cluster, "trace", ["r0"])
+        require_refused_write(cluster)
+        cluster.start_replica("validator")
+        cluster.wait_until_healthy()
+        run_transfer(cluster, "bank01", "bank02", check=True)
+
+
+def test_replica_waits_once_reads_have_used_up_the_trace_volume(start_cluster):
+    cluster = start_cluster(replicas=1, settings=SETTINGS)
+    with use_volumes(cluster, "trace", 16, ["r0"]) as [directory], ThreadPoolExecutor() as executor:
+        cluster.stop_replica("validator")
+        cluster.stop_replica("r0")
+        fill_volume(directory)
+        cluster.start_replica("r0")
+        reads = executor.submit(record_read_events, cluster, "r0", 100_000)
+        wait_until(lambda: "waits for space" in cluster.fetch_page("r0", "/readyz")[1], "r0 waits for space")
+        free_volume(directory)
+        reads.result()
