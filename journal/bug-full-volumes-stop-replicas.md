@@ -25,4 +25,5 @@ The data volume's threshold follows an estimate of the next snapshot. That is no
 **Cost.** Up to 32 MiB per volume. A sync that fails for lack of space still stops the replica, because Linux may have dropped its pages.
 With a dead validator, reads alone fill the rest of the trace volume in the end, and the replica thread then waits. The simulator has no waiting writes.
 
-**Tests.** `test_full_volumes.py`.
+**Tests.** `test_full_volumes.py`, on tmpfs. Its seven tests also passed once on ext4 images. On Btrfs images of 26 to 58 MiB, four failed: in two a start did not finish, and in two the filled volume was never reported as low.
+A reserve file that cannot grow has counted as a full volume since then, which also covers quotas. That was not run on Btrfs or with a quota.

@@ -247,7 +247,7 @@ bool ReferenceTree::build_next_table() {
     return true;
   }
   // Sorted, a table does not depend on this replica's segment boundaries, and replicas share its objects.
-  entries = sort_by_buckets(std::move(entries), std::identity(), std::identity());
+  entries = sort_by_buckets(entries, std::identity(), std::identity());
   entries.erase(std::unique(entries.begin(), entries.end()), entries.end());
   if (entries.empty()) entries.push_back(0);  // Archives store no empty object. No reference has this key.
   EncodedSegment table{{.range = {id->to_index(), id->to_index()}}};

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <optional>
 
 #include "io/no_space_error.h"
 
@@ -74,8 +75,12 @@ void DiskSpace::add_volume(std::string_view directory_name, const std::filesyste
                            uint64_t min_available_bytes, uint64_t max_reserved_bytes) {
   const uint64_t device = read_device_number(directory);
   if (std::ranges::count(volumes_, device, &Volume::device) > 0) return;
-  Volume& volume =
-      volumes_.emplace_back(directory_name, directory, device, min_available_bytes, max_reserved_bytes);
+  Volume& volume = volumes_.emplace_back();
+  volume.directory_name = directory_name;
+  volume.directory = directory;
+  volume.device = device;
+  volume.min_available_bytes = min_available_bytes;
+  volume.max_reserved_bytes = max_reserved_bytes;
   volume.reserved_bytes = read_reserved_bytes(directory);
 }
 
@@ -112,12 +117,18 @@ void DiskSpace::fill_reserve(Volume& volume) {
   const uint64_t size = spare_bytes / 2 + volume.reserved_bytes >= volume.max_reserved_bytes
                             ? volume.max_reserved_bytes
                             : final_reserve_bytes;
-  if (size <= volume.reserved_bytes || available_bytes < 2 * min_start_bytes) return;
-  const std::filesystem::path path = volume.directory / reserve_file_name;
-  const auto file = file_system.open_file(
-      path, file_system.has_path(path) ? OpenMode::read_write : OpenMode::create_or_truncate);
-  describe_failure([&] { file->allocate_space(size); });
-  volume.reserved_bytes = file->get_size();
+  bool has_failed = false;
+  try {
+    if (size > volume.reserved_bytes && available_bytes >= 2 * min_start_bytes) {
+      const std::filesystem::path path = volume.directory / reserve_file_name;
+      const OpenMode mode = file_system.has_path(path) ? OpenMode::read_write : OpenMode::create_or_truncate;
+      file_system.open_file(path, mode)->allocate_space(size);
+    }
+  } catch (const NoSpaceError&) {
+    has_failed = true;
+  }
+  volume.has_failed_allocation = has_failed;
+  volume.reserved_bytes = read_reserved_bytes(volume.directory);
 }
 
 bool DiskSpace::release_reserve(Volume& volume, WritePriority priority) {
@@ -162,11 +173,12 @@ SpaceStatus DiskSpace::get_status() const {
     const uint64_t available_bytes =
         &volume == &volumes_.front() ? UINT64_MAX : volume.available_bytes.load();
     const bool is_waiting = volume.essential_wait_count > 0;
+    const bool is_exhausted = is_waiting || volume.has_failed_allocation;
     // Frames add nothing to the signer's volume.
-    status.is_full |=
-        is_waiting || (volume.directory_name == "trace" && available_bytes < volume.min_available_bytes / 2);
+    status.is_full |= is_exhausted ||
+                      (volume.directory_name == "trace" && available_bytes < volume.min_available_bytes / 2);
     if (!status.is_waiting &&
-        (is_waiting || volume.deferrable_wait_count > 0 || available_bytes < volume.min_available_bytes))
+        (is_exhausted || volume.deferrable_wait_count > 0 || available_bytes < volume.min_available_bytes))
       status.directory_name = volume.directory_name;
     status.is_waiting |= is_waiting;
   }

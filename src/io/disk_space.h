@@ -55,6 +55,8 @@ class DiskSpace {
     uint64_t max_reserved_bytes = 0;
     std::atomic<uint64_t> available_bytes = UINT64_MAX;
     std::atomic<uint64_t> reserved_bytes = 0;
+    // The reserve file cannot grow although space seems available, as under a quota.
+    std::atomic<bool> has_failed_allocation = false;
     std::atomic<int> deferrable_wait_count = 0;
     std::atomic<int> essential_wait_count = 0;
     std::mutex reserve_mutex;  // Held while the reserve file changes.

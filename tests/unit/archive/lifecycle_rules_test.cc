@@ -35,8 +35,7 @@ TEST(LifecycleRulesTest, RuleThatIsNotKnownToBeHarmlessCoversEveryKey) {
         "<Rule><Action><SetStorageClass>ARCHIVE</SetStorageClass></Action></Rule>",
         "<Rule><Action>Delete</Action></Rule>", "<Rule><Action/></Rule>", "<Rule><Purge/></Rule>",
         "<Rule><Expiration><CreatedBeforeDate>2100-01-01</CreatedBeforeDate></Expiration></Rule>",
-        "<Rule><Filter><Not><Prefix>logs/</Prefix></Not></Filter><Expiration><Days>1</Days></Expiration></"
-        "Rule>",
+        "<Rule><Filter><Not><Prefix>logs/</Prefix></Not></Filter><Expiration/></Rule>",
         "<Rules><Rule/></Rules>"})
     EXPECT_EQ(list_unsafe_prefixes(content), std::vector<std::string>{""}) << content;
 }
