@@ -5,7 +5,7 @@
 | What happened | Cause | Fix |
 |---|---|---|
 | `get_status` said rejected for a resend that the commands report as settled | Only C++ followed the AM05 entry to its original | `resend_status.py` applies the same rule, to the signed payloads and conditions |
-| An auditor got `EXPIRED` for a settled transfer | `member` defaulted to the auditor, or was mistyped | An absence for a name that is no member raises `NotFoundError` |
+| An auditor got `EXPIRED` for a settled transfer | `member` defaulted to the auditor, or was mistyped | An absence for a name that is no member raises `NotFoundError`. Replicas give an auditor `NOT_FOUND` too, so C++ and gRPC agree |
 | A queued transfer with a used reference and another `created_at` was a replay | It had the rule of UUIDs | It follows the shared table of reference decisions |
 | A cancellation hit a payment with another `created_at` | A status query also returns a conflicting use | The times must be equal |
 | A settled transfer got `PermissionDeniedError` after a suspension | The denial of a retry ended the call | Each denied transfer is looked up. If that is denied too after an unanswered attempt, the outcome is unknown |

@@ -67,7 +67,9 @@ void CallerRegistry::apply_configuration(const Configuration& configuration) {
   configuration_number_ = configuration.number;
   member_count_ = std::max<size_t>(1, configuration.members.size());
   callers_.clear();
+  member_names_.clear();
   for (const MemberRecord& member : configuration.members) {
+    member_names_.insert(member.name);
     add_caller({member.name, CallerRole::member, member.public_key, member.is_suspended});
   }
   for (const ReplicaRecord& replica : configuration.replicas) {
@@ -79,6 +81,11 @@ void CallerRegistry::apply_configuration(const Configuration& configuration) {
                                       std::pair(&configuration.validators, CallerRole::validator)}) {
     for (const PartyRecord& party : *parties) add_caller({party.name, role, party.public_key});
   }
+}
+
+bool CallerRegistry::has_member(const std::string& name) const {
+  const std::scoped_lock lock(mutex_);
+  return member_names_.contains(name);
 }
 
 void CallerRegistry::set_frozen_keys(std::vector<PublicKey> keys) {

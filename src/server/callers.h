@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "api/requests.h"
 #include "http2/quota.h"
@@ -74,6 +75,7 @@ class CallerRegistry {
   // Throws Error(permission_denied) unless the key of `caller` is still that party's, and is not frozen.
   // Every confidential answer must pass this check.
   void require_current_caller(const Caller& caller) const;
+  bool has_member(const std::string& name) const;
   uint64_t get_configuration_number() const { return configuration_number_; }
   // Returns null if no party has `key`.
   std::shared_ptr<http2::Quota> find_quota(const PublicKey& key) const;
@@ -87,6 +89,7 @@ class CallerRegistry {
   mutable std::mutex mutex_;
   std::atomic<uint64_t> configuration_number_ = 0;
   std::map<PublicKey, SharedCaller> callers_;
+  std::set<std::string> member_names_;
   std::vector<PublicKey> frozen_keys_;
   std::map<std::pair<CallerRole, std::string>, std::shared_ptr<CallerUsage>> usages_;
 };

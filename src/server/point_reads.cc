@@ -1,5 +1,6 @@
 #include "server/point_reads.h"
 
+#include "common/text.h"
 #include "server/read_session.h"
 
 namespace lemark {
@@ -18,11 +19,19 @@ StatusQuery authorize_query(const Caller& caller, StatusQuery query) {
     query.include_receipt = true;
     query.allow_stale_absence = false;  // The caller gets an absence as the final permission_denied.
   }
+  // A replica that lags may not know the member yet.
+  if (caller.role == CallerRole::auditor) query.allow_stale_absence = false;
   return query;
 }
 
-void authorize_answer(const Caller& caller, const StatusQuery& query, StatusAnswer& answer) {
+void authorize_answer(const CallerRegistry& callers, const Caller& caller, const StatusQuery& query,
+                      StatusAnswer& answer) {
   caller.require_answer_access(query, answer);
+  // A name that is no member's has no transfers, which must not pass for `unknown` or `expired`.
+  const auto* key = std::get_if<ReferenceKey>(&query.key);
+  if (key != nullptr && caller.role == CallerRole::auditor && !answer.receipt &&
+      !callers.has_member(key->member))
+    throw_error(ErrorCode::not_found, "{} is not a member", quote_text(key->member));
   if (!query.include_receipt) answer.receipt.reset();
 }
 
@@ -37,13 +46,13 @@ void handle_get_balance(ServiceContext& /*context*/,
   call.post_read(&Replica::read_balance, std::move(query), std::move(callback));
 }
 
-void handle_get_status(ServiceContext& /*context*/,
+void handle_get_status(ServiceContext& context,
                        UnaryCall<v1::GetStatusRequest, v1::GetStatusResponse>& call) {
   call.begin_client_request();
   const StatusQuery query = from_proto(call.get_request());
   const Caller& caller = call.get_caller();
-  auto callback = call.create_read_callback<StatusAnswer>([&caller, query](StatusAnswer& answer) {
-    authorize_answer(caller, query, answer);
+  auto callback = call.create_read_callback<StatusAnswer>([&context, &caller, query](StatusAnswer& answer) {
+    authorize_answer(context.callers, caller, query, answer);
     return to_proto(answer);
   });
   call.post_read(&Replica::read_status, authorize_query(caller, query), std::move(callback));

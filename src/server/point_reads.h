@@ -8,7 +8,8 @@ namespace lemark {
 BalanceQuery authorize_query(const Caller& caller, const BalanceQuery& query);
 StatusQuery authorize_query(const Caller& caller, StatusQuery query);
 // Throws unless `caller` may see `answer`, and removes the receipt if its own `query` has not asked for it.
-void authorize_answer(const Caller& caller, const StatusQuery& query, StatusAnswer& answer);
+void authorize_answer(const CallerRegistry& callers, const Caller& caller, const StatusQuery& query,
+                      StatusAnswer& answer);
 
 // Adds GetBalance, GetStatus and Read.
 void add_point_read_methods(RpcServer& server);

@@ -109,8 +109,8 @@ void ReadSession::add_answer(const OpenRequest& request, size_t offset, ReadAnsw
   try {
     context_.callers.require_current_caller(*request.caller);
     if (auto* status = std::get_if<StatusAnswer>(&answer)) {
-      authorize_answer(*request.caller, std::get<StatusQuery>(std::get<ReadQuery>(request.queries[offset])),
-                       *status);
+      authorize_answer(context_.callers, *request.caller,
+                       std::get<StatusQuery>(std::get<ReadQuery>(request.queries[offset])), *status);
     }
   } catch (const Error& error) {
     answer = error;

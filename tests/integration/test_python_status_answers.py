@@ -1,5 +1,6 @@
 """The Python client's status, cancellation and is_replay concern the payment that the caller names."""
 
+import time
 import uuid
 from dataclasses import replace
 from datetime import timedelta, tzinfo
@@ -14,11 +15,13 @@ from lemark import (
     Transfer,
     UnavailableError,
     originals,
+    reader,
 )
 from lemark.submitter import Submitter
 from support.governance import apply_change
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr
 from support.payments import create_transfers, get_current_time
+from support.programs import TIMEOUT_SECONDS
 from support.queued_payments import QUEUED_AMOUNT, QUEUED_AMOUNT_MINOR, fund_member, wait_until_ended
 
 # What the resend changes in its transaction and in its message, and whether it is certain to be a replay.
@@ -85,6 +88,14 @@ def test_status_for_a_name_that_is_no_member_is_an_error(shared_cluster, member)
     assert auditor.get_status("INV-1", member="bank01").status == Status.UNKNOWN
 
 
+def test_replicas_refuse_a_status_for_a_name_that_is_no_member(shared_cluster):
+    connections = shared_cluster.connect_client("auditor")._connections
+    with pytest.raises(NotFoundError, match="is not a member"):
+        reader.read_reference(connections, "bank1", "INV-1", None, time.monotonic() + TIMEOUT_SECONDS)
+    with pytest.raises(NotFoundError, match="is not a member"):
+        reader.read_references(connections, "bank1", [("INV-1", None)], TIMEOUT_SECONDS)
+
+
 def create_queued_payment(reference):
     created_at = get_current_time()
     return Transfer(reference, "bank01", "bank02", QUEUED_AMOUNT_MINOR, "EUR", created_at, mode="queue")
@@ -121,8 +132,8 @@ def test_copy_of_a_queued_payment_is_a_replay_after_it_has_settled(cluster, monk
 class RepeatedHourZone(tzinfo):
     """Every time is ambiguous, as in the hour that the end of daylight saving time repeats."""
 
-    def utcoffset(self, time):
-        return timedelta(hours=2 - time.fold)
+    def utcoffset(self, local_time):
+        return timedelta(hours=2 - local_time.fold)
 
 
 def test_time_in_a_repeated_hour_names_its_payment(cluster):
