@@ -4,6 +4,7 @@
 
 #include "common/varint.h"
 #include "ledger/frame_check.h"
+#include "ledger/key_import.h"
 #include "receipt/entry_configurations.h"
 
 namespace lemark {
@@ -121,6 +122,13 @@ void ModelCheck::restore_references(const StoredSnapshot& snapshot) {
 
 void ModelCheck::add_frame(const Frame& frame, std::span<const SharedBatch> batches,
                            SharedHashedLeaves leaves) {
+  for (const ControlEntry& entry : frame.control_entries) {
+    const std::optional<KeyImport> key_import = parse_key_import(entry);
+    if (!key_import || !key_import->content.lacks_keys) continue;
+    const LostKeyRange range{key_import->content.first_index, key_import->content.last_index};
+    tasks_.push_back(
+        run_on_pool(reference_thread_, [this, range] { references_.add_lost_key_range(range); }));
+  }
   leaf_count_ += leaves->leaves.size();
   frames_.push_back({std::move(leaves),
                      frame.version,

@@ -48,6 +48,9 @@ template <typename Model>
 Model ModelPartitions<Model>::check_partition(size_t number) const {
   const Partition& partition = partitions_[number];
   Model model(partition.stored_count + partition.buffer.size());
+  if constexpr (std::is_same_v<Model, ReferenceModel>) {
+    for (const LostKeyRange& range : lost_key_ranges_) model.add_lost_key_range(range);
+  }
   if (partition.stored_count > 0) {
     const auto file = get_posix_file_system().open_file(get_path(number), OpenMode::read_only);
     std::vector<Use> uses;

@@ -13,6 +13,11 @@ class ModelPartitions {
   using Use = typename Model::Use;
   static constexpr size_t partition_count = 256;
 
+  // Only for a ReferenceModel. Call it before the uses that follow the import.
+  void add_lost_key_range(LostKeyRange range) {
+    const bool is_adjacent = !lost_key_ranges_.empty() && lost_key_ranges_.back().second + 1 == range.first;
+    (is_adjacent ? lost_key_ranges_.back() : lost_key_ranges_.emplace_back(range)).second = range.second;
+  }
   // Throws the ModelViolation of this or an earlier use.
   void add_use(const Use& use);
   // Call it for each partition after the last use. Different partitions may be checked at once.
@@ -30,6 +35,7 @@ class ModelPartitions {
 
   TemporaryDirectory directory_;
   std::array<Partition, partition_count> partitions_;
+  std::vector<LostKeyRange> lost_key_ranges_;
 };
 
 }  // namespace lemark

@@ -20,8 +20,14 @@ void ReferenceModel::check_use(const ReferenceUse& use) {
   const bool is_retained =
       !is_new && record.latest_created_at >= use.retention_horizon && (!may_lack_record || names_record);
   const bool is_declared = use.kind == UseKind::declared_duplicate;
-  const bool has_key = !is_new && use.forbidden_scope >= (is_in_version_4_frame ? KeyScope::version_4_frames
-                                                                                : KeyScope::all_frames);
+  const bool may_lack_key =
+      !is_new && !is_retained && !is_in_version_4_frame &&
+      std::ranges::any_of(lost_key_ranges_, [index = record.original_index](LostKeyRange range) {
+        return range.first <= index && index <= range.second;
+      });
+  const bool has_key =
+      !is_new && !may_lack_key &&
+      use.forbidden_scope >= (is_in_version_4_frame ? KeyScope::version_4_frames : KeyScope::all_frames);
   if (has_key && (!is_retained || use.forbids_retained_use))
     throw ModelViolation(
         use.index, fmt::format("uses the permanent reference of entry {} again", record.original_index));

@@ -55,6 +55,9 @@ struct ReferenceUse {
   bool is_in_version_4_frame = false;
 };
 
+// The entries of a key import that lacks keys, inclusive. Their references are permanent only while retained.
+using LostKeyRange = std::pair<LogIndex, LogIndex>;
+
 // Checks that a reference executes exactly once while it is retained, and a permanent one only once.
 class ReferenceModel {
  public:
@@ -62,6 +65,7 @@ class ReferenceModel {
 
   explicit ReferenceModel(size_t expected_key_count = 0) { references_.reserve(expected_key_count); }
 
+  void add_lost_key_range(LostKeyRange range) { lost_key_ranges_.push_back(range); }
   // Takes the uses of each key in ledger order. Throws ModelViolation.
   void check_use(const ReferenceUse& use);
   // Returns the summaries from which another model continues after `last_use`.
@@ -83,6 +87,7 @@ class ReferenceModel {
   };
 
   absl::flat_hash_map<NameKey, Reference> references_;
+  std::vector<LostKeyRange> lost_key_ranges_;
 };
 
 }  // namespace lemark

@@ -51,7 +51,8 @@ class GatewayApi {
   void post_amendment(const Call& call) const;
   void post_resumption(const Call& call) const;
   // Calls `handle_payment` if the call's reference has a receipt, and otherwise responds with an error.
-  void look_up_payment(const Call& call, std::function<void(const TransferAnswer&)> handle_payment) const;
+  void look_up_payment(const Call& call, std::function<void(const TransferAnswer&)> handle_payment,
+                       std::function<void(const ListedPayment&)> handle_listed_payment) const;
 
   ReferenceKey parse_reference_key(const Call& call) const;
   // Also finds the payment of a resend that has another reference.

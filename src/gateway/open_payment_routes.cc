@@ -1,7 +1,9 @@
 // The routes under /v1/open-payments.
 
+#include "api/lost_entries.h"
 #include "client/payment_commands.h"
 #include "gateway/gateway_call.h"
+#include "payments/listed_payments.h"
 
 namespace lemark {
 namespace {
@@ -62,14 +64,28 @@ void GatewayApi::get_open_payments(const Call& call) const {
                                    make_response_callback<OpenPaymentsAnswer>(call.respond, format_response));
 }
 
-void GatewayApi::look_up_payment(const Call& call,
-                                 std::function<void(const TransferAnswer&)> handle_payment) const {
+// Only the list of open payments has one whose opening event is lost.
+void GatewayApi::look_up_payment(const Call& call, std::function<void(const TransferAnswer&)> handle_payment,
+                                 std::function<void(const ListedPayment&)> handle_listed_payment) const {
   const ReferenceKey key = parse_reference_key(call);
-  read_status({key, true}, [key, respond = call.respond, handle_payment = std::move(handle_payment)](
-                               Result<TransferAnswer> lookup_result) {
+  read_status({key, true}, [&client = client_, key, respond = call.respond,
+                            handle_payment = std::move(handle_payment),
+                            handle_listed_payment =
+                                std::move(handle_listed_payment)](Result<TransferAnswer> lookup_result) {
     const Result<TransferAnswer> result = check_named_payment(key, std::move(lookup_result));
     const auto* answer = std::get_if<TransferAnswer>(&result);
     if (answer != nullptr && answer->receipt) return handle_payment(*answer);
+    if (const auto* loss = std::get_if<Error>(&result); loss != nullptr && is_lost_entries_error(*loss)) {
+      return find_listed_payment_async(
+          client, key,
+          [respond, handle_listed_payment, loss = *loss](const Result<std::optional<ListedPayment>>& listed) {
+            const auto* payment = std::get_if<std::optional<ListedPayment>>(&listed);
+            if (payment != nullptr && *payment) return handle_listed_payment(**payment);
+            respond([error = payment != nullptr ? loss : std::get<Error>(listed)] {
+              return make_error_response(error);
+            });
+          });
+    }
     make_response_callback<TransferAnswer>(respond, [](const TransferAnswer& status) {
       return make_error_response(HttpStatus::not_found,
                                  fmt::format("the reference has no committed payment: its status is {}",
@@ -86,7 +102,7 @@ void GatewayApi::post_cancellation(const Call& call) const {
             payment.payment_state == PaymentState::cancelling || has_outcome(payment, Outcome::cancelled);
         return format_command_response(payment, is_applied, include_receipt);
       });
-  look_up_payment(call, [&client = client_, callback](const TransferAnswer& payment) {
+  const auto cancel_payment = [&client = client_, callback](const TransferAnswer& payment) {
     if (!payment.is_open()) return callback(payment);
     const Receipt opening = payment.receipt.value();
     submit_command(client, create_cancel_request(opening.get_transfer().fields),
@@ -94,7 +110,13 @@ void GatewayApi::post_cancellation(const Call& call) const {
                      if (std::holds_alternative<Error>(result)) return callback(result);
                      client.get_payment_status_async(opening, callback);
                    });
-  });
+  };
+  look_up_payment(
+      call, cancel_payment,
+      [&client = client_, callback = make_command_callback(call.respond, call.get_flag("receipt"))](
+          const ListedPayment& payment) {
+        submit_command(client, create_cancel_request(payment.get_fields()), callback);
+      });
 }
 
 void GatewayApi::post_amendment(const Call& call) const {
@@ -104,13 +126,17 @@ void GatewayApi::post_amendment(const Call& call) const {
   if (const auto text = call.find_parameter("expires_at")) expires_at = parse_timestamp(*text);
   if (!priority && !expires_at)
     throw_error(ErrorCode::invalid_argument, "query parameter priority or expires_at is required");
-  look_up_payment(call, [&client = client_, priority, expires_at,
-                         callback = make_command_callback(call.respond, call.get_flag("receipt"))](
-                            const TransferAnswer& payment) {
-    submit_command(client,
-                   create_amend_request(payment.receipt.value().get_transfer().fields, priority, expires_at),
-                   callback);
-  });
+  const auto amend_payment = [&client = client_, priority, expires_at,
+                              callback = make_command_callback(call.respond, call.get_flag("receipt"))](
+                                 const TransferFields& fields) {
+    submit_command(client, create_amend_request(fields, priority, expires_at), callback);
+  };
+  look_up_payment(
+      call,
+      [amend_payment](const TransferAnswer& payment) {
+        amend_payment(payment.receipt.value().get_transfer().fields);
+      },
+      [amend_payment](const ListedPayment& payment) { amend_payment(payment.get_fields()); });
 }
 
 // The caller names the pause whose payments it has checked.

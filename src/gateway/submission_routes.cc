@@ -5,6 +5,7 @@
 #include <atomic>
 #include <sstream>
 
+#include "api/lost_entries.h"
 #include "gateway/gateway_call.h"
 #include "gateway/transfer_json.h"
 #include "payments/executed_transfers.h"
@@ -30,6 +31,11 @@ struct ItemAnswer {
 using Answers = std::vector<ItemAnswer>;
 using Instructions = std::vector<PaymentInstruction>;
 using InstructionAnswers = std::vector<InstructionAnswer>;
+
+// Unlike a refused element, a lost one may have been paid.
+Json describe_refusal(const Error& error) {
+  return {{"status", is_lost_entries_error(error) ? "lost" : "refused"}, {"reason", error.what()}};
+}
 
 void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAnswer> callback,
                      ChainLink link) {
@@ -92,7 +98,7 @@ void send_transfers(Client& client, JsonTransfers& input, Callback<Answers> call
                           item_callback = std::move(item_callback)](Result<TransferAnswer> result) {
       const auto* error = std::get_if<Error>(&result);
       if (error == nullptr) return item_callback(ItemAnswer{std::get<TransferAnswer>(std::move(result))});
-      if (is_array && error->get_code() == ErrorCode::invalid_argument)
+      if (is_array && (error->get_code() == ErrorCode::invalid_argument || is_lost_entries_error(*error)))
         return item_callback(ItemAnswer{.refusal = *error});
       item_callback(*error);
     };
@@ -175,7 +181,7 @@ void GatewayApi::post_json_transfers(const Call& call) const {
     ReceiptFormatter formatter;
     for (size_t index = 0; index < answers.size(); ++index) {
       const auto& [answer, refusal] = answers[index];
-      Json& item = output.emplace_back(refusal ? Json{{"status", "refused"}, {"reason", refusal->what()}}
+      Json& item = output.emplace_back(refusal ? describe_refusal(*refusal)
                                                : describe_answer(answer, include_receipt, formatter));
       item["reference"] = references[index];
       item["is_replay"] = answer.is_replay;

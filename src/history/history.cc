@@ -49,6 +49,16 @@ Outcome get_receipt_outcome(const ReceiptRange& receipt) {
   return std::get<TransferBody>(parse_leaf(receipt.leaves.get_leaf(0)).body).result.outcome;
 }
 
+// True if `use` has moved no money, and a later transfer can have paid under its reference.
+bool is_repeatable_rejection(const History& history, const ReceiptRange& use) {
+  const Leaf leaf = parse_leaf(use.leaves.get_leaf(0));
+  const auto& transfer = std::get<TransferBody>(leaf.body);
+  if (transfer.result.outcome == Outcome::settled || is_opening_event(leaf)) return false;
+  const FormatVersion version = history.read_frames(use.first_index).front()->version;
+  if (is_uuid(normalize_reference(transfer.fields.reference))) return version < format_version_4;
+  return version < format_version_5 || !is_checked_use(history, use.first_index);
+}
+
 template <typename Element>
 std::vector<Element> reverse_order(std::vector<Element> elements) {
   std::ranges::reverse(elements);
@@ -226,11 +236,16 @@ std::optional<ReceiptRange> History::find_spelling(const ReferenceSearch& search
   const bool is_found =
       search.is_forward() ? search_sealed() || search_unsealed() : search_unsealed() || search_sealed();
   std::optional<ReceiptRange> result = finder.take_result();
-  // An abandoned range may hold the reference too. So it hides no receipt, but prevents any other answer.
+  // An abandoned range may hold the reference too, so it prevents any answer but a receipt. It also hides an
+  // earlier rejection, which would pass for the result of a lost payment.
   std::ranges::copy(finder.get_skipped_ranges(), std::back_inserter(missing_ranges));
-  if (is_found && result)
-    missing_ranges = subtract_ranges(missing_ranges, get_lost_ranges().list_abandoned_ranges());
   if (is_found && result) {
+    const bool may_be_outdated =
+        !search.is_forward() &&
+        get_lost_ranges().find_abandoned_range({result->first_index + 1, UINT64_MAX}) &&
+        is_repeatable_rejection(*this, *result);
+    if (!may_be_outdated)
+      missing_ranges = subtract_ranges(missing_ranges, get_lost_ranges().list_abandoned_ranges());
     if (search.created_at.min_time == search.created_at.max_time) return result;
     // A range that the search has skipped may hold another use, which would take precedence.
     std::erase_if(missing_ranges, [&, index = result->first_index](IndexRange range) {
@@ -319,7 +334,12 @@ NodeReader History::open_node_reader() const {
   return [this, segment = std::shared_ptr<SegmentReader>()](unsigned level, uint64_t position) mutable {
     const LogIndex last_index = ((position + 1) << level) - 1;
     if (last_index == 0) return genesis_leaf_hash_;
-    if (!segment || !segment->get_range().contains_index(last_index)) segment = open_segment(last_index);
+    // The segment after an abandoned range has the maximal subtrees before itself.
+    const auto lost_range = get_lost_ranges().find_abandoned_range({last_index, last_index});
+    const bool is_in_next_frontier =
+        lost_range && position % 2 == 0 && (lost_range->last_index + 1) >> level == position + 1;
+    const LogIndex index = is_in_next_frontier ? lost_range->last_index + 1 : last_index;
+    if (!segment || !segment->get_range().contains_index(index)) segment = open_segment(index);
     return segment->get_node_reader()(level, position);
   };
 }

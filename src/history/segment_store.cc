@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "api/lost_entries.h"
 #include "common/codec.h"
 #include "history/leaf_block.h"
 
@@ -427,7 +428,12 @@ void SegmentStore::read_any_copy(const SegmentRecord& record, ObjectKind kind, c
   const std::string message = fmt::format("no copy of {} is readable{}",
                                           get_local_path(record.range, kind).filename().string(), causes);
   if (has_read_failed) throw Error(ErrorCode::unavailable, message);
-  throw LostObjectError(ErrorCode::unavailable, message);
+  // The catalog can still have the record of an abandoned segment.
+  const std::optional<IndexRange> lost_range = get_lost_ranges().find_abandoned_range(record.range);
+  throw LostObjectError(ErrorCode::unavailable,
+                        lost_range && get_lost_ranges().is_abandoned(record.range)
+                            ? describe_lost_entries(lost_range->first_index, lost_range->last_index)
+                            : message);
 }
 
 LocalObject SegmentStore::read_local_object(const SegmentRecord& record, const SegmentManifest* manifest,

@@ -10,6 +10,7 @@
 #include "client/errors.h"
 #include "client/original_transfer.h"
 #include "ledger/payment_hold.h"
+#include "payments/lost_payments.h"
 #include "payments/resend_resolver.h"
 #include "payments/retry_limit.h"
 
@@ -31,10 +32,26 @@ void deliver_answer(Client& client, InstructionAnswer answer, const Callback<Ins
       });
 }
 
+// One replica has reported `loss`, for the row's whole batch. A lookup needs two replicas to report it.
+void answer_lost_row(Client& client, const std::shared_ptr<const PaymentInstruction>& row, const Error& loss,
+                     const Callback<InstructionAnswer>& callback, bool matches_time = true) {
+  auto handle_status = [=, &client](const Result<TransferAnswer>& result) {
+    if (const auto* error = std::get_if<Error>(&result)) {
+      return is_lost_entries_error(*error) ? callback(create_lost_row_answer(*error))
+                                           : callback(mark_outcome_unknown(*error));
+    }
+    matches_time ? answer_lost_row(client, row, loss, callback, /*matches_time=*/false) : callback(loss);
+  };
+  ReferenceKey key{client.get_name(), row->transfer.reference};
+  if (matches_time) key.created_at = row->transfer.created_at;
+  client.get_status_async({.key = key, .include_receipt = true}, std::move(handle_status));
+}
+
 // A row that is too old for an AM05 entry fails with `invalid_argument` if another payment has its
 // reference. A suspended member gets `permission_denied` for a replay too, but can read its original.
 void answer_refused_row(Client& client, const std::shared_ptr<const PaymentInstruction>& row,
                         const Error& error, const Callback<InstructionAnswer>& callback) {
+  if (is_lost_entries_error(error)) return answer_lost_row(client, row, error, callback);
   const bool is_denied = error.get_code() == ErrorCode::permission_denied;
   if (!is_denied && error.get_code() != ErrorCode::invalid_argument) return callback(error);
   const bool is_permanent = is_uuid(normalize_reference(row->transfer.reference));

@@ -56,4 +56,11 @@ InstructionAnswer create_lost_entry_answer(const Error& error) {
                             error.what())};
 }
 
+InstructionAnswer create_lost_row_answer(const Error& error) {
+  return {.reason_code = "AM05",
+          .reason = fmt::format("it may have been paid ({}). If your records show that it is unpaid, send it "
+                                "with a new reference",
+                                error.what())};
+}
+
 }  // namespace lemark

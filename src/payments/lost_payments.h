@@ -39,5 +39,7 @@ class LostPayments {
 
 // For a transaction whose decision needs an entry that `error` reports as lost.
 InstructionAnswer create_lost_entry_answer(const Error& error);
+// The same for a row of a CSV file.
+InstructionAnswer create_lost_row_answer(const Error& error);
 
 }  // namespace lemark

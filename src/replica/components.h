@@ -193,8 +193,10 @@ struct ReplicaComponents final {
   ExpiryGuard expiry_guard{runtime, ledger};
   Queries queries{ledger, expiry_guard, consensus, read_barrier, frame_log, history_queries, receipt_lookup};
   StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
-  OpenPaymentReads open_payment_reads{ledger,         consensus,    read_barrier,
-                                      receipt_lookup, status_reads, answer_gate};
+  LostRangeReads lost_range_reads{ledger,         history,      consensus,  read_barrier,
+                                  receipt_lookup, status_reads, answer_gate};
+  OpenPaymentReads open_payment_reads{ledger,         consensus,        read_barrier,
+                                      receipt_lookup, lost_range_reads, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, expiry_guard, consensus, answer_gate, receipt_lookup};
   ProposalForwarder proposal_forwarder{runtime,        ledger,          consensus,       messenger,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/lost_entries.h"
 #include "api/reference.h"
 #include "common/text.h"
 
@@ -29,7 +30,17 @@ void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id, boo
 
 // A client applies a permanent error to every unresolved transfer of the batch, so a retryable one prevails.
 void add_permanent_error(SubmitUpdate& update, const std::string& message) {
-  if (!update.error) update.error = Error(ErrorCode::invalid_argument, message);
+  if (!update.error || is_lost_entries_error(*update.error))
+    update.error = Error(ErrorCode::invalid_argument, message);
+}
+
+// The same holds for a loss of entries, which must reach only the transfers that have no other failure.
+void add_lookup_error(SubmitUpdate& update, const Error& error) {
+  const bool is_loss = is_lost_entries_error(error);
+  if (is_loss &&
+      std::ranges::count(update.skipped_transfers, SkipReason::out_of_order, &SkippedTransfer::reason) > 0)
+    return;
+  if (!is_loss || !update.error) update.error = error;
 }
 
 bool has_reference_check(const Submission& submission, uint32_t offset) {
@@ -246,9 +257,20 @@ void BatchAnswers::resolve_run(const SharedTrackedBatch& tracked, const PendingR
       tracked->submission.batch->member, run.first_id.index, std::min(run.count, max_count),
       [this, tracked, run](Result<ReceiptRange> result) {
         auto* receipts = std::get_if<ReceiptRange>(&result);
+        const auto resolve_rest = [&](uint32_t count) {
+          if (count == run.count) return finish_lookup(tracked);
+          resolve_run(tracked, {run.first_offset + count,
+                                run.count - count,
+                                {run.first_id.term, run.first_id.index + count},
+                                run.is_replay});
+        };
         if (receipts == nullptr) {
-          tracked->final_update.error = std::get<Error>(result);
-          return finish_lookup(tracked);
+          const auto& error = std::get<Error>(result);
+          add_lookup_error(tracked->final_update, error);
+          const LogIndex last_lost_index = parse_last_lost_index(error);
+          if (last_lost_index < run.first_id.index) return finish_lookup(tracked);
+          return resolve_rest(
+              static_cast<uint32_t>(std::min<uint64_t>(run.count, last_lost_index + 1 - run.first_id.index)));
         }
         auto count = static_cast<uint32_t>(receipts->leaves.size());
         ReceiptRun receipt_run{run.first_offset, std::move(*receipts), {}, run.is_replay};
@@ -260,11 +282,7 @@ void BatchAnswers::resolve_run(const SharedTrackedBatch& tracked, const PendingR
         } else {
           tracked->final_update.receipts.push_back(std::move(receipt_run));
         }
-        if (count == run.count) return finish_lookup(tracked);
-        resolve_run(tracked, {run.first_offset + count,
-                              run.count - count,
-                              {run.first_id.term, run.first_id.index + count},
-                              run.is_replay});
+        resolve_rest(count);
       });
 }
 
@@ -285,11 +303,11 @@ void BatchAnswers::resolve_old_transfer(const SharedTrackedBatch& tracked, Skipp
           Result<std::optional<ReceiptRange>> result) {
         SubmitUpdate& update = tracked->final_update;
         if (const auto* error = std::get_if<Error>(&result)) {
-          update.error = *error;
+          add_lookup_error(update, *error);
         } else if (auto& receipt = std::get<std::optional<ReceiptRange>>(result)) {
           add_replayed_receipt(tracked->submission, offset, std::move(*receipt), update);
         } else if (expiry_error) {
-          update.error = expiry_error;
+          add_lookup_error(update, *expiry_error);
         } else {
           update.expired_offsets.push_back(offset);
         }
@@ -302,7 +320,7 @@ void BatchAnswers::resolve_used_reference(const SharedTrackedBatch& tracked, uin
       tracked->submission.batch->member, create_transfer_search(tracked->submission, offset),
       [this, tracked, offset](Result<std::optional<ReceiptRange>> result) {
         if (const auto* error = std::get_if<Error>(&result)) {
-          tracked->final_update.error = *error;
+          add_lookup_error(tracked->final_update, *error);
         } else if (auto& receipt = std::get<std::optional<ReceiptRange>>(result)) {
           add_replayed_receipt(tracked->submission, offset, std::move(*receipt), tracked->final_update);
         } else {

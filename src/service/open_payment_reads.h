@@ -1,7 +1,7 @@
 #pragma once
 
 #include "api/open_payments.h"
-#include "service/status_reads.h"
+#include "service/lost_range_reads.h"
 
 namespace lemark {
 
@@ -10,7 +10,7 @@ namespace lemark {
 class OpenPaymentReads {
  public:
   OpenPaymentReads(const Ledger& ledger, const Consensus& consensus, ReadBarrier& read_barrier,
-                   ReceiptLookup& receipt_lookup, StatusReads& status_reads, AnswerGate& answer_gate)
+                   ReceiptLookup& receipt_lookup, LostRangeReads& status_reads, AnswerGate& answer_gate)
       : ledger_(ledger),
         consensus_(consensus),
         read_barrier_(read_barrier),
@@ -31,7 +31,7 @@ class OpenPaymentReads {
   const Consensus& consensus_;
   ReadBarrier& read_barrier_;
   ReceiptLookup& receipt_lookup_;
-  StatusReads& status_reads_;
+  LostRangeReads& status_reads_;
   AnswerGate& answer_gate_;
 };
 

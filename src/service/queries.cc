@@ -149,6 +149,7 @@ bool Queries::is_single_use(const ReferenceKey& key) const {
 
 bool Queries::is_unused(const ReferenceRead& read) const {
   const ReferenceKey& key = read.get_key();
+  if (ledger_.get_key_import().lacks_keys() && is_single_use(key)) return false;
   return frame_log_.get_format_version() >= format_version_4 &&
          read.lookup.source == ledger_.get_stored_references() && read.lookup.stored_keys.names.empty() &&
          !ledger_.find_key_in_memory(KeySet::names,

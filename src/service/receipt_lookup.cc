@@ -1,9 +1,55 @@
 #include "service/receipt_lookup.h"
 
+#include "api/lost_entries.h"
+#include "ledger/payment_hold.h"
 #include "ledger/permanent_keys.h"
 #include "service/answer_inspector.h"
 
 namespace lemark {
+namespace {
+
+// Tests on any thread whether an entry through `commit_index` has stored a reference's permanent key.
+class KeyLookup {
+ public:
+  KeyLookup(const Ledger& ledger, LogIndex commit_index, std::string_view member, std::string_view reference)
+      : key_(compute_permanent_reference_key(member, reference)),
+        stored_(ledger.get_stored_references()),
+        is_in_memory_(ledger.find_key_in_memory(KeySet::names, key_, commit_index).has_value()) {}
+
+  // Returns nothing if the stored keys are unreadable.
+  std::optional<bool> test_key() const {
+    if (is_in_memory_ || stored_ == nullptr) return is_in_memory_;
+    return try_lookup([&] { return !stored_->find_keys(KeySet::names, {&key_, 1}).empty(); });
+  }
+
+ private:
+  PermanentKey key_;
+  SharedStoredReferences stored_;
+  bool is_in_memory_;
+};
+
+KeyLookup create_reconciliation_lookup(const Ledger& ledger, LogIndex commit_index, std::string_view member) {
+  uint64_t number = 0;
+  for (const Recovery& recovery : list_recoveries(ledger.get_committed_configuration_state()->history)) {
+    if (!recovery.lost_ranges.empty()) number = recovery.configuration_number;
+  }
+  return {ledger, commit_index, member, fmt::format("{}{}", reconciliation_reference_prefix, number)};
+}
+
+// For a reference without a key, which the key import can have lacked. Its entry may have been restored
+// since, or still be lost. With `reconciliation`, the latter counts as a use until the member has listed its
+// own.
+std::optional<ReceiptRange> find_unimported_reference(const History& history, const ReferenceSearch& search,
+                                                      const std::optional<KeyLookup>& reconciliation,
+                                                      LogIndex& covered_index) try {
+  return history.find_reference(search, &covered_index);
+} catch (const Error& error) {
+  if (!is_lost_entries_error(error)) throw;
+  if (!reconciliation || reconciliation->test_key() == true) return std::nullopt;
+  throw_error(error.get_code(), "{} has not run `lemark reconcile`, and {}", search.member, error.what());
+}
+
+}  // namespace
 
 // After a restart, the history can be ahead of the commit index.
 bool ReceiptLookup::can_issue_receipts(LogIndex last_index) const {
@@ -70,20 +116,27 @@ void ReceiptLookup::find_reference(std::string_view party, ReferenceSearch searc
                                    std::shared_ptr<std::atomic<Absence>> absence) {
   using Receipt = std::optional<ReceiptRange>;
   const LogIndex commit_index = consensus_.get_commit_id().index;
-  const PermanentKey key = compute_permanent_reference_key(search.member, search.reference);
-  const auto is_unused = [key, stored = ledger_.get_stored_references(),
-                          may_be_unused = frame_log_.get_format_version() >= format_version_4 &&
-                                          !ledger_.find_key_in_memory(KeySet::names, key)] {
-    if (!may_be_unused || stored == nullptr) return may_be_unused;
-    const auto found_keys = try_lookup([&] { return stored->find_keys(KeySet::names, {&key, 1}); });
-    return found_keys && found_keys->empty();
-  };
+  std::optional<KeyLookup> key;
+  if (frame_log_.get_format_version() >= format_version_4)
+    key.emplace(ledger_, commit_index, search.member, search.reference);
+  const KeyImportProgress& key_import = ledger_.get_key_import();
+  const bool may_lack_key = key_import.lacks_keys() &&
+                            search.created_at.min_time <= key_import.lost_key_time + max_clock_skew.count();
+  // A first use decides a payment, which execution refuses until the reconciliation.
+  std::optional<KeyLookup> reconciliation;
+  if (may_lack_key && !search.is_first_use)
+    reconciliation = create_reconciliation_lookup(ledger_, commit_index, search.member);
   history_queries_.run_query<Receipt>(
       party, commit_index,
-      [search = std::move(search), absence = std::move(absence), commit_index,
-       is_unused](const History& history) {
+      [search = std::move(search), absence = std::move(absence), commit_index, key, may_lack_key,
+       reconciliation](const History& history) {
         LogIndex covered_index = commit_index;
-        Receipt receipt = is_unused() ? std::nullopt : history.find_reference(search, &covered_index);
+        Receipt receipt;
+        if (!key || key->test_key() != false) {
+          receipt = history.find_reference(search, &covered_index);
+        } else if (may_lack_key) {
+          receipt = find_unimported_reference(history, search, reconciliation, covered_index);
+        }
         if (receipt) return receipt;
         if (absence) {
           *absence = covered_index < commit_index ? Absence::incomplete : Absence::complete;

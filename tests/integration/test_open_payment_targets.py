@@ -69,9 +69,12 @@ def check_feeds_mark_lost_payloads(cluster, cursor, token_path):
     entries = list(map(json.loads, cluster.run_command("watch", *options).stdout.splitlines()))
     expected = [("command", True, None), ("library", True, None), ("later0", None, "eA==")]
     assert list_payloads(entries) == expected
-    path = f"/v1/outgoing-payments?payloads=true&cursor={cursor}"
-    page = Gateway(cluster, "bank03", token_path).send_request("GET", path)[1]
-    assert list_payloads(page["payments"]) == expected[:2]
+    gateway, payments, page = Gateway(cluster, "bank03", token_path), [], {"next_cursor": cursor}
+    for _ in range(2):  # A page ends with its segment.
+        path = f"/v1/outgoing-payments?payloads=true&cursor={page['next_cursor']}"
+        page = gateway.send_request("GET", path)[1]
+        payments += page["payments"]
+    assert list_payloads(payments) == expected[:2]
     receipts = client.watch_transfers(cursor, include_payloads=True)
     for _ in range(2):
         with pytest.raises(PayloadLostError):
@@ -94,3 +97,22 @@ def test_payment_whose_opening_event_is_lost_can_be_changed(start_cluster, archi
     assert client.cancel_payment("library").is_cancelled
     assert client.list_open_payments().payments == []
     check_feeds_mark_lost_payloads(cluster, cursor, tmp_path / "token")
+
+
+def test_gateway_changes_a_payment_whose_opening_event_is_lost(start_cluster, archives, tmp_path):
+    cluster = recover_without_opening_events(start_cluster, archives, ["a", "b"])
+    gateway = Gateway(cluster, "bank03", tmp_path / "token")
+    assert gateway.send_request("POST", "/v1/open-payments/amend?reference=b&priority=high")[0] == 200
+    status, entry = gateway.send_request("POST", "/v1/open-payments/cancel?reference=a")
+    assert (status, entry["operation"]) == (200, "cancel_payment")
+
+    def list_priorities():
+        payments = gateway.send_request("GET", "/v1/open-payments")[1]["payments"]
+        return [(payment["reference"], payment["priority"]) for payment in payments]
+
+    wait_until(lambda: list_priorities() == [("b", "high")], "the cancelled payment has ended")
+    # The final leaf is intact, so it answers a repeated request.
+    for request in (("POST", "/v1/open-payments/cancel?reference=a"), ("GET", "/v1/transfers/a")):
+        status, entry = gateway.send_request(*request)
+        assert (status, entry.get("reason_code")) == (200, "DS02"), entry
+    assert cluster.connect_client("bank03").get_status("a").is_cancelled

@@ -54,6 +54,12 @@ def list_old_frames(archive):
     return [path for path in paths if int(path.name[:20]) <= 100 <= int(path.name[21:41])]
 
 
+def delete_segments(archives, first_index, last_index):
+    for path in [path for archive in archives for path in archive.glob("0*/0*-0*")]:
+        if int(path.name[:20]) <= last_index and int(path.name[21:41]) >= first_index:
+            path.unlink()
+
+
 def prepare_from_archive(cluster, archive, *options):
     shutil.rmtree(cluster.directory / "traces")
     (cluster.directory / "traces").mkdir()

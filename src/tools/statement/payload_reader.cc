@@ -1,5 +1,7 @@
 #include "tools/statement/payload_reader.h"
 
+#include "api/lost_entries.h"
+
 namespace lemark {
 namespace {
 
@@ -7,7 +9,7 @@ constexpr size_t max_concurrent_read_count = 32;
 
 }  // namespace
 
-std::string PayloadReader::read_next_payload() {
+std::optional<std::string> PayloadReader::read_next_payload() {
   for (; !unrequested_indexes_.empty() && reads_.size() < max_concurrent_read_count;
        unrequested_indexes_.pop_front()) {
     const auto promise = std::make_shared<std::promise<Result<SignedTransfer>>>();
@@ -18,7 +20,10 @@ std::string PayloadReader::read_next_payload() {
   }
   const Result<SignedTransfer> result = reads_.front().get();
   reads_.pop_front();
-  if (const auto* error = std::get_if<Error>(&result)) throw *error;
+  if (const auto* error = std::get_if<Error>(&result)) {
+    if (is_lost_entries_error(*error)) return std::nullopt;
+    throw *error;
+  }
   return std::string(to_string_view(std::get<SignedTransfer>(result).payload));
 }
 

@@ -14,8 +14,9 @@ class PayloadReader {
   PayloadReader(Client& client, std::deque<LogIndex> indexes)
       : client_(client), unrequested_indexes_(std::move(indexes)) {}
 
-  // Call it at most once per index. Throws the Error of a failed read.
-  std::string read_next_payload();
+  // Call it at most once per index. Returns nothing if the payload is in a lost range, and throws the Error
+  // of any other failed read.
+  std::optional<std::string> read_next_payload();
 
  private:
   Client& client_;

@@ -4,8 +4,8 @@
 #include "common/text.h"
 #include "crypto/random_text.h"
 #include "receipt/statement.h"
-#include "tools/common/feed_reader.h"
 #include "tools/common/progress_line.h"
+#include "tools/statement/account_feed.h"
 #include "tools/statement/time_resets.h"
 
 namespace lemark {
@@ -63,6 +63,7 @@ struct RecordedBalances {
   std::optional<Receipt> closing;
   int64_t closing_balance_minor = 0;
   bool spans_end_time = false;
+  std::optional<Error> loss;  // Of a range that the search has passed.
 };
 
 // Reads the account's entries after `start`. A transfer closes the statement only with
@@ -72,17 +73,12 @@ RecordedBalances find_recorded_balances(Client& client, const StatementRequest& 
   // The history may lack a reset that followed the entries, because their receipts verify without it.
   client.refresh_configuration();
   const auto open_feed = [&](LogIndex previous_index) {
-    return FeedReader(
-        client,
-        {.member = std::string(get_account_owner(request.account)),
-         .cursor = CursorCodec(*client.get_context().get_configurations()).encode_index(previous_index),
-         .account = request.account,
-         .currency = request.currency});
+    return AccountFeed(client, request.account, request.currency, previous_index);
   };
   TimeResets resets(*client.get_context().get_configurations());
   resets.lower_times([&](LogIndex reset_index) -> std::optional<Timestamp> {
     if (reset_index < start.id.index) return std::nullopt;
-    for (FeedReader feed = open_feed(reset_index);;) {
+    for (AccountFeed feed = open_feed(reset_index);;) {
       const TransferPage page = feed.read_page();
       if (!page.receipts.empty()) return page.receipts.front().get_leaf().ledger_time;
       if (page.is_at_end) return std::nullopt;
@@ -90,7 +86,7 @@ RecordedBalances find_recorded_balances(Client& client, const StatementRequest& 
   });
   const Timestamp start_time = request.start_time.value_or(0);
   const Timestamp end_time = request.end_time.value_or(get_current_timestamp());
-  FeedReader feed = open_feed(start.id.index);
+  AccountFeed feed = open_feed(start.id.index);
   RecordedBalances balances{.closing_balance_minor = start.balance_minor};
   bool has_period_started = false;
   bool closes_at_balance = false;
@@ -109,7 +105,9 @@ RecordedBalances find_recorded_balances(Client& client, const StatementRequest& 
       has_period_started |= leaf.ledger_time >= start_time && leaf.ledger_time <= end_time;
       if (is_balance && !has_period_started && leaf.ledger_time < start_time) balances.opening = receipt;
       balances.spans_end_time = false;
-      if (!is_balance) {
+      if (is_balance) {
+        balances.closing_balance_minor = transfer.result.detail;  // The sum so far can lack lost transfers.
+      } else {
         if (!may_close_at_transfer) continue;
         balances.closing_balance_minor =
             apply_transfer_amount(balances.closing_balance_minor, request.account, transfer.fields);
@@ -119,6 +117,7 @@ RecordedBalances find_recorded_balances(Client& client, const StatementRequest& 
       closes_at_balance = is_balance;
       if (is_after_period) return balances;
     }
+    balances.loss = feed.get_loss();
     if (page.is_at_end) return balances;
   }
 }
@@ -131,6 +130,7 @@ BalanceEntry verify_balance(const Client& client, const Receipt& receipt) {
 BalanceEntry select_existing_balance(const Client& client, const StatementRequest& request,
                                      const RecordedBalances& balances, const BalanceEntry& opening) {
   if (!balances.closing || balances.closing->get_index() == opening.id.index) {
+    if (balances.loss) throw Error(*balances.loss);
     throw_error(ErrorCode::not_found, "{} has no settled transfer or recorded balance in {}{}",
                 request.account, request.currency,
                 opening.receipt_text.empty() ? "" : " after " + format_timestamp(opening.ledger_time));
@@ -177,20 +177,15 @@ std::pair<BalanceEntry, BalanceEntry> select_balances(Client& client, const Stat
 
 void export_statement(Client& client, const StatementRequest& request, AtomicOutputFile& output) {
   const ClientContext& context = client.get_context();
-  const CursorCodec cursor_codec(*context.get_configurations());
   const auto [opening, closing] = select_balances(client, request);
   StatementFormatter formatter;
   output.write_text(formatter.format_header(*context.get_configurations(), opening, closing));
 
-  FeedReader feed(client, {.member = std::string(get_account_owner(request.account)),
-                           .cursor = cursor_codec.encode_index(opening.id.index),
-                           .account = request.account,
-                           .currency = request.currency,
-                           .is_settled_only = true});
+  AccountFeed feed(client, request.account, request.currency, opening.id.index, /*is_settled_only=*/true);
   LogIndex scanned_index = opening.id.index;
   ProgressLine progress;
-  for (uint64_t entry_count = 0;
-       scanned_index < closing.id.index && opening.sequence + entry_count < closing.sequence;) {
+  uint64_t entry_count = 0;
+  while (scanned_index < closing.id.index && opening.sequence + entry_count < closing.sequence) {
     const TransferPage page = feed.read_page();
     for (const Receipt& receipt : page.receipts) {
       const ReceiptRange& range = receipt.get_range().receipts;
@@ -201,6 +196,13 @@ void export_statement(Client& client, const StatementRequest& request, AtomicOut
     scanned_index = page.cursor_codec.decode_cursor(page.next_cursor);
     progress.update_text(
         fmt::format("{} of {} entries read", entry_count, closing.sequence - opening.sequence));
+  }
+  if (const std::optional<Error>& loss = feed.get_loss();
+      loss && opening.sequence + entry_count < closing.sequence) {
+    throw_error(loss->get_code(),
+                "the period lacks {} transfers of the account; use --from with a time after a later recorded "
+                "balance, since {}",
+                closing.sequence - opening.sequence - entry_count, loss->what());
   }
   output.flush_buffer();
 }

@@ -136,8 +136,13 @@ StatementReports::StatementReports(ReportFiles& files, const ConfigurationHistor
 
 void StatementReports::write_entry(const StatementEntry& entry) {
   if (camt_file_) {
-    const std::string payload =
+    const std::optional<std::string> stored_payload =
         payload_reader_ && has_payload(entry.fields) ? payload_reader_->read_next_payload() : "";
+    if (!stored_payload) {
+      fmt::print(stderr, "warning: the camt.053 omits the details of transaction {}, whose payload is lost\n",
+                 format_transaction_id(entry.id));
+    }
+    const std::string payload = stored_payload.value_or("");
     if (!payload.empty() && compute_sha256({to_byte_view(payload)}) != entry.fields.payload_digest) {
       throw_error(ErrorCode::unavailable, "a disaster recovery has replaced transaction {}; export again",
                   format_transaction_id(entry.id));

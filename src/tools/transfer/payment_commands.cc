@@ -3,8 +3,9 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
-#include "api/reference.h"
 #include "client/payment_commands.h"
+#include "payments/blocking_calls.h"
+#include "payments/listed_payments.h"
 #include "payments/resend_status.h"
 #include "tools/common/connect.h"
 #include "tools/common/output_option.h"
@@ -43,17 +44,12 @@ void run_list_command(const PaymentCommandOptions& options) {
 }
 
 std::optional<ListedPayment> find_listed_payment(Client& client, const ReferenceKey& key) {
-  OpenPaymentsAnswer page{.has_more = true};
-  for (OpenPaymentsQuery query; page.has_more;) {
-    page = client.list_open_payments(query);
-    for (const ListedPayment& payment : page.payments) {
-      if (is_same_reference(payment.reference, key.reference) &&
-          key.created_at.value_or(payment.created_at) == payment.created_at)
-        return payment;
-      query.after_index = payment.index;
-    }
-  }
-  return std::nullopt;
+  std::optional<ListedPayment> payment;
+  run_calls<std::optional<ListedPayment>>(
+      1,
+      [&](size_t /*index*/, auto callback) { find_listed_payment_async(client, key, std::move(callback)); },
+      [&](const std::optional<ListedPayment>& value) { payment = value; });
+  return payment;
 }
 
 // Returns the answer for the payment of --reference, which has a receipt. If the history has lost the opening

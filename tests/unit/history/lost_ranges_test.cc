@@ -92,6 +92,15 @@ TEST_P(LostRangesTest, EveryOtherTransferHasAReceiptAndNoLostOneIsAbsent) {
   }
 }
 
+TEST_P(LostRangesTest, CheckpointsAfterTheRangeHaveConsistencyProofs) {
+  continue_without_range();
+  const uint64_t new_size = get_lossy_chain().get_last_index() + 1;
+  for (uint64_t old_size = lost_.last_index + 1; old_size < new_size; old_size += 7) {
+    ASSERT_EQ(build_consistency_proof(replica_.history->open_node_reader(), old_size, new_size),
+              build_consistency_proof(peer_.history->open_node_reader(), old_size, new_size));
+  }
+}
+
 TEST_P(LostRangesTest, NoTableHidesARangeThatReturns) {
   continue_without_range();
   replica_.archive_segments(0);
