@@ -82,7 +82,8 @@ TimeModel create_time_model(const LedgerTime& time) {
 ModelCheck::ModelCheck(WorkerPool& pool, const Configuration& genesis, const SharedStoredSnapshot& start)
     : pool_(pool),
       model_(start ? start->get_configurations().get_latest() : genesis,
-             start ? create_time_model(start->manifest.summary.time) : TimeModel{}) {
+             start ? create_time_model(start->manifest.summary.time) : TimeModel{},
+             {.examines_every_queue = false}) {
   if (!start) return;
   const ConfigurationHistory& history = start->get_configurations();
   for (uint64_t number = history.get_genesis().number + 1; number <= history.get_latest().number; ++number)

@@ -196,6 +196,7 @@ void ExecutionModel::apply_governance(ByteView body, EntryId id) {
 }
 
 void ExecutionModel::activate_configuration(Configuration configuration) {
+  queues_.record_configuration();
   members_.clear();
   configuration_ = std::move(configuration);
   for (const MemberRecord& member : configuration_.members) {
@@ -277,7 +278,7 @@ ExecutionResult ExecutionModel::enter_payment(const KeyedLeaf& leaf, Priority pr
 }
 
 ExecutionResult ExecutionModel::execute_payment(const TransferFields& fields, Account* debtor,
-                                                Account* creditor, bool is_behind_queue) const {
+                                                Account* creditor, bool is_behind_queue) {
   if (fields.amount_minor == 0) return {Outcome::zero_amount};
   if (fields.amount_minor > max_amount_minor) return {Outcome::invalid_amount};
   if (debtor == nullptr || creditor == nullptr) return {Outcome::unknown_account};
@@ -291,6 +292,7 @@ ExecutionResult ExecutionModel::execute_payment(const TransferFields& fields, Ac
     return {Outcome::insufficient_funds};
   if (creditor_balance > INT64_MAX) return {Outcome::invalid_amount};
   debtor->balance_minor = static_cast<int64_t>(debtor_balance);
+  queues_.record_credit(fields.creditor_account, fields.currency);
   creditor->balance_minor = static_cast<int64_t>(creditor_balance);
   return {Outcome::settled, ++debtor->sequence, ++creditor->sequence};
 }

@@ -55,7 +55,7 @@ class ExecutionModel {
   ExecutionResult execute_command(const KeyedLeaf& leaf);
   ExecutionResult enter_payment(const KeyedLeaf& leaf, Priority priority);
   ExecutionResult execute_payment(const TransferFields& fields, Account* debtor, Account* creditor,
-                                  bool is_behind_queue) const;
+                                  bool is_behind_queue);
 
   Configuration configuration_;
   std::optional<Configuration> pending_configuration_;

@@ -75,22 +75,50 @@ void QueueModel::restore_piece(ByteView piece) {
   }
 }
 
+void QueueModel::Member::add_head(const Queue& queue) {
+  unexamined_heads[queue.begin()->second->position] = queue.begin()->second;
+}
+
+void QueueModel::Member::add_all_heads() {
+  for (const auto& [account, queue] : queues) add_head(queue);
+}
+
+void QueueModel::record_credit(std::string_view account, std::string_view currency) {
+  if (payments_.empty()) return;
+  const auto member = members_.find(account.substr(0, account.find('/')));
+  if (member == members_.end()) return;
+  const auto queue = member->second.queues.find({std::string(currency), std::string(account)});
+  if (queue != member->second.queues.end()) member->second.add_head(queue->second);
+}
+
+void QueueModel::record_configuration() {
+  for (auto& [name, member] : members_) member.add_all_heads();
+}
+
 void QueueModel::add_payment(const Payment& payment) {
   const Payment* stored = &(payments_[payment.key] = payment);
   Member& member = members_[get_payer(payment.debtor)];
   member.by_end[{!payment.is_cancelled, payment.is_cancelled ? 0 : payment.expires_at, payment.index}] =
       stored;
-  if (!payment.is_cancelled)
-    member.queues[{payment.currency, payment.debtor}][{payment.priority, payment.position}] = stored;
+  if (payment.is_cancelled) return;
+  Queue& queue = member.queues[{payment.currency, payment.debtor}];
+  if (!queue.empty()) member.unexamined_heads.erase(queue.begin()->second->position);
+  queue[{payment.priority, payment.position}] = stored;
+  member.add_head(queue);
 }
 
 QueueModel::Payment QueueModel::remove_payment(NameKey key) {
   Payment payment = std::move(payments_.extract(key).mapped());
   Member& member = members_[get_payer(payment.debtor)];
   member.by_end.erase({!payment.is_cancelled, payment.is_cancelled ? 0 : payment.expires_at, payment.index});
-  member.queues[{payment.currency, payment.debtor}].erase({payment.priority, payment.position});
-  if (member.queues[{payment.currency, payment.debtor}].empty())
+  member.unexamined_heads.erase(payment.position);
+  Queue& queue = member.queues[{payment.currency, payment.debtor}];
+  queue.erase({payment.priority, payment.position});
+  if (queue.empty()) {
     member.queues.erase({payment.currency, payment.debtor});
+  } else {
+    member.add_head(queue);
+  }
   return payment;
 }
 
@@ -182,30 +210,36 @@ void QueueModel::end_payment(Run& run, const Payment& payment, Outcome outcome) 
     debtor.balance_minor -= static_cast<int64_t>(payment.amount_minor);
     creditor.balance_minor += static_cast<int64_t>(payment.amount_minor);
     result = {outcome, ++debtor.sequence, ++creditor.sequence};
+    record_credit(payment.creditor, payment.currency);
   }
   run.leaves.push_back({payment.key, payment.signature_commitment, result, payment.index});
   const std::string member = get_payer(remove_payment(payment.key).debtor);
   if (!run.keeps_pauses && !has_payments(member)) pause_ids_.erase(hash_member_name(member));
 }
 
-bool QueueModel::try_take_step(Run& run, const Member& member) {
+const QueueModel::Payment* QueueModel::find_next_head(const Run& run, Member& member) {
+  for (auto entry = member.unexamined_heads.begin(); entry != member.unexamined_heads.end();) {
+    const Payment& head = *entry->second;
+    const bool has_funds = run.get_available(head.debtor, head.currency) >= head.amount_minor;
+    if (run.is_blocked(head) || (has_funds && head.expires_at >= run.latest_time)) return &head;
+    entry = has_funds ? std::next(entry) : member.unexamined_heads.erase(entry);
+  }
+  return nullptr;
+}
+
+bool QueueModel::try_take_step(Run& run, Member& member) {
   if (member.by_end.empty()) return false;
   if (const Payment& first = *member.by_end.begin()->second;
       first.is_cancelled || first.expires_at < run.ledger_time) {
     end_payment(run, first, first.is_cancelled ? Outcome::cancelled : Outcome::insufficient_funds);
     return true;
   }
+  if (limits_.examines_every_queue) member.add_all_heads();
+  if (member.unexamined_heads.empty()) return false;
   if (const Payment& any = *member.by_end.begin()->second;
       get_pause_id(get_payer(any.debtor)) != 0 && !run.read_account(any.debtor, any.currency).is_blocked)
     return false;
-  const Payment* selected = nullptr;
-  for (const auto& [account, queue] : member.queues) {
-    const Payment& head = *queue.begin()->second;
-    if ((selected == nullptr || head.position < selected->position) &&
-        (run.is_blocked(head) || (head.expires_at >= run.latest_time &&
-                                  run.get_available(head.debtor, head.currency) >= head.amount_minor)))
-      selected = &head;
-  }
+  const Payment* selected = find_next_head(run, member);
   if (selected == nullptr) return false;
   const WideInteger creditor_balance =
       run.read_account(selected->creditor, selected->currency).account->balance_minor;
@@ -222,7 +256,7 @@ std::deque<QueueModel::FinalLeaf> QueueModel::run_scheduler(Timestamp ledger_tim
   Run run{ledger_time, std::max(ledger_time, clock_time), keeps_pauses, read_account};
   for (bool has_step = true; has_step && run.leaves.size() < limits_.step_count;) {
     has_step = false;
-    for (const auto& [name, member] : members_) has_step |= try_take_step(run, member);
+    for (auto& [name, member] : members_) has_step |= try_take_step(run, member);
   }
   if (run.latest_time / 1'000'000 != netting_second_) run_netting_pass(run);
   return std::move(run.leaves);
@@ -231,8 +265,10 @@ std::deque<QueueModel::FinalLeaf> QueueModel::run_scheduler(Timestamp ledger_tim
 void QueueModel::run_netting_pass(Run& run) {
   std::set<std::string> currencies;
   for (const auto& [name, member] : members_) {
-    for (const auto& [account, queue] : member.queues) {
-      if (account.second == name) currencies.insert(account.first);
+    // No account's name starts with '~', so each iteration skips to the next currency.
+    for (auto entry = member.queues.begin(); entry != member.queues.end();
+         entry = member.queues.upper_bound({entry->first.first, "~"})) {
+      if (member.queues.contains({entry->first.first, name})) currencies.insert(entry->first.first);
     }
   }
   if (currencies.empty()) return;

@@ -1,7 +1,6 @@
 #pragma once
 
-// The rules of docs/execution.md on the queue. It examines every queue in every run, so it has none of the
-// ledger's marks, which could miss a payment that can settle.
+// The rules of docs/execution.md on the queue.
 
 #include <deque>
 #include <functional>
@@ -30,6 +29,9 @@ struct QueueLimits {
   size_t open_payment_count = 131'072;
   size_t step_count = 64;
   size_t candidate_count = 1024;
+  // Otherwise a step skips each queue that has lacked funds, until it changes, a credit arrives or the
+  // configuration changes. That is as fast as the ledger, but could miss the same payment.
+  bool examines_every_queue = true;
 };
 
 class QueueModel {
@@ -47,6 +49,9 @@ class QueueModel {
   bool is_behind_queue(const TransferFields& fields, Priority priority) const;
   Outcome open_payment(const KeyedLeaf& leaf);
   ExecutionResult execute_command(const KeyedLeaf& leaf);
+  // Call these for each settled transfer that the scheduler has not made, and each new configuration.
+  void record_credit(std::string_view account, std::string_view currency);
+  void record_configuration();
   bool has_payments(std::string_view member) const;
   // Returns 0 unless the member is paused.
   uint64_t get_pause_id(std::string_view member) const;
@@ -85,13 +90,18 @@ class QueueModel {
   struct Member {
     std::map<std::tuple<bool, Timestamp, LogIndex>, const Payment*> by_end;
     std::map<std::pair<std::string, std::string>, Queue> queues;  // By currency and account.
+    std::map<LogIndex, const Payment*> unexamined_heads;          // By position.
+
+    void add_head(const Queue& queue);
+    void add_all_heads();
   };
   struct Run;
 
   void add_payment(const Payment& payment);
   Payment remove_payment(NameKey key);
   void end_payment(Run& run, const Payment& payment, Outcome outcome);
-  bool try_take_step(Run& run, const Member& member);
+  bool try_take_step(Run& run, Member& member);
+  static const Payment* find_next_head(const Run& run, Member& member);
   void run_netting_pass(Run& run);
   std::vector<const Payment*> list_candidates(const Run& run) const;
   static std::vector<const Payment*> drop_candidates(const Run& run, std::vector<const Payment*> candidates,

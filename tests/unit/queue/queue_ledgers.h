@@ -18,9 +18,9 @@ inline Configuration make_queue_genesis(size_t member_count, uint64_t debit_cap_
   return genesis;
 }
 
-// Commits each frame on three ledgers and the execution model, which must all agree. The leader also executes
-// frames that it rolls back. The follower checks the encoded frames, and restarts from its snapshots. The
-// third ledger puts each batch in a frame of its own.
+// Commits each frame on three ledgers and both modes of the execution model, which must all agree. The leader
+// also executes frames that it rolls back. The follower checks the encoded frames, and restarts from its
+// snapshots. The third ledger puts each batch in a frame of its own.
 class QueueLedgers {
  public:
   explicit QueueLedgers(const Configuration& genesis, const ExecutionLimits& limits = {},
@@ -31,7 +31,10 @@ class QueueLedgers {
         follower_(genesis, 2),
         splitter_(genesis, 3),
         model_(genesis, {},
-               {limits.open_payment_count, limits.scheduler_step_count, limits.netting_candidate_count}) {
+               {limits.open_payment_count, limits.scheduler_step_count, limits.netting_candidate_count}),
+        audit_model_(genesis, {},
+                     {limits.open_payment_count, limits.scheduler_step_count, limits.netting_candidate_count,
+                      /*examines_every_queue=*/false}) {
     for (Ledger* ledger : {&leader_, &follower_, &splitter_}) ledger->set_limits(limits);
   }
 
@@ -143,6 +146,7 @@ class QueueLedgers {
       leaf.is_resume_checkpoint = input.is_resume_checkpoint;
       leaf.time_report = read_time_report(parse_leaf(encoded.get_leaf(encoded.size() - 1)));
       model_.check_leaf(leaf);
+      audit_model_.check_leaf(leaf);
     }
     return output;
   }
@@ -156,6 +160,7 @@ class QueueLedgers {
   Ledger follower_;
   Ledger splitter_;
   ExecutionModel model_;
+  ExecutionModel audit_model_;
   std::deque<LeafList> encoded_leaves_;
   std::vector<Leaf> leaves_;
   SharedFrame last_frame_;

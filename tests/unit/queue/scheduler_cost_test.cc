@@ -61,8 +61,8 @@ TEST(SchedulerCostTest, RoundsSkipMembersThatCanTakeNoStep) {
   EXPECT_LT(measure_expiry_time(2000), 10 * measure_expiry_time(0));
 }
 
-TEST(SchedulerCostTest, RollbackExaminesNoUnaffectedQueue) {
-  Ledger ledger(make_queue_genesis(2, 0), 1);
+// Each opens 500 accounts, and a payment in each.
+std::vector<SharedBatch> make_many_queue_batches() {
   std::vector<SharedBatch> batches;
   for (size_t first = 0; first < 20'000; first += 500) {
     std::vector<TestTransfer> requests;
@@ -73,6 +73,32 @@ TEST(SchedulerCostTest, RollbackExaminesNoUnaffectedQueue) {
     }
     batches.push_back(make_owner_batch(requests));
   }
+  return batches;
+}
+
+TEST(SchedulerCostTest, AuditModelExaminesNoUnaffectedQueue) {
+  const Configuration genesis = make_queue_genesis(2, 0);
+  Ledger ledger(genesis, 1);
+  ExecutionModel model(genesis, {}, {.examines_every_queue = false});
+  const auto check_frame = [&](const std::vector<SharedBatch>& batches) {
+    const FrameOutput output = execute_batches(ledger, batches);
+    std::vector<SignedItem> items = list_signed_items(0, batches, output.results);
+    items.resize(output.entry_count);
+    for (size_t offset = 0; offset < items.size(); ++offset)
+      model.check_leaf(
+          KeyedLeaf(parse_leaf(output.leaves.get_leaf(offset)), max_format_version, items[offset]));
+  };
+  const std::vector<SharedBatch> batches = make_many_queue_batches();
+  const auto opening_time = measure_processor_time([&] { check_frame(batches); });
+  const auto idle_time = measure_processor_time([&] {
+    for (int count = 0; count < 100; ++count) check_frame({});
+  });
+  EXPECT_LT(idle_time, opening_time);
+}
+
+TEST(SchedulerCostTest, RollbackExaminesNoUnaffectedQueue) {
+  Ledger ledger(make_queue_genesis(2, 0), 1);
+  const std::vector<SharedBatch> batches = make_many_queue_batches();
   const auto opening_time = measure_processor_time([&] { execute_batches(ledger, batches); });
   ASSERT_EQ(ledger.get_scheduler_status().open_payment_count, 20'000);
   const auto rollback_time = measure_processor_time([&] {
