@@ -6,6 +6,7 @@
 
 **Fix.** `RequestPacer` starts such requests in turns by party, at intervals that follow their size. It limits what a party has active, since a barrier or a `min_commit_index` releases that at once, and refuses what would wait for over a second.
 Answering an executed proposal from the worker was the first idea. It would bypass the answer gate, and leave repeated freezes and refused proposals unbounded.
+At first the workers verified every proposal that was then refused, and the case still failed once on a busy host. A full queue now refuses before that. The replica threads then used 10 to 17% of a core.
 
 **Test.** `request_pacer_test.cc`.
 

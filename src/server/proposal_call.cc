@@ -69,13 +69,15 @@ void handle_submit_proposal(ServiceContext& context, ProposalCall& call) {
   });
   call.post_request([&context, &call, callback](Replica& replica) {
     const ByteView encoded = to_byte_view(call.get_request().signed_proposal());
+    const void* party = call.get_caller().usage.get();
+    const Duration interval(encoded.size() / paced_bytes_per_microsecond);
+    // This saves the verification of what would be refused afterwards.
+    if (const auto error = context.proposal_pacer.find_refusal(party, interval)) return callback(*error);
     context.workers.submit_fair_task(
         call.get_caller().usage->worker_share, encoded.size(),
-        [&context, callback, encoded, history = replica.get_configurations(),
-         party = call.get_caller().usage.get()] {
+        [&context, callback, encoded, history = replica.get_configurations(), party, interval] {
           const auto result = std::make_shared<const Result<SignedProposal>>(
               capture_error([&] { return verify_encoded_proposal(*history, encoded); }));
-          const Duration interval(encoded.size() / paced_bytes_per_microsecond);
           context.host.post_request([&context, callback, result, party, interval](Replica& /*replica*/) {
             if (const auto* error = std::get_if<Error>(result.get())) return callback(*error);
             context.proposal_pacer.add_request<std::string>(

@@ -14,19 +14,22 @@ bool RequestPacer::Party::can_start_request() {
   return permits.empty() || active_interval + waiting_requests.front().interval <= max_active_interval;
 }
 
-bool RequestPacer::try_add_request(const void* party, Request request) {
+std::optional<Error> RequestPacer::find_refusal(const void* party, Duration interval) const {
+  const auto entry = parties_.find(party);
+  if (entry == parties_.end() || entry->second.waiting_requests.empty() ||
+      entry->second.waiting_interval + interval <= max_waiting_interval)
+    return std::nullopt;
+  return Error(ErrorCode::overloaded, "too many of the caller's requests of this kind are waiting");
+}
+
+void RequestPacer::enqueue_request(const void* party, Request request) {
   // This bounds the number of a party's permits.
   request.interval = std::max<Duration>(request.interval, std::chrono::microseconds(100));
   Party& state = parties_[party];
-  if (state.waiting_requests.empty()) {
-    waiting_parties_.push_back(&state);
-  } else if (state.waiting_interval + request.interval > max_waiting_interval) {
-    return false;
-  }
+  if (state.waiting_requests.empty()) waiting_parties_.push_back(&state);
   state.waiting_interval += request.interval;
   state.waiting_requests.push_back(std::move(request));
   if (!is_start_scheduled_) start_requests();
-  return true;
 }
 
 void RequestPacer::start_requests() {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "api/requests.h"
 
@@ -32,12 +33,14 @@ class RequestPacer {
   template <typename Answer, typename Starter>
   void add_request(const void* party, Duration interval, const Callback<Answer>& callback,
                    Starter start_request) {
+    if (const auto error = find_refusal(party, interval)) return callback(*error);
     const auto start_with_permit = [callback, start_request](const Permit& permit) {
       start_request([callback, permit](Result<Answer> result) { callback(std::move(result)); });
     };
-    if (!try_add_request(party, {interval, start_with_permit}))
-      callback(Error(ErrorCode::overloaded, "too many of the caller's requests of this kind are waiting"));
+    enqueue_request(party, {interval, start_with_permit});
   }
+  // The error that add_request would give now.
+  std::optional<Error> find_refusal(const void* party, Duration interval) const;
 
  private:
   using Permit = std::shared_ptr<const Duration>;  // The interval of an active request.
@@ -53,7 +56,7 @@ class RequestPacer {
     bool can_start_request();
   };
 
-  bool try_add_request(const void* party, Request request);
+  void enqueue_request(const void* party, Request request);
   void start_requests();
 
   const Dependencies dependencies_;
