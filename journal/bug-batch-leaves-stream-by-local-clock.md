@@ -12,4 +12,4 @@ A first version asked a replica for its ledger time, which `GetReplicaStatus` do
 **Cost.** The successors of a postdated batch are signed again, which takes a round trip. Until a client's first entry under the present configuration,
 an expired batch goes to a second replica too, and holds up its successors while its archive is unreachable.
 
-**Tests.** `TransferOrderTest.ClientWithAnOutdatedWindowSignsTheOrderOfEveryBatch`.
+**Tests.** `ExpiryHorizonTest`.

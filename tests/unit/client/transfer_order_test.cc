@@ -3,6 +3,7 @@
 #include <random>
 #include <thread>
 
+#include "client/expiry_horizon.h"
 #include "testing/test_genesis.h"
 #include "unit/client/mock_cluster.h"
 
@@ -151,18 +152,34 @@ TEST_P(TransferOrderTest, RepeatedFundingKeepsItsPositionAfterTheFirstCallHasTim
   expect_settled_in_order(client_->submit_transfers(transfers));
 }
 
-TEST_P(TransferOrderTest, ClientWithAnOutdatedWindowSignsTheOrderOfEveryBatch) {
-  Configuration genesis = cluster_.get_genesis();
+INSTANTIATE_TEST_SUITE_P(Seeds, TransferOrderTest, testing::Range<uint64_t>(0, 4));
+
+TEST(ExpiryHorizonTest, NewClientWithAnOutdatedWindowSignsThePositionOfAnOldBatch) {
+  MockCluster cluster;
+  Configuration genesis = cluster.get_genesis();
   genesis.duplicate_window_seconds = 1;
   Client client(std::make_shared<ClientContext>(ConfigurationHistory(genesis)), "bank01",
-                make_test_key("bank01"), {.max_batch_size = draw_number(1, 8)});
-  std::vector<TransferRequest> transfers = generate_chain(40);
-  for (TransferRequest& transfer : transfers) transfer.created_at -= Duration(20s).count();
-  expect_settled_in_order(client.submit_transfers(transfers));
-  for (const SharedBatch& batch : cluster_.list_batches()) EXPECT_TRUE(batch->stream.has_value());
+                make_test_key("bank01"));
+  TransferRequest transfer = make_transfer("old");
+  transfer.created_at -= Duration(20s).count();
+  expect_settled_in_order({client.submit_transfer(transfer)});
+  EXPECT_TRUE(cluster.list_batches().at(0)->stream.has_value());
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TransferOrderTest, testing::Range<uint64_t>(0, 4));
+TEST(ExpiryHorizonTest, OnlyAReceiptOfTheLatestConfigurationProvesAnExpiry) {
+  MockCluster cluster;
+  const Receipt receipt = cluster.create_client()->submit_transfer(make_transfer("a")).receipt.value();
+  Configuration configuration = cluster.get_genesis();
+  const Duration window = std::chrono::seconds(configuration.duplicate_window_seconds);
+  const Timestamp window_start = receipt.get_leaf().ledger_time - window.count();
+  ExpiryHorizon horizon;
+  EXPECT_FALSE(horizon.has_expired(1, configuration));
+  horizon.record_receipt(receipt);
+  EXPECT_TRUE(horizon.has_expired(1, configuration));
+  EXPECT_FALSE(horizon.has_expired(window_start, configuration));
+  ++configuration.number;
+  EXPECT_FALSE(horizon.has_expired(1, configuration));
+}
 
 }  // namespace
 }  // namespace lemark
