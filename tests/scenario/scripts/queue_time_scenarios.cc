@@ -5,7 +5,7 @@
 namespace lemark::simulation {
 namespace {
 
-Timestamp get_time_after(Script& script, Duration offset) {
+Timestamp compute_wall_time(Script& script, Duration offset) {
   return script.get_cluster().get_context().get_wall_time() + offset.count();
 }
 
@@ -23,12 +23,12 @@ void start_queue_cluster(Script& script) {
 void open_payment(Script& script, const std::string& debtor, std::string creditor, Duration lifetime) {
   const TestTransfer transfer{
       .reference = "payment",
-      .created_at = get_time_after(script, 0s),
+      .created_at = compute_wall_time(script, 0s),
       .debtor_account = debtor,
       .creditor_account = std::move(creditor),
       .amount_minor = 100,
       .condition = {
-          .is_checked = true, .deadline = get_time_after(script, lifetime), .options = PaymentOptions{}}};
+          .is_checked = true, .deadline = compute_wall_time(script, lifetime), .options = PaymentOptions{}}};
   const SharedBatch batch = make_stream_batch(debtor, {transfer}, std::nullopt);
   script.get_cluster().get_checker().record_condition(batch);
   LEMARK_REQUIRE(is_opening_event(get_first_leaf(script.commit_batch(batch))));
@@ -54,7 +54,7 @@ void step_back_most_clocks(Script& script) {
 LEMARK_SCENARIO(payment_that_expires_during_a_long_outage_is_not_funded_by_an_old_transfer, 3) {
   start_queue_cluster(script);
   open_payment(script, "bank01", "bank02", 6s);
-  const Timestamp outage_time = get_time_after(script, 0s);
+  const Timestamp outage_time = compute_wall_time(script, 0s);
   script.crash_replicas(all_replicas);
   script.run_for(20s);
   script.start_processes(make_set({0, 1, 2}));
@@ -62,7 +62,7 @@ LEMARK_SCENARIO(payment_that_expires_during_a_long_outage_is_not_funded_by_an_ol
   fund_first_member(script, "old", outage_time);
   script.run_for(3s);
   LEMARK_REQUIRE(script.read_settled_count(0) == 0);
-  fund_first_member(script, "current", get_time_after(script, 0s));
+  fund_first_member(script, "current", compute_wall_time(script, 0s));
   script.wait_until([&] { return script.get_status(0).open_payment_count == 0; });
   LEMARK_REQUIRE(script.read_settled_count(0) == 0);
 }
@@ -80,7 +80,7 @@ LEMARK_SCENARIO(quiet_ledger_expires_a_payment_after_most_clocks_step_back, 3) {
 LEMARK_SCENARIO(quiet_ledger_nets_a_cycle_after_most_clocks_step_back, 3) {
   start_queue_cluster(script);
   step_back_most_clocks(script);
-  script.run_for(1s - Duration(get_time_after(script, 0s)) % 1s);
+  script.run_for(1s - Duration(compute_wall_time(script, 0s)) % 1s);
   open_payment(script, "bank01", "bank02", 1h);
   open_payment(script, "bank02", "bank01", 1h);
   script.run_for(3s);
