@@ -42,7 +42,7 @@ void ConditionModel::check_leaf(const KeyedLeaf& leaf, std::vector<IdentityUse>&
                       identity->is_flagged && (!is_duplicate || is_import)});
   }
   if (!leaf.is_marker || is_duplicate) return;
-  member.last_marker_index = index;
+  if (leaf.frame_version >= format_version_4) member.last_marker_index = index;
   uses.push_back({leaf.reference_key, index, 0, index, horizon_index, true, true});
 }
 
@@ -50,9 +50,10 @@ void ConditionModel::check_search(const KeyedLeaf& leaf, LogIndex min_index) con
   const std::optional<EntryId>& id = leaf.get_condition().searched_id;
   if (!id) return;
   const auto next_term = term_starts_.upper_bound(id->term);
-  const bool is_absent = next_term != term_starts_.begin() &&
-                         (!term_starts_.contains(id->term) ||
-                          (next_term != term_starts_.end() && next_term->second <= id->index));
+  // A frame of version 4 takes any key of the matching horizon for the number of a term.
+  const bool is_absent = term_starts_.contains(id->term)
+                             ? next_term != term_starts_.end() && next_term->second <= id->index
+                             : next_term != term_starts_.begin() && leaf.frame_version >= format_version_5;
   if (id->index < min_index || id->index >= leaf.id.index || is_absent) {
     throw ModelViolation(leaf.id.index,
                          fmt::format("has searched through {}, expected an earlier entry from index {} on",

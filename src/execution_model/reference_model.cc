@@ -1,5 +1,7 @@
 #include "execution_model/reference_model.h"
 
+#include <utility>
+
 #include "common/codec.h"
 #include "crypto/hash.h"
 
@@ -44,7 +46,8 @@ void ReferenceModel::check_use(const ReferenceUse& use) {
                                      is_retained ? fmt::format("that of entry {}", expected_index) : "new"));
   }
   if (use.kind == UseKind::absent_spelling) return;
-  if (!is_retained) may_lack_record = is_declared;
+  // A tentative record can have a later created_at than the use that disproves it.
+  if (!is_retained && std::exchange(may_lack_record, is_declared)) record = {};
   record = std::max(record, {use.created_at, use.index == 0 ? use.original_index : expected_index});
 }
 

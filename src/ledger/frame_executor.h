@@ -62,8 +62,11 @@ class FrameExecutor {
   bool is_check_expired(const PreparedBatch& batch) const;
   bool accepts_conditions() const { return has_version_4_ && changes_.end.key_import.is_complete(); }
   PaymentGuard get_guard() const {
-    return {
-        state_.tables, lookup_->stored_keys, {output_.previous_term, output_.first_index - 1}, input_.term};
+    return {state_.tables,
+            lookup_->stored_keys,
+            {output_.previous_term, output_.first_index - 1},
+            input_.term,
+            has_version_5_};
   }
   PaymentScheduler get_scheduler() {
     return {frame_state_.value(),       state_.accounts, state_.tables,     changes_.replaced_queues,

@@ -11,6 +11,9 @@
 namespace lemark {
 namespace {
 
+// From version 5 on, the other_index of a term's use. No transfer can record it, whatever its keys are.
+constexpr LogIndex term_use_tag = UINT64_MAX;
+
 uint64_t get_fingerprint_key(const PermanentKey& flag_key) {
   return flag_key.high ^ (is_weak_flag_key(flag_key) ? 1 : 0);
 }
@@ -107,7 +110,8 @@ bool PaymentGuard::is_known_entry(EntryId id, LogIndex last_index) const {
   if (id.term == previous_id_.term) return id.index <= previous_id_.index;
   // The use is that of the first entry after the term.
   const LogIndex min_index = std::max(id.index, horizon_.get_start_index(last_index));
-  return horizon_.find_last_use_after(id.term.get_number(), min_index) != nullptr;
+  const RecentUse* use = horizon_.find_last_use_after(id.term.get_number(), min_index);
+  return use != nullptr && (!has_version_5_ || use->other_index == term_use_tag);
 }
 
 bool PaymentGuard::has_related_entry_after(const TransferKeys& keys, LogIndex searched_index) const {
@@ -184,8 +188,10 @@ void PaymentGuard::record_marker(const TransferKeys& keys, const BatchItem& item
 }
 
 void PaymentGuard::record_frame() {
-  if (term_ != previous_id_.term)
-    horizon_.record_use(previous_id_.term.get_number(), 0, previous_id_.index + 1);
+  if (term_ == previous_id_.term) return;
+  const uint64_t key = previous_id_.term.get_number();
+  if (!has_version_5_) return horizon_.record_use(key, 0, previous_id_.index + 1);
+  tables_.recent_uses.store_record({key, 0, previous_id_.index + 1, term_use_tag});
 }
 
 }  // namespace lemark

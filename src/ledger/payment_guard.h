@@ -11,8 +11,13 @@ class PaymentGuard {
  public:
   // `stored_keys` has those of the frame's required keys that the snapshot holds, sorted. `previous_id` is
   // the last entry before the frame, whose term is `term`.
-  PaymentGuard(LedgerTables& tables, const KeyLists& stored_keys, EntryId previous_id, Term term)
-      : tables_(tables), stored_keys_(stored_keys), previous_id_(previous_id), term_(term) {}
+  PaymentGuard(LedgerTables& tables, const KeyLists& stored_keys, EntryId previous_id, Term term,
+               bool has_version_5)
+      : tables_(tables),
+        stored_keys_(stored_keys),
+        previous_id_(previous_id),
+        term_(term),
+        has_version_5_(has_version_5) {}
 
   void prefetch_slots(const TransferKeys& keys, PrefetchList& list) const;
   bool is_reference_used(const TransferKeys& keys) const;
@@ -57,6 +62,7 @@ class PaymentGuard {
   const KeyLists& stored_keys_;
   EntryId previous_id_;
   Term term_;
+  bool has_version_5_;
 };
 
 }  // namespace lemark

@@ -238,7 +238,7 @@ class GeneratedHistory {
     if (takes_snapshot && draw_percent(50)) ledgers_.restore_snapshot();
     const std::vector<SignedItem> items = list_signed_items(takes_snapshot ? 1 : 0, batches, output.results);
     for (size_t offset = 0; offset < output.leaves.size(); ++offset) {
-      model_.check_leaf(KeyedLeaf(parse_leaf(output.leaves.get_leaf(offset)), format_version_4,
+      model_.check_leaf(KeyedLeaf(parse_leaf(output.leaves.get_leaf(offset)), ledgers_.version,
                                   offset < items.size() ? items[offset] : SignedItem()));
     }
     auto result = output.results.begin();

@@ -10,7 +10,7 @@
 
 namespace lemark {
 
-// Two ledgers that commit the same frames of version 4, and must agree on all results and snapshots. The
+// Two ledgers that commit the same frames, and must agree on all results and snapshots. The
 // first also executes frames that it rolls back, and keeps its state in memory. The second reads its
 // snapshots.
 class LedgerPair {
@@ -56,6 +56,7 @@ class LedgerPair {
   // Of the next frame.
   Term term = 1;
   Timestamp time = test_time;
+  FormatVersion version = max_format_version;
 
  private:
   FrameInput make_input(const std::vector<SharedBatch>& batches, bool takes_snapshot) const {
@@ -65,7 +66,7 @@ class LedgerPair {
             .batches = batches,
             .ends_with_checkpoint = takes_snapshot,
             .salt_key = SaltKey{},
-            .version = format_version_4};
+            .version = version};
   }
 
   const ControlEntry marker_{EntryKind::snapshot, encode_snapshot_marker(format_version_4)};
