@@ -47,7 +47,9 @@ void ExecutionModel::append_uses(const KeyedLeaf& leaf, std::vector<ReferenceUse
       .created_at = body->fields.created_at,
       .retention_horizon = compute_horizon(leaf.ledger_time),
       .final_horizon = time_.get_final_horizon(),
-      .is_in_version_4_frame = leaf.frame_version >= format_version_4};
+      .is_in_version_4_frame = leaf.frame_version >= format_version_4,
+      .forbids_reuse = leaf.frame_version >= format_version_5 && condition.is_checked &&
+                       body->fields.reference.find("lemark-message/") == std::string_view::npos};
   if (condition.is_checked && leaf.get_batch_version() == guarded_format_version && !is_duplicate)
     use.created_at = std::max(use.created_at, leaf.ledger_time);
   // A batch of version 4 executes only after the keys of all earlier frames have been imported.
@@ -66,6 +68,7 @@ void ExecutionModel::append_uses(const KeyedLeaf& leaf, std::vector<ReferenceUse
   use.key = leaf.spelling_key;
   use.kind = is_duplicate ? UseKind::duplicate_spelling : UseKind::absent_spelling;
   use.is_in_version_4_frame = false;
+  use.forbids_reuse = false;
   uses.push_back(use);
 }
 
@@ -226,7 +229,8 @@ uint64_t ExecutionModel::get_debit_cap(std::string_view name, std::string_view c
 
 ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf) {
   const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
-  // The hold of a reference can precede the checked range, so its effect is accepted as stated.
+  // The hold of a reference, or the resend of a plain payment, can precede the checked range. So its effect
+  // is accepted as stated.
   const bool is_held = !leaf.get_condition().identity &&
                        std::get<TransferBody>(leaf.body).result.outcome == Outcome::duplicate;
   if (leaf.frame_version >= format_version_4 && (leaf.is_hold || is_held)) return {Outcome::duplicate};

@@ -16,7 +16,7 @@ NameKey compute_name_key(std::string_view scope, std::string_view name) {
 void ReferenceModel::check_use(const ReferenceUse& use) {
   if (use.kind >= UseKind::absent_spelling && !references_.contains(use.key)) return;
   const auto [entry, is_new] = references_.try_emplace(use.key);
-  auto& [record, may_lack_record, is_in_version_4_frame] = entry->second;
+  auto& [record, may_lack_record, is_in_version_4_frame, forbids_reuse] = entry->second;
   const bool names_record = record.original_index == use.original_index;
   if (use.kind == UseKind::duplicate_spelling && !names_record) return;
   const bool is_retained =
@@ -30,10 +30,12 @@ void ReferenceModel::check_use(const ReferenceUse& use) {
   const bool has_key =
       !is_new && !may_lack_key &&
       use.forbidden_scope >= (is_in_version_4_frame ? KeyScope::version_4_frames : KeyScope::all_frames);
-  if (has_key && (!is_retained || use.forbids_retained_use))
+  const bool is_reuse = forbids_reuse && !is_retained && use.original_index == use.index;
+  if (is_reuse || (has_key && (!is_retained || use.forbids_retained_use)))
     throw ModelViolation(
         use.index, fmt::format("uses the permanent reference of entry {} again", record.original_index));
   is_in_version_4_frame |= use.is_in_version_4_frame;
+  forbids_reuse |= use.forbids_reuse;
   if ((is_declared || use.kind == UseKind::duplicate_spelling) && !is_retained && !is_new) return;
 
   const LogIndex expected_index = is_retained ? record.original_index : use.index;
@@ -61,7 +63,8 @@ std::vector<ReferenceUse> ReferenceModel::summarize_uses(const ReferenceUse& las
                          .original_index = original_index,
                          .created_at = created_at,
                          .kind = reference.may_lack_record ? UseKind::declared_duplicate : UseKind::entry,
-                         .is_in_version_4_frame = reference.is_in_version_4_frame});
+                         .is_in_version_4_frame = reference.is_in_version_4_frame,
+                         .forbids_reuse = reference.forbids_reuse});
   }
   return summaries;
 }

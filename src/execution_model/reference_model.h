@@ -53,6 +53,7 @@ struct ReferenceUse {
   KeyScope forbidden_scope = KeyScope::none;  // An expired use in these frames forbids this one.
   bool forbids_retained_use = false;
   bool is_in_version_4_frame = false;
+  bool forbids_reuse = false;  // No later transfer may execute under the reference.
 };
 
 // The entries of a key import that lacks keys, inclusive. Their references are permanent only while retained.
@@ -84,6 +85,7 @@ class ReferenceModel {
     // start.
     bool may_lack_record = false;
     bool is_in_version_4_frame = false;
+    bool forbids_reuse = false;
   };
 
   absl::flat_hash_map<NameKey, Reference> references_;

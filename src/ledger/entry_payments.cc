@@ -26,6 +26,10 @@ std::vector<EntryPayment> list_entry_payments(const FrameContent& frame,
         const Fingerprint fingerprint =
             compute_plain_fingerprint(fields.debtor_account, fields.amount_minor, fields.currency);
         payments.push_back({member, index, {.message_key = *message_key, .fingerprints = {fingerprint}}});
+        const ShortDigest key = frame.version >= format_version_5
+                                    ? scan_transaction_id_key(fields, to_string_view(item->payload))
+                                    : 0;
+        if (key != 0) payments.back().identity.fingerprints.push_back({FingerprintKind::transaction_id, key});
       }
       if (!is_marker(fields.operation, fields.reference)) continue;
       for (const MarkerRecord& record : decode_marker_records(item->payload)) {

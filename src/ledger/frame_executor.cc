@@ -322,15 +322,23 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
   // A hold has no original, and a permanent key does not say which entry has held a reference.
   if (has_version_4_ && (keys.is_hold || (!keys.has_identity() && get_guard().is_reference_held(keys))))
     return append_transfer(make_duplicate_result(0));
+  if (get_guard().follows_resend(keys, transfer.created_at, get_next_index()))
+    return append_transfer(make_duplicate_result(0));
   if (input_.ledger_time > transfer.deadline) return append_transfer({Outcome::deadline_passed});
   frame_state_->set_entry({get_next_index(), input_.ledger_time});
   if (transfer.has_options) {
     get_guard().forbid_reuse(keys, *transfer.item, get_next_index());
-    return append_transfer(get_scheduler().enter_payment(transfer));
+    return append_operation(keys, get_scheduler().enter_payment(transfer));
   }
   if (transfer.fields.operation == Operation::resume_payments)
     return append_transfer(get_scheduler().resume_member(transfer.fields));
-  return append_transfer(execute_operation(*frame_state_, transfer.fields));
+  return append_operation(keys, execute_operation(*frame_state_, transfer.fields));
+}
+
+TransferResult FrameExecutor::append_operation(const TransferKeys& keys, const ExecutionResult& result) {
+  if (result.outcome == Outcome::settled || result.outcome == Outcome::queued)
+    get_guard().record_payment(keys, get_next_index(), input_.ledger_time);
+  return append_transfer(result);
 }
 
 ReferenceRecord FrameExecutor::make_identity_record(const PreparedTransfer& transfer,

@@ -53,6 +53,7 @@ class FrameExecutor {
   void store_conflict_record(const PreparedTransfer& transfer, const TransferKeys& keys);
   TransferResult execute_duplicate(const PreparedTransfer& transfer, const TransferKeys& keys,
                                    ReferenceRecord original);
+  TransferResult append_operation(const TransferKeys& keys, const ExecutionResult& result);
   TransferResult append_transfer(const ExecutionResult& result);
   // The deadline has passed at the leader's clock_time, but not at the frame's ledger time.
   bool has_disputed_deadline(const PreparedTransfer& transfer) const;

@@ -1,5 +1,5 @@
 // The keys of the matching horizon: a fingerprint's, the high word of a message key or a hold key, a member
-// key's high word for the member's markers, and the number of a term for its last entry.
+// key's high word for the member's markers, the number of a term for its last entry, and RecentPaymentKeys.
 
 #include "ledger/payment_guard.h"
 
@@ -33,6 +33,8 @@ void PaymentGuard::prefetch_slots(const TransferKeys& keys, PrefetchList& list) 
   };
   tables_.prefetch_key(KeySet::names, to_permanent_key(keys.reference_key), list);
   for (const PermanentKey& flag_key : keys.get_flag_keys()) prefetch_use(get_fingerprint_key(flag_key));
+  if (keys.resend_keys.has_transaction_id && keys.has_identity())
+    tables_.prefetch_key(KeySet::names, keys.resend_keys.dated_key, list);
   if (!keys.message_key) return;
   tables_.prefetch_key(KeySet::names, *keys.message_key, list);
   if (keys.has_identity()) prefetch_use(keys.message_key->high);
@@ -76,7 +78,7 @@ bool PaymentGuard::is_search_required(const TransferKeys& keys, const TransferCo
   if (!keys.has_identity()) return false;
   // The first test spares a new payment the cache miss of reading `condition`.
   if (!keys.has_searched_id || !condition.searched_id) {
-    return keys.is_flagged || has_related_flag_key(keys) ||
+    return keys.is_flagged || has_related_flag_key(keys) || repeats_transaction_id(keys.resend_keys) ||
            (keys.message_key && is_message_key_reused(*keys.message_key, keys.message_digest, index));
   }
   const EntryId searched_id = *condition.searched_id;
@@ -84,6 +86,33 @@ bool PaymentGuard::is_search_required(const TransferKeys& keys, const TransferCo
   if (condition.duplicate_of) return false;
   return searched_id.index < horizon_.get_start_index(index - 1) ||
          has_related_entry_after(keys, searched_id.index);
+}
+
+bool PaymentGuard::repeats_transaction_id(const ResendKeys& keys) const {
+  return keys.has_transaction_id &&
+         (has_key(KeySet::names, keys.dated_key) || has_key(KeySet::flags, keys.plain_key));
+}
+
+bool PaymentGuard::follows_resend(const TransferKeys& keys, Timestamp created_at, LogIndex index) const {
+  const ResendKeys& resend_keys = keys.resend_keys;
+  if (!has_version_5_ || resend_keys.recent_keys == nullptr || keys.has_identity()) return false;
+  if (resend_keys.has_transaction_id && has_key(KeySet::flags, resend_keys.get_flagged_key())) return true;
+  const RecentPaymentKeys& recent_keys = *resend_keys.recent_keys;
+  const LogIndex start_index = horizon_.get_start_index(index - 1);
+  const auto has_use = [&](uint64_t key) {
+    return horizon_.find_last_use_after(key, start_index) != nullptr;
+  };
+  const auto has_later_use = [&](uint64_t key) {
+    const RecentUse* use = horizon_.find_last_use_after(key, start_index);
+    return use != nullptr && created_at <= use->message_digest + max_clock_skew.count();
+  };
+  if (std::ranges::any_of(recent_keys.related_keys, has_use) ||
+      std::ranges::any_of(recent_keys.timed_keys, has_later_use))
+    return true;
+  // A resend without a flag: identities have used both the MsgId and the TxId.
+  return resend_keys.has_transaction_id && recent_keys.has_message_id && keys.message_key &&
+         has_use(keys.message_key->high) &&
+         horizon_.has_other_use_after(recent_keys.transaction_id_key, /*message_digest=*/0, start_index);
 }
 
 bool PaymentGuard::has_related_flag_key(const TransferKeys& keys) const {
@@ -118,6 +147,11 @@ bool PaymentGuard::has_related_entry_after(const TransferKeys& keys, LogIndex se
   for (const uint64_t key : {keys.member_key.high, keys.get_hold_key().high}) {
     if (horizon_.find_last_use_after(key, searched_index) != nullptr) return true;
   }
+  if (const auto& recent_keys = keys.resend_keys.recent_keys) {
+    for (const uint64_t key : recent_keys->related_keys) {
+      if (horizon_.find_last_use_after(key, searched_index) != nullptr) return true;
+    }
+  }
   return has_colliding_key(keys, [&](const PermanentKey& key) {
     return horizon_.has_other_use_after(get_fingerprint_key(key), keys.message_digest, searched_index);
   });
@@ -132,9 +166,26 @@ void PaymentGuard::record_entry(const TransferKeys& keys, const BatchItem& item,
   if (keys.is_marker && !is_duplicate) record_marker(keys, item, index);
   if (keys.is_hold) record_hold(item, index);
   if (keys.is_reference_list) record_reference_list(item, index);
+  if (keys.forbids_reuse && has_version_5_)
+    tables_.store_key(KeySet::flags, to_permanent_key(keys.reference_key), index);
   if (keys.completes_import)
     tables_.resident.get_table<ImportCompletion>().store_record({keys.member_key.high});
   tables_.store_key(KeySet::names, to_permanent_key(keys.reference_key), index);
+}
+
+void PaymentGuard::record_payment(const TransferKeys& keys, LogIndex index, Timestamp ledger_time) {
+  if (!has_version_5_) return;
+  const ResendKeys& resend_keys = keys.resend_keys;
+  if (resend_keys.has_transaction_id) {
+    keys.has_identity() ? tables_.store_key(KeySet::names, resend_keys.dated_key, index)
+                        : tables_.store_key(KeySet::flags, resend_keys.plain_key, index);
+    if (keys.is_flagged) tables_.store_key(KeySet::flags, resend_keys.get_flagged_key(), index);
+  }
+  if (resend_keys.recent_keys == nullptr) return;
+  for (const uint64_t key : resend_keys.recent_keys->recorded_keys)
+    horizon_.record_use(key, ledger_time, index);
+  if (const uint64_t key = resend_keys.recent_keys->transaction_id_key; key != 0)
+    horizon_.record_use(key, 0, index);
 }
 
 void PaymentGuard::forbid_reuse(const TransferKeys& keys, const BatchItem& item, LogIndex index) {
@@ -167,6 +218,8 @@ void PaymentGuard::record_reconciliation(const TransferKeys& keys, Timestamp led
 void PaymentGuard::record_identity(const TransferKeys& keys, LogIndex index, bool is_duplicate) {
   const bool is_import = is_duplicate && keys.message_digest == 0;
   if (!is_import) tables_.store_key(KeySet::names, keys.member_key, index);
+  if (is_import && has_version_5_ && keys.resend_keys.has_transaction_id)
+    tables_.store_key(KeySet::names, keys.resend_keys.dated_key, index);
   if (const auto& key = keys.message_key) {
     // Without a search, is_search_required has found that the key is not reused.
     const bool is_reused = keys.has_searched_id && is_message_key_reused(*key, keys.message_digest, index);

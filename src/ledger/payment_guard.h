@@ -34,7 +34,11 @@ class PaymentGuard {
   bool may_repeat_lost_payment(const TransferKeys& keys, const BatchItem& item) const;
   // `index` is the one that the transfer's entry would have.
   bool is_search_required(const TransferKeys& keys, const TransferCondition& condition, LogIndex index) const;
+  // True for a plain payment that may be the original of a resend which has been accepted.
+  bool follows_resend(const TransferKeys& keys, Timestamp created_at, LogIndex index) const;
 
+  // Call it after record_entry, if the payment has settled or opened.
+  void record_payment(const TransferKeys& keys, LogIndex index, Timestamp ledger_time);
   void record_entry(const TransferKeys& keys, const BatchItem& item, LogIndex index, bool is_duplicate);
   // Makes the reference permanent for unchecked transfers too, since a payment can outlast the duplicate
   // window.
@@ -46,6 +50,7 @@ class PaymentGuard {
  private:
   bool has_key(KeySet set, const PermanentKey& key) const;
   bool has_related_flag_key(const TransferKeys& keys) const;
+  bool repeats_transaction_id(const ResendKeys& keys) const;
   bool collides_with_flag_key(const TransferKeys& keys) const;
   // True unless the message key is new, or only this message has used it, and last within the horizon.
   bool is_message_key_reused(const PermanentKey& key, ShortDigest message_digest, LogIndex index) const;

@@ -1,6 +1,7 @@
 #include "ledger/plain_payment.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <xxhash.h>
 
 namespace lemark {
@@ -43,25 +44,41 @@ bool has_ascii_compatible_encoding(std::string_view text) {
   return true;
 }
 
-// XML cannot escape a name. So if `text` has the name MsgId just twice, no other element can have a MsgId.
-ShortDigest scan_message_key(std::string_view debtor_account, std::string_view text) {
-  constexpr std::string_view name = "MsgId";
+std::string_view remove_white_space(std::string_view text) {
+  text = text.substr(0, text.find_last_not_of(xml_white_space) + 1);
+  return text.empty() ? text : text.substr(text.find_first_not_of(xml_white_space));
+}
+
+// Returns the text of the element `name`, "" without one, or nothing if only a parser can read it.
+// XML cannot escape a name. So if `text` has the name just twice, no other element can have it.
+std::optional<std::string_view> scan_element(std::string_view text, std::string_view name) {
   const size_t start_tag_offset = find_tag_name_end(text, name);
-  if (start_tag_offset == text.npos) return 0;
+  if (start_tag_offset == text.npos) return "";
   const size_t end_tag_offset = find_tag_name_end(text, name, start_tag_offset);
   if (end_tag_offset == text.npos || find_tag_name_end(text, name, end_tag_offset) != text.npos ||
       text[start_tag_offset] != '>')
-    return unknown_message_key;
+    return std::nullopt;
   const std::string_view content = text.substr(start_tag_offset + 1);
-  std::string_view message_id = content.substr(0, content.find('<'));
-  if (!content.substr(message_id.size()).starts_with("</")) return unknown_message_key;
-  message_id = message_id.substr(0, message_id.find_last_not_of(xml_white_space) + 1);
-  if (message_id.empty()) return 0;
-  message_id.remove_prefix(message_id.find_first_not_of(xml_white_space));
+  const std::string_view value = content.substr(0, content.find('<'));
+  if (!content.substr(value.size()).starts_with("</")) return std::nullopt;
   const auto is_literal = [](char byte) { return byte >= ' ' && byte <= '~' && byte != '&'; };
-  if (!std::ranges::all_of(message_id, is_literal)) return unknown_message_key;
+  if (!std::ranges::all_of(remove_white_space(value), is_literal)) return std::nullopt;
+  return remove_white_space(value);
+}
+
+ShortDigest scan_message_key(std::string_view debtor_account, std::string_view text) {
+  const std::optional<std::string_view> message_id = scan_element(text, "MsgId");
+  if (!message_id) return unknown_message_key;
   // It equals TransactionKeys::message_key.
-  return hash_text(message_id, hash_text(debtor_account, 0));
+  return message_id->empty() ? 0 : hash_text(*message_id, hash_text(debtor_account, 0));
+}
+
+// Execution depends on this list, so it must not follow a change of is_placeholder in the tools.
+bool is_identifier(std::string_view text) {
+  constexpr std::array placeholders{"", "NOTPROVIDED", "NOT PROVIDED", "NONREF", "NOREF", "N/A"};
+  return std::ranges::none_of(placeholders, [&](const char* placeholder) {
+    return absl::EqualsIgnoreCase({text.data(), text.size()}, placeholder);
+  });
 }
 
 }  // namespace
@@ -89,6 +106,33 @@ std::optional<ShortDigest> scan_plain_payload(std::string_view debtor_account, s
   if (!has_ascii_compatible_encoding(payload)) return unknown_message_key;
   if (find_tag_name_end(payload, "CdtTrfTxInf") == payload.npos) return std::nullopt;
   return has_wide_characters ? unknown_message_key : scan_message_key(debtor_account, payload);
+}
+
+ShortDigest scan_transaction_id_key(const TransferFields& fields, std::string_view payload) {
+  const std::string_view transaction_id = scan_element(payload, "TxId").value_or("");
+  if (!is_identifier(transaction_id)) return 0;
+  const std::string money =
+      fmt::format("{} {} {}", fields.debtor_account, fields.amount_minor, fields.currency);
+  return hash_text(transaction_id, hash_text("TxId", hash_text(money, 0))) >> 1 | 1;
+}
+
+std::optional<ShortDigest> scan_identifier_key(std::string_view payload, std::string_view name) {
+  const std::optional<std::string_view> text = scan_element(payload, name);
+  if (!text || payload.find('\0') != payload.npos) return std::nullopt;
+  return is_identifier(*text) ? hash_text(*text, 0) >> 1 | 1 : 0;
+}
+
+// The transaction's date follows that of the group header, and takes precedence.
+ShortDigest scan_settlement_date_key(std::string_view payload) {
+  constexpr std::string_view name = "IntrBkSttlmDt>";
+  ShortDigest key = 0;
+  for (size_t offset = find_tag_name_end(payload, name); offset != payload.npos;
+       offset = find_tag_name_end(payload, name, offset)) {
+    const std::string_view date =
+        remove_white_space(payload.substr(offset, payload.find('<', offset) - offset));
+    if (!date.empty()) key = hash_text(date, 0);
+  }
+  return key;
 }
 
 std::optional<ShortDigest> scan_plain_payment(const BatchItem& item) {

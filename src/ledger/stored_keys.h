@@ -22,8 +22,8 @@ struct PermanentKey {
 // Every ISO 20022 payment looks up several flag keys, and few store one. In a set of their own, those lookups
 // rarely read the disk.
 enum class KeySet : uint8_t {
-  names,  // Normalised references and message keys.
-  flags,  // The fingerprints of flagged payments.
+  names,  // Normalised references, message keys, and the dated TxIds of payments.
+  flags,  // The fingerprints of flagged payments, and references that no transfer may reuse.
 };
 inline constexpr std::array<KeySet, 2> all_key_sets = {KeySet::names, KeySet::flags};
 

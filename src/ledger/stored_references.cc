@@ -18,8 +18,8 @@ void add_stored_records(std::span<const RecordKey> keys, BatchLookup& lookup) {
 void add_stored_keys(BatchLookup& lookup) {
   KeyLists required_keys;
   // Enough for a payment with three fingerprints.
-  required_keys.names.reserve(2 * lookup.transfer_keys.size());
-  required_keys.flags.reserve(8 * lookup.transfer_keys.size());
+  required_keys.names.reserve(3 * lookup.transfer_keys.size());
+  required_keys.flags.reserve(9 * lookup.transfer_keys.size());
   for (const TransferKeys& keys : lookup.transfer_keys) append_required_keys(keys, required_keys);
   for (const KeySet set : all_key_sets) {
     if (!required_keys[set].empty())

@@ -16,6 +16,7 @@ constexpr std::string_view member_key_name = "\x01member";
 void set_identity_keys(const BatchItem& item, const PaymentIdentity& identity, TransferKeys& keys) {
   keys.message_digest = identity.message_digest;
   keys.is_flagged = identity.is_flagged;
+  keys.resend_keys = compute_identity_resend_keys(item);
   keys.has_searched_id = item.condition.searched_id.has_value();
   for (const Fingerprint& fingerprint : identity.fingerprints)
     keys.flag_keys[keys.fingerprint_count++] = compute_flag_key(item.fields.member, fingerprint);
@@ -68,7 +69,11 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
           (item.condition.is_checked && (batch->has_conditions || !keys.is_marker)) || is_uuid(reference);
       const std::optional<PaymentIdentity>& identity = item.condition.identity;
       if (identity) set_identity_keys(item, *identity, keys);
-      const ShortDigest message_key = identity ? identity->message_key : scan_plain_payment(item).value_or(0);
+      keys.forbids_reuse =
+          item.condition.is_checked && !is_uuid(reference) && !reference.starts_with(marker_reference_prefix);
+      const std::optional<ShortDigest> plain_message_key = scan_plain_payment(item);
+      if (plain_message_key) keys.resend_keys = compute_plain_resend_keys(item, *plain_message_key);
+      const ShortDigest message_key = identity ? identity->message_key : plain_message_key.value_or(0);
       if (message_key == 0) continue;
       const bool is_message_unknown = !identity && message_key == unknown_message_key;
       if (is_message_unknown || (identity && !keys.has_searched_id))
@@ -88,6 +93,10 @@ void append_required_keys(const TransferKeys& keys, KeyLists& lists) {
   if (keys.message_key && keys.has_identity()) lists.names.push_back(*keys.message_key);
   if (keys.is_flagged || keys.has_searched_id) return;
   lists.flags.push_back(keys.get_hold_key());
+  if (const ResendKeys& resend_keys = keys.resend_keys; resend_keys.has_transaction_id) {
+    if (keys.has_identity()) lists.names.push_back(resend_keys.dated_key);
+    lists.flags.push_back(keys.has_identity() ? resend_keys.plain_key : resend_keys.get_flagged_key());
+  }
   if (keys.unknown_message_flag_key && keys.has_identity())
     lists.flags.push_back(*keys.unknown_message_flag_key);
   for (const PermanentKey& flag_key : keys.get_flag_keys())

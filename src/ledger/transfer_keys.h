@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/permanent_keys.h"
+#include "ledger/resend_keys.h"
 
 namespace lemark {
 
@@ -15,6 +15,8 @@ struct TransferKeys {
   // A plain payment with unknown_message_key stores it, and an identity without a search looks it up.
   std::optional<PermanentKey> unknown_message_flag_key;
 
+  ResendKeys resend_keys;  // Of an identity, or of a plain payment.
+
   // These are set with has_identity.
   ShortDigest message_digest = 0;
   std::array<PermanentKey, max_fingerprint_count> flag_keys;
@@ -23,6 +25,8 @@ struct TransferKeys {
   bool has_searched_id = false;
 
   bool is_permanent = false;  // The reference is a UUID, or the transfer is checked.
+  bool forbids_reuse =
+      false;  // From version 5 on, its entry makes the reference permanent for every transfer.
   bool is_marker = false;
   bool is_hold = false;
   bool is_reference_list = false;

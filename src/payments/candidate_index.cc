@@ -146,7 +146,7 @@ absl::flat_hash_map<PaymentProbe, CandidateIndex::Candidates> CandidateIndex::lo
   for (const auto& entry : skipped_digests) candidates_by_probe.try_emplace(entry.first);
   visit_indexes([&](const PaymentProbe& probe, LogIndex index) {
     for (const RecordedPayment& payment : payments_.at(index)) {
-      if (probe.is_plain || probe.finds_transaction(payment.transaction))
+      if (probe.is_plain || payment.is_unreadable || probe.finds_transaction(payment.transaction))
         candidates_by_probe[probe].push_back(&payment);
     }
   });

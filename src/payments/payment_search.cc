@@ -52,6 +52,7 @@ struct PaymentSearch::UnusedReference {
   std::vector<PaymentEntry> holds;
   const RecordedPayment* refusal = nullptr;  // The first of `holds` that has an original.
   bool is_confirmed = false;
+  bool is_unannounced = false;              // As in PaymentLinks.
   std::set<LogIndex> linked_indexes;        // Of the unpaid holds of other references.
   std::list<RecordedPayment> linked_holds;  // Those that were found by their references.
   References sibling_references;            // Of the messages of `holds`.
@@ -83,8 +84,8 @@ std::vector<PaymentSearch::Match> PaymentSearch::find_matches(const std::vector<
   resolve_originals(references);
   for (UnusedReference& reference : references) {
     Match& match = reference.match;
-    match.is_replay = reference.refusal == nullptr && match.original != nullptr &&
-                      is_replay_of_original(reference.attempt, *match.original);
+    match.is_replay = reference.refusal == nullptr && !reference.is_unannounced &&
+                      match.original != nullptr && is_replay_of_original(reference.attempt, *match.original);
     match.follows_refusal = reference.is_confirmed && match.original != nullptr;
     match.is_recorded =
         !match.is_replay && std::ranges::any_of(reference.holds, [&](const PaymentEntry& hold) {
@@ -199,6 +200,7 @@ std::vector<PaymentSearch::Comparison> PaymentSearch::follow_links(std::span<con
     if (links.original != nullptr && (reference->original == nullptr || !attempt->is_hold)) {
       reference->original = links.original;
       reference->match.is_late_original = links.is_late_original;
+      reference->is_unannounced = links.is_unannounced;
     }
     for (const RecordedPayment* hold : links.unpaid_holds) link_hold(*reference, *hold);
   }

@@ -44,12 +44,25 @@ bool may_repeat_payment(const TransactionKeys& keys, const TransactionKeys& earl
           (is_same_message && (keys.has_end_to_end_id || keys.creditor_key == earlier.creditor_key)));
 }
 
+// An import entry is a duplicate that has the identity of its original.
+bool is_import(const RecordedPayment& payment) {
+  return !payment.is_hold && payment.ledger_reference.starts_with(marker_reference_prefix);
+}
+
 // A recurring payment can repeat everything but its dates, and a resend can have a new InstrId.
 bool is_certain_resend(const TransactionKeys& resend, const TransactionKeys& original) {
   if (!has_same_values_and_creditor(resend, original) || resend.date_key != original.date_key) return false;
   if (has_two_transaction_ids(resend, original)) return has_same_transaction_id(resend, original);
   return resend.instruction_key == original.instruction_key &&
          (resend.has_instruction_id || resend.has_end_to_end_id);
+}
+
+// Neither has a flag, and the MsgId is new, so nothing announces a resend. A rejected payment can be reissued
+// that way, and a recurring one has other dates.
+bool repeats_paid_transaction(const TransactionKeys& keys, const RecordedPayment& payment) {
+  const TransactionKeys& paid_keys = payment.transaction.keys;
+  return (!payment.is_rejected || is_import(payment)) && has_same_transaction_id(keys, paid_keys) &&
+         keys.value_key == paid_keys.value_key && keys.date_key == paid_keys.date_key;
 }
 
 // Without a TxId or an InstrId, the values identify a transaction.
@@ -62,9 +75,7 @@ bool has_same_identifiers(const TransactionKeys& keys, const TransactionKeys& ot
 // True if `payment` is flagged and the ledger had no original of it. That original can arrive at any time and
 // with any dates, and no later message can be shown to be it, so the result never changes.
 bool has_unseen_original(const RecordedPayment& payment) {
-  // An import entry is a duplicate that has the identity of its original.
-  const bool is_import = !payment.is_hold && payment.ledger_reference.starts_with(marker_reference_prefix);
-  return payment.transaction.is_flagged && (payment.original_index == 0 || is_import) &&
+  return payment.transaction.is_flagged && (payment.original_index == 0 || is_import(payment)) &&
          (!payment.is_marker_record || payment.transaction.reference == payment.ledger_reference);
 }
 
@@ -145,7 +156,7 @@ PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates) {
         std::ranges::count(own_marker_indexes, candidate.original_index) > 0)
       return false;
     return candidate.is_unreadable || candidate.transaction.reference == transaction.reference ||
-           may_repeat(candidate);
+           may_repeat(candidate) || repeats_paid_transaction(transaction.keys, candidate);
   };
   std::tuple<bool, bool, bool, LogIndex> best_rank;
   for (const RecordedPayment* candidate : candidates) {
@@ -158,6 +169,9 @@ PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates) {
     links.is_late_original = !transaction.is_flagged && !has_same_message(transaction.keys, keys);
     best_rank = rank;
   }
+  links.is_unannounced = links.original != nullptr &&
+                         links.original->transaction.reference != transaction.reference &&
+                         !may_repeat(*links.original);
   return links;
 }
 

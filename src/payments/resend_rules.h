@@ -61,6 +61,8 @@ struct PaymentLinks {
   // The other attempts of the same payment. The attempt also repeats whatever one of them repeats.
   std::vector<const RecordedPayment*> unpaid_holds;
   bool is_late_original = false;  // The attempt is unflagged, and `original` has another MsgId.
+  // No flag, MsgId or reference connects the two, so the attempt may be a new payment, and is never a replay.
+  bool is_unannounced = false;
 };
 
 // Compares `attempt` with the results of list_payment_probes, in any order and without its siblings. A result

@@ -1,0 +1,139 @@
+#include "ledger/resend_keys.h"
+
+#include "common/codec.h"
+
+namespace lemark {
+namespace {
+
+enum class KeyKind : uint8_t {
+  dated_identity,
+  dated_plain,
+  plain_message,
+  plain_amount,
+  flagged_transaction_id,
+  flagged_without_transaction_id,
+  flagged_with_transaction_id,
+};
+
+// Stands for every MsgId or EndToEndId.
+constexpr ShortDigest any_identifier = unknown_message_key;
+
+// Derives the keys of one member and amount. The hash is cryptographic, so no member can use another's.
+class KeyDerivation {
+ public:
+  explicit KeyDerivation(const TransferFields& fields)
+      : member_(fields.member),
+        amount_key_(
+            compute_plain_fingerprint(fields.debtor_account, fields.amount_minor, fields.currency).value) {}
+
+  PermanentKey compute_key(KeyKind kind, ShortDigest first, ShortDigest second = 0,
+                           ShortDigest third = 0) const {
+    FixedBuffer<3 + 4 * sizeof(ShortDigest)> prefix;
+    BasicByteWriter(prefix).write_fields('P', '1', static_cast<uint8_t>(kind), amount_key_, first, second,
+                                         third);
+    const Digest digest = compute_sha256({prefix.get_view(), to_byte_view(member_)});
+    return ByteReader(digest).read_value<PermanentKey>();
+  }
+  uint64_t compute_use_key(KeyKind kind, ShortDigest first, ShortDigest second = 0) const {
+    return compute_key(kind, first, second).high;
+  }
+
+ private:
+  std::string_view member_;
+  ShortDigest amount_key_;
+};
+
+ShortDigest find_fingerprint_value(const PaymentIdentity& identity, FingerprintKind kind) {
+  const auto* fingerprint = std::ranges::find(identity.fingerprints, kind, &Fingerprint::kind);
+  return fingerprint != identity.fingerprints.end() ? fingerprint->value : 0;
+}
+
+RecentPaymentKeys compute_searched_keys(const KeyDerivation& derivation, const PaymentIdentity& identity,
+                                        ShortDigest transaction_id_key, std::string_view payload) {
+  RecentPaymentKeys keys;
+  for (const ShortDigest message_key : {identity.message_key, unknown_message_key}) {
+    if (identity.message_key != 0)
+      keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_message, message_key));
+  }
+  if (!identity.is_flagged) return keys;
+  // A plain payment with the same TxId uses the key of that fingerprint.
+  keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_amount, /*has_transaction_id=*/0));
+  KeyKind kind = KeyKind::flagged_with_transaction_id;
+  if (transaction_id_key != 0) {
+    keys.recorded_keys.push_back(
+        derivation.compute_use_key(KeyKind::flagged_transaction_id, transaction_id_key));
+  } else {
+    kind = KeyKind::flagged_without_transaction_id;
+    keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_amount, /*has_transaction_id=*/1));
+  }
+  for (const ShortDigest message_key : {identity.message_key, any_identifier}) {
+    for (const ShortDigest end_to_end_key :
+         {scan_identifier_key(payload, "EndToEndId").value_or(0), any_identifier})
+      keys.recorded_keys.push_back(derivation.compute_use_key(kind, message_key, end_to_end_key));
+  }
+  return keys;
+}
+
+// Adds the keys of the flagged payments whose original the plain payment with `payload` can be.
+void add_flagged_payment_keys(const KeyDerivation& derivation, std::string_view payload,
+                              ShortDigest message_key, bool has_transaction_id, RecentPaymentKeys& keys) {
+  const ShortDigest end_to_end_key = scan_identifier_key(payload, "EndToEndId").value_or(any_identifier);
+  const bool has_end_to_end_id = end_to_end_key != 0 && end_to_end_key != any_identifier;
+  const auto add_keys = [&](ShortDigest key, bool accepts_two_transaction_ids, std::vector<uint64_t>& list) {
+    list.push_back(derivation.compute_use_key(KeyKind::flagged_without_transaction_id, key, end_to_end_key));
+    if (!has_transaction_id || accepts_two_transaction_ids)
+      list.push_back(derivation.compute_use_key(KeyKind::flagged_with_transaction_id, key, end_to_end_key));
+  };
+  // Equal salaries of one message differ in their TxIds or EndToEndIds. A recurring payment can repeat a
+  // placeholder and an EndToEndId, but is created after the flagged one.
+  if (message_key != unknown_message_key)
+    add_keys(message_key, keys.has_message_id && has_end_to_end_id,
+             keys.has_message_id ? keys.related_keys : keys.timed_keys);
+  if (message_key == unknown_message_key || has_end_to_end_id)
+    add_keys(any_identifier, false, keys.timed_keys);
+}
+
+}  // namespace
+
+ResendKeys compute_identity_resend_keys(const BatchItem& item) {
+  const PaymentIdentity& identity = item.condition.identity.value();
+  const ShortDigest transaction_id_key = find_fingerprint_value(identity, FingerprintKind::transaction_id);
+  const KeyDerivation derivation(item.fields);
+  const std::string_view payload = to_string_view(item.payload);
+  ResendKeys keys{.has_transaction_id = transaction_id_key != 0};
+  if (keys.has_transaction_id) {
+    const ShortDigest date_key = scan_settlement_date_key(payload);
+    keys.dated_key = derivation.compute_key(KeyKind::dated_identity, transaction_id_key, date_key,
+                                            find_fingerprint_value(identity, FingerprintKind::values));
+    keys.plain_key = derivation.compute_key(KeyKind::dated_plain, transaction_id_key, date_key);
+  }
+  if (item.condition.searched_id && !item.condition.duplicate_of) {
+    keys.recent_keys = std::make_shared<RecentPaymentKeys>(
+        compute_searched_keys(derivation, identity, transaction_id_key, payload));
+  }
+  return keys;
+}
+
+ResendKeys compute_plain_resend_keys(const BatchItem& item, ShortDigest message_key) {
+  const std::string_view payload = to_string_view(item.payload);
+  const ShortDigest transaction_id_key = scan_transaction_id_key(item.fields, payload);
+  const KeyDerivation derivation(item.fields);
+  const auto recent_keys = std::make_shared<RecentPaymentKeys>();
+  ResendKeys keys{.recent_keys = recent_keys, .has_transaction_id = transaction_id_key != 0};
+  recent_keys->has_message_id =
+      message_key != unknown_message_key && scan_identifier_key(payload, "MsgId") != 0;
+  recent_keys->recorded_keys = {
+      derivation.compute_use_key(KeyKind::plain_message, message_key),
+      derivation.compute_use_key(KeyKind::plain_amount, keys.has_transaction_id ? 1 : 0)};
+  add_flagged_payment_keys(derivation, payload, message_key, keys.has_transaction_id, *recent_keys);
+  if (!keys.has_transaction_id) return keys;
+  keys.plain_key =
+      derivation.compute_key(KeyKind::dated_plain, transaction_id_key, scan_settlement_date_key(payload));
+  recent_keys->transaction_id_key =
+      compute_flag_key(item.fields.member, {FingerprintKind::transaction_id, transaction_id_key}).high;
+  recent_keys->timed_keys.push_back(
+      derivation.compute_use_key(KeyKind::flagged_transaction_id, transaction_id_key));
+  return keys;
+}
+
+}  // namespace lemark

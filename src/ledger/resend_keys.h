@@ -1,0 +1,39 @@
+#pragma once
+
+// From format version 5 on, execution relates a payment to its resends although one of them has no identity,
+// or although the resend has no flag and another MsgId. These are the keys of those rules. Thread-safe.
+
+#include <memory>
+
+#include "ledger/plain_payment.h"
+
+namespace lemark {
+
+// Keys of the matching horizon, for a plain payment or one with a search.
+struct RecentPaymentKeys {
+  std::vector<uint64_t> recorded_keys;  // Each gets a use with the ledger time once the payment is accepted.
+  // A use after its search outdates that search. A plain payment is refused after any use.
+  std::vector<uint64_t> related_keys;
+  // The others are only for a plain payment. It is refused after a use of these, unless it was created later.
+  std::vector<uint64_t> timed_keys;
+  uint64_t transaction_id_key = 0;  // That of the fingerprint of its TxId, or 0.
+  bool has_message_id = false;      // It is no placeholder.
+};
+
+struct ResendKeys {
+  // These two are set with has_transaction_id, and cover the TxId, the amount and the settlement date.
+  PermanentKey dated_key;  // In KeySet::names, for an identity. It also covers the values.
+  // In KeySet::flags. A plain payment stores it, and a flagged one stores get_flagged_key().
+  PermanentKey plain_key;
+  std::shared_ptr<const RecentPaymentKeys> recent_keys;
+  bool has_transaction_id = false;
+
+  PermanentKey get_flagged_key() const { return {~plain_key.high, plain_key.low}; }
+};
+
+// `item` has an identity.
+ResendKeys compute_identity_resend_keys(const BatchItem& item);
+// `message_key` is the scan_plain_payment of `item`.
+ResendKeys compute_plain_resend_keys(const BatchItem& item, ShortDigest message_key);
+
+}  // namespace lemark

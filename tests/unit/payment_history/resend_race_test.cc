@@ -1,0 +1,142 @@
+// The rules of format version 5 for resends that nothing announces, and for plain payments beside their
+// resends.
+
+#include "payments/payment_payload.h"
+#include "unit/payment_history/ledger_pair.h"
+
+namespace lemark {
+namespace {
+
+struct MessageFields {
+  std::string message_id = "M";
+  std::string transaction_id = "T";
+  std::string end_to_end_id = "E";
+  std::string date = "2027-01-04";
+  std::string text = "Rent";
+  uint64_t amount_minor = 1;
+
+  std::string format_payload() const {
+    const auto format_element = [](std::string_view name, const std::string& value) {
+      return value.empty() ? "" : fmt::format("<{0}>{1}</{0}>", name, value);
+    };
+    return fmt::format(
+        "<Document><FIToFICstmrCdtTrf><GrpHdr>{}</GrpHdr><CdtTrfTxInf><PmtId>{}{}</PmtId>{}<RmtInf>{}</"
+        "RmtInf>"
+        "</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>",
+        format_element("MsgId", message_id), format_element("EndToEndId", end_to_end_id),
+        format_element("TxId", transaction_id), format_element("IntrBkSttlmDt", date),
+        format_element("Ustrd", text));
+  }
+};
+
+// The ledger restarts from a snapshot after each frame.
+class RacingLedger {
+ public:
+  explicit RacingLedger(FormatVersion version = format_version_5) {
+    ledgers.version = version;
+    commit_transfer({});
+  }
+
+  Outcome send_plain(const MessageFields& fields) {
+    const TransferResult result =
+        commit_transfer({.amount_minor = fields.amount_minor, .payload = fields.format_payload()});
+    EXPECT_EQ(result.disposition, Disposition::appended);
+    return result.result.outcome;
+  }
+  Disposition send_identity(const MessageFields& fields, bool is_flagged,
+                            std::optional<EntryId> searched_id = {}) {
+    const TransactionKeys keys = compute_transaction_keys({.debtor_account = "bank01",
+                                                           .amount_minor = fields.amount_minor,
+                                                           .currency = "EUR",
+                                                           .payload = fields.format_payload()});
+    const PaymentIdentity identity{static_cast<ShortDigest>(keys.message_key), ledgers.get_last_id().index,
+                                   is_flagged, false, list_fingerprints(keys, is_flagged)};
+    return commit_transfer({.amount_minor = fields.amount_minor,
+                            .payload = fields.format_payload(),
+                            .condition = {true, identity, searched_id}})
+        .disposition;
+  }
+  void pay_flagged(const MessageFields& fields) {
+    EXPECT_EQ(send_identity(fields, true, ledgers.get_last_id()), Disposition::appended);
+  }
+
+  LedgerPair ledgers{make_genesis(3, 1000, 100), {.horizon_entry_count = 64, .min_sealed_record_count = 2}};
+
+ private:
+  TransferResult commit_transfer(TestTransfer transfer) {
+    transfer.reference = fmt::format("R{}", ledgers.get_last_id().index);
+    transfer.created_at = ledgers.time;
+    const TransferResult result =
+        ledgers.commit_batches({make_test_batch("bank01", {transfer})}, true).results.at(0);
+    ledgers.restore_snapshot();
+    return result;
+  }
+};
+
+// Each is an original and its flagged resend.
+const std::vector<std::pair<MessageFields, MessageFields>> resent_messages = {
+    {{}, {}},
+    {{}, {.message_id = "N", .end_to_end_id = "F", .date = "2027-01-05"}},
+    {{}, {.transaction_id = "U"}},
+    {{}, {.message_id = "N", .transaction_id = ""}},
+    {{.transaction_id = ""}, {.message_id = "N"}},
+    {{.transaction_id = "", .end_to_end_id = "NOTPROVIDED"},
+     {.transaction_id = "", .end_to_end_id = "NOTPROVIDED"}},
+    {{.message_id = "&#77;", .transaction_id = "&#84;", .end_to_end_id = "&#69;"}, {}}};
+
+TEST(ResendRaceTest, PlainOriginalOutdatesTheSearchOfItsResend) {
+  for (const auto& [original, resend] : resent_messages) {
+    RacingLedger ledger;
+    const EntryId searched_id = ledger.ledgers.get_last_id();
+    EXPECT_EQ(ledger.send_plain(original), Outcome::settled);
+    EXPECT_EQ(ledger.send_identity(resend, true, searched_id), Disposition::search_required)
+        << resend.format_payload();
+  }
+}
+
+TEST(ResendRaceTest, PlainOriginalIsRefusedAfterItsResend) {
+  for (const auto& [original, resend] : resent_messages) {
+    for (const FormatVersion version : {format_version_4, format_version_5}) {
+      RacingLedger ledger(version);
+      ledger.pay_flagged(resend);
+      EXPECT_EQ(ledger.send_plain(original),
+                version == format_version_5 ? Outcome::duplicate : Outcome::settled)
+          << resend.format_payload();
+    }
+  }
+  RacingLedger ledger;
+  EXPECT_EQ(ledger.send_identity({}, false), Disposition::appended);
+  EXPECT_EQ(ledger.send_plain({}), Outcome::duplicate);
+}
+
+TEST(ResendRaceTest, PlainSalariesAndRecurringPaymentsPayBesideAFlaggedOne) {
+  RacingLedger ledger;
+  ledger.pay_flagged({.end_to_end_id = "NOTPROVIDED"});
+  EXPECT_EQ(ledger.send_plain({.transaction_id = "U", .end_to_end_id = "NOTPROVIDED"}), Outcome::settled);
+  EXPECT_EQ(ledger.send_plain({.transaction_id = "", .end_to_end_id = "F"}), Outcome::settled);
+  ledger.pay_flagged({.message_id = "N", .transaction_id = "V"});
+  ledger.pay_flagged({.message_id = "NOTPROVIDED", .transaction_id = ""});
+  ledger.ledgers.time += 60 * one_second;
+  EXPECT_EQ(ledger.send_plain({.message_id = "O", .transaction_id = "V", .date = "2027-02-04"}),
+            Outcome::settled);
+  EXPECT_EQ(ledger.send_plain({.message_id = "NOTPROVIDED", .transaction_id = ""}), Outcome::settled);
+  EXPECT_EQ(ledger.send_plain({.message_id = "O", .transaction_id = "V"}), Outcome::duplicate);
+}
+
+TEST(ResendRaceTest, OnlyAPaidTransactionWithEqualValuesAndDateRequiresASearch) {
+  RacingLedger ledger;
+  EXPECT_EQ(ledger.send_identity({}, false), Disposition::appended);
+  EXPECT_EQ(ledger.send_identity({.message_id = "N"}, false), Disposition::search_required);
+  EXPECT_EQ(ledger.send_identity({.message_id = "N", .date = "2027-02-04"}, false), Disposition::appended);
+  EXPECT_EQ(ledger.send_identity({.message_id = "O", .text = "Fee"}, false), Disposition::appended);
+  // It exceeds the debit cap.
+  for (const char* message_id : {"P", "Q"})
+    EXPECT_EQ(ledger.send_identity({.message_id = message_id, .amount_minor = 2000}, false),
+              Disposition::appended);
+  EXPECT_EQ(ledger.send_plain({.message_id = "R", .transaction_id = "U"}), Outcome::settled);
+  EXPECT_EQ(ledger.send_identity({.message_id = "S", .transaction_id = "U"}, false),
+            Disposition::search_required);
+}
+
+}  // namespace
+}  // namespace lemark
