@@ -21,12 +21,14 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
   std::optional<PaymentTransaction> transaction = parse_payment_transaction(transfer);
   const bool is_rejected = body.result.outcome != Outcome::settled && body.result.outcome != Outcome::queued;
   const bool is_hold = !parse_held_reference(body.fields.reference).empty();
-  if (!transaction && !alias && body.result.outcome != Outcome::duplicate &&
+  const bool is_import = !is_hold && body.fields.reference.starts_with(import_completion_reference);
+  if (!transaction && !alias && (body.result.outcome != Outcome::duplicate || is_import) &&
       is_payment_message(transfer.payload)) {
     const std::string reference = normalize_reference(body.fields.reference);
     unreadable_payment = RecordedPayment{.transaction = {.reference = reference},
                                          .ledger_reference = reference,
                                          .id = receipt.get_leaf().id,
+                                         .original_index = get_original_index(receipt),
                                          .is_rejected = is_rejected,
                                          .is_unreadable = true};
   }

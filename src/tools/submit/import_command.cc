@@ -29,9 +29,17 @@ void run_import(const ImportOptions& options) {
   const auto client = connect_member(options.connection, options.member);
   const ImportProgress result = import_with_progress(*client, options.first_index);
   if (options.use_json)
-    return print_json({{"imported_count", result.imported_count}, {"next_index", result.next_index}});
+    return print_json({{"imported_count", result.imported_count},
+                       {"unreadable_count", result.unreadable_count},
+                       {"next_index", result.next_index}});
   fmt::print("Imported {} payments of {}. A later import can start with --from-index {}.\n",
              result.imported_count, client->get_name(), result.next_index);
+  if (result.unreadable_count == 0) return;
+  fmt::print(
+      "{} of them have a payload that is not one readable transaction. Each stops every later transaction of "
+      "its "
+      "amount that has a flag or its MsgId, until --confirm-new names that one.\n",
+      result.unreadable_count);
 }
 
 }  // namespace
@@ -43,8 +51,7 @@ void register_import_command(CLI::App& app) {
   add_connection_options(command, options->connection);
   command.add_option("--member", options->member, "Member whose key signs; required with --directory");
   command
-      .add_option("--from-index", options->first_index,
-                  "Skip the earlier entries, because they are imported or lost")
+      .add_option("--from-index", options->first_index, "Skip the earlier entries, because they are imported")
       ->check(CLI::PositiveNumber);
   add_json_option(command, options->use_json);
   command.footer(
