@@ -325,6 +325,11 @@ const ReferenceRecord* Ledger::find_record(const RecordKey& key, const BatchLook
   return state_->find_record(lookup, key);
 }
 
+size_t Ledger::count_new_keys() const {
+  const PerKeySet<StateTable<KeyRecord>>& keys = state_->tables.keys;
+  return keys.names.get_segment(0).get_records().size() + keys.flags.get_segment(0).get_records().size();
+}
+
 LogIndex Ledger::get_stored_index() const { return state_->table_start_indexes.front(); }
 
 std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::string_view reference,

@@ -166,6 +166,8 @@ class Ledger {
   const ReferenceRecord* find_record(const RecordKey& key, const BatchLookup& lookup) const;
   // The tables in memory have the record of every entry after this one.
   LogIndex get_stored_index() const;
+  // The permanent keys that have been stored since the last executed snapshot point.
+  size_t count_new_keys() const;
 
   const SharedConfigurationState& get_committed_configuration_state() const;
   const LedgerTime& get_committed_time_state() const;

@@ -78,6 +78,8 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
     validate_transfer(transfer);
     batch->rules_version =
         std::max(batch->rules_version, get_operation_definition(transfer.operation).rules_version);
+    batch->may_have_reference_list |=
+        !transfer.payload.empty() && transfer.reference.find("/listed/") != std::string_view::npos;
     batch->items.push_back(make_batch_item(batch->member, transfer));
   }
   if (version >= salted_format_version) reader.read_fields(batch->salt_seed.emplace());

@@ -86,8 +86,9 @@ struct SignedBatch {
   std::optional<SaltSeed> salt_seed;
   std::optional<Timestamp> check_time;  // As in BatchCondition.
   std::optional<StreamPosition> stream;
-  bool has_conditions = false;  // It has version 4.
-  uint32_t rules_version = 1;   // The first that has each of its operations and options.
+  bool has_conditions = false;           // It has version 4.
+  bool may_have_reference_list = false;  // It spares the replica thread a scan of all items.
+  uint32_t rules_version = 1;            // The first that has each of its operations and options.
   uint32_t tree_size = 0;
   Digest root{};
   Digest signature_commitment{};

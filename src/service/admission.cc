@@ -90,7 +90,7 @@ void Admission::enqueue_submission(Submission submission) {
   open.submissions.push_back(std::move(submission));
 }
 
-std::optional<Error> Admission::find_admission_error(const SignedBatch& batch) const {
+std::optional<Error> Admission::find_admission_error(const SignedBatch& batch) {
   if (batch.get_version() > frame_log_.get_format_version()) {
     return Error(ErrorCode::unavailable,
                  fmt::format("not every replica reads batch version {} yet", batch.get_version()));
@@ -100,7 +100,8 @@ std::optional<Error> Admission::find_admission_error(const SignedBatch& batch) c
     return create_full_disk_error();
   }
   const size_t waiting_bytes = open_batches_.get_waiting_bytes(batch.member);
-  if (waiting_bytes < runtime_.options.max_member_queue_bytes) return std::nullopt;
+  if (waiting_bytes < runtime_.options.max_member_queue_bytes)
+    return list_limiter_.charge_batch(batch, runtime_.get_time());
   runtime_.environment.increment_counter("write_refused_for_overload");
   return Error(ErrorCode::overloaded,
                fmt::format("{} bytes from {} are waiting", waiting_bytes, batch.member));

@@ -4,6 +4,7 @@
 #include "service/batch_answers.h"
 #include "service/leader_stream.h"
 #include "service/reference_checker.h"
+#include "service/reference_list_limiter.h"
 #include "service/retry_lookup.h"
 
 namespace lemark {
@@ -49,7 +50,7 @@ class Admission {
   // stored originals of a retry.
   bool try_answer_batch(Submission& submission, const BatchLookup& lookup);
   void enqueue_submission(Submission submission);
-  std::optional<Error> find_admission_error(const SignedBatch& batch) const;
+  std::optional<Error> find_admission_error(const SignedBatch& batch);
 
   Runtime& runtime_;
   const Ledger& ledger_;
@@ -63,6 +64,7 @@ class Admission {
   RetryLookup& retry_lookup_;
   ReferenceChecker& reference_checker_;
 
+  ReferenceListLimiter list_limiter_;
   std::array<Duration, max_replica_count> next_forward_times_{};  // Of a follower, per peer.
 };
 

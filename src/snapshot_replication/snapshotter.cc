@@ -97,6 +97,10 @@ void Snapshotter::count_frame(const Frame& frame) {
       weighted_entry_count_ += control_entry.body.size() / import_bytes_per_entry;
   }
   frame_bytes_ += frame.encoded.size();
+  // One entry with a reference list or a marker can store thousands of keys.
+  constexpr size_t max_keys_per_entry = 4;
+  weighted_entry_count_ =
+      std::max<uint64_t>(weighted_entry_count_, ledger_.count_new_keys() / max_keys_per_entry);
 }
 
 void Snapshotter::handle_commit(LogIndex first_index) {
