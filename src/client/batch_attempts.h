@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "receipt/leaf.h"
@@ -26,9 +27,14 @@ class BatchAttempts {
     const auto has_index = [&](const Claim& claim) {
       return claim.first_index <= index && index < claim.end_index;
     };
-    if (std::ranges::count(commitments_, std::get<TransferBody>(leaf.body).signature_commitment) == 0 ||
+    const auto& body = std::get<TransferBody>(leaf.body);
+    if (std::ranges::count(commitments_, body.signature_commitment) == 0 ||
         std::ranges::any_of(claims_, has_index))
       return true;
+    // A final leaf has the commitment of its opening event, and no other payment has their reference.
+    if (body.result.outcome != Outcome::duplicate && opened_references_.contains(body.fields.reference))
+      return true;
+    if (is_opening_event(leaf)) opened_references_.emplace(body.fields.reference);
     if (claims_.empty() || claims_.back().end_index != index) claims_.push_back({index, index});
     ++claims_.back().end_index;
     return false;
@@ -42,7 +48,8 @@ class BatchAttempts {
 
   std::mutex mutex_;
   std::vector<Digest> commitments_;
-  std::vector<Claim> claims_;  // The entries that were answered without is_replay.
+  std::vector<Claim> claims_;                             // The entries that were answered without is_replay.
+  std::set<std::string, std::less<>> opened_references_;  // Of those that are opening events.
 };
 
 }  // namespace lemark

@@ -7,14 +7,9 @@
 
 namespace lemark {
 
-// Batches with the same key have the same transfers and public key. A single transfer also keeps its key if
-// it is signed again with another salt.
-inline Digest compute_batch_key(const SignedBatch& batch) {
-  if (batch.items.size() > 1) return batch.signature_commitment;
-  Digest key = batch.items.front().transfer_digest;
-  for (size_t index = 0; index < key.size(); ++index) key[index] ^= batch.public_key[index];
-  return key;
-}
+// Batches with the same key have the same transfers, conditions and public key. A single transfer also keeps
+// its key if it is signed again with another salt or position.
+Digest compute_batch_key(const SignedBatch& batch);
 
 struct BatchSummary {
   Digest key{};

@@ -18,23 +18,34 @@ class SiblingPartition {
   SiblingPartition(const MessageSummary& message, const CandidateIndex::Candidates& payments) {
     for (const RecordedPayment* payment : payments) {
       const PaymentTransaction& transaction = payment->transaction;
-      if (message.contains_transaction(transaction) && !message.is_repeated(transaction.keys)) {
-        own_payments_.emplace(transaction.reference, payment);
-      } else {
+      if (!message.contains_renumbered_transaction(transaction) || message.is_repeated(transaction.keys)) {
         other_payments_.push_back(payment);
+      } else {
+        (message.contains_transaction(transaction) ? own_payments_ : renumbered_payments_)
+            .emplace(transaction.reference, payment);
       }
     }
   }
 
-  void append_candidates(std::string_view reference, CandidateIndex::Candidates& candidates) const {
+  void append_candidates(const PaymentInstruction& instruction,
+                         CandidateIndex::Candidates& candidates) const {
+    const auto append_payments = [&](auto range) {
+      for (auto entry = range.first; entry != range.second; ++entry) candidates.push_back(entry->second);
+    };
     candidates.insert(candidates.end(), other_payments_.begin(), other_payments_.end());
-    for (auto [own, end] = own_payments_.equal_range(reference); own != end; ++own)
-      candidates.push_back(own->second);
+    append_payments(own_payments_.equal_range(instruction.transfer.reference));
+    // A copy has the new InstrId of another transaction, whose payment has the old one.
+    append_payments(instruction.message->is_repeated(instruction.keys)
+                        ? std::pair(renumbered_payments_.begin(), renumbered_payments_.end())
+                        : renumbered_payments_.equal_range(instruction.transfer.reference));
   }
 
  private:
+  using PaymentsByReference = std::multimap<std::string_view, const RecordedPayment*>;
+
   CandidateIndex::Candidates other_payments_;
-  std::multimap<std::string_view, const RecordedPayment*> own_payments_;  // By reference.
+  PaymentsByReference own_payments_;
+  PaymentsByReference renumbered_payments_;  // The message has them with other InstrIds.
 };
 
 }  // namespace
@@ -112,7 +123,7 @@ void CandidateIndex::visit_candidates(std::span<const Lookup> lookups,
         candidates.insert(candidates.end(), payments.begin(), payments.end());
       } else {
         partitions.try_emplace(probe, *instruction.message, payments)
-            .first->second.append_candidates(instruction.transfer.reference, candidates);
+            .first->second.append_candidates(instruction, candidates);
       }
     }
     handle_candidates(offset, std::move(candidates));

@@ -185,6 +185,7 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
     ChainLink link;
     RetryLimit retry_limit;
     std::optional<TransactionSend> hold;  // If the transfer in flight is one.
+    bool is_record = false;               // The transfer in flight has duplicate_of.
     bool is_deferred = false;             // It counts in deferred_count_.
     State state = State::in_flight;       // Guarded by mutex_.
   };
@@ -241,6 +242,9 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
       return finish_call(*call, std::move(output));
     } else if (answer->skip_reason) {
       progress.attempts.push_back(answer->attempts);
+      // Execution never skips a record for its reference. The client reports an expiry that way if an entry
+      // has it.
+      progress.has_expired |= call->is_record && !hold && answer->skip_reason == SkipReason::reference_used;
     } else {
       progress.has_expired = true;
     }
@@ -310,6 +314,7 @@ class InstructionSubmitter::Queue : public std::enable_shared_from_this<Queue> {
     }
     TransferRequest transfer = call->progress.instruction->transfer;
     transfer.condition = send.condition;
+    call->is_record = send.condition.duplicate_of.has_value();
     if (!send.hold_reference.empty()) transfer.reference = call->hold.emplace(send).hold_reference;
     if (call->hold || send.condition.duplicate_of) transfer.condition.options.reset();  // It only records.
     // The time of the message is executable whenever its payments are, also if this host's clock is ahead.

@@ -11,6 +11,11 @@ ShortDigest compute_transaction_digest(std::string_view reference, const Transac
   return compute_checksum(get_object_bytes(fingerprints), compute_checksum(to_byte_view(reference)));
 }
 
+ShortDigest compute_renumbered_digest(std::string_view reference, TransactionKeys keys) {
+  keys.instruction_key = 0;
+  return compute_transaction_digest(reference, keys);
+}
+
 // One key for each identifier that ISO 20022 requires to be unique, or 0 if the transaction lacks it.
 std::array<ShortDigest, 2> compute_copy_keys(const TransactionKeys& keys) {
   const auto compute_key = [&keys](int64_t identifier_key) {
@@ -27,6 +32,7 @@ void MessageSummary::add_transaction(std::string_view reference, const Transacti
   LEMARK_CHECK(digest_ == 0, "add_transaction follows finish_message");
   message_key_ = static_cast<ShortDigest>(keys.message_key);
   transaction_digests_.push_back(compute_transaction_digest(reference, keys));
+  renumbered_digests_.push_back(compute_renumbered_digest(reference, keys));
   for (const Fingerprint& fingerprint : list_fingerprints(keys, false))
     repeated_keys_.push_back(fingerprint.value);
   for (const ShortDigest key : compute_copy_keys(keys)) {
@@ -36,6 +42,7 @@ void MessageSummary::add_transaction(std::string_view reference, const Transacti
 
 void MessageSummary::finish_message() {
   std::ranges::sort(transaction_digests_);
+  std::ranges::sort(renumbered_digests_);
   const Digest digest = compute_sha256({encode_fields(message_key_), get_object_bytes(transaction_digests_)});
   digest_ = ByteReader(digest).read_value<ShortDigest>() | 1;
   std::vector<ShortDigest> keys = std::exchange(repeated_keys_, {});
@@ -69,6 +76,11 @@ bool MessageSummary::is_repeated(const TransactionKeys& keys) const {
 bool MessageSummary::contains_transaction(const PaymentTransaction& transaction) const {
   return std::ranges::binary_search(transaction_digests_,
                                     compute_transaction_digest(transaction.reference, transaction.keys));
+}
+
+bool MessageSummary::contains_renumbered_transaction(const PaymentTransaction& transaction) const {
+  return std::ranges::binary_search(renumbered_digests_,
+                                    compute_renumbered_digest(transaction.reference, transaction.keys));
 }
 
 }  // namespace lemark

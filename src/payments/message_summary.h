@@ -14,7 +14,7 @@ struct PaymentTransaction {
 };
 
 // Equal transactions of one message are separate payments, unless they also share a TxId or an InstrId. So
-// the identity of each depends on the whole message. This class summarizes a message in at most 48 bytes per
+// the identity of each depends on the whole message. This class summarizes a message in at most 56 bytes per
 // transaction, whatever their order.
 class MessageSummary {
  public:
@@ -30,11 +30,14 @@ class MessageSummary {
   bool is_repeated(const TransactionKeys& keys) const;
   // True if a transaction of the message has the reference and the fingerprints of `transaction`.
   bool contains_transaction(const PaymentTransaction& transaction) const;
+  // The same, but the InstrId may differ.
+  bool contains_renumbered_transaction(const PaymentTransaction& transaction) const;
 
  private:
   ShortDigest message_key_ = 0;
   ShortDigest digest_ = 0;  // Not 0 after finish_message.
   std::vector<ShortDigest> transaction_digests_;
+  std::vector<ShortDigest> renumbered_digests_;  // Without the instruction_key.
   // The fingerprints and the copy keys. After finish_message, only those that occur twice.
   std::vector<ShortDigest> repeated_keys_;
 };

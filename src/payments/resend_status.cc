@@ -1,6 +1,7 @@
 #include "payments/resend_status.h"
 
 #include "api/reference.h"
+#include "ledger/window_history.h"
 #include "payments/blocking_calls.h"
 #include "payments/field_parsers.h"
 #include "payments/resolved_reference.h"
@@ -31,12 +32,19 @@ bool selects_message_time(const ReferenceKey& key, const SignedTransfer& entry) 
 // which has found no entry and the status `status`, names that resend.
 bool names_redated_resend(Client& client, const ReferenceKey& key, TransferStatus status,
                           const PaymentEntry& resend, const Receipt& payment) {
-  if (is_uuid(normalize_reference(key.reference)) &&
-      (status != TransferStatus::expired || (resend.alias && !resend.alias->is_expired)))
+  const bool has_uuid = is_uuid(normalize_reference(key.reference));
+  if (has_uuid && (status != TransferStatus::expired || (resend.alias && !resend.alias->is_expired)))
     return true;
   if (resend.alias) return selects_time(key, payment.get_transfer().fields.created_at);
-  // The entry has executed, so only a time before its created_at can have been answered `expired` until then.
-  if (key.created_at && *key.created_at < resend.receipt.get_transfer().fields.created_at) return false;
+  if (key.created_at) {
+    // Other copies of the resend have other times, and no entry. As for an original, the result is `expired`
+    // only for a time that could have had this answer before the entry.
+    WindowHistory windows;
+    windows.update_from(*client.get_context().get_configurations());
+    if (windows.is_conflicting_use(resend.receipt.get_leaf(), *key.created_at)) return true;
+    if (*key.created_at < resend.receipt.get_transfer().fields.created_at) return false;
+    if (has_uuid) return true;
+  }
   return selects_message_time(key, client.get_signed_transfer(resend.receipt.get_index()));
 }
 

@@ -43,6 +43,24 @@ bool matches_time(const ReferenceKey& key, ByteView encoded_leaf) {
   return get_created_at_range(key).overlaps_range({created_at, created_at});
 }
 
+// It reads `history`, so it belongs on JobQueue::history.
+ChangeTimes read_change_times(const History& history, LogIndex governance_index) {
+  ChangeTimes times;
+  for (LogIndex index = governance_index;;) {
+    for (const SharedFrame& frame : history.read_frames(index)) {
+      if (index == governance_index) times.has_version_5 = frame->version >= format_version_5;
+      if (index > governance_index) {
+        if (times.last_pending_time == 0 && frame->version >= format_version_4)
+          times.next_time = frame->header.ledger_time;
+        if (std::ranges::count(frame->control_entries, EntryKind::configuration, &ControlEntry::kind) > 0)
+          return times;
+        times.last_pending_time = frame->header.ledger_time;
+      }
+      index = frame->header.get_last_id().index + 1;
+    }
+  }
+}
+
 // The committed answer for an earlier use would otherwise hide the pending reuse at `index`.
 Callback<StatusAnswer> add_pending_reuse_index(LogIndex index, Callback<StatusAnswer> callback) {
   return [index, callback = std::move(callback)](Result<StatusAnswer> result) {

@@ -4,11 +4,11 @@
 #include "consensus/consensus.h"
 #include "history_replication/history_queries.h"
 #include "ledger/ledger.h"
+#include "ledger/window_history.h"
 #include "pipeline/frame_log.h"
 #include "protocol/read_barrier.h"
 #include "service/expiry.h"
 #include "service/receipt_lookup.h"
-#include "service/window_history.h"
 
 namespace lemark {
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "history/history.h"
 #include "receipt/configuration_history.h"
 #include "receipt/leaf.h"
 
@@ -30,7 +29,6 @@ class WindowHistory {
   // Returns the index of a governance entry that lengthened the window or reset ledger time, if
   // is_conflicting_use depends on its ChangeTimes.
   std::optional<LogIndex> find_undated_change(const Leaf& use, Timestamp created_at) const;
-  // `times` is the result of read_change_times for that entry.
   void set_change_times(LogIndex governance_index, ChangeTimes times);
 
  private:
@@ -45,8 +43,5 @@ class WindowHistory {
   std::vector<Change> changes_;  // By configuration number.
   Timestamp max_length_ = 0;
 };
-
-// It reads `history`, so it belongs on JobQueue::history.
-ChangeTimes read_change_times(const History& history, LogIndex governance_index);
 
 }  // namespace lemark

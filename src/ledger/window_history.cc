@@ -1,4 +1,4 @@
-#include "service/window_history.h"
+#include "ledger/window_history.h"
 
 #include "common/codec.h"
 #include "receipt/receipt.h"
@@ -76,23 +76,6 @@ std::optional<LogIndex> WindowHistory::find_undated_change(const Leaf& use, Time
 void WindowHistory::set_change_times(LogIndex governance_index, ChangeTimes times) {
   for (Change& change : changes_) {
     if (change.index == governance_index) change.times = times;
-  }
-}
-
-ChangeTimes read_change_times(const History& history, LogIndex governance_index) {
-  ChangeTimes times;
-  for (LogIndex index = governance_index;;) {
-    for (const SharedFrame& frame : history.read_frames(index)) {
-      if (index == governance_index) times.has_version_5 = frame->version >= format_version_5;
-      if (index > governance_index) {
-        if (times.last_pending_time == 0 && frame->version >= format_version_4)
-          times.next_time = frame->header.ledger_time;
-        if (std::ranges::count(frame->control_entries, EntryKind::configuration, &ControlEntry::kind) > 0)
-          return times;
-        times.last_pending_time = frame->header.ledger_time;
-      }
-      index = frame->header.get_last_id().index + 1;
-    }
   }
 }
 
