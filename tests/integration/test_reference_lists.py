@@ -33,7 +33,7 @@ def test_rate_of_lines_is_limited(cluster):
     responses = client.submit_batches(*batches)
     assert responses[0].receipts
     assert any(
-        response.error.code == ledger_pb2.ERROR_CODE_OVERLOADED and "references per second" in response.error.message
+        response.error.code == ledger_pb2.SubmitError.OVERLOADED and "references per second" in response.error.message
         for response in responses
     )
 

@@ -1,0 +1,88 @@
+"""`import-payments` and `reconcile` protect the payments that an unusual payload or a lost range would hide."""
+
+from support.audit import submit_archived_history
+from support.governance import run_transfer
+from support.key_import import NEW_REPLICA_NAMES, start_archived_release_cluster, wait_for_version_4
+from support.lost_segment import reconcile_without_references
+from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
+from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster, restart_processes, start_release_cluster
+from support.recovery import recover_ledger
+
+
+def format_payment(sender, amount, header=""):
+    transaction = sender.format_transaction(generate_uetr(), f"TX{amount}", amount=str(amount))
+    return format_message(f"M{amount}", [transaction], header)
+
+
+def pay_with_payload(sender, amount, payload):
+    options = ("--reference", generate_uetr(), "--payload-file", sender.write_file(payload), "--amount", amount)
+    sender.cluster.run_command("transfer", "--from", "bank01", "--to", "bank02", "--currency", "EUR", *options)
+
+
+def assert_resends_are_refused(sender, amounts):
+    paid_minor = sender.get_paid_minor()
+    for amount in amounts:
+        for header in ("", POSSIBLE_DUPLICATE):
+            text = f"<Envelope>{format_payment(sender, amount, header)}</Envelope>"
+            assert list_codes(sender.send_text(text)) == ["AM05"], (amount, header)
+    assert sender.get_paid_minor() == paid_minor
+
+
+def upgrade_replicas(cluster):
+    restart_processes(cluster, "validator", *REPLICA_NAMES)
+    wait_for_version_4(cluster)
+
+
+def test_import_protects_and_counts_unreadable_payloads(tmp_path):
+    with start_release_cluster(tmp_path / "cluster") as cluster:
+        old_sender = MessageSender(PreviousReleaseCluster(cluster.directory), tmp_path)
+        other_transaction = old_sender.format_transaction(generate_uetr(), "OTHER", amount="9")
+        payloads = [
+            format_payment(old_sender, 1).replace("</FIToFI", f"{other_transaction}</FIToFI"),
+            f"<Envelope>{format_payment(old_sender, 2)}{format_payment(old_sender, 8)}</Envelope>",
+            "<!DOCTYPE Document>" + format_payment(old_sender, 3),
+            format_payment(old_sender, 4) + "\0",
+            old_sender.format_transaction(generate_uetr(), "TX5", amount="5"),
+        ]
+        for amount, payload in enumerate(payloads, 1):
+            pay_with_payload(old_sender, amount, payload)
+        upgrade_replicas(cluster)
+        result = cluster.run_json("import-payments", "--member", "bank01")
+        assert (result["imported_count"], result["unreadable_count"]) == (5, 5)
+        sender = MessageSender(cluster, tmp_path)
+        assert_resends_are_refused(sender, range(1, 6))
+        assert list_codes(sender.send_text(format_payment(sender, 6))) == ["ACSC"]
+
+
+def delete_segments(archives, first_index, last_index):
+    for path in [path for archive in archives for path in archive.glob("0*/0*-0*")]:
+        if int(path.name[:20]) <= last_index and int(path.name[21:41]) >= first_index:
+            path.unlink()
+
+
+def get_next_index(cluster):
+    return cluster.connect_client("bank01").read_transfers(None).next_cursor + 1
+
+
+def test_reconcile_repeats_a_lost_key_import_and_lost_records(tmp_path, archives):
+    with start_archived_release_cluster(tmp_path / "cluster", archives, window_seconds=3600) as cluster:
+        old_sender = MessageSender(PreviousReleaseCluster(cluster.directory), tmp_path)
+        old_sender.send_text(format_payment(old_sender, 1))
+        pay_with_payload(old_sender, 2, format_payment(old_sender, 2))
+        submit_archived_history(cluster, "before")
+        first_index = get_next_index(cluster)
+        upgrade_replicas(cluster)
+        assert cluster.run_json("import-payments", "--member", "bank01")["imported_count"] == 1
+        run_transfer(cluster, "bank03", "bank04", check=True)
+        last_index = get_next_index(cluster)
+        for prefix in ("after", "later"):
+            submit_archived_history(cluster, prefix)
+        cluster.stop_all()
+        delete_segments(archives, first_index, last_index)
+        sources = [*cluster.directory.glob("data/r[01]"), archives[1]]
+        recover_ledger(cluster, sources, NEW_REPLICA_NAMES, "--allow-damage")
+        reconcile_without_references(cluster)
+        sender = MessageSender(cluster, tmp_path)
+        assert_resends_are_refused(sender, (1, 2))
+        assert cluster.run_json("import-payments", "--member", "bank01")["imported_count"] == 0
+        assert list_codes(sender.send_text(format_payment(sender, 3, POSSIBLE_DUPLICATE).join(("<E>", "</E>")))) == ["ACSC"]
