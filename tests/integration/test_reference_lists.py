@@ -32,10 +32,8 @@ def test_rate_of_lines_is_limited(cluster):
     batches = [sign_batch(client.configuration.origin, "bank01", client.key, [item]) for item in encoded]
     responses = client.submit_batches(*batches)
     assert responses[0].receipts
-    assert any(
-        response.error.code == ledger_pb2.SubmitError.OVERLOADED and "references per second" in response.error.message
-        for response in responses
-    )
+    errors = [response.error for response in responses if "references per second" in response.error.message]
+    assert errors and errors[0].code == ledger_pb2.SubmitError.OVERLOADED
 
 
 def test_listed_keys_cause_a_snapshot(start_cluster):

@@ -64,7 +64,8 @@ def test_plain_original_does_not_pay_after_its_flagged_resend(sender):
 
 def test_unsent_salary_pays_in_a_resend_with_new_instruction_ids(sender):
     uetrs = [generate_uetr(), generate_uetr()]
-    assert send_codes(sender, format_message("M", [sender.format_transaction(uetrs[0], "", "I0")])) == ["ACSC"]
+    interrupted = format_message("M", [sender.format_transaction(uetrs[0], "", "I0")])
+    assert send_codes(sender, interrupted) == ["ACSC"]
     transactions = [sender.format_transaction(uetr, "", f"J{index}") for index, uetr in enumerate(uetrs)]
     resend = format_message("M", transactions, POSSIBLE_DUPLICATE)
     assert send_codes(sender, f"<Envelope>{resend}</Envelope>") == ["ACSC replay", "ACSC"]
@@ -79,11 +80,12 @@ def test_resends_after_the_duplicate_window(short_window_sender, tmp_path):
     for reference, time in ((uetr, created_at), (resend_uetr, created_at), (resend_uetr, copy_time)):
         (status,) = sender.send_text(format_payment(sender, "M1", reference, created_at=time), gateway)
         assert status.code == "ACSC"
-    assert send_codes(sender, format_message("M2", [sender.format_transaction("", "RENT", amount="2")])) == ["ACSC"]
+    rent = format_message("M2", [sender.format_transaction("", "RENT", amount="2")])
+    assert send_codes(sender, rent) == ["ACSC"]
     wait_for_window_to_pass(sender.cluster)
 
     query = urlencode({"reference": resend_uetr, "created_at": copy_time.isoformat()})
-    assert b'"committed"' in gateway.send_request("GET", f"/v1/transfers?{query}")[1]
+    assert gateway.send_request("GET", f"/v1/transfers?{query}")[1]["status"] == "committed"
     assert send_codes(sender, format_payment(sender, "M3", uetr, created_at=created_at)) == ["ACSC replay"]
     row_path = tmp_path / "rent.csv"
     row_path.write_text(

@@ -2,7 +2,6 @@
 
 import random
 import time
-from dataclasses import replace
 from datetime import timedelta
 
 import grpc
@@ -42,13 +41,12 @@ class ReferenceHistory:
         reference = self.random.choice(REFERENCES)
         age = WINDOW - SHORT_RETENTION if self.random.random() < 0.93 else timedelta()
         spelling = self.random.choice(SPELLINGS).format(reference)
-        transfer = Transfer(spelling, "bank01", "bank02", self.random.randint(1, 3), "EUR", get_current_time() - age)
+        created_at = get_current_time() - age
+        transfer = Transfer(spelling, "bank01", "bank02", self.random.randint(1, 3), "EUR", created_at)
         if self.random.random() > 0.2:
             return transfer
         hold_reference = f"lemark-message/held/{self.random.randrange(2)}/{reference}"
-        return replace(
-            transfer, reference=hold_reference, operation=Operation.OPEN_ACCOUNT, creditor_account="", amount_minor=0
-        )
+        return Transfer(hold_reference, "bank01", "", 0, "EUR", created_at, operation=Operation.OPEN_ACCOUNT)
 
     def draw_condition(self):
         kind = self.random.choice(("none", "none", "checked", "identity", "identity", "duplicate"))

@@ -1,11 +1,16 @@
-"""`import-payments` and `reconcile` protect the payments that an unusual payload or a lost range would hide."""
+"""`import-payments` and `reconcile` protect the payments that a payload or a lost range would hide."""
 
 from support.audit import submit_archived_history
 from support.governance import run_transfer
 from support.key_import import NEW_REPLICA_NAMES, start_archived_release_cluster, wait_for_version_4
 from support.lost_segment import reconcile_without_references
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
-from support.previous_release import REPLICA_NAMES, PreviousReleaseCluster, restart_processes, start_release_cluster
+from support.previous_release import (
+    REPLICA_NAMES,
+    PreviousReleaseCluster,
+    restart_processes,
+    start_release_cluster,
+)
 from support.recovery import recover_ledger
 
 
@@ -15,8 +20,9 @@ def format_payment(sender, amount, header=""):
 
 
 def pay_with_payload(sender, amount, payload):
-    options = ("--reference", generate_uetr(), "--payload-file", sender.write_file(payload), "--amount", amount)
-    sender.cluster.run_command("transfer", "--from", "bank01", "--to", "bank02", "--currency", "EUR", *options)
+    options = ("--from", "bank01", "--to", "bank02", "--amount", amount, "--currency", "EUR")
+    path = sender.write_file(payload)
+    sender.cluster.run_command("transfer", *options, "--reference", generate_uetr(), "--payload-file", path)
 
 
 def assert_resends_are_refused(sender, amounts):
@@ -73,7 +79,7 @@ def test_reconcile_repeats_a_lost_key_import_and_lost_records(tmp_path, archives
         first_index = get_next_index(cluster)
         upgrade_replicas(cluster)
         assert cluster.run_json("import-payments", "--member", "bank01")["imported_count"] == 1
-        run_transfer(cluster, "bank03", "bank04", check=True)
+        run_transfer(cluster, "bank02", "bank01", check=True)
         last_index = get_next_index(cluster)
         for prefix in ("after", "later"):
             submit_archived_history(cluster, prefix)
@@ -85,4 +91,5 @@ def test_reconcile_repeats_a_lost_key_import_and_lost_records(tmp_path, archives
         sender = MessageSender(cluster, tmp_path)
         assert_resends_are_refused(sender, (1, 2))
         assert cluster.run_json("import-payments", "--member", "bank01")["imported_count"] == 0
-        assert list_codes(sender.send_text(format_payment(sender, 3, POSSIBLE_DUPLICATE).join(("<E>", "</E>")))) == ["ACSC"]
+        text = f"<Envelope>{format_payment(sender, 3, POSSIBLE_DUPLICATE)}</Envelope>"
+        assert list_codes(sender.send_text(text)) == ["ACSC"]

@@ -8,13 +8,17 @@ namespace lemark {
 namespace {
 
 Digest compute_attempt_key(const TransferCondition& condition, uint64_t sequence = 1) {
-  return compute_batch_key(*make_stream_batch("bank01", {{.condition = condition}}, {1, sequence, false}));
+  return compute_batch_key(
+      *make_stream_batch("bank01", {{.condition = condition}}, StreamPosition{1, sequence}));
 }
 
 TEST(ConcurrentAttemptTest, OnlyBatchesWithEqualConditionsShareAResult) {
   const PaymentIdentity identity{.fingerprints = {{FingerprintKind::values, 1}}};
-  const std::vector<TransferCondition> conditions{
-      {}, {true}, {true, identity}, {true, identity, EntryId{1, 1}}, {.is_checked = true, .deadline = test_time}};
+  const std::vector<TransferCondition> conditions{{},
+                                                  {true},
+                                                  {true, identity},
+                                                  {true, identity, EntryId{1, 1}},
+                                                  {.is_checked = true, .deadline = test_time}};
   std::set<Digest> keys;
   for (const TransferCondition& condition : conditions) {
     EXPECT_TRUE(keys.insert(compute_attempt_key(condition)).second);
