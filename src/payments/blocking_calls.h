@@ -6,6 +6,7 @@
 #include <deque>
 #include <future>
 
+#include "api/lost_entries.h"
 #include "client/client.h"
 
 namespace lemark {
@@ -25,6 +26,16 @@ void run_calls(size_t count, const auto& start_call, const auto& handle_value,
     if (const auto* error = std::get_if<Error>(&result)) throw *error;
     handle_value(std::get<Value>(result));
   }
+}
+
+// Returns a callback that passes nothing to `callback` for an entry of a lost range.
+template <typename Value>
+Callback<Value> tolerate_loss(Callback<std::optional<Value>> callback) {
+  return [callback = std::move(callback)](Result<Value> result) {
+    const auto* error = std::get_if<Error>(&result);
+    if (error == nullptr) return callback(std::optional(std::get<Value>(std::move(result))));
+    is_lost_entries_error(*error) ? callback(std::optional<Value>()) : callback(*error);
+  };
 }
 
 // Returns the first entry of each of the client's `references`.

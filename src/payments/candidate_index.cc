@@ -1,5 +1,7 @@
 #include "payments/candidate_index.h"
 
+#include "payments/blocking_calls.h"
+
 namespace lemark {
 namespace {
 
@@ -167,6 +169,7 @@ absl::flat_hash_map<PaymentProbe, CandidateIndex::Candidates> CandidateIndex::lo
 // It also loads the original of each duplicate, which is an earlier entry.
 void CandidateIndex::load_entries(std::set<LogIndex> indexes) {
   std::vector<RecordedPayment*> duplicates;
+  std::vector<Receipt> opening_events;
   while (!indexes.empty()) {
     std::set<LogIndex> unread_indexes;
     std::set<LogIndex> original_indexes;
@@ -191,6 +194,7 @@ void CandidateIndex::load_entries(std::set<LogIndex> indexes) {
     reader_.read_entries(unread_indexes, [&](const PaymentEntry& entry) {
       const std::optional<RecordedPayment>& payment =
           entry.payment ? entry.payment : entry.unreadable_payment;
+      if (payment && is_opening_event(entry.receipt.get_leaf())) opening_events.push_back(entry.receipt);
       add_original(payments_[entry.receipt.get_index()] =
                        payment ? std::vector{*payment} : entry.marker_records);
     });
@@ -200,6 +204,20 @@ void CandidateIndex::load_entries(std::set<LogIndex> indexes) {
     if (const RecordedPayment* original = find_payment(duplicate->original_index))
       duplicate->original_digest = original->message_digest;
   }
+  read_final_outcomes(opening_events);
+}
+
+void CandidateIndex::read_final_outcomes(const std::vector<Receipt>& opening_events) {
+  auto event = opening_events.begin();
+  run_calls<std::optional<TransferAnswer>>(
+      opening_events.size(),
+      [&](size_t offset, auto callback) {
+        reader_.get_client().get_payment_status_async(opening_events[offset], tolerate_loss<TransferAnswer>(std::move(callback)));
+      },
+      [&](const std::optional<TransferAnswer>& answer) {
+        payments_.at(event++->get_index()).front().has_ended_unpaid =
+            answer && answer->receipt && !answer->is_open() && answer->receipt->get_transfer().result.outcome != Outcome::settled;
+      });
 }
 
 const RecordedPayment* CandidateIndex::find_payment(LogIndex index) const {

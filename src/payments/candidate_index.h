@@ -44,6 +44,8 @@ class CandidateIndex {
   using ProbeResults = absl::flat_hash_map<PaymentProbe, ProbeResult>;
   using Payments = std::map<LogIndex, std::vector<RecordedPayment>>;
 
+  // Sets has_ended_unpaid.
+  void read_final_outcomes(const std::vector<Receipt>& opening_events);
   void fetch_collisions(std::span<const PaymentProbe> probes);
   absl::flat_hash_map<PaymentProbe, Candidates> load_candidates(std::span<const Lookup> lookups);
 

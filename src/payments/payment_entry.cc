@@ -45,6 +45,7 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
                             .original_index = get_original_index(receipt),
                             .is_hold = is_hold,
                             .is_rejected = is_rejected,
+                            .follows_confirmation = is_hold && identity && transfer.condition->deadline == confirmed_refusal_deadline,
                             .is_identified = identity && !identity->is_ambiguous && !is_hold};
 }
 

@@ -20,16 +20,6 @@ std::string format_import_reference(LogIndex index) {
   return fmt::format("{}/{}", import_completion_reference, index);
 }
 
-// Returns a callback that passes nothing to `callback` for an entry of a lost range.
-template <typename Value>
-Callback<Value> tolerate_loss(Callback<std::optional<Value>> callback) {
-  return [callback = std::move(callback)](Result<Value> result) {
-    const auto* error = std::get_if<Error>(&result);
-    if (error == nullptr) return callback(std::optional(std::get<Value>(std::move(result))));
-    is_lost_entries_error(*error) ? callback(std::optional<Value>()) : callback(*error);
-  };
-}
-
 enum class FirstUse : uint8_t { none, intact, lost };
 
 std::vector<FirstUse> classify_first_uses(Client& client, const std::vector<std::string>& references) {

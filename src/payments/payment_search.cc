@@ -57,6 +57,9 @@ struct PaymentSearch::UnusedReference {
   std::list<RecordedPayment> linked_holds;  // Those that were found by their references.
   References sibling_references;            // Of the messages of `holds`.
   const RecordedPayment* original = nullptr;
+  std::vector<const RecordedPayment*> paid_matches;  // Those of `attempt`.
+
+  bool is_refused() const { return refusal != nullptr && !is_confirmed; }
 };
 
 // Of one attempt of a transaction with the ledger.
@@ -86,7 +89,12 @@ std::vector<PaymentSearch::Match> PaymentSearch::find_matches(const std::vector<
     Match& match = reference.match;
     match.is_replay = reference.refusal == nullptr && !reference.is_unannounced &&
                       match.original != nullptr && is_replay_of_original(reference.attempt, *match.original);
-    match.follows_refusal = reference.is_confirmed && match.original != nullptr;
+    match.follows_refusal =
+        match.original != nullptr && confirmed_references_.contains(reference.attempt.transaction.reference);
+    for (const RecordedPayment* payment : reference.paid_matches) {
+      if (match.original != nullptr && payment->transaction.reference != match.original->transaction.reference)
+        match.other_references.push_back(payment->transaction.reference);
+    }
     match.is_recorded =
         !match.is_replay && std::ranges::any_of(reference.holds, [&](const PaymentEntry& hold) {
           return is_recorded_by_hold(reference.instruction, match.duplicate_of.has_value(), hold);
@@ -135,9 +143,9 @@ std::vector<PaymentSearch::Comparison> PaymentSearch::start_comparisons(
       if (reference.refusal == nullptr && hold.payment && !hold.payment->is_unpaid_hold())
         reference.refusal = &*hold.payment;
     }
-    reference.is_confirmed = reference.refusal != nullptr && confirmed_references_.contains(names[offset]);
+    reference.is_confirmed = reference.refusal != nullptr && is_refusal_confirmed(*reference.refusal, names[offset]);
+    // A refusal is final, and its comparisons only find the matches that it names.
     if (!reference.is_confirmed) reference.original = reference.refusal;
-    if (reference.original != nullptr) continue;
     // The holds come first, since they set sibling_references.
     for (const PaymentEntry& hold : reference.holds) {
       if (hold.payment) comparisons.push_back({&reference, &*hold.payment});
@@ -145,6 +153,14 @@ std::vector<PaymentSearch::Comparison> PaymentSearch::start_comparisons(
     comparisons.push_back({&reference, &reference.attempt});
   }
   return comparisons;
+}
+
+bool PaymentSearch::is_refusal_confirmed(const RecordedPayment& refusal, std::string_view reference) {
+  if (!confirmed_references_.contains(std::string(reference))) return false;
+  if (!refusal.follows_confirmation) return true;
+  index_.load_entries({refusal.original_index});
+  const RecordedPayment* original = index_.find_payment(refusal.original_index);
+  return original == nullptr || confirmed_references_.contains(original->transaction.reference);
 }
 
 void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
@@ -173,7 +189,11 @@ void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
     return probes;
   });
   run_step([](const Comparison& comparison) {
-    if (comparison.links.original != nullptr) return std::vector<PaymentProbe>();
+    // An InstrId is selective, and a refusal must name its matches too.
+    const RecordedPayment* original = comparison.links.original;
+    const RecordedPayment& attempt = *comparison.attempt;
+    if (original != nullptr && (!attempt.transaction.keys.has_instruction_id || is_replay_of_original(attempt, *original)))
+      return std::vector<PaymentProbe>();
     return list_all_probes(comparison.reference->instruction.transfer, comparison.attempt->transaction);
   });
   run_step([](const Comparison& comparison) {
@@ -196,6 +216,8 @@ std::vector<PaymentSearch::Comparison> PaymentSearch::follow_links(std::span<con
     std::erase_if(linked, [](const Comparison& item) { return item.reference->original != nullptr; });
   };
   for (const auto& [reference, attempt, links] : comparisons) {
+    if (!attempt->is_hold) reference->paid_matches = links.paid_matches;
+    if (reference->is_refused()) continue;
     // The transaction's own match is the one that can be a replay.
     if (links.original != nullptr && (reference->original == nullptr || !attempt->is_hold)) {
       reference->original = links.original;
@@ -252,10 +274,11 @@ void PaymentSearch::remove_other_payments(Comparison& comparison,
       return true;
     // The reference has been used since its lookup, which execution will report.
     if (!candidate->is_marker_record && candidate->ledger_reference == own_reference) return true;
+    if (reference.is_refused()) return candidate->id.index > reference.refusal->id.index;
     // The sender cannot have known of a payment that has settled since the first refusal. No later one
     // counts, so a repeated confirmation covers nothing more.
     return reference.is_confirmed &&
-           (candidate->id.index <= reference.refusal->id.index || candidate->is_rejected ||
+           (candidate->id.index <= reference.refusal->id.index || candidate->is_rejected || candidate->has_ended_unpaid ||
             confirmed_references_.contains(candidate->transaction.reference));
   });
 }

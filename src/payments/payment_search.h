@@ -24,6 +24,8 @@ class PaymentSearch {
     bool is_replay = false;
     bool is_late_original = false;
     bool follows_refusal = false;  // A confirmation covers `original` only if it names that too.
+    // Of the further paid matches that a confirmation would cover, as in PaymentLinks::paid_matches.
+    std::vector<std::string> other_references;
   };
 
   // `reader` must outlive the search.
@@ -39,6 +41,7 @@ class PaymentSearch {
 
   void find_recorded_uses(const std::vector<Query>& queries, std::vector<Match>& matches);
   std::vector<Comparison> start_comparisons(std::span<UnusedReference> references);
+  bool is_refusal_confirmed(const RecordedPayment& refusal, std::string_view reference);
   void run_comparisons(std::span<Comparison> comparisons);
   // Records the results of `comparisons`, and returns those of the holds that they have linked.
   std::vector<Comparison> follow_links(std::span<const Comparison> comparisons);

@@ -32,6 +32,13 @@ std::string describe_original(const RecordedPayment* original) {
                      format_transaction_id(original->id), original->transaction.reference);
 }
 
+std::string describe_other_matches(std::span<const std::string> references) {
+  if (references.empty()) return "";
+  return fmt::format(", or one of the payments {}{}",
+                     fmt::join(references.first(std::min(references.size(), max_named_match_count)), ", "),
+                     references.size() > max_named_match_count ? " and earlier ones like them" : "");
+}
+
 InstructionAnswer answer_used_reference(const TransactionProgress& progress, const ResolvedReference& use) {
   if (!use.has_transaction(progress.instruction->get_transaction()))
     return progress.duplicate_entry.value_or(create_other_content_answer(use.first_entry.receipt));
@@ -60,8 +67,8 @@ std::optional<InstructionAnswer> find_held_answer(const TransactionProgress& pro
     return InstructionAnswer{
         .reason_code = "AM05",
         .reason = fmt::format(
-            "{}. If it is a separate payment, send it again {} --confirm-new {} (gateway: confirm_new)",
-            describe_original(match.original), match.follows_refusal ? "and add" : "with", reference)};
+            "{}{}. If it is a separate payment, send it again {} --confirm-new {} (gateway: confirm_new)",
+            describe_original(match.original), describe_other_matches(match.other_references), match.follows_refusal ? "and add" : "with", reference)};
   }
   if (instruction.identifiers.resend_flag == ResendFlag::duplicate)
     return InstructionAnswer{.reason_code = "AG09", .reason = "CpyDplct is DUPL, but no original was found"};
@@ -83,6 +90,7 @@ StepAction decide_unused_reference(const TransactionProgress& progress, const Pa
   if (!answer) return send;
   send.hold_reference = format_hold_reference(progress.instruction->transfer.reference, match.hold_count);
   send.held_answer = *answer;
+  if (match.follows_refusal) send.condition.deadline = confirmed_refusal_deadline;
   return send;
 }
 

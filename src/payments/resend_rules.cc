@@ -49,6 +49,17 @@ bool is_import(const RecordedPayment& payment) {
   return !payment.is_hold && payment.ledger_reference.starts_with(marker_reference_prefix);
 }
 
+bool may_be_paid(const RecordedPayment& payment) {
+  return (!payment.is_rejected && !payment.has_ended_unpaid) || is_import(payment);
+}
+
+void add_paid_match(const RecordedPayment& payment, std::vector<const RecordedPayment*>& matches) {
+  const auto is_later = [&](const RecordedPayment* match) { return match->id.index > payment.id.index; };
+  if (std::ranges::count(matches, &payment) > 0) return;
+  matches.insert(std::ranges::find_if_not(matches, is_later), &payment);
+  if (matches.size() > max_named_match_count + 2) matches.pop_back();
+}
+
 // A recurring payment can repeat everything but its dates, and a resend can have a new InstrId.
 bool is_certain_resend(const TransactionKeys& resend, const TransactionKeys& original) {
   if (!has_same_values_and_creditor(resend, original) || resend.date_key != original.date_key) return false;
@@ -61,7 +72,7 @@ bool is_certain_resend(const TransactionKeys& resend, const TransactionKeys& ori
 // that way, and a recurring one has other dates.
 bool repeats_paid_transaction(const TransactionKeys& keys, const RecordedPayment& payment) {
   const TransactionKeys& paid_keys = payment.transaction.keys;
-  return (!payment.is_rejected || is_import(payment)) && has_same_transaction_id(keys, paid_keys) &&
+  return may_be_paid(payment) && has_same_transaction_id(keys, paid_keys) &&
          keys.value_key == paid_keys.value_key && keys.date_key == paid_keys.date_key;
 }
 
@@ -158,13 +169,17 @@ PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates) {
     return candidate.is_unreadable || candidate.transaction.reference == transaction.reference ||
            may_repeat(candidate) || repeats_paid_transaction(transaction.keys, candidate);
   };
-  std::tuple<bool, bool, bool, LogIndex> best_rank;
+  std::tuple<bool, bool, bool, bool, bool, LogIndex> best_rank;
   for (const RecordedPayment* candidate : candidates) {
+    if (!is_match(*candidate)) continue;
+    if (may_be_paid(*candidate)) add_paid_match(*candidate, links.paid_matches);
     const TransactionKeys& keys = candidate->transaction.keys;
-    const std::tuple rank(!is_certain_resend(transaction.keys, keys),
-                          !has_same_message(transaction.keys, keys), candidate->is_rejected,
-                          candidate->id.index);
-    if ((links.original != nullptr && rank >= best_rank) || !is_match(*candidate)) continue;
+    const bool has_other_date = transaction.keys.date_key != keys.date_key;
+    // Of the instalments of a recurring payment, a resend with a new date most likely repeats the last.
+    const std::tuple rank(!is_certain_resend(transaction.keys, keys), !has_same_message(transaction.keys, keys),
+                          candidate->is_rejected, candidate->has_ended_unpaid, has_other_date,
+                          has_other_date ? ~candidate->id.index : candidate->id.index);
+    if (links.original != nullptr && rank >= best_rank) continue;
     links.original = candidate;
     links.is_late_original = !transaction.is_flagged && !has_same_message(transaction.keys, keys);
     best_rank = rank;

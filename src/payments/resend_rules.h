@@ -9,6 +9,10 @@
 
 namespace lemark {
 
+// The deadline of a hold that has refused a transaction although its sender had confirmed it. The same
+// confirmation must not cover that refusal when it is repeated. Execution ignores the deadline of a hold.
+constexpr Timestamp confirmed_refusal_deadline = 1;
+
 // One attempt to pay a transaction: an entry, the record of a marker, or the one that is being sent.
 struct RecordedPayment {
   PaymentTransaction transaction;
@@ -19,9 +23,10 @@ struct RecordedPayment {
   ShortDigest original_digest = 0;  // The message_digest of that entry. Only a search sets it.
   bool is_marker_record = false;
   bool is_hold = false;
-  // At once. A payment that has waited in the queue counts as paid however it ends, so that no decision about
-  // its resends depends on their time.
+  // At once. How a queued payment ends must not decide between a replay and AM05, which are final.
   bool is_rejected = false;
+  bool has_ended_unpaid = false;  // It has left the queue without settling. Only a search sets it.
+  bool follows_confirmation = false;  // A hold with confirmed_refusal_deadline.
   bool is_identified = false;  // It has signed an identity that is not ambiguous, and is no hold.
   // A payment message that the tools cannot parse. It has no keys, so it matches whatever finds it.
   bool is_unreadable = false;
@@ -56,8 +61,14 @@ std::vector<PaymentProbe> list_payment_probes(const PaymentTransaction& transact
 // A transaction with more links is refused, which bounds the time and the memory of its search.
 constexpr size_t max_linked_hold_count = 64;
 
+// A refusal names this many further matches.
+constexpr size_t max_named_match_count = 8;
+
 struct PaymentLinks {
   const RecordedPayment* original = nullptr;  // The best candidate that the attempt may repeat.
+  // The latest matches that are paid or open, newest first. It has two more than a refusal names, so that it
+  // shows whether others exist beside `original`.
+  std::vector<const RecordedPayment*> paid_matches;
   // The other attempts of the same payment. The attempt also repeats whatever one of them repeats.
   std::vector<const RecordedPayment*> unpaid_holds;
   bool is_late_original = false;  // The attempt is unflagged, and `original` has another MsgId.

@@ -64,7 +64,10 @@ LogIndex find_original_index(const TransactionFields& fields, const std::vector<
 
 std::string_view answer_resend(const TransactionFields& original, TransactionFields resend) {
   resend.reference = "B";
-  if (find_original_index(resend, {create_entry(original)}) == 0) return "new";
+  const RecordedPayment entry = create_entry(original);
+  const PaymentLinks links = find_links({create_transaction(resend)}, std::array{&entry});
+  if (links.original == nullptr) return "new";
+  if (links.is_unannounced) return "AM05";
   return is_replay_of_original(create_entry(resend, 2, 1), create_entry(original)) ? "replay" : "AM05";
 }
 
@@ -108,16 +111,18 @@ TEST(ResendRules, UnpaidHoldIsALinkAndNoOriginal) {
   EXPECT_EQ(links.unpaid_holds.size(), 1);
 }
 
-TEST(ResendRules, EqualTransactionIdsNeedTheMessageIdOrAFlag) {
+TEST(ResendRules, EqualTransactionIdsAreAReplayOnlyWithTheMessageIdOrAFlag) {
   const TransactionFields original{.transaction_id = 1};
   EXPECT_EQ(answer_resend(original, original), "replay");
   EXPECT_EQ(answer_resend(original, {.transaction_id = 1, .text = 1}), "AM05");
   EXPECT_EQ(answer_resend(original, {.transaction_id = 1, .date = 1}), "AM05");
   EXPECT_EQ(answer_resend(original, {.transaction_id = 1, .creditor = 1}), "AM05");
   EXPECT_EQ(answer_resend(original, {.message_id = 2, .transaction_id = 1, .is_flagged = true}), "replay");
-  EXPECT_EQ(answer_resend(original, {.message_id = 2, .transaction_id = 1}), "new");
+  EXPECT_EQ(answer_resend(original, {.message_id = 2, .transaction_id = 1}), "AM05");
+  EXPECT_EQ(answer_resend(original, {.message_id = 2, .transaction_id = 1, .text = 1}), "new");
+  EXPECT_EQ(answer_resend(original, {.message_id = 2, .transaction_id = 1, .date = 1}), "new");
   const TransactionFields without_message_id{.message_id = 0, .transaction_id = 1};
-  EXPECT_EQ(answer_resend(without_message_id, without_message_id), "new");
+  EXPECT_EQ(answer_resend(without_message_id, without_message_id), "AM05");
 }
 
 TEST(ResendRules, DifferentTransactionIdsNeedAnInstructionIdOrAFlaggedRerun) {
