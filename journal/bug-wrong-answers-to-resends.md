@@ -9,6 +9,7 @@
 | An unsent salary got AM05 in a resend with new `InstrId`s | A paid sibling was recognised only with its `InstrId` | Its reference, values and `TxId` suffice, unless the transaction is a copy within its message |
 | Two calls for one queued payment both lacked `is_replay` | The final leaf has the opening event's commitment, but another index | Both libraries claim an opening event by its reference too |
 | An unchecked transfer got the `reference_used` of a concurrent checked one | The key by which a replica joins batches ignored the condition | It covers the condition |
+| A declared duplicate under a reference from before the window had the status `unknown` | It has no record by reference, and a time inside the window was never searched | That time is searched if the reference has a permanent key |
 
 **Tests.** `test_unannounced_resends.py` and `ConcurrentAttemptTest`.
 

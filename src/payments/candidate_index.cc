@@ -212,11 +212,13 @@ void CandidateIndex::read_final_outcomes(const std::vector<Receipt>& opening_eve
   run_calls<std::optional<TransferAnswer>>(
       opening_events.size(),
       [&](size_t offset, auto callback) {
-        reader_.get_client().get_payment_status_async(opening_events[offset], tolerate_loss<TransferAnswer>(std::move(callback)));
+        reader_.get_client().get_payment_status_async(opening_events[offset],
+                                                      tolerate_loss<TransferAnswer>(std::move(callback)));
       },
       [&](const std::optional<TransferAnswer>& answer) {
         payments_.at(event++->get_index()).front().has_ended_unpaid =
-            answer && answer->receipt && !answer->is_open() && answer->receipt->get_transfer().result.outcome != Outcome::settled;
+            answer && answer->receipt && !answer->is_open() &&
+            answer->receipt->get_transfer().result.outcome != Outcome::settled;
       });
 }
 

@@ -38,15 +38,17 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
   const std::optional<PaymentIdentity> identity =
       transfer.condition ? transfer.condition->identity : std::nullopt;
   transaction->is_flagged = identity && identity->is_flagged;
-  payment = RecordedPayment{.transaction = std::move(*transaction),
-                            .ledger_reference = normalize_reference(body.fields.reference),
-                            .id = receipt.get_leaf().id,
-                            .message_digest = identity ? identity->message_digest : 0,
-                            .original_index = get_original_index(receipt),
-                            .is_hold = is_hold,
-                            .is_rejected = is_rejected,
-                            .follows_confirmation = is_hold && identity && transfer.condition->deadline == confirmed_refusal_deadline,
-                            .is_identified = identity && !identity->is_ambiguous && !is_hold};
+  payment =
+      RecordedPayment{.transaction = std::move(*transaction),
+                      .ledger_reference = normalize_reference(body.fields.reference),
+                      .id = receipt.get_leaf().id,
+                      .message_digest = identity ? identity->message_digest : 0,
+                      .original_index = get_original_index(receipt),
+                      .is_hold = is_hold,
+                      .is_rejected = is_rejected,
+                      .follows_confirmation =
+                          is_hold && identity && transfer.condition->deadline == confirmed_refusal_deadline,
+                      .is_identified = identity && !identity->is_ambiguous && !is_hold};
 }
 
 LogIndex get_original_index(const Receipt& receipt) {

@@ -63,7 +63,7 @@ void remove_final_leaves(TransferPage& page, std::set<std::pair<Digest, std::str
 }
 
 // A search finds a marker of an earlier frame at its key import, which a disaster recovery can have lost.
-bool is_marker_indexed(Client& client, LogIndex index, const std::vector<MarkerRecord>& records) {
+bool is_marker_indexed(Client& client, LogIndex index, const std::vector<MarkerRecord>& records) try {
   const auto record = std::ranges::find_if(
       records, [](const MarkerRecord& item) { return !item.get_identity().fingerprints.empty(); });
   if (record == records.end()) return true;
@@ -72,6 +72,9 @@ bool is_marker_indexed(Client& client, LogIndex index, const std::vector<MarkerR
   const PaymentAnswer answer = client.find_payments(
       {.member = client.get_name(), .payments = {{identity, identity.message_key != 0}}});
   return std::ranges::count(answer.candidates, index, &PaymentCandidate::index) > 0;
+} catch (const Error& error) {
+  if (!is_lost_entries_error(error)) throw;
+  return false;
 }
 
 // The payload keys of the records of the markers so far, whose payments have not followed yet.
@@ -205,10 +208,11 @@ std::vector<TransferRequest> create_import_records(Client& client,
 // Execution accepts duplicate_of only with the ID of a recent entry.
 void assign_searched_id(Client& client, std::vector<TransferRequest>& records) {
   if (records.empty()) return;
-  const TransferCondition& condition = records.back().condition;
+  // The identity of a record could have a match in a lost range, which would fail the search.
+  const PaymentIdentity unused_identity{.fingerprints = {{FingerprintKind::values, 2}}};
   const PaymentAnswer answer = client.find_payments({.member = client.get_name(),
-                                                     .payments = {{condition.identity.value(), true}},
-                                                     .first_index = condition.duplicate_of.value()});
+                                                     .payments = {{unused_identity, true}},
+                                                     .first_index = records.back().condition.duplicate_of.value()});
   for (TransferRequest& record : records) record.condition.searched_id = answer.searched_id;
 }
 

@@ -92,7 +92,8 @@ std::vector<PaymentSearch::Match> PaymentSearch::find_matches(const std::vector<
     match.follows_refusal =
         match.original != nullptr && confirmed_references_.contains(reference.attempt.transaction.reference);
     for (const RecordedPayment* payment : reference.paid_matches) {
-      if (match.original != nullptr && payment->transaction.reference != match.original->transaction.reference)
+      if (match.original != nullptr &&
+          payment->transaction.reference != match.original->transaction.reference)
         match.other_references.push_back(payment->transaction.reference);
     }
     match.is_recorded =
@@ -143,7 +144,8 @@ std::vector<PaymentSearch::Comparison> PaymentSearch::start_comparisons(
       if (reference.refusal == nullptr && hold.payment && !hold.payment->is_unpaid_hold())
         reference.refusal = &*hold.payment;
     }
-    reference.is_confirmed = reference.refusal != nullptr && is_refusal_confirmed(*reference.refusal, names[offset]);
+    reference.is_confirmed =
+        reference.refusal != nullptr && is_refusal_confirmed(*reference.refusal, names[offset]);
     // A refusal is final, and its comparisons only find the matches that it names.
     if (!reference.is_confirmed) reference.original = reference.refusal;
     // The holds come first, since they set sibling_references.
@@ -192,7 +194,8 @@ void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
     // An InstrId is selective, and a refusal must name its matches too.
     const RecordedPayment* original = comparison.links.original;
     const RecordedPayment& attempt = *comparison.attempt;
-    if (original != nullptr && (!attempt.transaction.keys.has_instruction_id || is_replay_of_original(attempt, *original)))
+    if (original != nullptr &&
+        (!attempt.transaction.keys.has_instruction_id || is_replay_of_original(attempt, *original)))
       return std::vector<PaymentProbe>();
     return list_all_probes(comparison.reference->instruction.transfer, comparison.attempt->transaction);
   });
@@ -278,8 +281,8 @@ void PaymentSearch::remove_other_payments(Comparison& comparison,
     // The sender cannot have known of a payment that has settled since the first refusal. No later one
     // counts, so a repeated confirmation covers nothing more.
     return reference.is_confirmed &&
-           (candidate->id.index <= reference.refusal->id.index || candidate->is_rejected || candidate->has_ended_unpaid ||
-            confirmed_references_.contains(candidate->transaction.reference));
+           (candidate->id.index <= reference.refusal->id.index || candidate->is_rejected ||
+            candidate->has_ended_unpaid || confirmed_references_.contains(candidate->transaction.reference));
   });
 }
 

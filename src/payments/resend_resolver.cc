@@ -68,7 +68,8 @@ std::optional<InstructionAnswer> find_held_answer(const TransactionProgress& pro
         .reason_code = "AM05",
         .reason = fmt::format(
             "{}{}. If it is a separate payment, send it again {} --confirm-new {} (gateway: confirm_new)",
-            describe_original(match.original), describe_other_matches(match.other_references), match.follows_refusal ? "and add" : "with", reference)};
+            describe_original(match.original), describe_other_matches(match.other_references),
+            match.follows_refusal ? "and add" : "with", reference)};
   }
   if (instruction.identifiers.resend_flag == ResendFlag::duplicate)
     return InstructionAnswer{.reason_code = "AG09", .reason = "CpyDplct is DUPL, but no original was found"};

@@ -176,8 +176,9 @@ PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates) {
     const TransactionKeys& keys = candidate->transaction.keys;
     const bool has_other_date = transaction.keys.date_key != keys.date_key;
     // Of the instalments of a recurring payment, a resend with a new date most likely repeats the last.
-    const std::tuple rank(!is_certain_resend(transaction.keys, keys), !has_same_message(transaction.keys, keys),
-                          candidate->is_rejected, candidate->has_ended_unpaid, has_other_date,
+    const std::tuple rank(!is_certain_resend(transaction.keys, keys),
+                          !has_same_message(transaction.keys, keys), candidate->is_rejected,
+                          candidate->has_ended_unpaid, has_other_date,
                           has_other_date ? ~candidate->id.index : candidate->id.index);
     if (links.original != nullptr && rank >= best_rank) continue;
     links.original = candidate;

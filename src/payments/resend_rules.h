@@ -25,9 +25,9 @@ struct RecordedPayment {
   bool is_hold = false;
   // At once. How a queued payment ends must not decide between a replay and AM05, which are final.
   bool is_rejected = false;
-  bool has_ended_unpaid = false;  // It has left the queue without settling. Only a search sets it.
+  bool has_ended_unpaid = false;      // It has left the queue without settling. Only a search sets it.
   bool follows_confirmation = false;  // A hold with confirmed_refusal_deadline.
-  bool is_identified = false;  // It has signed an identity that is not ambiguous, and is no hold.
+  bool is_identified = false;         // It has signed an identity that is not ambiguous, and is no hold.
   // A payment message that the tools cannot parse. It has no keys, so it matches whatever finds it.
   bool is_unreadable = false;
 

@@ -358,7 +358,10 @@ void Queries::find_committed_match(const SharedRead& read, std::optional<EntryId
     return answer_entry_status(*retained_id, read->commit_index, read->query, read->callback);
   if (get_created_at_range(key).min_time < read->horizon)
     return search_history(read, std::move(handle_absence));
-  // A transfer inside the duplicate window is retained, so its absence needs no search.
+  // Inside the duplicate window, only a duplicate_of under an earlier reference has no retained record.
+  if (!retained_id && has_time(key) && read->has_passed_barrier &&
+      frame_log_.get_format_version() >= format_version_4 && !is_unused(*read))
+    return search_history(read, std::move(handle_absence));
   if (!is_committed) return handle_absence();
   receipt_lookup_.read_receipts(
       read->query.caller_name, retained_id->index, 1,

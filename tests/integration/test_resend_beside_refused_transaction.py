@@ -70,7 +70,7 @@ def test_recorded_resend_beside_a_refused_resend_pays_once(cluster, tmp_path):
     original, resend, other = format_dated_payments(sender, "transaction_id", (1, 1, 2))
     assert send_message(sender, "M", [original]) == ["ACSC"]
     assert send_message(sender, "N", [other], POSSIBLE_DUPLICATE) == ["AM05"]
-    assert send_message(sender, "O", [resend], age_days=30) == ["DT01"]
+    assert send_message(sender, "O", [resend], age_days=30) == ["AM05"]
     assert send_message(sender, "P", [resend, other], POSSIBLE_DUPLICATE) == ["AM05"] * 2
     assert sender.get_paid_minor() == 100
 

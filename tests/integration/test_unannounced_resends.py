@@ -87,6 +87,11 @@ def test_resends_after_the_duplicate_window(short_window_sender, tmp_path):
     query = urlencode({"reference": resend_uetr, "created_at": copy_time.isoformat()})
     assert gateway.send_request("GET", f"/v1/transfers?{query}")[1]["status"] == "committed"
     assert send_codes(sender, format_payment(sender, "M3", uetr, created_at=created_at)) == ["ACSC replay"]
+    resend_time = get_current_time() - timedelta(seconds=1)
+    rent = format_message("M4", [sender.format_transaction("", "RENT", amount="2")], created_at=resend_time)
+    assert send_codes(sender, rent) == ["ACSC replay"]
+    status = sender.cluster.connect_client("bank01").get_status("RENT", created_at=resend_time)
+    assert status.is_settled
     row_path = tmp_path / "rent.csv"
     row_path.write_text(
         "reference,created_at,debtor_account,creditor_account,amount,currency\n"
