@@ -210,9 +210,10 @@ void assign_searched_id(Client& client, std::vector<TransferRequest>& records) {
   if (records.empty()) return;
   // The identity of a record could have a match in a lost range, which would fail the search.
   const PaymentIdentity unused_identity{.fingerprints = {{FingerprintKind::values, 2}}};
-  const PaymentAnswer answer = client.find_payments({.member = client.get_name(),
-                                                     .payments = {{unused_identity, true}},
-                                                     .first_index = records.back().condition.duplicate_of.value()});
+  const PaymentAnswer answer =
+      client.find_payments({.member = client.get_name(),
+                            .payments = {{unused_identity, true}},
+                            .first_index = records.back().condition.duplicate_of.value()});
   for (TransferRequest& record : records) record.condition.searched_id = answer.searched_id;
 }
 

@@ -160,6 +160,7 @@ def test_import_reserves_the_uetr_of_a_payment_with_another_reference(cluster, o
 
 def test_imported_flagged_payments_stop_their_late_originals(cluster, old_sender, new_sender):
     originals = [format_payment(old_sender, name, name) for name in ("no MsgId", "flagged", "unflagged")]
+    originals[2] = originals[2].replace("Invoice", "Fee")  # Then only a flag could connect it by its TxId.
     assert send_payment(old_sender, "", "no MsgId", header=POSSIBLE_DUPLICATE) == "ACSC"
     headers = {"flagged": POSSIBLE_DUPLICATE, "unflagged": POSSIBLE_DUPLICATE.replace("true", "false")}
     for name, header in headers.items():
