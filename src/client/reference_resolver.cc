@@ -7,19 +7,20 @@
 namespace lemark {
 namespace {
 
-Error create_reused_reference_error(const Leaf& leaf) {
+Error create_reused_reference_error(const Leaf& leaf, bool is_permanent) {
   const auto& original = std::get<TransferBody>(leaf.body);
   return {
       ErrorCode::invalid_argument,
       fmt::format(
           "reference {} {}, by the {} transaction {}, so this "
           "transfer moved no money. To get that transfer's receipt, repeat the request with created_at {}. "
-          "To make a new payment, use a new reference",
+          "To make a new payment, use a new reference{}",
           quote_text(original.fields.reference), reused_reference_text,
           is_opening_event(leaf)                        ? "open"
           : original.result.outcome == Outcome::settled ? "settled"
                                                         : "rejected",
-          format_transaction_id(leaf.id), format_timestamp(original.fields.created_at))};
+          format_transaction_id(leaf.id), format_timestamp(original.fields.created_at),
+          is_permanent ? "" : ", or set created_at to the current time")};
 }
 
 TransferAnswer create_replay_answer(TransferAnswer original) {
@@ -124,7 +125,7 @@ void ReferenceResolver::answer_with_original(TransferRequest transfer, const Tra
   const ReferenceDecision decision =
       decide_reference_use(transfer, call.has_created_at, fields, connections_.get_duplicate_window());
   if (decision == ReferenceDecision::reuse)
-    return call.callback(create_reused_reference_error(original.get_leaf()));
+    return call.callback(create_reused_reference_error(original.get_leaf(), has_uuid || call.has_created_at));
   if (!call.has_created_at) transfer.created_at = fields.created_at;
   const bool is_replay = decision == ReferenceDecision::replay;
   auto finish_call = [this, transfer, status, is_replay, call] {

@@ -34,7 +34,7 @@ def create_other_content_error(original: Receipt) -> InvalidArgumentError:
     )
 
 
-def _create_reused_reference_error(original: Receipt) -> ReusedReferenceError:
+def _create_reused_reference_error(original: Receipt, is_permanent: bool) -> ReusedReferenceError:
     transfer = original.transfer
     return ReusedReferenceError(
         f"reference {transfer.reference!r} was already used before the duplicate window, by the "
@@ -42,6 +42,7 @@ def _create_reused_reference_error(original: Receipt) -> ReusedReferenceError:
         "so this transfer moved no money. To get that transfer's receipt, repeat the request with "
         f"created_at {transfer.created_at.isoformat()}. "
         "To make a new payment, use a new reference"
+        + ("" if is_permanent else ", or set created_at to the current time")
     )
 
 
@@ -187,7 +188,7 @@ class OriginalResolver:
         # Without both, the caller may as well mean a new payment, such as the next month's rent.
         has_uuid, has_created_at = is_uuid(submission.reference), submission.has_created_at
         if not (has_uuid and has_created_at) and submission.created_at - fields.created_at > window:
-            return submission.set_result(_create_reused_reference_error(original))
+            return submission.set_result(_create_reused_reference_error(original, has_uuid or has_created_at))
         created_at = submission.created_at if has_created_at else fields.created_at
         is_equal = has_same_content(transfer, original)
         is_replay = is_equal and (has_uuid or created_at == fields.created_at)
