@@ -48,7 +48,7 @@ void ExecutionModel::append_uses(const KeyedLeaf& leaf, std::vector<ReferenceUse
       .retention_horizon = compute_horizon(leaf.ledger_time),
       .final_horizon = time_.get_final_horizon(),
       .is_in_version_4_frame = leaf.frame_version >= format_version_4,
-      .forbids_reuse = leaf.frame_version >= format_version_5 && condition.is_checked &&
+      .forbids_reuse = leaf.frame_version >= format_version_5 && (condition.identity || condition.options) &&
                        body->fields.reference.find("lemark-message/") == std::string_view::npos};
   if (condition.is_checked && leaf.get_batch_version() == guarded_format_version && !is_duplicate)
     use.created_at = std::max(use.created_at, leaf.ledger_time);

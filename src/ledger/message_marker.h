@@ -26,6 +26,7 @@ struct TransactionKeys {
   int64_t creditor_key = 0;  // Of the creditor's account.
   int64_t instructed_agent_key = 0;
   bool has_placeholder_message_id = false;
+  bool lacks_settlement_date = false;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.value_key, self.transaction_id_key, self.date_key, self.instruction_key,

@@ -142,7 +142,9 @@ TransactionKeys compute_keys(const Fields& fields, const PaymentPayload& parsed)
           !end_to_end_id.empty(),
           compute_stable_key(fields.creditor_account),
           compute_stable_key(read_instructed_agent(parsed)),
-          is_placeholder(message_id)};
+          is_placeholder(message_id),
+          parsed.get_transaction().get_text("IntrBkSttlmDt").empty() &&
+              parsed.get_message().get_text("GrpHdr/IntrBkSttlmDt").empty()};
 }
 
 }  // namespace

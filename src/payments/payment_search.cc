@@ -7,6 +7,7 @@
 #include "crypto/hash.h"
 #include "ledger/plain_payment.h"
 #include "payments/blocking_calls.h"
+#include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
@@ -48,11 +49,12 @@ struct PaymentSearch::UnusedReference {
   const PaymentInstruction& instruction;
   Match& match;
   const RecordedPayment attempt{.transaction = instruction.get_transaction(),
+.created_at = instruction.transfer.created_at,
                                 .is_identified = !instruction.get_identity().is_ambiguous};
   std::vector<PaymentEntry> holds;
   const RecordedPayment* refusal = nullptr;  // The first of `holds` that has an original.
   bool is_confirmed = false;
-  bool is_unannounced = false;              // As in PaymentLinks.
+  const RecordedPayment* unannounced_original = nullptr;  // It counts only if no attempt has another match.
   std::set<LogIndex> linked_indexes;        // Of the unpaid holds of other references.
   std::list<RecordedPayment> linked_holds;  // Those that were found by their references.
   References sibling_references;            // Of the messages of `holds`.
@@ -84,13 +86,20 @@ std::vector<PaymentSearch::Match> PaymentSearch::find_matches(const std::vector<
     comparisons = follow_links(comparisons);
   }
   for (Match& match : matches) match.searched_id = index_.get_searched_id();
+  for (UnusedReference& reference : references) {
+    if (reference.original != nullptr) reference.unannounced_original = nullptr;
+    if (reference.unannounced_original != nullptr) reference.original = reference.unannounced_original;
+  }
   resolve_originals(references);
+  const bool has_recovery = !confirmed_references_.empty() && !list_recoveries(*reader_.get_client().get_context().get_configurations()).empty();
   for (UnusedReference& reference : references) {
     Match& match = reference.match;
-    match.is_replay = reference.refusal == nullptr && !reference.is_unannounced &&
+    match.is_replay = reference.refusal == nullptr && reference.unannounced_original == nullptr &&
                       match.original != nullptr && is_replay_of_original(reference.attempt, *match.original);
-    match.follows_refusal =
-        match.original != nullptr && confirmed_references_.contains(reference.attempt.transaction.reference);
+    // Only a disaster recovery causes refusals without a hold, which this confirmation can follow.
+    const bool may_follow_refusal = reference.refusal != nullptr || has_recovery;
+    match.follows_refusal = match.original != nullptr && may_follow_refusal &&
+                            confirmed_references_.contains(reference.attempt.transaction.reference);
     for (const RecordedPayment* payment : reference.paid_matches) {
       if (match.original != nullptr &&
           payment->transaction.reference != match.original->transaction.reference)
@@ -166,6 +175,7 @@ bool PaymentSearch::is_refusal_confirmed(const RecordedPayment& refusal, std::st
 }
 
 void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
+  const std::chrono::seconds window(reader_.get_client().get_context().get_configuration()->duplicate_window_seconds);
   const auto run_step = [&](const auto& list_probes) {
     std::vector<Comparison*> selected;
     std::vector<CandidateIndex::Lookup> lookups;
@@ -178,7 +188,7 @@ void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
     index_.visit_candidates(lookups, [&](size_t offset, CandidateIndex::Candidates candidates) {
       Comparison& comparison = *selected[offset];
       remove_other_payments(comparison, candidates);
-      comparison.links = find_links(*comparison.attempt, candidates);
+      comparison.links = find_links(*comparison.attempt, candidates, Duration(window).count());
     });
   };
   // All payments without identifiers share their instruction fingerprint. It alone never makes a replay, so
@@ -192,7 +202,7 @@ void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
   });
   run_step([](const Comparison& comparison) {
     // An InstrId is selective, and a refusal must name its matches too.
-    const RecordedPayment* original = comparison.links.original;
+    const RecordedPayment* original = comparison.links.is_unannounced ? nullptr : comparison.links.original;
     const RecordedPayment& attempt = *comparison.attempt;
     if (original != nullptr &&
         (!attempt.transaction.keys.has_instruction_id || is_replay_of_original(attempt, *original)))
@@ -200,7 +210,7 @@ void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
     return list_all_probes(comparison.reference->instruction.transfer, comparison.attempt->transaction);
   });
   run_step([](const Comparison& comparison) {
-    if (!comparison.links.is_late_original) return std::vector<PaymentProbe>();
+    if (!comparison.links.is_late_original || comparison.links.is_unannounced) return std::vector<PaymentProbe>();
     PaymentTransaction transaction = comparison.attempt->transaction;
     transaction.is_flagged = true;
     return list_all_probes(comparison.reference->instruction.transfer, transaction);
@@ -221,11 +231,12 @@ std::vector<PaymentSearch::Comparison> PaymentSearch::follow_links(std::span<con
   for (const auto& [reference, attempt, links] : comparisons) {
     if (!attempt->is_hold) reference->paid_matches = links.paid_matches;
     if (reference->is_refused()) continue;
-    // The transaction's own match is the one that can be a replay.
-    if (links.original != nullptr && (reference->original == nullptr || !attempt->is_hold)) {
+    if (links.is_unannounced) {
+      reference->unannounced_original = links.original;
+    } else if (links.original != nullptr && (reference->original == nullptr || !attempt->is_hold)) {
+      // The transaction's own match is the one that can be a replay.
       reference->original = links.original;
       reference->match.is_late_original = links.is_late_original;
-      reference->is_unannounced = links.is_unannounced;
     }
     for (const RecordedPayment* hold : links.unpaid_holds) link_hold(*reference, *hold);
   }

@@ -69,11 +69,13 @@ bool is_certain_resend(const TransactionKeys& resend, const TransactionKeys& ori
 }
 
 // Neither has a flag, and the MsgId is new, so nothing announces a resend. A rejected payment can be reissued
-// that way, and a recurring one has other dates.
-bool repeats_paid_transaction(const TransactionKeys& keys, const RecordedPayment& payment) {
+// that way. A recurring one has another settlement date or, without that, follows after the duplicate window.
+bool repeats_paid_transaction(const RecordedPayment& attempt, const RecordedPayment& payment, Timestamp window_length) {
+  const TransactionKeys& keys = attempt.transaction.keys;
   const TransactionKeys& paid_keys = payment.transaction.keys;
-  return may_be_paid(payment) && has_same_transaction_id(keys, paid_keys) &&
-         keys.value_key == paid_keys.value_key && keys.date_key == paid_keys.date_key;
+  const auto [earlier_time, later_time] = std::minmax(attempt.created_at, payment.created_at);
+  return may_be_paid(payment) && has_same_transaction_id(keys, paid_keys) && keys.value_key == paid_keys.value_key &&
+         keys.date_key == paid_keys.date_key && (!keys.lacks_settlement_date || later_time - earlier_time <= window_length);
 }
 
 // Without a TxId or an InstrId, the values identify a transaction.
@@ -97,6 +99,7 @@ RecordedPayment describe_marker_record(const MarkerRecord& record, EntryId id) {
       .transaction = {normalize_reference(record.reference), record.keys, record.get_identity().is_flagged},
       .ledger_reference = normalize_reference(record.ledger_reference),
       .id = id,
+      .created_at = record.created_at,
       .is_marker_record = true};
 }
 
@@ -134,7 +137,7 @@ std::vector<PaymentProbe> list_payment_probes(const PaymentTransaction& transact
   return probes;
 }
 
-PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates) {
+PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates, Timestamp window_length) {
   const PaymentTransaction& transaction = attempt.transaction;
   const auto may_repeat = [&](const RecordedPayment& candidate) {
     const TransactionKeys& keys = candidate.transaction.keys;
@@ -162,32 +165,28 @@ PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates) {
       links.unpaid_holds.push_back(candidate);
     }
   }
-  const auto is_match = [&](const RecordedPayment& candidate) {
-    if (candidate.is_unpaid_hold() || is_own_marker_record(candidate) ||
-        std::ranges::count(own_marker_indexes, candidate.original_index) > 0)
-      return false;
-    return candidate.is_unreadable || candidate.transaction.reference == transaction.reference ||
-           may_repeat(candidate) || repeats_paid_transaction(transaction.keys, candidate);
-  };
-  std::tuple<bool, bool, bool, bool, bool, LogIndex> best_rank;
+  std::tuple<bool, bool, bool, bool, bool, bool, LogIndex> best_rank;
   for (const RecordedPayment* candidate : candidates) {
-    if (!is_match(*candidate)) continue;
+    if (candidate->is_unpaid_hold() || is_own_marker_record(*candidate) ||
+        std::ranges::count(own_marker_indexes, candidate->original_index) > 0)
+      continue;
+    const bool is_announced =
+        candidate->is_unreadable || candidate->transaction.reference == transaction.reference || may_repeat(*candidate);
+    if (!is_announced && !repeats_paid_transaction(attempt, *candidate, window_length)) continue;
     if (may_be_paid(*candidate)) add_paid_match(*candidate, links.paid_matches);
     const TransactionKeys& keys = candidate->transaction.keys;
     const bool has_other_date = transaction.keys.date_key != keys.date_key;
     // Of the instalments of a recurring payment, a resend with a new date most likely repeats the last.
-    const std::tuple rank(!is_certain_resend(transaction.keys, keys),
+    const std::tuple rank(!is_announced, !is_certain_resend(transaction.keys, keys),
                           !has_same_message(transaction.keys, keys), candidate->is_rejected,
                           candidate->has_ended_unpaid, has_other_date,
                           has_other_date ? ~candidate->id.index : candidate->id.index);
     if (links.original != nullptr && rank >= best_rank) continue;
     links.original = candidate;
     links.is_late_original = !transaction.is_flagged && !has_same_message(transaction.keys, keys);
+    links.is_unannounced = !is_announced;
     best_rank = rank;
   }
-  links.is_unannounced = links.original != nullptr &&
-                         links.original->transaction.reference != transaction.reference &&
-                         !may_repeat(*links.original);
   return links;
 }
 

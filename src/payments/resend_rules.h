@@ -18,6 +18,7 @@ struct RecordedPayment {
   PaymentTransaction transaction;
   std::string ledger_reference;     // Normalized. Of the entry, or of the record's payment.
   EntryId id{.index = UINT64_MAX};  // Of the entry or the marker.
+  Timestamp created_at = 0;
   ShortDigest message_digest = 0;   // 0 if no identity has it.
   LogIndex original_index = 0;      // Of the entry that a duplicate repeats, or 0.
   ShortDigest original_digest = 0;  // The message_digest of that entry. Only a search sets it.
@@ -73,15 +74,17 @@ struct PaymentLinks {
   std::vector<const RecordedPayment*> unpaid_holds;
   bool is_late_original = false;  // The attempt is unflagged, and `original` has another MsgId.
   // No flag, MsgId or reference connects the two, so the attempt may be a new payment, and is never a replay.
+  // Any other match takes precedence.
   bool is_unannounced = false;
 };
 
 // Compares `attempt` with the results of list_payment_probes, in any order and without its siblings. A result
 // with is_late_original must be confirmed with the results for a flagged `attempt`.
+// `window_length` is that of the duplicate window.
 //
 // duplicate_of is then the first entry of a marker record's ledger_reference, or else the original's index.
 // While that entry is a duplicate, it is its original_index.
-PaymentLinks find_links(const RecordedPayment& attempt, std::span<const RecordedPayment* const> candidates);
+PaymentLinks find_links(const RecordedPayment& attempt, std::span<const RecordedPayment* const> candidates, Timestamp window_length = UINT64_MAX);
 
 // True if `request` is the transaction of `first_use`, the first entry of its reference. Otherwise it gets
 // AM05.

@@ -33,14 +33,14 @@ def test_expired_attempt_of_a_resend_stays_expired(cluster, tmp_path):
     }
 
 
-def test_resend_keeps_its_answer_after_the_transaction_id_of_its_original_is_reused(cluster, tmp_path):
+def test_resend_keeps_its_answer_after_the_transaction_id_of_its_original_is_sent_again(cluster, tmp_path):
     sender, uetr, time = MessageSender(cluster, tmp_path), generate_uetr(), get_current_time()
     replay = send_payment(sender, "", time)._replace(is_replay=True)
     assert replay.code == "ACSC" and send_payment(sender, uetr, time) == replay
     apply_change(cluster, "--duplicate-window", 10)
     wait_for_window_to_pass(cluster)
     options = ("--reference", "RENT", "--created-at", get_current_time().isoformat())
-    run_transfer(cluster, "bank01", "bank02", *options, check=True)
+    assert "already used" in run_transfer(cluster, "bank01", "bank02", *options).stderr
     assert [read_status(cluster, uetr, created_at) for created_at in (time, None)] == ["committed"] * 2
     assert send_payment(sender, uetr, time) == replay
 
@@ -125,7 +125,7 @@ def test_expired_resend_of_a_paid_original_stays_expired_on_every_host(
     assert sender.get_paid_minor() == 100
 
 
-def test_resend_with_an_old_time_stays_refused_after_its_transaction_id_is_reused(cluster, tmp_path):
+def test_resend_with_an_old_time_stays_refused_after_its_transaction_id_is_sent_again(cluster, tmp_path):
     sender, old_time = MessageSender(cluster, tmp_path), get_current_time() - timedelta(days=30)
     sender.send_text(format_message("M", [sender.format_transaction("", "RENT")]))
     resend = format_message("M", [sender.format_transaction(generate_uetr(), "RENT")], created_at=old_time)
@@ -133,5 +133,5 @@ def test_resend_with_an_old_time_stays_refused_after_its_transaction_id_is_reuse
     apply_change(cluster, "--duplicate-window", 10)
     wait_for_window_to_pass(cluster)
     options = ("--reference", "RENT", "--created-at", get_current_time().isoformat())
-    run_transfer(cluster, "bank01", "bank02", *options, check=True)
+    assert "already used" in run_transfer(cluster, "bank01", "bank02", *options).stderr
     assert list_codes(sender.send_text(resend)) == ["AM05"]

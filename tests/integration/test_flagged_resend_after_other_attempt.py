@@ -41,6 +41,7 @@ def settle_transaction(sender, message_id, transaction):
 
 def test_original_that_precedes_an_unsent_attempt_is_found(sender):
     original, attempt = create_transactions(sender, 2, "T")
+    attempt = attempt.replace("Invoice", "Corrected invoice")  # An equal one would get AM05 at once.
     send_transaction(sender, "M", original)
     send_expired_attempt(sender, "N", attempt)
     send_transaction(sender, "N", attempt, POSSIBLE_DUPLICATE)

@@ -2,8 +2,9 @@
 
 import pytest
 
-from support.governance import apply_change
+from support.governance import apply_change, run_transfer
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
+from support.recovery import recover_ledger
 
 
 @pytest.fixture
@@ -48,7 +49,10 @@ def test_refusal_names_every_instalment_and_first_that_of_its_date(sender):
         assert f"reference {uetrs[1]}, or one of the payments {uetrs[2]}, {uetrs[0]}." in read_reason(resend)
 
 
-def test_repeated_confirmation_does_not_cover_its_own_refusal(sender):
+def test_repeated_confirmation_does_not_cover_its_own_refusal_after_a_recovery(cluster, sender):
+    run_transfer(cluster, "bank02", "bank01", check=True)
+    cluster.stop_all()
+    recover_ledger(cluster, list(cluster.directory.glob("data/r*")), ["r3", "r4", "r5"])
     paid_uetr, uetr = generate_uetr(), generate_uetr()
     assert submit_codes(sender, write_payment(sender, paid_uetr, header=POSSIBLE_DUPLICATE)) == ["ACSC"]
     path = write_payment(sender, uetr)

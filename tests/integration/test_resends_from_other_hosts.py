@@ -120,7 +120,7 @@ def test_message_key_outlasts_the_duplicate_window(start_cluster, tmp_path):
 
 
 def test_revoked_payment_is_a_replay_of_its_resend_from_another_host(sender, cluster, tmp_path):
-    sender.send_text(format_payment(sender, "kept"))
+    sender.send_text(format_payment(sender, "kept").replace("Invoice", "Fee"))
     index = read_entries(cluster.connect_client("bank01"))[-1].index
     backup, text = back_up_replica(cluster, "r0", tmp_path / "backup", index), format_payment(sender)
     assert list_codes(sender.send_text(text)) == ["ACSC"]

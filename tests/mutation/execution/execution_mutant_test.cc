@@ -39,11 +39,6 @@ class ExecutionModelTest : public testing::Test {
   // The mutant is active only after the ledger's one snapshot, so the audit from there depends on its
   // content.
   void run_workload(const std::string& mutant_name) {
-    // From version 5 on, a permanent key hides the effect of this mutant.
-    if (mutant_name == "retains_checked_reference_from_created_at") {
-      for (ReplicaId replica = 0; replica < 3; ++replica)
-        cluster_.get_host(replica).set_outdated_peers(cluster_.get_replicas(), format_version_4);
-    }
     commit_transfers({make_transfer("stored", "bank01", "bank03", 5)});
     commit_batch(cluster_, make_transfer_batch(cluster_, "filler", 1000), cluster_.get_replicas());
     cluster_.get_context().run_for(duplicate_window / 4);

@@ -107,16 +107,16 @@ TEST_P(ExecutionRulesTest, UuidsAndCheckedReferencesArePermanent) {
   EXPECT_NE(send_transfer("plain").result.debtor_sequence, 0);
 }
 
-TEST_P(ExecutionRulesTest, CheckedReferenceStopsUncheckedTransfersFromVersion5) {
+TEST_P(ExecutionRulesTest, ReferenceOfAnIdentityStopsUncheckedTransfersFromVersion5) {
   ledgers_.version = format_version_4;
-  send_transfer("old", 1, {true});
+  send_payment({"old"});
   ledgers_.version = format_version_5;
-  send_transfer("new", 1, {true});
-  send_transfer("late", 1, {.is_checked = true, .deadline = 1});
+  send_payment({"new"});
+  send_transfer("checked", 1, {true});
   EXPECT_EQ(send_transfer("new", 2).result.outcome, Outcome::duplicate);
   pass_window();
   EXPECT_EQ(send_transfer(" new").disposition, reference_used);
-  EXPECT_EQ(send_transfer("late").disposition, reference_used);
+  EXPECT_EQ(send_transfer("checked").disposition, appended);
   EXPECT_EQ(send_transfer("old").disposition, appended);
 }
 
