@@ -69,8 +69,10 @@ std::vector<TransferKeys> compute_transfer_keys(std::span<const SharedBatch> bat
           (item.condition.is_checked && (batch->has_conditions || !keys.is_marker)) || is_uuid(reference);
       const std::optional<PaymentIdentity>& identity = item.condition.identity;
       if (identity) set_identity_keys(item, *identity, keys);
-      // A transfer without created_at is only checked, and its reference can recur after the duplicate window.
-      keys.forbids_reuse = (identity || item.condition.options) && !is_uuid(reference) && !reference.starts_with(marker_reference_prefix);
+      // A transfer without created_at is only checked, and its reference can recur after the duplicate
+      // window.
+      keys.forbids_reuse = (identity || item.condition.options) && !is_uuid(reference) &&
+                           !reference.starts_with(marker_reference_prefix);
       const std::optional<ShortDigest> plain_message_key = scan_plain_payment(item);
       if (plain_message_key) keys.resend_keys = compute_plain_resend_keys(item, *plain_message_key);
       const ShortDigest message_key = identity ? identity->message_key : plain_message_key.value_or(0);

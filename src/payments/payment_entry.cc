@@ -43,7 +43,7 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
                       .ledger_reference = normalize_reference(body.fields.reference),
                       .id = receipt.get_leaf().id,
                       .created_at = body.fields.created_at,
-.message_digest = identity ? identity->message_digest : 0,
+                      .message_digest = identity ? identity->message_digest : 0,
                       .original_index = get_original_index(receipt),
                       .is_hold = is_hold,
                       .is_rejected = is_rejected,

@@ -49,15 +49,15 @@ struct PaymentSearch::UnusedReference {
   const PaymentInstruction& instruction;
   Match& match;
   const RecordedPayment attempt{.transaction = instruction.get_transaction(),
-.created_at = instruction.transfer.created_at,
+                                .created_at = instruction.transfer.created_at,
                                 .is_identified = !instruction.get_identity().is_ambiguous};
   std::vector<PaymentEntry> holds;
   const RecordedPayment* refusal = nullptr;  // The first of `holds` that has an original.
   bool is_confirmed = false;
   const RecordedPayment* unannounced_original = nullptr;  // It counts only if no attempt has another match.
-  std::set<LogIndex> linked_indexes;        // Of the unpaid holds of other references.
-  std::list<RecordedPayment> linked_holds;  // Those that were found by their references.
-  References sibling_references;            // Of the messages of `holds`.
+  std::set<LogIndex> linked_indexes;                      // Of the unpaid holds of other references.
+  std::list<RecordedPayment> linked_holds;                // Those that were found by their references.
+  References sibling_references;                          // Of the messages of `holds`.
   const RecordedPayment* original = nullptr;
   std::vector<const RecordedPayment*> paid_matches;  // Those of `attempt`.
 
@@ -91,7 +91,9 @@ std::vector<PaymentSearch::Match> PaymentSearch::find_matches(const std::vector<
     if (reference.unannounced_original != nullptr) reference.original = reference.unannounced_original;
   }
   resolve_originals(references);
-  const bool has_recovery = !confirmed_references_.empty() && !list_recoveries(*reader_.get_client().get_context().get_configurations()).empty();
+  const bool has_recovery =
+      !confirmed_references_.empty() &&
+      !list_recoveries(*reader_.get_client().get_context().get_configurations()).empty();
   for (UnusedReference& reference : references) {
     Match& match = reference.match;
     match.is_replay = reference.refusal == nullptr && reference.unannounced_original == nullptr &&
@@ -175,7 +177,8 @@ bool PaymentSearch::is_refusal_confirmed(const RecordedPayment& refusal, std::st
 }
 
 void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
-  const std::chrono::seconds window(reader_.get_client().get_context().get_configuration()->duplicate_window_seconds);
+  const std::chrono::seconds window(
+      reader_.get_client().get_context().get_configuration()->duplicate_window_seconds);
   const auto run_step = [&](const auto& list_probes) {
     std::vector<Comparison*> selected;
     std::vector<CandidateIndex::Lookup> lookups;
@@ -210,7 +213,8 @@ void PaymentSearch::run_comparisons(std::span<Comparison> comparisons) {
     return list_all_probes(comparison.reference->instruction.transfer, comparison.attempt->transaction);
   });
   run_step([](const Comparison& comparison) {
-    if (!comparison.links.is_late_original || comparison.links.is_unannounced) return std::vector<PaymentProbe>();
+    if (!comparison.links.is_late_original || comparison.links.is_unannounced)
+      return std::vector<PaymentProbe>();
     PaymentTransaction transaction = comparison.attempt->transaction;
     transaction.is_flagged = true;
     return list_all_probes(comparison.reference->instruction.transfer, transaction);

@@ -70,12 +70,14 @@ bool is_certain_resend(const TransactionKeys& resend, const TransactionKeys& ori
 
 // Neither has a flag, and the MsgId is new, so nothing announces a resend. A rejected payment can be reissued
 // that way. A recurring one has another settlement date or, without that, follows after the duplicate window.
-bool repeats_paid_transaction(const RecordedPayment& attempt, const RecordedPayment& payment, Timestamp window_length) {
+bool repeats_paid_transaction(const RecordedPayment& attempt, const RecordedPayment& payment,
+                              Timestamp window_length) {
   const TransactionKeys& keys = attempt.transaction.keys;
   const TransactionKeys& paid_keys = payment.transaction.keys;
   const auto [earlier_time, later_time] = std::minmax(attempt.created_at, payment.created_at);
-  return may_be_paid(payment) && has_same_transaction_id(keys, paid_keys) && keys.value_key == paid_keys.value_key &&
-         keys.date_key == paid_keys.date_key && (!keys.lacks_settlement_date || later_time - earlier_time <= window_length);
+  return may_be_paid(payment) && has_same_transaction_id(keys, paid_keys) &&
+         keys.value_key == paid_keys.value_key && keys.date_key == paid_keys.date_key &&
+         (!keys.lacks_settlement_date || later_time - earlier_time <= window_length);
 }
 
 // Without a TxId or an InstrId, the values identify a transaction.
@@ -170,8 +172,9 @@ PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates, T
     if (candidate->is_unpaid_hold() || is_own_marker_record(*candidate) ||
         std::ranges::count(own_marker_indexes, candidate->original_index) > 0)
       continue;
-    const bool is_announced =
-        candidate->is_unreadable || candidate->transaction.reference == transaction.reference || may_repeat(*candidate);
+    const bool is_announced = candidate->is_unreadable ||
+                              candidate->transaction.reference == transaction.reference ||
+                              may_repeat(*candidate);
     if (!is_announced && !repeats_paid_transaction(attempt, *candidate, window_length)) continue;
     if (may_be_paid(*candidate)) add_paid_match(*candidate, links.paid_matches);
     const TransactionKeys& keys = candidate->transaction.keys;

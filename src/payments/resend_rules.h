@@ -84,7 +84,8 @@ struct PaymentLinks {
 //
 // duplicate_of is then the first entry of a marker record's ledger_reference, or else the original's index.
 // While that entry is a duplicate, it is its original_index.
-PaymentLinks find_links(const RecordedPayment& attempt, std::span<const RecordedPayment* const> candidates, Timestamp window_length = UINT64_MAX);
+PaymentLinks find_links(const RecordedPayment& attempt, std::span<const RecordedPayment* const> candidates,
+                        Timestamp window_length = UINT64_MAX);
 
 // True if `request` is the transaction of `first_use`, the first entry of its reference. Otherwise it gets
 // AM05.
