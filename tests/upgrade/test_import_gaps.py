@@ -3,7 +3,7 @@
 from support.audit import submit_archived_history
 from support.governance import run_transfer
 from support.key_import import NEW_REPLICA_NAMES, start_archived_release_cluster, wait_for_version_4
-from support.lost_segment import reconcile_without_references
+from support.lost_segment import delete_segments, reconcile_without_references
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
 from support.previous_release import (
     REPLICA_NAMES,
@@ -59,12 +59,6 @@ def test_import_protects_and_counts_unreadable_payloads(tmp_path):
         assert_resends_are_refused(sender, range(1, 5))
         assert_resends_are_refused(sender, [5], [POSSIBLE_DUPLICATE])  # The payload has no MsgId.
         assert list_codes(sender.send_text(format_payment(sender, 6))) == ["ACSC"]
-
-
-def delete_segments(archives, first_index, last_index):
-    for path in [path for archive in archives for path in archive.glob("0*/0*-0*")]:
-        if int(path.name[:20]) <= last_index and int(path.name[21:41]) >= first_index:
-            path.unlink()
 
 
 def get_next_index(cluster):

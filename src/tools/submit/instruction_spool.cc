@@ -18,7 +18,8 @@ BufferedFile open_unlinked_file(const std::filesystem::path& directory) {
 auto tie_derived_fields(auto& instruction) {
   auto& keys = instruction.keys;
   return std::tie(instruction.message_index, instruction.has_early_expiry, instruction.transfer.condition,
-                  keys, keys.has_instruction_id, keys.has_end_to_end_id, keys.has_placeholder_message_id);
+                  keys, keys.has_instruction_id, keys.has_end_to_end_id, keys.has_placeholder_message_id,
+                  keys.lacks_settlement_date);
 }
 
 }  // namespace
