@@ -52,11 +52,16 @@ def trigger_refusals(cluster, attacks, assign_role):
             cluster, [*CORRECT_NAMES, "r3"], REFUSALS[attack]["counter"]
         )
 
+    # Counters never fall, and reading all of them again would leave a loaded host few rounds.
+    remaining_attacks = list(attacks)
+
     def are_all_refused():
         assign_role()
-        return all(is_refused(attack) for attack in attacks)
+        while remaining_attacks and is_refused(remaining_attacks[0]):
+            del remaining_attacks[0]
+        return not remaining_attacks
 
-    wait_until(are_all_refused, f"{attacks} are refused")
+    wait_until(are_all_refused, remaining_attacks)
 
 
 def verify_traces(cluster):

@@ -5,6 +5,7 @@ import os
 import pty
 import subprocess
 import sys
+import termios
 import threading
 import tomllib
 from datetime import datetime, timedelta, timezone
@@ -70,6 +71,8 @@ def run_on_terminal(command, answers):
         for answer_count, answer in enumerate(answers):
             while output.count(b"Enter the") <= answer_count or not output.endswith(b": "):
                 output += stream.read(4096)
+            # OpenSSL prints its prompt before it turns the echo off.
+            wait_until(lambda: not termios.tcgetattr(controller)[3] & termios.ECHO, "the echo is off")
             stream.write(answer.encode() + b"\n")
         exit_code = process.wait(TIMEOUT_SECONDS)
         return exit_code, (output + stream.read(4096)).decode()

@@ -38,13 +38,13 @@ def test_release_refuses_the_directories_only_after_the_activation(tmp_path):
 
         restart_processes(cluster, "r0", "r2")
         wait_until(
-            lambda: all(cluster.get_metric(name, "lemark_format_version") > 3 for name in REPLICA_NAMES),
+            lambda: all(cluster.get_metric(name, "lemark_format_version") == 5 for name in REPLICA_NAMES),
             "the upgrade is complete",
         )
         assert pay_through_all(cluster, "upgraded") == 120
         cluster.stop_all()
         for name in REPLICA_NAMES:
-            check_refusal(cluster, name, "has format version 4")
+            check_refusal(cluster, name, "has format version 5")
         options = ("--genesis", cluster.genesis_path, cluster.directory / "data/r0")
         result = run_program(get_release_program("lemark"), "audit", *options, check=False)
         assert result.returncode != 0 and "no intact copy of entry" in result.stdout, result.stdout

@@ -21,13 +21,13 @@ SharedRecord send_to_follower(Script& script, const SharedBatch& batch) {
   return record;
 }
 
-const SubmitUpdate& wait_for_answer(Script& script, const SharedRecord& record) {
+const SubmitUpdate& wait_for_final_answer(Script& script, const SharedRecord& record) {
   script.wait_until([&] { return record->final_update.has_value(); });
   return record->final_update.value();
 }
 
 Leaf wait_for_leaf(Script& script, const SharedRecord& record) {
-  LEMARK_REQUIRE(!wait_for_answer(script, record).receipts.empty());
+  LEMARK_REQUIRE(!wait_for_final_answer(script, record).receipts.empty());
   return get_first_leaf(record->final_update.value());
 }
 
@@ -61,7 +61,7 @@ LEMARK_SCENARIO(retry_of_an_abandoned_debit_waits_for_a_funding_that_its_origin_
   abandon_debit(script, debit);
   const auto retry = send_to_follower(script, make_stream_batch("bank01", {debit}, {{2, 2, true}}));
   replace_leader(script);
-  const SubmitUpdate& update = wait_for_answer(script, retry);
+  const SubmitUpdate& update = wait_for_final_answer(script, retry);
   LEMARK_REQUIRE(update.receipts.empty() && update.skipped_transfers.size() == 1);
 }
 
@@ -77,8 +77,8 @@ LEMARK_SCENARIO(retry_that_settles_gets_no_skip_of_the_attempt_that_it_joined, 4
       script, make_stream_batch("bank01", {make_current_transfer(script, "next")}, {{2, 2, true}}));
   script.clear_message_rules();
   wait_for_leaf(script, successor);
-  LEMARK_REQUIRE(wait_for_answer(script, first).skipped_transfers.size() == 1);
-  LEMARK_REQUIRE(wait_for_answer(script, second).skipped_transfers.empty());
+  LEMARK_REQUIRE(wait_for_final_answer(script, first).skipped_transfers.size() == 1);
+  LEMARK_REQUIRE(wait_for_final_answer(script, second).skipped_transfers.empty());
   LEMARK_REQUIRE(script.commit_batch(batch).receipts.at(0).is_replay);
 }
 
