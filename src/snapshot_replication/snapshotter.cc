@@ -19,11 +19,6 @@ constexpr uint64_t stored_bytes_per_entry = 64;
 // The size of the largest build loses this fraction with each smaller one.
 constexpr uint64_t build_size_decay_divisor = 64;
 
-[[noreturn]] void throw_snapshot_mismatch(const SnapshotId& id) {
-  throw MemoryCorruption(
-      fmt::format("this replica's state at index {} differs from the majority's snapshot", id.last_id.index));
-}
-
 Job create_removal_job(SnapshotStore& store, const LogWriter& log_writer) {
   return [&store, has_space = log_writer.has_space_for_writes()] {
     if (!has_space || store.is_removal_due()) store.remove_unused_pieces();
@@ -134,6 +129,7 @@ void Snapshotter::add_candidate(LedgerDelta delta) {
   build_queue_.push_back(std::make_shared<const BuildInput>(BuildInput{std::move(log), std::move(delta)}));
   status_.has_capacity = has_capacity();
   candidates_[index].configuration_number = entry.frame->proposal->checkpoint.configuration_number;
+  candidates_[index].certificate = log_.get_certificate();
   candidates_[index].proposal_signature = entry.frame->proposal->signature;
   if (candidates_.size() > max_candidate_count) candidates_.erase(candidates_.begin());
   weighted_entry_count_ = 0;
@@ -264,7 +260,7 @@ void Snapshotter::append_attestation(Candidate& candidate) {
         to_replica_set(replica);
     if (message.snapshot.manifest != attestation.snapshot.manifest &&
         contains_majority(manifest_signers, configuration->get_voters())) {
-      throw_snapshot_mismatch(attestation.snapshot);
+      return mismatch_.report_mismatch(attestation.snapshot.last_id.index, candidate.certificate);
     }
     if (message.snapshot != attestation.snapshot || configuration->find_replica(replica) == nullptr) continue;
     attestation.signatures.push_back({replica, message.signature});
@@ -284,11 +280,13 @@ void Snapshotter::save_latest_certified() {
   });
   if (latest == candidates_.rend()) return;
   const CertifiedSnapshot certified{latest->second.snapshot, *latest->second.proof};
+  const SharedCertificate point_certificate = latest->second.certificate;
   candidates_.erase(candidates_.begin(), latest.base());
+  const SnapshotId& id = certified.snapshot->id;
+  if (id != certified.proof.parse_attestation().snapshot)
+    return mismatch_.report_mismatch(id.last_id.index, point_certificate);
   is_saving_ = true;
   runtime_.submit_job(JobQueue::snapshot, [this, certified]() -> Completion {
-    const SnapshotId& id = certified.snapshot->id;
-    if (id != certified.proof.parse_attestation().snapshot) throw_snapshot_mismatch(id);
     store_.save_certified(certified);
     return [this, certified] {
       is_saving_ = false;
@@ -321,6 +319,7 @@ void Snapshotter::track_repair() {
 }
 
 void Snapshotter::handle_tick() {
+  mismatch_.handle_tick();
   track_repair();
   // A build that is larger than this waits for space.
   status_.expected_bytes = std::max(max_build_bytes_, weighted_entry_count_ * stored_bytes_per_entry);

@@ -18,6 +18,7 @@
 #include "runtime/runtime.h"
 #include "snapshot/snapshot_store.h"
 #include "snapshot_replication/replay_check.h"
+#include "snapshot_replication/snapshot_mismatch.h"
 #include "wire/messages.h"
 
 namespace lemark {
@@ -76,7 +77,8 @@ class Snapshotter : public Component, public LogObserver {
   struct Candidate {
     uint64_t configuration_number = 0;
     Signature proposal_signature{};
-    SharedSnapshot snapshot;  // Set once built.
+    SharedCertificate certificate;  // The one that has committed the point.
+    SharedSnapshot snapshot;        // Set once built.
     std::map<ReplicaId, SnapshotSignature> signatures;
     Term attested_term = 0;  // The term in which this replica appended an attestation.
     std::optional<SnapshotProof> proof;
@@ -121,6 +123,7 @@ class Snapshotter : public Component, public LogObserver {
   ReplayCheck& replay_check_;
 
   SnapshotStore store_;
+  SnapshotMismatch mismatch_{runtime_, messenger_};
   std::optional<CertifiedSnapshot> certified_;
   SharedSnapshot built_;
   std::atomic<uint64_t> filter_load_count_ = 0;  // The jobs of load_filters end when it changes.

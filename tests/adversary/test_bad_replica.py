@@ -288,6 +288,19 @@ def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three
     verify_traces(cluster)
 
 
+def test_the_other_sides_snapshot_is_not_reported_as_corrupt_memory(start_cluster):
+    cluster = start_cluster(replicas=7, settings={**FORK_SETTINGS, "snapshot_interval_entry_count": 50})
+    with replace_by_adversary(cluster, ["split_in_half"]), Load(cluster, expects_fork=True):
+
+        def has_forked():
+            transfer_leadership(cluster, "r3")
+            return count_events(cluster, CORRECT_NAMES, "fork_detected") == len(CORRECT_NAMES)
+
+        wait_until(has_forked, "both halves have committed")
+    for name in CORRECT_NAMES:
+        assert cluster.get_metric(name, "lemark_memory_reloads_total") == 0, name
+
+
 def test_the_diagram_and_a_bundle_of_running_replicas_show_the_step_of_a_leader_that_forks(
     start_cluster, tmp_path
 ):

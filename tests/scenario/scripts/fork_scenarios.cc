@@ -47,7 +47,47 @@ void require_permanent_stop(Script& script, EntryId committed_id) {
   script.vouch_for_signers(all_replicas);
 }
 
+// Replaces the snapshot signatures that r0 gets by a majority's for another manifest.
+void forge_snapshot_mismatch(Script& script) {
+  script.get_options().replica.snapshots.interval_entry_count = 400;
+  script.start_cluster(3);
+  script.hold_messages<SnapshotSignature>(all_replicas);
+  script.commit_batch(script.make_batch(400));
+  SnapshotId id =
+      std::get<SnapshotSignature>(decode_envelope(script.wait_for_held_packets().front().bytes).message)
+          .snapshot;
+  id.manifest.digest[0] ^= 1;
+  for (const ReplicaId sender : {1, 2}) {
+    const Signature signature =
+        make_replica_key(sender).sign_message(encode_snapshot_statement(test_origin, id));
+    script.forge_message(sender, 0, SnapshotSignature{id, signature});
+  }
+  script.wait_until([&] { return script.get_counter("snapshot_mismatch") == 1; });
+}
+
 }  // namespace
+
+LEMARK_SCENARIO(snapshot_mismatch_with_a_fork_proof_is_no_memory_corruption, 1) {
+  forge_snapshot_mismatch(script);
+  const EntryId id = script.commit_transfer();
+  send_fork_report(script, 1, {certify_other_root(commit_and_get_certificate(script), make_set({1, 2}))});
+  script.run_for(10s);
+  script.clear_message_rules();
+  require_permanent_stop(script, id);
+}
+
+LEMARK_SCENARIO(snapshot_mismatch_without_a_fork_proof_reloads_the_replica, 1) {
+  forge_snapshot_mismatch(script);
+  script.hold_messages<CertificateNotice>(make_set({0}));
+  try {
+    script.run_for(1s);
+  } catch (const SimulationFailure&) {
+    // The simulator reports a reload as a halt.
+  }
+  const std::vector<std::string> failures = script.get_cluster().get_context().take_failures();
+  LEMARK_REQUIRE(failures.size() == 1 && failures[0].starts_with("r0 halted: this replica's state at index"));
+  LEMARK_REQUIRE(std::ranges::any_of(script.wait_for_held_packets(), is_message<CertificateNotice>));
+}
 
 // The seeds select a peer or a client as the source, and the latest, a recent or an old checkpoint.
 LEMARK_SCENARIO(conflicting_certificate_stops_every_replica, 6) {
