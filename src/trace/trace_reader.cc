@@ -140,7 +140,9 @@ TracePosition find_resume_position(const std::filesystem::path& directory, uint6
     const auto is_rotated = [&] { return decoder.get_header().previous_end == TraceFileEnd::rotated; };
     // A power loss can take all events of a segment, but not the first of a process.
     const bool is_same_process = incarnation == 0 || decoder.get_incarnation() == incarnation ||
-                                 (decoder.get_incarnation() == 0 && is_rotated());
+                                 (decoder.get_incarnation() == 0 && is_rotated() &&
+                                  (!is_trace_file_started(directory, file_number - 1) ||
+                                   decode_start(file_number - 1).get_incarnation() == incarnation));
     if (file_number == position.file_number && is_same_process) return position;
     while (is_rotated() && is_trace_file_started(directory, file_number - 1))
       decoder = decode_start(--file_number);

@@ -39,7 +39,7 @@ class TraceReader {
 
 // Returns where a reader continues that has stopped at `position`, after an event of `incarnation`, which is
 // 0 if unknown. That is `position`, unless a restore or a new trace has replaced its segment. Then it is the
-// start of a process that the reader has not seen.
+// start of the process that has that segment, or the last one. The reader may have seen it before a restore.
 TracePosition find_resume_position(const std::filesystem::path& directory, uint64_t last_file_number,
                                    TracePosition position, uint64_t incarnation);
 

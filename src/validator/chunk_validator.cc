@@ -59,6 +59,8 @@ class ChunkValidator::Consumer : public TraceConsumer {
       : owner_(owner),
         replica_(replica),
         previous_position_(owner.get_decoder(replica).get_position()),
+        previous_header_(owner.get_decoder(replica).get_header()),
+        has_previous_event_(owner.get_decoder(replica).get_incarnation() != 0),
         is_first_file_(previous_position_.file_number == 0) {}
 
   void consume_header(const TraceFileHeader& header) override {
@@ -84,10 +86,15 @@ class ChunkValidator::Consumer : public TraceConsumer {
           "segment {} before it is missing, and no validator checkpoint covers it; see --accept-pruned",
           header.previous_position.file_number);
     }
+    // See get_resume_point.
+    if (!has_previous_event_ && encode_fields(header) == encode_fields(previous_header_)) return;
     // Only a power loss, which says so, and a restore of the disk remove records that were streamed.
     const bool is_restored = header.previous_position < previous_position_ &&
                              (header.previous_end != TraceFileEnd::bounded ||
                               header.file_number <= previous_position_.file_number);
+    // A power loss that takes a whole segment looks like the restore of a branch with higher numbers.
+    if (is_restored || header.previous_position.file_number < previous_position_.file_number)
+      owner_.validator_.report_rewind(replica_);
     if (is_restored && header.previous_end == TraceFileEnd::rotated)
       return owner_.validator_.report_pruned_events(replica_);
     if (is_restored) return owner_.validator_.report_lost_tail(replica_);
@@ -102,6 +109,8 @@ class ChunkValidator::Consumer : public TraceConsumer {
   ChunkValidator& owner_;
   ReplicaId replica_;
   TracePosition previous_position_;
+  TraceFileHeader previous_header_;
+  bool has_previous_event_;  // In the file of previous_header_.
   bool is_first_file_;
 };
 
@@ -164,6 +173,8 @@ bool ChunkValidator::try_accept_pruned_files(const TraceFileHeader& header) {
           "the start of a trace was pruned, and no validator checkpoint covers it; see --accept-pruned");
     }
   }
+  // The files that remain may be of another branch than the checkpoint's.
+  validator_.report_rewind(header.replica);
   validator_.report_pruned_events(header.replica);
   return true;
 }
@@ -179,6 +190,19 @@ bool ChunkValidator::follows_pruned_records(ReplicaId replica, const TraceChunk&
   return header.public_key == decoder.get_header().public_key && header.previous_end != TraceFileEnd::none &&
          header.previous_position > decoder.get_position() &&
          (accepts_pruned_traces_ || find_permit(header) != nullptr);
+}
+
+ResumePoint ChunkValidator::get_resume_point(ReplicaId replica) {
+  const TraceDecoder& decoder = get_decoder(replica);
+  const TracePosition position = decoder.get_position();
+  if (!decoder.is_resumed() || position.file_number == 0 || decoder.get_incarnation() != 0)
+    return {position, decoder.get_incarnation()};
+  // An ID that no process has makes the reader start with the first segment of the process that it finds.
+  constexpr uint64_t absent_incarnation = UINT64_MAX;
+  const bool is_rotated = decoder.get_header().previous_end == TraceFileEnd::rotated;
+  return {{position.file_number, 0},
+          is_rotated ? validator_.find_current_incarnation(replica).value_or(absent_incarnation)
+                     : absent_incarnation};
 }
 
 void ChunkValidator::add_chunk(ReplicaId replica, const TraceChunk& chunk, SealCheck check) {

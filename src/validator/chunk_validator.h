@@ -19,6 +19,12 @@ struct TrustedKeys {
 // The keys of every configuration in `history`.
 TrustedKeys collect_trusted_keys(const ConfigurationHistory& history);
 
+// The arguments of find_resume_position.
+struct ResumePoint {
+  TracePosition position;
+  uint64_t incarnation = 0;
+};
+
 // Decodes and authenticates the replicas' traces, feeds a Validator, and saves both as a checkpoint.
 class ChunkValidator {
  public:
@@ -42,6 +48,9 @@ class ChunkValidator {
 
   Validator& get_validator() { return validator_; }
   TraceDecoder& get_decoder(ReplicaId replica) { return decoders_[replica]; }
+  // Where a new reader starts. Only an event shows whether a restore has replaced a segment, so one without
+  // an event is read again.
+  ResumePoint get_resume_point(ReplicaId replica);
   // A damaged or foreign chunk becomes a violation. The caller replays the history afterwards.
   void add_chunk(ReplicaId replica, const TraceChunk& chunk, SealCheck check = SealCheck::immediate);
 

@@ -157,8 +157,9 @@ class DirectoryValidator {
          decoder.is_resumed() ? list_trace_files(directory) : std::vector<uint64_t>()) {
       if (is_trace_file_started(directory, number)) last_file_number = number;
     }
+    const ResumePoint point = chunks_.get_resume_point(replica);
     const TracePosition position =
-        find_resume_position(directory, last_file_number, decoder.get_position(), decoder.get_incarnation());
+        find_resume_position(directory, last_file_number, point.position, point.incarnation);
     return {replica, TraceReader(directory, position), find_interrupted_append(replica)};
   }
 

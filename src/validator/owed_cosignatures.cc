@@ -43,7 +43,8 @@ void Validator::check_owed_cosignatures(ReplicaTrace& signer) {
   const OwedCosignature* missing = signer.owed_cosignatures.find_missing();
   if (std::exchange(signer.has_inherited_cosignatures, false)) {
     signer.has_unconfirmed_tail |= missing != nullptr;
-  } else if (missing != nullptr && !has_violation() && !signer.try_assume_rollback(missing->checkpoint)) {
+  } else if (missing != nullptr && !has_violation() && !try_open_copied_tail(signer) &&
+             !signer.try_assume_rollback(missing->checkpoint)) {
     add_violation(missing->counting_step.replica, missing->charged_replica, missing->counting_step.record,
                   {"the signer's trace has the co-signature that was counted while it was silent",
                    "",

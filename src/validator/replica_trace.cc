@@ -50,12 +50,17 @@ bool ReplicaTrace::is_after_unbounded_tail() const {
 }
 
 bool ReplicaTrace::has_open_gap() const {
-  return is_after_unbounded_tail() || is_charged || (is_silent && queue.get_pending_count() == 0);
+  return is_after_unbounded_tail() || is_unordered() || is_charged ||
+         (is_silent && queue.get_pending_count() == 0);
 }
 
 TraceRecord& ReplicaTrace::enqueue_record(const TraceRecord& record, uint64_t arrival_poll) {
   const Stamp& stamp = record.event.stamp;
   if (stamp.sequence == 1) {
+    is_process_late = find_incarnation(stamp.incarnation) != nullptr ||
+                      std::ranges::any_of(open_citations, [&](const OpenCitation& citation) {
+                        return citation.event.record.event.cause.stamp.incarnation == stamp.incarnation;
+                      });
     // A citation may have declared the process lost before its events arrived.
     std::erase_if(incarnations, [&](const Incarnation& other) { return other.id == stamp.incarnation; });
     incarnations.push_back({.id = stamp.incarnation, .first_event_number = queue.get_received_count()});
@@ -66,7 +71,7 @@ TraceRecord& ReplicaTrace::enqueue_record(const TraceRecord& record, uint64_t ar
   event.record = record;
   event.order_time = last_order_time;
   event.arrival_poll = arrival_poll;
-  if (expects_late_events()) late_end_number = queue.get_received_count();
+  if (expects_late_events() || is_process_late) late_end_number = queue.get_received_count();
   return event.record;
 }
 
@@ -94,7 +99,8 @@ CitationStatus ReplicaTrace::match_citation(const Stamp& stamp) {
       queue.get_event(end_number - 1).record.event.stamp.lamport_time != stamp.lamport_time) {
     return CitationStatus::altered;
   }
-  if (queue.get_replayed_count() < end_number) return CitationStatus::pending;
+  if (queue.get_replayed_count() < end_number)
+    return is_unordered() && end_number <= late_end_number ? CitationStatus::lost : CitationStatus::pending;
   if (has_arrived) return CitationStatus::replayed;
   incarnation->highest_cited_sequence = std::max(incarnation->highest_cited_sequence, stamp.sequence);
   return CitationStatus::lost;

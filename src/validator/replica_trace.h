@@ -121,9 +121,22 @@ struct ReplicaTrace {
   // Call it after the local check of each event, and before enqueue_record.
   void track_possible_rollbacks(const TraceEvent& event);
   void assume_rollback(PossibleRollback& rollback);
-  // Both return false unless a possible rollback can have abandoned that event.
-  bool try_assume_rollback(const Stamp& cited_stamp);
+  // Returns nullptr unless the cited event is missing, and a rollback that is not yet assumed explains that.
+  PossibleRollback* find_explaining_rollback(const Stamp& cited_stamp);
+  // Returns false unless a lost tail or a possible rollback now explains the missing event.
+  bool try_assume_event_lost(const Stamp& cited_stamp);
+  // Returns false unless a possible rollback can have abandoned that co-signature.
   bool try_assume_rollback(EntryId cosigned_id);
+  void add_rewind();
+  bool has_pending_rewind() const { return queue.get_replayed_count() < rewind_event_number; }
+  // The events after a rewind can precede those before it, which then keep them from being replayed. So a
+  // stall makes them all late, and a gap until the replay reaches the rewind. Returns false without a change.
+  bool try_mark_unordered();
+  bool is_unordered() const {
+    return has_pending_rewind() && has_lost_tail && late_end_number >= rewind_event_number;
+  }
+  // Whether a process with this ID was read before the latest rewind, so that a restore can repeat it.
+  bool precedes_rewind(uint64_t incarnation_id);
 
   ReplicaId id = 0;
   ReplicaChecker checker;
@@ -152,9 +165,14 @@ struct ReplicaTrace {
   bool has_assumed_restart = false;
   std::vector<PossibleRollback> possible_rollbacks;
   std::vector<RefusedMessages> refused_messages;  // One element per sender.
+  // The number of events that had arrived when the reader last went back, to another branch of the trace.
+  uint64_t rewind_event_number = 0;
+  // An event that cites the current process was replayed before it arrived, and the reader has not reached
+  // its end since.
+  bool is_process_late = false;
 
   static uint32_t get_field_version(size_t index) {
-    return index < 15 ? 1 : index < 18 ? 2 : index < 19 ? 3 : 4;
+    return index < 15 ? 1 : index < 18 ? 2 : index < 19 ? 3 : index < 21 ? 4 : 5;
   }
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.checker, self.queue, self.incarnations, self.open_citations,
@@ -162,7 +180,7 @@ struct ReplicaTrace {
                     self.complete_poll, self.has_lost_tail, self.has_unconfirmed_tail, self.lost_tails,
                     self.is_charged, self.is_rejected, self.gap_end_number, self.owed_cosignatures,
                     self.bounded_tails, self.has_assumed_restart, self.possible_rollbacks,
-                    self.refused_messages);
+                    self.refused_messages, self.rewind_event_number, self.is_process_late);
   }
 };
 

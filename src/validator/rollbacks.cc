@@ -1,12 +1,20 @@
 // The part of Validator that recognizes a machine which was restored from a snapshot of its disks. Its files
 // are those of a reboot, so only the events that the restore has removed from its trace can show the
 // difference.
+//
+// Restores make a replica's history a tree of processes, of which its directory holds one path. A reader can
+// meet those paths in any order. For a correct replica no order gives a violation, because:
+//   - Each process is checked at most once. One that a later restore brings back is skipped.
+//   - A process that arrives after its effects were replayed is late, so it gets only the local checks.
+//   - The order of processes across a rewind is no evidence of their real order.
+//   - A stall is explained by a rollback that the replay has reached, however much of the trace is unread.
 
 #include "validator/validator.h"
 
 namespace lemark {
 namespace {
 
+// Of those that the replay has reached. The queue bounds the others.
 constexpr size_t max_possible_rollback_count = 64;
 
 }  // namespace
@@ -14,8 +22,10 @@ constexpr size_t max_possible_rollback_count = 64;
 void ReplicaTrace::track_possible_rollbacks(const TraceEvent& event) {
   const model::ReplicaState& state = checker.get_state();
   if (event.step == Step::suspect_signer || (event.step == Step::lose_signer && event.stamp.sequence == 1)) {
-    if (possible_rollbacks.size() == max_possible_rollback_count)
+    while (possible_rollbacks.size() > max_possible_rollback_count &&
+           possible_rollbacks[max_possible_rollback_count].start_event_number <= queue.get_replayed_count()) {
       possible_rollbacks.erase(possible_rollbacks.begin());
+    }
     possible_rollbacks.push_back({queue.get_received_count() + 1 - event.stamp.sequence});
   } else if (event.step == Step::vouch_for_signer) {
     std::erase_if(possible_rollbacks, [](const PossibleRollback& rollback) {
@@ -43,16 +53,50 @@ void ReplicaTrace::assume_rollback(PossibleRollback& rollback) {
   }
 }
 
-bool ReplicaTrace::try_assume_rollback(const Stamp& cited_stamp) {
-  if (possible_rollbacks.empty() || match_citation(cited_stamp) != CitationStatus::missing) return false;
-  const Incarnation* cited = find_incarnation(cited_stamp.incarnation);
-  const auto rollback =
-      cited == nullptr ? std::prev(possible_rollbacks.end())
-                       : std::ranges::find(possible_rollbacks, cited->first_event_number + cited->event_count,
-                                           &PossibleRollback::start_event_number);
-  if (rollback == possible_rollbacks.end() || rollback->is_assumed) return false;
+PossibleRollback* ReplicaTrace::find_explaining_rollback(const Stamp& cited_stamp) {
+  if (possible_rollbacks.empty() || match_citation(cited_stamp) != CitationStatus::missing) return nullptr;
+  auto rollback = possible_rollbacks.begin();
+  if (const Incarnation* cited = find_incarnation(cited_stamp.incarnation)) {
+    rollback = std::ranges::find(possible_rollbacks, cited->first_event_number + cited->event_count,
+                                 &PossibleRollback::start_event_number);
+  } else {
+    // The latest that the replay has reached, since the later ones depend on how far the trace is read.
+    rollback = std::prev(std::ranges::upper_bound(std::next(rollback), possible_rollbacks.end(),
+                                                  queue.get_replayed_count(), {},
+                                                  &PossibleRollback::start_event_number));
+  }
+  return rollback == possible_rollbacks.end() || rollback->is_assumed ? nullptr : &*rollback;
+}
+
+bool ReplicaTrace::try_assume_event_lost(const Stamp& cited_stamp) {
+  if (try_add_lost_incarnation(cited_stamp.incarnation)) return true;
+  PossibleRollback* rollback = find_explaining_rollback(cited_stamp);
+  if (rollback == nullptr) return false;
   assume_rollback(*rollback);
+  try_add_lost_incarnation(cited_stamp.incarnation);
   return true;
+}
+
+void ReplicaTrace::add_rewind() {
+  rewind_event_number = queue.get_received_count();
+  // The branch can start with old processes, whose signer states do not bound what later ones have sent. So
+  // no stall is judged before its last process has arrived.
+  if (!expects_late_events()) late_end_poll = 0;
+  complete_poll = 0;
+}
+
+bool ReplicaTrace::try_mark_unordered() {
+  if (!has_pending_rewind() || (is_unordered() && late_end_number == queue.get_received_count()))
+    return false;
+  has_lost_tail = true;
+  late_end_number = queue.get_received_count();
+  return true;
+}
+
+bool ReplicaTrace::precedes_rewind(uint64_t incarnation_id) {
+  const Incarnation* incarnation = find_incarnation(incarnation_id);
+  return incarnation != nullptr && incarnation->event_count > 0 &&
+         incarnation->first_event_number < rewind_event_number;
 }
 
 bool ReplicaTrace::try_assume_rollback(EntryId cosigned_id) {
@@ -90,7 +134,7 @@ bool Validator::can_rollbacks_explain(const ReplicaTrace& trace,
 
 bool Validator::try_assume_rollbacks(const ReplicaTrace& trace) {
   const TraceEvent& event = trace.queue.get_next_event().record.event;
-  if (is_citation_false(trace)) return get_trace(event.cause.sender).try_assume_rollback(event.cause.stamp);
+  if (is_citation_false(trace)) return get_trace(event.cause.sender).try_assume_event_lost(event.cause.stamp);
   if (has_violation() || is_waiting_for_cause(trace)) return false;
   std::vector<TraceRollback> rollbacks;
   for (ReplicaTrace* sender : traces_) {

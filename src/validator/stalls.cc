@@ -118,9 +118,17 @@ void Validator::judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_t
   for (const ReplicaTrace* trace : stalled_traces) {
     if (try_assume_rollbacks(*trace)) return;
   }
+  for (ReplicaTrace* trace : stalled_traces) {
+    if (trace->try_mark_unordered()) return;
+  }
   // The draw of the nonce cannot be replayed first, so its guard is checked against the entry.
   for (ReplicaTrace* trace : stalled_traces) {
     if (may_precede_nonce_draw(*trace) && try_rebuild(*trace)) return;
+  }
+  // The guard of a late event may never hold, and the events behind it can explain the other traces.
+  for (ReplicaTrace* trace : stalled_traces) {
+    if (trace->is_next_event_late() && !is_waiting_for_cause(*trace) && !is_citation_false(*trace))
+      return reject_next_event(*trace);
   }
   for (ReplicaTrace* trace : stalled_traces) {
     if (can_judge_next_event(*trace)) return reject_next_event(*trace);
@@ -130,7 +138,7 @@ void Validator::judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_t
     for (const ReplicaTrace* trace : stalled_traces) {
       if (!is_cause_unread(*trace)) continue;
       const Cause& cause = get_next_record(*trace).event.cause;
-      if (get_trace(cause.sender).try_add_lost_incarnation(cause.stamp.incarnation)) return;
+      if (may_cite_lost_process(*trace) && get_trace(cause.sender).try_assume_event_lost(cause.stamp)) return;
       unread_senders |= to_replica_set(cause.sender);
     }
     unread_senders_ = unread_senders;
@@ -148,8 +156,11 @@ bool Validator::is_cause_unread(const ReplicaTrace& trace) {
 
 bool Validator::may_cite_lost_process(const ReplicaTrace& trace) {
   const TraceEvent& event = get_next_record(trace).event;
-  return match_cause(event) == CitationStatus::missing &&
-         get_trace(event.cause.sender).can_add_lost_incarnation(event.cause.stamp.incarnation);
+  if (match_cause(event) != CitationStatus::missing) return false;
+  ReplicaTrace& sender = get_trace(event.cause.sender);
+  if (sender.can_add_lost_incarnation(event.cause.stamp.incarnation)) return true;
+  const PossibleRollback* rollback = sender.find_explaining_rollback(event.cause.stamp);
+  return rollback != nullptr && rollback->start_event_number <= sender.queue.get_replayed_count();
 }
 
 bool Validator::cites_process_after_stopped_copy(const ReplicaTrace& trace) {
@@ -173,16 +184,24 @@ bool Validator::try_open_copied_tails(const std::vector<ReplicaTrace*>& stalled_
       })) {
     copied_tails_ |= stopped_copies_;
   }
-  const ReplicaSet replicas = copied_tails_ & ~opened_copied_tails_;
-  opened_copied_tails_ = copied_tails_;
+  bool has_opened_tail = false;
   for (ReplicaTrace* trace : traces_) {
-    if (!contains_replica(replicas, trace->id)) continue;
-    report_lost_tail(trace->id);
-    // A citation beyond the closing seal of a process stays false.
-    if (contains_replica(stopped_copies_, trace->id) && !trace->incarnations.empty())
-      trace->incarnations.back().is_tail_lost = false;
+    if (contains_replica(copied_tails_, trace->id)) has_opened_tail |= try_open_copied_tail(*trace);
   }
-  return replicas != 0;
+  return has_opened_tail;
+}
+
+bool Validator::try_open_copied_tail(ReplicaTrace& trace) {
+  if (!contains_replica((copied_tails_ | stopped_copies_) & ~opened_copied_tails_, trace.id)) return false;
+  copied_tails_ |= to_replica_set(trace.id);
+  opened_copied_tails_ |= to_replica_set(trace.id);
+  // A citation beyond the closing seal of a process stays false. If the copy ends before the checkpoint, that
+  // seal is of an earlier process, and the last one has a lost tail already.
+  const bool is_sealed = contains_replica(stopped_copies_, trace.id) && !trace.incarnations.empty() &&
+                         !trace.incarnations.back().is_tail_lost;
+  report_lost_tail(trace.id);
+  if (is_sealed) trace.incarnations.back().is_tail_lost = false;
+  return true;
 }
 
 bool Validator::is_waiting_for_cause(const ReplicaTrace& trace) {
@@ -246,7 +265,7 @@ bool Validator::assume_messages(model::GlobalState& state, std::optional<Replica
                              traces_by_id_[sender]->match_citation(event.cause.stamp) == CitationStatus::lost;
   // The events after a copy do not explain a message that was sent before it.
   if (open_gaps && sender != no_replica && !is_cause_lost && contains_replica(copied_tails_, sender) &&
-      !traces_by_id_[sender]->is_charged) {
+      !traces_by_id_[sender]->is_charged && !traces_by_id_[sender]->is_unordered()) {
     *open_gaps &= ~to_replica_set(sender);
   }
   if (open_gaps) *open_gaps |= earlier_peers_[trace.id];

@@ -48,7 +48,10 @@ void Validator::finish_validation() {
 
 [[gnu::flatten]] void Validator::add_record(ReplicaId replica, const TraceRecord& record) {
   ReplicaTrace& trace = get_trace(replica);
-  if (trace.is_skipping_to_process_start() && record.event.stamp.sequence != 1) return;
+  const Stamp& stamp = record.event.stamp;
+  if (stamp.sequence == 1 && trace.precedes_rewind(stamp.incarnation)) [[unlikely]]
+    return report_pruned_events(replica);
+  if (trace.is_skipping_to_process_start() && stamp.sequence != 1) return;
   ++trace.event_count;
   if (trace.is_rejected) return;
   try {
@@ -90,6 +93,7 @@ void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
 void Validator::mark_complete(ReplicaId replica, uint64_t poll) {
   ReplicaTrace& trace = get_trace(replica);
   trace.complete_poll = std::max(trace.complete_poll, poll);
+  trace.is_process_late = false;
   if (trace.has_assumed_restart) {
     // One restart suffices, and a removed replica never streams again.
     for (ReplicaTrace* other : traces_) other->has_assumed_restart = false;
@@ -97,8 +101,9 @@ void Validator::mark_complete(ReplicaId replica, uint64_t poll) {
   std::erase_if(trace.open_citations, [&](const OpenCitation& citation) {
     const Stamp& stamp = citation.event.record.event.cause.stamp;
     if (citation.event.arrival_poll >= poll) return false;
-    if (!trace.can_add_lost_incarnation(stamp.incarnation)) trace.try_assume_rollback(stamp);
-    trace.try_add_lost_incarnation(stamp.incarnation);
+    // A checkpoint can hold a citation of an event that follows the copy.
+    if (trace.match_citation(stamp) == CitationStatus::missing) try_open_copied_tail(trace);
+    trace.try_assume_event_lost(stamp);
     const CitationStatus status = trace.match_citation(stamp);
     if (status == CitationStatus::missing || status == CitationStatus::altered) {
       charge_citation(citation.receiver, citation.event.record);

@@ -42,6 +42,9 @@ class Validator {
   void report_lost_tail(ReplicaId replica);
   // As report_lost_tail, but the events before the replica's next process start are always skipped.
   void report_pruned_events(ReplicaId replica);
+  // Declares that the next events may be of another branch of the trace, as after a restore. The
+  // processes that have arrived so far are skipped if they arrive again.
+  void report_rewind(ReplicaId replica) { get_trace(replica).add_rewind(); }
   // Declares that the replica's events end where its trace was copied, and that it may have recorded more. If
   // the replay then stalls, that end is a lost tail.
   void report_copied_tail(ReplicaId replica) { copied_tails_ |= to_replica_set(replica); }
@@ -92,6 +95,12 @@ class Validator {
   bool is_rejected(ReplicaId replica) { return get_trace(replica).is_rejected; }
   // Whether the replica's next events to arrive may precede events that were replayed without them.
   bool expects_late_events(ReplicaId replica) { return get_trace(replica).expects_late_events(); }
+  // The process that the replica's next event may continue.
+  std::optional<uint64_t> find_current_incarnation(ReplicaId replica) {
+    const ReplicaTrace& trace = get_trace(replica);
+    if (trace.incarnations.empty() || trace.is_skipping_to_process_start()) return std::nullopt;
+    return trace.incarnations.back().id;
+  }
   uint64_t get_pending_count(ReplicaId replica) { return get_trace(replica).queue.get_pending_count(); }
   // The replicas that have a trace, or are cited.
   ReplicaSet get_known_replicas() const;
@@ -137,10 +146,13 @@ class Validator {
   void judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_traces);
   // Whether the next event cites one that may be in the part of its sender's trace that is not read yet.
   bool is_cause_unread(const ReplicaTrace& trace);
-  // Whether the next event cites an unknown process, which may be in a lost tail of its sender.
+  // Whether the next event cites a missing event, which may be in a lost tail of its sender, or precede a
+  // rollback that the replay has reached.
   bool may_cite_lost_process(const ReplicaTrace& trace);
   bool cites_process_after_stopped_copy(const ReplicaTrace& trace);
   bool try_open_copied_tails(const std::vector<ReplicaTrace*>& stalled_traces);
+  // Reports the end of the trace as a lost tail, once, if the trace is a copy.
+  bool try_open_copied_tail(ReplicaTrace& trace);
   bool is_waiting_for_cause(const ReplicaTrace& trace);
   bool is_citation_false(const ReplicaTrace& trace);
   // False if the next event may be legal, and only waits for the events of another stalled trace.

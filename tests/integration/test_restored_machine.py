@@ -1,5 +1,7 @@
 """A restore from a snapshot of a machine's disks removes trace events that its peers have cited."""
 
+import os
+import random
 import shutil
 
 import pytest
@@ -105,3 +107,40 @@ def test_restored_replica_is_not_charged_after_its_trace_is_declared_lost(cluste
         return report["verdict"] == "partial" and report["lost_windows"]
 
     wait_until(is_loss_reported, "the validator reports the lost tail of r0")
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("LEMARK_SEED_COUNT", 3))))
+def test_no_sequence_of_restores_charges_a_replica(cluster, seed):
+    """r0 returns to any earlier snapshot, as leader or follower, with or without the validator."""
+    cluster.allow_lost_events = True
+    generator = random.Random(seed)
+    snapshots = []
+    for number in range(6):
+        if generator.random() < 0.3:
+            (cluster.stop_replica if cluster.get_pid("validator") else cluster.start_replica)("validator")
+        select_leader(cluster, generator.choice(["r0", "r1"]))
+        submit_history(cluster.connect_client("bank01"), f"round{number}-", batch_count=1)
+        if cluster.get_pid("validator"):
+            assert fetch_final_status(cluster)["violations"] == []
+        if generator.random() < 0.5:
+            cluster.stop_replica("r0")
+        else:
+            reboot_replicas(cluster, "r0")
+        snapshots.append(take_snapshot(cluster, "r0"))
+        if number > 0:
+            revert_to_snapshot(cluster, "r0", generator.choice(snapshots[:-1]))
+        cluster.start_replica("r0")
+        cluster.wait_until_healthy()
+    if not cluster.get_pid("validator"):
+        cluster.start_replica("validator")
+
+    def is_current_period_valid():
+        run_transfer(cluster, "bank01", "bank02", check=True)
+        report = fetch_final_status(cluster)
+        assert report["violations"] == []
+        return report["current_period"]["verdict"] == "valid"
+
+    wait_until(is_current_period_valid, "the current period is valid")
+    cluster.stop_all()
+    report = cluster.validate_traces()
+    assert [replica["verdict"] for replica in report["replicas"]] == ["partial", "valid", "valid"], report

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import tempfile
 from contextlib import suppress
 from pathlib import Path
 
@@ -35,8 +36,7 @@ def reboot_replicas(cluster, *names):
 
 def take_snapshot(cluster, name):
     """Hard links keep each file's inode and creation time, as a snapshot of the volume does."""
-    link_directory = cluster.directory / "snapshot"
-    link_directory.mkdir()
+    link_directory = Path(tempfile.mkdtemp(prefix="snapshot", dir=cluster.directory))
     snapshot = {}
     for index, path in enumerate(list_replica_files(cluster, name)):
         os.link(path, link_directory / str(index))
@@ -53,7 +53,7 @@ def revert_to_snapshot(cluster, name, snapshot):
                 path.unlink()
     for path, (link_path, content) in snapshot.items():
         path.parent.mkdir(parents=True, exist_ok=True)
-        link_path.rename(path)
+        os.link(link_path, path)
         path.write_bytes(content)
 
 

@@ -140,6 +140,7 @@ uint64_t LiveValidator::open_stream(ReplicaId replica, const PublicKey& replica_
   chunks_.trust_replica_key(replica, replica_key);
   chunks_.get_decoder(replica).mark_resumed();
   stream.is_behind = true;
+  stream.has_answer = false;
   stream.replica_key = replica_key;
   return ++stream.number;
 }
@@ -157,10 +158,12 @@ std::optional<PollRequest> LiveValidator::wait_for_poll(ReplicaId replica, uint6
     stopped_.wait_for(lock, options_.poll_interval);
   }
   if (is_ended()) return std::nullopt;
-  PollRequest request{stream_number, validator_.start_poll(), get_current_timestamp(),
-                      chunks_.get_decoder(replica).get_position(),
-                      chunks_.get_decoder(replica).get_incarnation()};
-  if (stream.permit.replica_key == stream.replica_key) {
+  const ResumePoint point = chunks_.get_resume_point(replica);
+  PollRequest request{stream_number, validator_.start_poll(), get_current_timestamp(), point.position,
+                      point.incarnation};
+  // A permit names only a segment number, which a restore can have given to unread events.
+  if (stream.permit.replica_key == stream.replica_key && stream.has_answer &&
+      stream.permit_rewind_count == stream.rewind_count) {
     // After a violation, a replica of release 1.2.0 would keep no evidence. Later ones read the permit.
     if (!validator_.has_violation()) request.checkpoint_file_number = stream.permit.file_number;
     request.pruning_permit = stream.signed_permit;
@@ -175,7 +178,10 @@ void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, co
   if (stream.number != request.stream_number) return;
   validator_.set_record_times(stream.complete_time, get_current_timestamp());
   chunks_.add_pruning_permit(replica, answer.pruning_permit);
+  if (!answer.chunks.empty() && answer.chunks.front().position.file_number < request.position.file_number)
+    ++stream.rewind_count;
   for (const TraceChunk& chunk : answer.chunks) chunks_.add_chunk(replica, chunk);
+  stream.has_answer |= answer.is_complete || !answer.chunks.empty();
   has_unsaved_events_ |= !answer.chunks.empty();
   if (!answer.damage.empty()) validator_.reject_trace(replica, answer.damage);
   stream.is_behind = !answer.is_complete && !answer.chunks.empty();
@@ -284,10 +290,12 @@ void LiveValidator::write_checkpoint() {
   const Bytes state = chunks_.encode_state();
   const ReplicaSet saved_replicas = unsaved_finished_replicas_;
   std::map<ReplicaId, PruningPermit> permits;
+  std::map<ReplicaId, uint64_t> rewind_counts;
   for (const auto& [replica, stream] : streams_) {
     const TraceDecoder& decoder = chunks_.get_decoder(replica);
     permits[replica] = {decoder.get_header().public_key, decoder.get_position().file_number,
                         validator_.has_violation()};
+    rewind_counts[replica] = stream.rewind_count;
   }
   lock.unlock();
   ChunkValidator::save_checkpoint(get_checkpoint_path(options_.state_directory), state, key_);
@@ -295,6 +303,7 @@ void LiveValidator::write_checkpoint() {
   unsaved_finished_replicas_ &= ~saved_replicas;
   for (const auto& [replica, permit] : permits) {
     streams_[replica].permit = permit;
+    streams_[replica].permit_rewind_count = rewind_counts.at(replica);
     streams_[replica].signed_permit = permit.sign_permit(key_);
   }
 }

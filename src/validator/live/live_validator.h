@@ -87,6 +87,9 @@ class LiveValidator {
     PublicKey replica_key{};    // Zero until the ID's latest holder has opened a stream.
     PruningPermit permit;       // For the latest checkpoint that this process has saved.
     Bytes signed_permit;
+    bool has_answer = false;           // Whether this stream has shown where it continues the trace.
+    uint64_t rewind_count = 0;         // Of the streams that have continued in an earlier segment.
+    uint64_t permit_rewind_count = 0;  // rewind_count at the checkpoint of `permit`.
   };
 
   // The latest removal of a holder of an ID.

@@ -12,9 +12,10 @@ Consensus& ScriptedRun::start_process(ReplicaId replica) {
   return processes_[replica]->consensus;
 }
 
-void ScriptedRun::restart_replica(ReplicaId replica, SignerState state) {
+void ScriptedRun::restart_replica(ReplicaId replica, SignerState state, uint64_t nonce) {
   Consensus& consensus = start_process(replica);
   consensus.restart(state);
+  if (nonce != 0) consensus.suspect_signer(nonce);
   consensus.load_configuration(genesis_voters_);
 }
 

@@ -15,7 +15,8 @@ class ScriptedRun {
 
   // Starts the replica with an unused signer if it has never run.
   Consensus& operator[](ReplicaId replica);
-  void restart_replica(ReplicaId replica, SignerState state);
+  // The process is unconfirmed unless `nonce` is 0.
+  void restart_replica(ReplicaId replica, SignerState state, uint64_t nonce = 0);
   void restart_without_signer(ReplicaId replica, uint64_t nonce);
   // Removes the replica's last `event_count` events, and restarts it with its saved signer state.
   void cut_power(ReplicaId replica, size_t event_count, bool is_tail_bounded = false);
