@@ -6,7 +6,7 @@
 namespace lemark {
 namespace {
 
-Timestamp compute_window_start(Timestamp time, Timestamp length) { return time - std::min(time, length); }
+Timestamp subtract_window(Timestamp time, Timestamp length) { return time - std::min(time, length); }
 
 }  // namespace
 
@@ -36,20 +36,20 @@ bool WindowHistory::is_conflicting_use(const Leaf& use, Timestamp created_at) co
     if (change.index > use.id.index) break;
     const Timestamp earlier_horizon = horizon;
     if (change.window_length > length || change.reset_time)
-      horizon = std::max(horizon, compute_window_start(change.ledger_time.value_or(use.ledger_time), length));
+      horizon = std::max(horizon, subtract_window(change.ledger_time.value_or(use.ledger_time), length));
     const ChangeTimes times = change.times.value_or(ChangeTimes{});
     if (change.reset_time && (times.has_version_5 || !change.times)) {
       // An upper bound of the final horizon, which is exact unless the window has grown during a jump.
       // Without `times`, it is a lower bound for every version.
-      horizon = std::min(horizon, std::max(compute_window_start(times.next_time, length),
+      horizon = std::min(horizon, std::max(subtract_window(times.next_time, length),
                                            std::min(earlier_horizon, times.next_time)));
     } else if (change.reset_time) {
       horizon = std::min(horizon, std::max(*change.reset_time, times.next_time));
     }
-    horizon = std::max(horizon, compute_window_start(times.last_pending_time, length));
+    horizon = std::max(horizon, subtract_window(times.last_pending_time, length));
     length = change.window_length;
   }
-  return created_at >= std::max(horizon, compute_window_start(use.ledger_time, length)) &&
+  return created_at >= std::max(horizon, subtract_window(use.ledger_time, length)) &&
          created_at <= std::get<TransferBody>(use.body).fields.created_at + length;
 }
 
@@ -63,7 +63,7 @@ std::optional<LogIndex> WindowHistory::find_undated_change(const Leaf& use, Time
     const Timestamp previous_length = changes_[number - 1].window_length;
     if (change.window_length > previous_length && change.ledger_time && !change.times) {
       index = change.index;
-      max_horizon = std::max(max_horizon, compute_window_start(use.ledger_time, previous_length));
+      max_horizon = std::max(max_horizon, subtract_window(use.ledger_time, previous_length));
     }
     if (change.reset_time && (index || !change.times)) {
       if (!change.times) index = change.index;
