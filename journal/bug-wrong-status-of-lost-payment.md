@@ -14,6 +14,8 @@
 An error for every unknown reference, also after `reconcile`, would never end on that ledger.
 An error for every *settled* use before a range would end the lookups of all earlier payments by reference alone. So that status can still be an older payment's, with its own `created_at`.
 
+**What remains.** Replicas do not import a restored range by themselves. If it is restored after a member's `reconcile`, a payment that the list has omitted is protected only once that command has run again.
+
 **Tests:** `test_lost_range_interfaces.py` and `tests/upgrade/test_lost_keys.py`.
 
 **Costs:** no format changes. If the key import has lacked keys, the lookup of an unused reference reads the archives, unless it is dated after the import.

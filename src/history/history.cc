@@ -56,7 +56,10 @@ bool is_repeatable_rejection(const History& history, const ReceiptRange& use) {
   if (transfer.result.outcome == Outcome::settled || is_opening_event(leaf)) return false;
   const FormatVersion version = history.read_frames(use.first_index).front()->version;
   if (is_uuid(normalize_reference(transfer.fields.reference))) return version < format_version_4;
-  return version < format_version_5 || !is_checked_use(history, use.first_index);
+  if (version < format_version_5) return true;
+  const StoredTransfer stored = history.read_transfer(use.first_index);
+  const TransferCondition& condition = stored.batch->items[stored.offset].condition;
+  return !condition.identity && !condition.options;
 }
 
 template <typename Element>

@@ -4,6 +4,7 @@
 
 #include "api/lost_entries.h"
 #include "api/reference.h"
+#include "common/sort_unique.h"
 #include "ledger/payment_hold.h"
 #include "ledger/plain_payment.h"
 #include "payload/payload_check.h"
@@ -374,6 +375,32 @@ void repeat_lost_import(Client& client, const HistoryLoss& loss) {
   import_entries(client, /*first_index=*/1, last_index, [](const ImportProgress&) {});
 }
 
+// The key import passes a range only once, so the references of a range that was restored later have no keys.
+// Execution skips the record of a reference that has one.
+void record_restored_references(Client& client, const HistoryLoss& loss) {
+  if (!client.get_format_status().is_upgraded) return;
+  for (LogIndex index = 1; index <= loss.last_index;) {
+    const LostRange range = find_next_lost_range(client, index).value_or(LostRange{});
+    if (range.last_index < index) return;  // A later recovery has discarded the range.
+    const TransferPage page = read_intact_page(client, std::max(index, range.first_index), range.last_index);
+    std::vector<std::string> references;
+    for (const Receipt& receipt : page.receipts) {
+      const TransferFields fields = receipt.get_transfer().fields;
+      std::string reference = normalize_reference(fields.reference);
+      if (fields.member == client.get_name() && fields.operation == Operation::transfer &&
+          !reference.empty() && !reference.starts_with(marker_reference_prefix))
+        references.push_back(std::move(reference));
+    }
+    sort_unique(references);
+    std::vector<TransferRequest> records;
+    records.reserve(references.size());
+    for (const std::string& reference : references)
+      records.push_back(create_reference_record(client, reference));
+    submit_import_records(client, std::move(records));
+    index = page.cursor_codec.decode_cursor(page.next_cursor) + 1;
+  }
+}
+
 }  // namespace
 
 ImportProgress import_payments(Client& client, LogIndex first_index,
@@ -409,6 +436,7 @@ void reconcile_lost_ranges(Client& client, std::span<const std::string> referenc
     records = create_reference_lists(client, normalized);
     submit_import_records(client, std::move(records));
   }
+  record_restored_references(client, *loss);
   repeat_lost_import(client, *loss);
   // A disaster recovery can have revoked the records so far.
   if (get_recovery_salt(client) != recovery_salt) return reconcile_lost_ranges(client, references);

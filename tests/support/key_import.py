@@ -42,9 +42,17 @@ def pay_with_expired_record(cluster):
     return payment
 
 
+def wait_until_logs_lack(cluster, index):
+    """A recovery from r0 and r1 would otherwise copy the entry from a log."""
+    for name in REPLICA_NAMES[:2]:
+        directory = cluster.directory / "data" / name / "log"
+        wait_until(lambda: min(int(path.stem) for path in directory.glob("*.log")) > index, f"{name} trims")
+
+
 def delete_first_segment(cluster, archives, pattern):
     """Stops the cluster, deletes the objects that match `pattern`, and returns the sources for a recovery."""
     submit_archived_history(cluster, "later")
+    wait_until_logs_lack(cluster, SMALL_HISTORY["history.segment_entry_count"])
     cluster.stop_all()
     for archive in archives:
         for path in archive.glob(f"0*/{1:020}-{pattern}"):

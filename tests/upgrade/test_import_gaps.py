@@ -2,7 +2,12 @@
 
 from support.audit import submit_archived_history
 from support.governance import run_transfer
-from support.key_import import NEW_REPLICA_NAMES, start_archived_release_cluster, wait_for_version_4
+from support.key_import import (
+    NEW_REPLICA_NAMES,
+    start_archived_release_cluster,
+    wait_for_version_4,
+    wait_until_logs_lack,
+)
 from support.lost_segment import delete_segments, reconcile_without_references
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
 from support.previous_release import (
@@ -78,6 +83,7 @@ def test_reconcile_repeats_a_lost_key_import_and_lost_records(tmp_path, archives
         last_index = get_next_index(cluster)
         for prefix in ("after", "later"):
             submit_archived_history(cluster, prefix)
+        wait_until_logs_lack(cluster, last_index)
         cluster.stop_all()
         delete_segments(archives, first_index, last_index)
         sources = [*cluster.directory.glob("data/r[01]"), archives[1]]

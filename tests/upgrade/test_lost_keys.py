@@ -16,8 +16,11 @@ from support.key_import import (
     resend_payment,
     start_archived_release_cluster,
     wait_for_version_4,
+    wait_until_logs_lack,
 )
-from support.lost_segment import reconcile_member
+from support.lost_segment import reconcile_member, reconcile_without_references
+from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
+from support.previous_release import PreviousReleaseCluster
 from support.programs import wait_until
 from support.recovery import recover_ledger
 
@@ -35,9 +38,16 @@ def restore_segment(cluster, backup, directories):
 
 def test_payment_without_a_key_is_never_unknown(tmp_path, archives):
     with start_archived_release_cluster(tmp_path / "cluster", archives) as cluster:
+        message_sender = MessageSender(PreviousReleaseCluster(cluster.directory), tmp_path)
+
+        def format_payment(header=""):
+            return format_message("M", [message_sender.format_transaction(generate_uetr(), "TX")], header)
+
+        message_sender.send_text(format_payment())
         listed, omitted = pay_with_uuid(cluster), pay_with_expired_record(cluster)
         references = [str(payment[-1]) for payment in (listed, omitted)]
         submit_archived_history(cluster, "later")
+        wait_until_logs_lack(cluster, 200)
         cluster.stop_all()
         (tmp_path / "backup").mkdir()
         for path in [path for archive in archives for path in archive.glob(f"0*/{1:020}-*")]:
@@ -63,7 +73,12 @@ def test_payment_without_a_key_is_never_unknown(tmp_path, archives):
         assert_payments_are_settled()
         reconcile_member(cluster, "bank01")
         assert_payments_are_settled()
-        assert resend_payment(cluster, listed)[1] == 0
+        assert [resend_payment(cluster, payment)[1] for payment in (listed, omitted)] == [0, 0]
+        cluster.run_command("import-payments", "--member", "bank01")
+        # Only the search can refuse a resend that is dated after the lost range.
+        reconcile_without_references(cluster)
+        (status,) = MessageSender(cluster, tmp_path).send_text(format_payment(POSSIBLE_DUPLICATE))
+        assert list_codes([status]) == ["AM05"]
         run_transfer(cluster, "bank01", "bank02", "--reference", uuid.uuid4(), check=True)
 
         cluster.stop_all()
