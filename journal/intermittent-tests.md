@@ -5,7 +5,7 @@ CI refused two submissions for three of these, and the others failed once on a l
 | Test | Wrong part | Cause | Shown on purpose |
 |---|---|---|---|
 | `test_site_catches_up_after_an_outage_although_the_leader_has_a_slow_uplink` | The product | [Below](#a-follower-stays-with-a-slow-leader) | At least 11 of 24 runs took over 50 s |
-| `test_receipts_survive_power_losses_and_the_checker_finds_planted_stream_bugs` | The test | It partitioned four from three while one of the four was rebooted and unconfirmed. Those four are no quorum, by the specification. `run_fault` now also waits for the confirmations | CI's log shows it: r0 started 2 s before the partition |
+| `test_receipts_survive_power_losses_and_the_checker_finds_planted_stream_bugs` | The test | It partitioned four from three while one of the four was rebooted and unconfirmed. Those four are no quorum, by the specification. That fault now first waits for the confirmations | CI's log shows it: r0 started 2 s before the partition |
 | `test_expired_status_survives_a_later_use_of_the_reference` | The test | Its setup cuts r0 off, and then stops the others. Their connections timed out first, so they elected a leader without r0's entry. The setup now raises `peer_timeout_ms` with the election timeout | 1 of 24 runs, whose trace shows the election |
 | `test_bucket_with_a_private_authority_and_errors_of_status_200` | The test | A marker's write is never repeated after an ambiguous error, by design, and the mock failed every new name. The test passed only if nothing was uploaded meanwhile. It now requires an upload, and the mock throttles markers with `SlowDown` | Waiting for the upload hangs it with the old mock |
 | `test_lookups_leave_a_slow_site`, `test_lookups_leave_two_slow_sites`, `test_large_list_settles_at_1_mbit_per_second`, `test_slow_link_carries_no_discarded_pages` | The proxy | It slept for each chunk of 10 ms under a lock, so every late wakeup lowered the link's rate. It now keeps a virtual clock, as `LimitedLink` does. Their limits are unchanged | One connection got 97% of the rate, and 47% beside a busy thread. Now it gets 100% and 88% |

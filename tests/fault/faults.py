@@ -302,13 +302,8 @@ class FaultInjector:
         self.log_action(f"transfer to {name}: {(result.stdout + result.stderr).strip()}")
 
     def _are_all_recovered(self):
-        """A rebooted replica is a follower before it is confirmed, but completes no bare majority."""
         replicas = self._cluster.get_replicas()
-        return all(
-            replicas[name]["role"] in ("leader", "follower")
-            and "unconfirmed" not in replicas[name]["health_detail"]
-            for name in self._names
-        )
+        return all(replicas[name]["role"] in ("leader", "follower") for name in self._names)
 
     def _list_others(self, names):
         return [name for name in self._names if name not in names]

@@ -10,7 +10,7 @@ from fault.faults import FaultInjector, list_links, list_partition_links
 from fault.unsynced_writes import add_undo_library, cut_power
 from support.cluster import format_settings
 from support.fake_clock import FakeClock
-from support.programs import TIMEOUT_SECONDS
+from support.programs import TIMEOUT_SECONDS, wait_until
 
 MAX_ACTIVE_FAULT_COUNT = 3
 # Longer than the 5 s that a frame may be ahead, and the 10 s for which a member counts as active.
@@ -45,6 +45,8 @@ class OverlapInjector(FaultInjector):
 
     def inject_quorum_power_loss(self):
         """Exactly four commit until all seven lose power. Two of the four return with the other three."""
+        # A rebooted replica is a follower before it is confirmed, but completes no bare majority.
+        wait_until(self._are_all_confirmed, "no replica is unconfirmed")
         names = self._pick_replicas(7, includes_leader=True)
         self._block_links(list_partition_links(names[:4], names[4:]))
         self._hold_with_progress()
@@ -158,6 +160,10 @@ class OverlapInjector(FaultInjector):
     def _set_clocks(self, offset):
         self.log_action(f"set the clock of {self._stepped_names} to {offset}")
         self._clock.set_offset(offset)
+
+    def _are_all_confirmed(self):
+        replicas = self._cluster.get_replicas().values()
+        return not any("unconfirmed" in replica["health_detail"] for replica in replicas)
 
     def _pick_running_replicas(self, count):
         """The first is a replica that considers itself the leader, if there is one."""

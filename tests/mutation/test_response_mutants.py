@@ -13,6 +13,7 @@ MUTANTS = tomllib.loads(Path(__file__).with_name("response_mutants.toml").read_t
 @pytest.mark.parametrize("name", MUTANTS)
 def test_misencoded_answer_is_withheld(start_cluster, monkeypatch, name):
     cluster = start_cluster(replicas=1)
+    cluster.expect_withheld_answers = True
     cluster.run_command(
         *"transfer --from bank01 --to bank02 --amount 1 --currency EUR --reference first".split()
     )
@@ -29,4 +30,4 @@ def test_misencoded_answer_is_withheld(start_cluster, monkeypatch, name):
     wait_until(has_withheld_after_command, "r0 withholds an answer")
     wait_until(lambda: "answers withheld" in cluster.fetch_page("r0", "/healthz")[1], "r0 reports it")
     assert cluster.fetch_page("r0", "/healthz")[0] == 200
-    assert "withheld an answer that failed its check" in cluster.read_log("r0")
+    assert "the encoded response differs from the checked answer" in cluster.read_log("r0")

@@ -61,7 +61,8 @@ SeedResult run_queue_seed(uint64_t seed, bool is_verbose) {
   ClusterOptions options = draw_cluster_options(seed);
   options.is_verbose = is_verbose;
   options.has_queue_clients = true;
-  options.replica.genesis.rules_version = configuration_count_rules_version;
+  options.replica.genesis.rules_version =
+      seed / 40 % 2 == 1 ? queue_rules_version : configuration_count_rules_version;
   return run_simulation(options, run_random_simulation);
 }
 

@@ -49,6 +49,7 @@ class Cluster:
         # Set it if the test removes or restores a trace anchor, but loses no event.
         self.allow_unconfirmed_tails = False
         # Set it if the test provokes a violation; it then checks validate_traces() itself.
+        self.expect_withheld_answers = False
         self.expect_violation = False
         self._clients = []
         self._commands = []
@@ -168,7 +169,7 @@ class Cluster:
         return run_lemark_json("trace", "validate", self.directory / "traces", check=False)
 
     def tear_down(self):
-        """Stops everything, and fails on a crash or on traces that do not validate."""
+        """Stops everything, and fails on a crash, a withheld answer or traces that do not validate."""
         for command in self._commands:
             command.kill()
             command.communicate()
@@ -188,6 +189,7 @@ class Cluster:
             assert name not in exited_names and not CRASH_PATTERN.search(
                 log
             ), f"{name} crashed:\n{log[-8000:]}"
+            assert self.expect_withheld_answers or "withheld an answer" not in log, f"{name}:\n{log[-8000:]}"
         if not self.expect_violation:
             report = self.validate_traces()
             allow_partial = self.allow_lost_events or self.allow_unconfirmed_tails

@@ -87,6 +87,10 @@ LEMARK_SCENARIO(full_disk_with_archives_down_needs_further_space_only_for_keys, 
   fill_disks_and_resume(script, format_version_4, 28);
 }
 
+LEMARK_SCENARIO(full_disk_with_archives_down_needs_no_further_space_in_the_latest_format, 2) {
+  fill_disks_and_resume(script, max_format_version, 28);
+}
+
 LEMARK_SCENARIO(snapshot_triggers_no_further_snapshot, 3) {
   script.get_options().replica.snapshots.interval_entry_count = 1;
   script.start_cluster(3);

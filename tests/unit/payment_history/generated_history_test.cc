@@ -60,7 +60,10 @@ using DispositionCounts = std::map<Disposition, size_t>;
 
 class GeneratedHistory {
  public:
-  GeneratedHistory(uint64_t seed, DispositionCounts& counts) : random_(seed), counts_(counts) {}
+  GeneratedHistory(uint64_t seed, FormatVersion version, DispositionCounts& counts)
+      : random_(seed), counts_(counts) {
+    ledgers_.version = version;
+  }
 
   void run_history() {
     for (int step = 0; step < 150; ++step) run_step();
@@ -370,8 +373,10 @@ TEST(GeneratedHistoryTest, EachPaymentSettlesOnceAndInOrder) {
   const uint64_t history_count = count_text != nullptr ? std::stoull(count_text) : 100;
   DispositionCounts counts;
   for (uint64_t seed = 1; seed <= history_count && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    GeneratedHistory(seed, counts).run_history();
+    for (const FormatVersion version : {format_version_4, max_format_version}) {
+      SCOPED_TRACE(fmt::format("seed {}, version {}", seed, version));
+      GeneratedHistory(seed, version, counts).run_history();
+    }
   }
   for (const Disposition disposition :
        {Disposition::appended, Disposition::retry, Disposition::too_old, Disposition::reference_used,
