@@ -18,6 +18,10 @@ enum class KeyKind : uint8_t {
 // Stands for every MsgId or EndToEndId.
 constexpr ShortDigest any_identifier = unknown_message_key;
 
+// The two keys of KeyKind::plain_amount.
+constexpr ShortDigest without_transaction_id = 0;
+constexpr ShortDigest with_transaction_id = 1;
+
 // Derives the keys of one member and amount. The hash is cryptographic, so no member can use another's.
 class KeyDerivation {
  public:
@@ -57,14 +61,14 @@ RecentPaymentKeys compute_searched_keys(const KeyDerivation& derivation, const P
   }
   if (!identity.is_flagged) return keys;
   // A plain payment with the same TxId uses the key of that fingerprint.
-  keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_amount, /*has_transaction_id=*/0));
+  keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_amount, without_transaction_id));
   KeyKind kind = KeyKind::flagged_with_transaction_id;
   if (transaction_id_key != 0) {
     keys.recorded_keys.push_back(
         derivation.compute_use_key(KeyKind::flagged_transaction_id, transaction_id_key));
   } else {
     kind = KeyKind::flagged_without_transaction_id;
-    keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_amount, /*has_transaction_id=*/1));
+    keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_amount, with_transaction_id));
   }
   for (const ShortDigest message_key : {identity.message_key, any_identifier}) {
     for (const ShortDigest end_to_end_key :
@@ -124,7 +128,8 @@ ResendKeys compute_plain_resend_keys(const BatchItem& item, ShortDigest message_
       message_key != unknown_message_key && scan_identifier_key(payload, "MsgId") != 0;
   recent_keys->recorded_keys = {
       derivation.compute_use_key(KeyKind::plain_message, message_key),
-      derivation.compute_use_key(KeyKind::plain_amount, keys.has_transaction_id ? 1 : 0)};
+      derivation.compute_use_key(KeyKind::plain_amount,
+                                 keys.has_transaction_id ? with_transaction_id : without_transaction_id)};
   add_flagged_payment_keys(derivation, payload, message_key, keys.has_transaction_id, *recent_keys);
   if (!keys.has_transaction_id) return keys;
   keys.plain_key =
