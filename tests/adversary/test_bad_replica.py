@@ -325,7 +325,7 @@ def test_the_diagram_and_a_bundle_of_running_replicas_show_the_step_of_a_leader_
 
 
 def test_recovery_stops_at_a_fork_on_a_disk_that_ends_before_the_snapshot(start_cluster):
-    cluster = start_cluster(replicas=7, settings=FORK_SETTINGS)
+    cluster = start_cluster(replicas=7, settings={**FORK_SETTINGS, "snapshot_interval_entry_count": 500})
     data = cluster.directory / "data"
     with replace_by_adversary(cluster, ["split_in_half"]):
         with Load(cluster, expects_fork=True):
@@ -340,7 +340,7 @@ def test_recovery_stops_at_a_fork_on_a_disk_that_ends_before_the_snapshot(start_
     for path in cluster.directory.glob("signers/*/fork-proof"):
         path.unlink()
     for name in ("r0", "r1", "r2", "r3"):
-        cluster.start_replica(name, {"snapshot_interval_entry_count": 500})
+        cluster.start_replica(name)
     client = cluster.connect_client("bank01")
     submit_history(client, "later", batch_count=30)
     proof_path = data / "r0/snapshots/certified"
