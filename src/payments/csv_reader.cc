@@ -217,25 +217,6 @@ void check_field_count(const CsvHeader& header, const std::vector<std::string>& 
   }
 }
 
-// A spreadsheet can replace a reference, and the transfer would be paid again under the right one.
-void check_reference(const std::string& text) {
-  static const std::regex scientific_notation(R"(\d([.,]\d+)?[Ee]\+\d+|\d[.,]\d+[Ee]\d+)");
-  if (text.size() <= max_reference_bytes && text.find_first_of("+.,") != std::string::npos &&
-      std::regex_match(text, scientific_notation)) {
-    throw_error(ErrorCode::invalid_argument,
-                "reference {} is a number that a spreadsheet has rounded; format the column as text",
-                quote_text(text));
-  }
-  // Such as #N/A, #REF!, #YOK and #Error, or a column that is too narrow. A reference such as #4711 has a
-  // digit.
-  static const std::regex error_value(R"(#\S+[!?]|#\D+|#DIV/0|Err:\d{3})");
-  if (text.size() <= max_reference_bytes && (text.starts_with('#') || text.starts_with("Err:")) &&
-      std::regex_match(text, error_value)) {
-    throw_error(ErrorCode::invalid_argument,
-                "reference {} is a spreadsheet's error value; repair its formula", quote_text(text));
-  }
-}
-
 // Converts the rows of one file, which must agree on the decimal mark and on the order of dates.
 class RowParser {
  public:
@@ -247,7 +228,7 @@ class RowParser {
     check_field_count(header_, row.fields);
     check_unnamed_fields(row);
     transfer.reference = get_required_field(row, reference);
-    check_reference(transfer.reference);
+    check_spreadsheet_damage(transfer.reference);
     check_comment_marker(row);
     transfer.created_at = parse_time(row, created_at);
     transfer.debtor_account =
@@ -418,6 +399,24 @@ class RowParser {
 };
 
 }  // namespace
+
+void check_spreadsheet_damage(const std::string& text) {
+  static const std::regex scientific_notation(R"(\d([.,]\d+)?[Ee]\+\d+|\d[.,]\d+[Ee]\d+)");
+  if (text.size() <= max_reference_bytes && text.find_first_of("+.,") != std::string::npos &&
+      std::regex_match(text, scientific_notation)) {
+    throw_error(ErrorCode::invalid_argument,
+                "reference {} is a number that a spreadsheet has rounded; format the column as text",
+                quote_text(text));
+  }
+  // Such as #N/A, #REF!, #YOK and #Error, or a column that is too narrow. A reference such as #4711 has a
+  // digit.
+  static const std::regex error_value(R"(#\S+[!?]|#\D+|#DIV/0|Err:\d{3})");
+  if (text.size() <= max_reference_bytes && (text.starts_with('#') || text.starts_with("Err:")) &&
+      std::regex_match(text, error_value)) {
+    throw_error(ErrorCode::invalid_argument,
+                "reference {} is a spreadsheet's error value; repair its formula", quote_text(text));
+  }
+}
 
 void read_csv_instructions(std::istream& input, InstructionChecker& checker) {
   TextChunkReader reader(input);

@@ -127,10 +127,12 @@ def test_lost_reference_is_not_unknown(start_cluster, archives, tmp_path):
 
 def assert_listed_references_never_pay(cluster):
     path = cluster.directory / "table.csv"
-    for text in ("INV,3", "INV;3", "INV\t3", '"INV', "a" * 65):
+    for text in ("INV,3", "INV;3", "INV|3", "INV\t3", '"INV', "a" * 65):
         path.write_text(f"valid\n{text}\n")
         result = cluster.run_command("reconcile", "--member", "bank01", "--references", path, check=False)
         assert "line 2 is not one reference" in result.stderr, text
+    arguments = ("--member", "bank01", "--references", "/dev/stdin")
+    assert "line 1: " in cluster.run_command("reconcile", *arguments, input="INV 3", check=False).stderr
     # A lost entry, a readable entry, and unused references that need more than one list.
     references = ["old1-2-0", "old1-0-0", "INV,3", "INV;3", *(f"{number:064}" for number in range(1000))]
     reconcile_member(cluster, "bank01", [f'"{reference}"' for reference in references])
