@@ -55,6 +55,11 @@ void request_archive_refill(FileSystem& file_system, const std::filesystem::path
                to_byte_view(fmt::format("{}\n{}\n", request_id, fmt::join(target_locations, "\n"))));
 }
 
+std::string read_refill_request_id(FileSystem& file_system, const std::filesystem::path& signer_directory) {
+  const std::vector<std::string> request = read_file_lines(file_system, signer_directory / request_file_name);
+  return request.empty() ? "" : request.front();
+}
+
 bool is_refill_pending(FileSystem& file_system, const std::filesystem::path& signer_directory,
                        const std::string& location) {
   const RefillProgress progress = read_progress(file_system, signer_directory);
@@ -107,6 +112,13 @@ void ArchiveRefill::update_remaining_count() {
     max_count = std::max(max_count, count);
   }
   remaining_count_ = max_count;
+  const std::scoped_lock lock(request_id_mutex_);
+  counted_request_id_ = saved_progress_.request_id;
+}
+
+std::optional<std::string> ArchiveRefill::get_counted_request_id() const {
+  const std::scoped_lock lock(request_id_mutex_);
+  return counted_request_id_;
 }
 
 ArchiverStep ArchiveRefill::copy_elements(const RefillSource& source, PositionQueue& queue,

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <mutex>
 #include <set>
 
 #include "history/archiver.h"
@@ -16,6 +17,9 @@ std::vector<std::string> read_file_lines(FileSystem& file_system, const std::fil
 // may call it.
 void request_archive_refill(FileSystem& file_system, const std::filesystem::path& signer_directory,
                             const std::string& request_id, std::set<std::string> target_locations);
+
+// Returns "" if no pass was ever requested.
+std::string read_refill_request_id(FileSystem& file_system, const std::filesystem::path& signer_directory);
 
 // True if the requested pass has not finished the archive at `location`.
 bool is_refill_pending(FileSystem& file_system, const std::filesystem::path& signer_directory,
@@ -59,6 +63,8 @@ class ArchiveRefill {
   void inherit_passes(const std::function<void(const Archive&)>& request_pass);
   // The number of positions that remain for the target that is furthest behind. Thread-safe.
   uint64_t get_remaining_count() const { return remaining_count_; }
+  // Every later result of get_remaining_count covers this request. Absent before the first step. Thread-safe.
+  std::optional<std::string> get_counted_request_id() const;
 
  private:
   struct PositionRange {
@@ -91,6 +97,8 @@ class ArchiveRefill {
   std::set<const Archive*> inspected_archives_;
   uint64_t step_count_ = 0;
   std::atomic<uint64_t> remaining_count_ = 0;
+  mutable std::mutex request_id_mutex_;
+  std::optional<std::string> counted_request_id_;
 };
 
 }  // namespace lemark

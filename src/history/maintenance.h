@@ -28,6 +28,7 @@ class HistoryMaintenance {
   LogIndex get_first_resident_index() const { return segment_archiver_.get_first_resident_index(); }
   // The segments and tables that a new archive may still lack. Thread-safe.
   uint64_t get_refill_count() const { return refill_.get_remaining_count(); }
+  std::optional<std::string> get_refill_request_id() const { return refill_.get_counted_request_id(); }
 
  private:
   RefillSource make_catalog_source(CatalogPage CatalogRoot::*entries);

@@ -34,6 +34,7 @@ class HistoryIndexer : public Component, public LogObserver {
     get_certified_root_ = std::move(get_root);
   }
   HistoryStatus get_status() const;
+  std::optional<std::string> get_refill_request_id() const { return maintenance_.get_refill_request_id(); }
   // Returns "" if the history is complete.
   std::string describe_health_problem() const;
 

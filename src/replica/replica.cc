@@ -211,6 +211,10 @@ std::string Replica::get_write_problem() const { return describe_write_problem(*
 
 bool Replica::can_cosign() const { return can_cosign_transfers(*components_); }
 
+std::optional<std::string> Replica::get_refill_request_id() const {
+  return components_->history_indexer.get_refill_request_id();
+}
+
 ReplicaStatus Replica::get_status() const {
   const Consensus& consensus = components_->consensus;
   HistoryStatus history = components_->history_indexer.get_status();

@@ -85,6 +85,8 @@ class Replica {
   // Whether the replica would count toward the commit of a new transfer, if it is a voter.
   bool can_cosign() const;
   ReplicaStatus get_status() const;
+  // The request for an archive's refill that every later status counts. Absent until the replica has read it.
+  std::optional<std::string> get_refill_request_id() const;
   std::string get_write_problem() const;
 
  private:

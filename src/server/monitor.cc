@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "common/clock.h"
+#include "history/archiver.h"
 #include "server/process_reload.h"
 
 namespace lemark {
@@ -24,7 +25,7 @@ double convert_to_seconds(timeval time) {
 }  // namespace
 
 Monitor::Monitor(ServiceContext& context, const PortProbe& port_probe)
-    : context_(context), port_probe_(port_probe) {
+    : context_(context), port_probe_(port_probe), refill_probe_(context.config.replica.signer_directory) {
   context.record_status = std::bind_front(&Monitor::store_sample, this);
   const auto start_time = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch());
   context.metrics.set_gauge("start_time_seconds", "Unix time at which the process started.",
@@ -52,7 +53,10 @@ void Monitor::request_sample() {
   request_time_ = std::chrono::steady_clock::now();
   context_.host.post_request([this](Replica& replica) {
     can_cosign_ = replica.can_cosign();
+    std::optional<std::string> request_id = replica.get_refill_request_id();
     store_sample(replica.get_status());
+    const std::scoped_lock sample_lock(mutex_);
+    refill_request_id_ = std::move(request_id);
   });
 }
 
@@ -95,7 +99,16 @@ std::string Monitor::get_unhealthy_reason() const {
   return failure.empty() ? "" : "unhealthy: the client port does not serve a new connection: " + failure;
 }
 
+// An operator retires an archive once no segment is unarchived, so that count must not lag behind a request.
+bool Monitor::has_uncounted_refill() {
+  if (context_.config.replica.history.archives.size() < min_verified_archive_count) return false;
+  const std::optional<std::string> request_id = refill_probe_.read_request_id();
+  const std::scoped_lock lock(mutex_);
+  return !request_id || request_id != refill_request_id_;
+}
+
 void Monitor::update_status_metrics() {
+  const uint64_t min_unarchived_count = has_uncounted_refill() ? 1 : 0;
   const ReplicaStatus status = get_status();
   const auto set_gauge = [this](std::string_view name, std::string_view help, uint64_t value) {
     context_.metrics.set_gauge(name, help, static_cast<double>(value));
@@ -144,7 +157,7 @@ void Monitor::update_status_metrics() {
   const HistoryStatus& history = status.history;
   set_gauge("history_segments", "Sealed segments.", history.sealed_segment_count);
   set_gauge("history_unarchived_segments", "Sealed segments not yet verified in the archives.",
-            history.unarchived_segment_count);
+            std::max(history.unarchived_segment_count, min_unarchived_count));
   set_gauge("history_evicted_segments", "Sealed segments that are only in the archives.",
             history.evicted_segment_count);
   set_gauge("history_damaged_segments", "Sealed segments without a good copy.",

@@ -4,6 +4,7 @@
 
 #include "http/page_server.h"
 #include "server/port_probe.h"
+#include "server/refill_probe.h"
 #include "server/service_context.h"
 
 namespace lemark {
@@ -25,6 +26,7 @@ class Monitor {
  private:
   void store_sample(ReplicaStatus status);
   std::string get_stall_reason() const;
+  bool has_uncounted_refill();
   void update_status_metrics();
   void update_process_metrics();
 
@@ -33,6 +35,8 @@ class Monitor {
   mutable std::mutex mutex_;
   ReplicaStatus status_{.role = "starting", .health_detail = "replaying the log"};
   std::optional<std::chrono::steady_clock::time_point> request_time_;
+  RefillProbe refill_probe_;
+  std::optional<std::string> refill_request_id_;  // The one that status_ counts.
   std::atomic<bool> can_cosign_ = false;
   std::optional<PageServer> page_server_;
 };

@@ -175,6 +175,24 @@ def test_recent_copy_of_an_archive_counts_only_after_its_adoption(start_cluster,
     check_receipts(cluster, "r0", history)
 
 
+def test_no_scrape_after_an_adoption_reports_an_empty_archive_as_filled(start_cluster, archives):
+    cluster = start_archiving_cluster(start_cluster, archives)
+    submit_history(cluster.connect_client("bank01"), "old")
+    wait_until_evicted(cluster)
+
+    def list_segments(archive):
+        return {path.name for path in archive.glob("0*/*.frames")}
+
+    expected_names = list_segments(archives[0])
+    for round_index in range(4):
+        archive = archives[round_index % 2]
+        archive.rename(archive.with_suffix(f".retired{round_index}"))
+        archive.mkdir()
+        run_program("lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive", archive)
+        wait_until(lambda: get_history_metric(cluster, "r0", "unarchived_segments") == 0, "the gauge is 0")
+        assert list_segments(archive) >= expected_names
+
+
 def test_replaced_archive_is_filled_without_waiting_for_scrubs(start_cluster, archives):
     settings = SMALL_HISTORY | {"history.scrub_interval_ms": 3_600_000}
     cluster = start_cluster(format_directories_option(archives), replicas=1, settings=settings)
