@@ -7,6 +7,7 @@
 #include "signer/stream_key.h"
 #include "tools/cluster/local_cluster.h"
 #include "tools/common/connect.h"
+#include "tools/common/history_file.h"
 #include "tools/governance/governance_client.h"
 #include "tools/governance/proposal_file.h"
 
@@ -96,8 +97,7 @@ ReplicaId replace_replica(const ClusterDirectory& directory, ReplicaId id, Durat
       if (error.get_code() == ErrorCode::invalid_argument) std::filesystem::remove(proposal_path);
       throw;
     }
-    replace_file(get_history_path(connection),
-                 format_configuration_history(*client->get_context().get_configurations()), public_file_mode);
+    save_history_file(*client->get_context().get_configurations(), get_history_path(connection));
     if (!cluster.is_running(format_replica_name(new_id))) cluster.start_replica(new_id);
     // The predecessor's copy of the history is given up only once the successor has its own.
     if (&step == &file.steps.front()) LocalCluster(directory).wait_until_healthy(new_id, timeout);

@@ -1,6 +1,7 @@
 #include "common/file.h"
 #include "receipt/frozen_keys.h"
 #include "tools/common/connect.h"
+#include "tools/common/history_file.h"
 #include "tools/common/output_option.h"
 #include "tools/governance/commands.h"
 #include "tools/governance/configuration_report.h"
@@ -37,8 +38,7 @@ ConfigurationHistory fetch_configurations(const ConnectionOptions& connection) {
 
 // The change has executed, so a failure here is none of the command. Returns whether the file was written.
 bool try_save_history(const ConfigurationHistory& history, const std::filesystem::path& path) {
-  const std::string failure =
-      describe_failure([&] { replace_file(path, format_configuration_history(history), public_file_mode); });
+  const std::string failure = describe_failure([&] { save_history_file(history, path); });
   if (!failure.empty()) {
     fmt::print(stderr,
                "Warning: configuration {} is in force, but its history is not saved: {}. Run `lemark history "
@@ -125,7 +125,7 @@ void run_show_command(const CommandOptions& options) {
 
 void run_export_command(const CommandOptions& options) {
   const ConfigurationHistory history = fetch_configurations(options.connection);
-  replace_file(options.output_path, format_configuration_history(history), public_file_mode);
+  save_history_file(history, options.output_path);
   report_history(history, options.output_path, /*is_saved=*/true, options.use_json);
 }
 

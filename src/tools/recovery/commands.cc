@@ -10,6 +10,7 @@
 #include "presentation/formats.h"
 #include "receipt/frozen_keys.h"
 #include "recovery/salvage.h"
+#include "tools/common/history_file.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
 #include "tools/governance/configuration_actions.h"
@@ -150,9 +151,9 @@ void run_finish_command(const RecoveryOptions& options) {
     throw_error(ErrorCode::invalid_argument,
                 "the proposal is not a recovery; use `lemark governance submit`");
   file.history.append_link(format_recovery_link(file.steps.front()), /*accepts_drill=*/true);
-  if (file.steps.front().proposal.starts_drill())
-    write_drill_genesis(file.history.get_genesis(), options.output_path);
-  replace_file(options.output_path, format_configuration_history(file.history), public_file_mode);
+  if (file.history.is_drill()) write_drill_genesis(file.history.get_genesis(), options.output_path);
+  save_history_file(file.history, options.output_path,
+                    file.recovery_time != 0 ? std::optional(file.recovery_time) : std::nullopt);
   const uint64_t number = file.history.get_latest().number;
   if (options.use_json) {
     return print_json({{"configuration_number", number},
