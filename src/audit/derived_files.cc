@@ -119,7 +119,18 @@ void add_certificate(AuditedLedger& ledger, const Checkpoint& checkpoint, Replic
               format_transaction_id(checkpoint.id));
 }
 
-void add_segment_certificate(AuditedLedger& ledger, const SegmentManifest& manifest,
+// Whether governors have selected another side than that of an archived segment whose checkpoint `ledger`
+// lacks.
+bool is_on_discarded_side(const AuditedLedger& ledger, const SegmentFile& file,
+                          const SegmentManifest& manifest, const Epoch& signer) {
+  if (!is_archived_object(file.path) || !ledger.branch.has_recovered_from(signer)) return false;
+  const bool has_resumed = ledger.resume_indexes.size() > signer.recoveries.size() &&
+                           manifest.certificate.checkpoint.id.index > ledger.start_index;
+  return has_resumed || ledger.branch.get_last_index_on_side(
+                            get_object_path(file.path, manifest, ObjectKind::frames)) != UINT64_MAX;
+}
+
+void add_segment_certificate(AuditedLedger& ledger, const SegmentFile& file, const SegmentManifest& manifest,
                              const LedgerSource& source) {
   const ConfigurationHistory& history = *ledger.history;
   const Checkpoint& checkpoint = manifest.certificate.checkpoint;
@@ -130,6 +141,16 @@ void add_segment_certificate(AuditedLedger& ledger, const SegmentManifest& manif
       ledger.warnings.push_back(
           {fmt::format("the segment certified at {} {}", format_transaction_id(checkpoint.id),
                        is_drill ? "is from a recovery drill" : "was discarded by a recovery")});
+      return;
+    }
+    if (is_on_discarded_side(ledger, file, manifest, *signer)) {
+      if (signer->history.find_configuration(checkpoint.configuration_number) != nullptr)
+        verify_commit_certificate(signer->history.get_certifying_configuration(checkpoint),
+                                  manifest.certificate);
+      ledger.warnings.push_back(
+          {fmt::format("the segment certified at {} is of a fork's other side, and was "
+                       "discarded by a recovery",
+                       format_transaction_id(checkpoint.id))});
       return;
     }
     if (checkpoint.id.index > ledger.last_index && manifest.range.last_index > ledger.last_index) return;
@@ -199,7 +220,7 @@ void DerivedFileAudit::finish_audit(const AuditContext& context, AuditedLedger& 
       // A table of the reference tree has no certificate.
       const SegmentManifest manifest = read_segment_manifest(file.path);
       if (!manifest.chunks.empty() && manifest.range.last_index >= range_.first_index)
-        add_segment_certificate(ledger, manifest, {directory_, context.archives, ledger.branch});
+        add_segment_certificate(ledger, file, manifest, {directory_, context.archives, ledger.branch});
     });
   });
   check_segment_coverage(directory_, range_, context.archives, ledger);

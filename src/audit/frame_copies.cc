@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "audit/source_directories.h"
+
 namespace lemark {
 
 std::vector<std::filesystem::path> list_source_directories(const LedgerSource& source) {
@@ -31,7 +33,8 @@ std::map<std::filesystem::path, LogIndex> read_shared_indexes(const LedgerBranch
 
 }  // namespace
 
-FrameCopies::FrameCopies(const LedgerSource& source) : branch_(source.branch) {
+FrameCopies::FrameCopies(const LedgerSource& source)
+    : branch_(source.branch), is_data_directory_(is_data_directory(source.directory)) {
   for (const std::filesystem::path& directory : list_source_directories(source)) {
     frames_objects_.emplace_back(directory, ObjectKind::frames);
     if (branch_.has_other_branches()) manifests_.emplace_back(directory, ObjectKind::manifest);
@@ -45,6 +48,7 @@ FrameCopies::FrameCopies(const LedgerSource& source) : branch_(source.branch) {
 std::vector<FrameCopy<SegmentFile>> FrameCopies::find_segments(LogIndex index,
                                                                bool includes_other_directories) {
   std::vector<FrameCopy<SegmentFile>> copies;
+  std::vector<FrameCopy<SegmentFile>> contradicted_copies;
   for (size_t number = 0; number < (includes_other_directories ? frames_objects_.size() : 1); ++number) {
     const auto shared_indexes = read_shared_indexes(
         branch_, manifests_.empty() ? std::vector<SegmentFile>() : manifests_[number].find_files(index));
@@ -52,12 +56,19 @@ std::vector<FrameCopy<SegmentFile>> FrameCopies::find_segments(LogIndex index,
       const auto entry = shared_indexes.find(file.path);
       // Without a manifest, only the replay shows the branch. So the object follows those that are on it.
       const LogIndex shared_index = entry == shared_indexes.end() ? UINT64_MAX - 1 : entry->second;
-      if (shared_index >= index) copies.push_back({file, shared_index});
+      if (shared_index < index) continue;
+      if (const LogIndex side_index = branch_.get_last_index_on_side(file.path); side_index >= index) {
+        copies.push_back({file, std::min(shared_index, side_index)});
+      } else if (is_data_directory_) {
+        contradicted_copies.push_back({file, shared_index});
+      }
     }
   }
   std::ranges::stable_sort(copies, std::greater(), [](const FrameCopy<SegmentFile>& copy) {
     return std::pair(copy.last_shared_index, copy.file.range.first_index);
   });
+  // The log that contradicts them may be what is false, and then the replay must reach it.
+  std::ranges::copy(contradicted_copies, std::back_inserter(copies));
   return copies;
 }
 

@@ -33,6 +33,7 @@ class FrameCopies {
   };
 
   LedgerBranch branch_;
+  bool is_data_directory_;
   std::vector<SegmentFiles> frames_objects_;
   std::vector<SegmentFiles> manifests_;  // Only if other branches exist.
   std::vector<Log> logs_;

@@ -42,8 +42,10 @@ LogIndex find_last_known_index(const LedgerSource& source, EntryId last_id) {
     const auto* manifest = std::get_if<SegmentManifest>(&result);
     // A table of the reference tree has no certificate.
     if (manifest == nullptr || manifest->chunks.empty()) return;
+    const std::filesystem::path frames_path = get_object_path(file.path, *manifest, ObjectKind::frames);
+    if (branch.get_last_index_on_side(frames_path) != UINT64_MAX) return;
     if (branch.find_signing_epoch(manifest->certificate) != nullptr)
-      certificates[get_object_path(file.path, *manifest, ObjectKind::frames)] = manifest->certificate;
+      certificates[frames_path] = manifest->certificate;
     // The upload of a segment starts with its manifest.
     const bool may_be_uploading =
         is_archived_object(file.path) && file.range.contains_index(later_range.first_index);
@@ -55,6 +57,7 @@ LogIndex find_last_known_index(const LedgerSource& source, EntryId last_id) {
     const LogIndex named_index =
         is_archived_object(file.path) ? file.range.last_index : file.range.first_index;
     if (is_archived_object(file.path) && named_index <= last_index) return;
+    if (branch.get_last_index_on_side(file.path) != UINT64_MAX) return;
     const FramesObject object = read_frames_object(file);
     add_entry(object.error.empty() && !object.frames.empty() ? object.frames.back()->header.get_last_id()
                                                              : EntryId{last_id.term, named_index},

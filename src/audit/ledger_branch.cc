@@ -7,8 +7,8 @@
 namespace lemark {
 
 LedgerBranch LedgerBranch::select_for_directory(const std::filesystem::path& directory) const {
-  if (!has_other_branches()) return *this;
-  LedgerBranch branch = *this;
+  LedgerBranch branch = select_fork_side(directory);
+  if (!has_other_branches()) return branch;
   const std::vector<const Epoch*>& stored_epochs = survey_->get_stored_epochs(directory);
   if (is_data_directory(directory) && !stored_epochs.empty()) {
     branch.epoch_ = stored_epochs.front();
@@ -29,6 +29,25 @@ LedgerBranch LedgerBranch::select_for_history(const ConfigurationHistory& histor
   const Epoch* epoch = survey_ ? survey_->get_tree().find_epoch(history) : nullptr;
   if (epoch != nullptr) branch.epoch_ = epoch;
   return branch;
+}
+
+LedgerBranch LedgerBranch::select_fork_side(const std::filesystem::path& directory) const {
+  LedgerBranch branch = *this;
+  if (!survey_) return branch;
+  branch.divergent_segments_ = is_data_directory(directory)
+                                   ? &survey_->get_divergent_segments(directory)
+                                   : &survey_->get_divergent_segments(get_last_epoch());
+  return branch;
+}
+
+const DivergentSegments& LedgerBranch::get_divergent_segments() const {
+  static const DivergentSegments no_segments;
+  return divergent_segments_ != nullptr ? *divergent_segments_ : no_segments;
+}
+
+LogIndex LedgerBranch::get_last_index_on_side(const std::filesystem::path& frames_path) const {
+  const auto segment = get_divergent_segments().find(frames_path);
+  return segment == get_divergent_segments().end() ? UINT64_MAX : segment->second.last_shared_index;
 }
 
 const Epoch* LedgerBranch::find_signing_epoch(const CommitCertificate& certificate) const {

@@ -17,6 +17,8 @@ class LedgerBranch {
   LedgerBranch select_for_directory(const std::filesystem::path& directory) const;
   // The branch of the last epoch of `history`, if the survey has it.
   LedgerBranch select_for_history(const ConfigurationHistory& history) const;
+  // This branch, on the side of any fork that the ledger of `directory` has taken.
+  LedgerBranch select_fork_side(const std::filesystem::path& directory) const;
 
   const Epoch* get_epoch() const { return epoch_; }
   bool has_other_branches() const { return survey_ && survey_->get_tree().get_epoch_count() > 1; }
@@ -33,6 +35,15 @@ class LedgerBranch {
   // Whether a recovery on the way to the current epoch has discarded the entry `id`, given that it follows
   // `last_id` without a recovery between them.
   bool is_discarded_after(EntryId id, EntryId last_id) const;
+  // The archived segments that leave the selected side. Empty unless one of the select methods has set it.
+  const DivergentSegments& get_divergent_segments() const;
+  // The last entry of `frames_path` that is on that side, or UINT64_MAX unless the object is known to leave
+  // it.
+  LogIndex get_last_index_on_side(const std::filesystem::path& frames_path) const;
+  // Whether `signer` is an epoch that a recovery on the way to the current one has ended.
+  bool has_recovered_from(const Epoch& signer) const {
+    return &signer != &get_last_epoch() && signer.is_ancestor_of(get_last_epoch());
+  }
 
  private:
   const Epoch& get_last_epoch() const { return epoch_->is_ancestor_of(*current_) ? *current_ : *epoch_; }
@@ -40,6 +51,7 @@ class LedgerBranch {
   std::shared_ptr<const SourceSurvey> survey_;
   const Epoch* current_ = nullptr;
   const Epoch* epoch_ = nullptr;
+  const DivergentSegments* divergent_segments_ = nullptr;  // survey_ owns them.
 };
 
 }  // namespace lemark

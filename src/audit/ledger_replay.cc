@@ -240,7 +240,8 @@ LedgerSource AuditContext::make_source(const std::filesystem::path& directory,
   const LedgerBranch start_branch = branch.select_for_history(start->get_configurations());
   const bool follows_start =
       !branch.has_other_branches() || start_branch.get_epoch()->is_ancestor_of(*own_branch.get_epoch());
-  return {directory, archives, follows_start ? own_branch : start_branch, start->id.last_id};
+  return {directory, archives, follows_start ? own_branch : start_branch.select_fork_side(directory),
+          start->id.last_id};
 }
 
 AuditedLedger replay_ledger(const AuditContext& context, const std::filesystem::path& directory,

@@ -43,6 +43,8 @@ SurveyedLog summarize_log(std::span<const StoredLogFile> files, EpochTree& tree)
 
 void SourceSurvey::add_sources(const std::vector<std::filesystem::path>& directories, LogIndex first_index,
                                const std::vector<std::filesystem::path>& backups) {
+  directories_ = directories;
+  first_index_ = first_index;
   // The replay of a directory reports the files that cannot be read.
   const auto survey_each = [](const std::vector<std::filesystem::path>& paths, const auto& survey_directory) {
     for (const std::filesystem::path& path : paths) {
@@ -212,6 +214,46 @@ const std::vector<const Epoch*>& SourceSurvey::get_stored_epochs(
   static const std::vector<const Epoch*> no_epochs;
   const auto entry = stored_epochs_.find(directory);
   return entry == stored_epochs_.end() ? no_epochs : entry->second;
+}
+
+const DivergentSegments& SourceSurvey::load_divergent_segments(const DivergenceKey& key,
+                                                               const LedgerTip& tip) const {
+  std::unique_lock lock(divergence_mutex_);
+  DivergenceResult& result = divergence_results_[key];
+  lock.unlock();
+  std::call_once(result.once_flag,
+                 [&] { result.segments = find_divergent_segments(tree_, directories_, first_index_, tip); });
+  return result.segments;
+}
+
+const DivergentSegments& SourceSurvey::get_divergent_segments(const std::filesystem::path& directory) const {
+  LedgerTip ledger_tip;
+  for (const CertifiedTip& tip : tips_) {
+    if (tip.kind == CertifiedTip::Kind::log && tip.directory == directory)
+      ledger_tip = {
+          .data_directories = {directory}, .log_checkpoint = tip.checkpoint, .last_index = tip.last_index};
+  }
+  return load_divergent_segments(directory, ledger_tip);
+}
+
+const DivergentSegments& SourceSurvey::get_divergent_segments(const Epoch& epoch) const {
+  LedgerTip ledger_tip;
+  const auto add_tips = [&](CertifiedTip::Kind kind) {
+    for (const CertifiedTip& tip : tips_) {
+      if (tip.epoch != &epoch || tip.kind != kind) continue;
+      if (kind == CertifiedTip::Kind::log) {
+        ledger_tip.data_directories.push_back(tip.directory);
+        if (tip.last_index > ledger_tip.last_index) ledger_tip.log_checkpoint = tip.checkpoint;
+      }
+      ledger_tip.last_index = std::max(ledger_tip.last_index, tip.last_index);
+    }
+  };
+  if (follows_logs_ || !epoch.recoveries.empty()) add_tips(CertifiedTip::Kind::log);
+  if (!epoch.recoveries.empty() && (!follows_logs_ || ledger_tip.data_directories.empty())) {
+    ledger_tip.segment_epoch = &epoch;
+    add_tips(CertifiedTip::Kind::segment);
+  }
+  return load_divergent_segments(&epoch, ledger_tip);
 }
 
 const Epoch& SourceSurvey::find_highest_stored_epoch() const {

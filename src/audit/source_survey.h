@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
+#include "audit/divergent_segments.h"
 #include "audit/epoch_tree.h"
 #include "audit/segment_files.h"
 
@@ -35,7 +37,10 @@ struct CertifiedTip {
 // The const methods are thread-safe.
 class SourceSurvey {
  public:
-  explicit SourceSurvey(const ConfigurationHistory& known) : tree_(known) {}
+  // Archives are read along the side of a fork that a recovery has selected. With `follows_logs`, the data
+  // directories also select the side of a fork in the last epoch.
+  explicit SourceSurvey(const ConfigurationHistory& known, bool follows_logs = false)
+      : tree_(known), follows_logs_(follows_logs) {}
 
   // Call it once. Reads no segment that ends before `first_index`, and of `backups` only snapshots and
   // catalogs.
@@ -51,8 +56,18 @@ class SourceSurvey {
   const Epoch& find_highest_stored_epoch() const;
   // That of the user's history, or one that the sources prove and that is later, also by ledger time.
   const Epoch& find_current_epoch() const;
+  // The archived segments that contradict the log of the data directory `directory`.
+  const DivergentSegments& get_divergent_segments(const std::filesystem::path& directory) const;
+  // Those that are not on the selected side of `epoch`.
+  const DivergentSegments& get_divergent_segments(const Epoch& epoch) const;
 
  private:
+  using DivergenceKey = std::variant<std::filesystem::path, const Epoch*>;
+  struct DivergenceResult {
+    std::once_flag once_flag;
+    DivergentSegments segments;
+  };
+
   struct SegmentCertificate {
     std::filesystem::path directory;
     SegmentFile frames;
@@ -68,8 +83,14 @@ class SourceSurvey {
   void add_tip(CertifiedTip tip);
   void add_ledger_time(const Epoch& epoch, Timestamp time);
   void set_disk_epoch(const std::filesystem::path& directory, const Epoch& epoch);
+  const DivergentSegments& load_divergent_segments(const DivergenceKey& key, const LedgerTip& tip) const;
 
   EpochTree tree_;
+  const bool follows_logs_;
+  std::vector<std::filesystem::path> directories_;
+  LogIndex first_index_ = 1;
+  mutable std::mutex divergence_mutex_;
+  mutable std::map<DivergenceKey, DivergenceResult> divergence_results_;
   std::vector<CertifiedTip> tips_;
   std::map<std::filesystem::path, std::vector<const Epoch*>> stored_epochs_;
   std::map<const Epoch*, SegmentFile> last_segments_;

@@ -1,6 +1,7 @@
 #include "recovery/certificate_check.h"
 
 #include "audit/segment_objects.h"
+#include "audit/source_directories.h"
 #include "common/error.h"
 
 namespace lemark {
@@ -62,6 +63,11 @@ std::string describe_file(const CertifiedTip& tip) {
   return fmt::format("{} of {}", names.at(static_cast<size_t>(tip.kind)), tip.directory.string());
 }
 
+bool is_on_other_side(const AuditedLedger& selected, const CertifiedTip& tip) {
+  return std::ranges::any_of(selected.branch.get_divergent_segments(),
+                             [&](const auto& entry) { return entry.second.checkpoint == tip.checkpoint; });
+}
+
 // `tip` is on the branch of `selected`, so that should have it.
 void check_own_tip(const AuditContext& context, const AuditedLedger& selected, const CertifiedTip& tip,
                    const WarningHandler& report_warning, Losses& losses) {
@@ -72,6 +78,7 @@ void check_own_tip(const AuditContext& context, const AuditedLedger& selected, c
       compare_early_log(context, selected, tip, report_warning);
     return;
   }
+  if (is_on_other_side(selected, tip)) throw_fork_error(selected, tip.checkpoint, tip.directory);
   // A later term can have replaced the uncommitted tail. Any other difference is a fork.
   const Term last_term = selected.get_last_checkpoint().id.term;
   if (tip.is_verified() &&
@@ -122,6 +129,29 @@ void throw_fork_error(const AuditedLedger& selected, const Checkpoint& checkpoin
               selected.directory.string(), format_transaction_id(checkpoint.id), directory.string());
 }
 
+void report_forked_segments(const std::vector<AuditedLedger>& ledgers, const WarningHandler& report_warning,
+                            Losses& losses) {
+  std::set<std::filesystem::path> paths;
+  std::set<std::string> directories;
+  LogIndex first_index = UINT64_MAX;
+  for (const AuditedLedger& ledger : ledgers) {
+    for (const auto& [frames_path, segment] : ledger.branch.get_divergent_segments()) {
+      if (segment.epoch != ledger.branch.get_epoch() || !is_data_directory(ledger.directory)) continue;
+      directories.insert(ledger.directory.string());
+      first_index = std::min(first_index, segment.last_shared_index + 1);
+      if (!paths.insert(segment.manifest_path).second) continue;
+      report_warning(fmt::format("{} and {} are certified at {}, on the other side of a fork than {}",
+                                 segment.manifest_path.string(), frames_path.filename().string(),
+                                 format_transaction_id(segment.checkpoint.id), ledger.directory.string()));
+    }
+  }
+  if (paths.empty()) return;
+  losses.by_disaster.push_back(
+      fmt::format("the ledger has forked: archived segments have other committed entries from {} on than {}, "
+                  "and are discarded",
+                  first_index, fmt::join(directories, ", ")));
+}
+
 void check_certificates(const AuditContext& context, const SourceSurvey& survey,
                         const AuditedLedger& selected, const Epoch& selected_epoch, bool is_epoch_chosen,
                         const WarningHandler& report_warning, Losses& losses) {
@@ -142,7 +172,9 @@ void check_certificates(const AuditContext& context, const SourceSurvey& survey,
           "they are the later ones, they are lost",
           describe_file(tip), format_transaction_id(id)));
     } else if (selected_epoch.keeps_entry(*tip.epoch, id)) {
-      if (last_epoch.keeps_entry(*tip.epoch, id))
+      // An earlier recovery has selected the side of a fork in its epoch.
+      if (last_epoch.keeps_entry(*tip.epoch, id) &&
+          (tip.epoch == &selected_epoch || !is_on_other_side(selected, tip)))
         check_own_tip(context, selected, tip, report_warning, losses);
     } else if (!checked_epochs.insert(tip.epoch).second) {
       continue;

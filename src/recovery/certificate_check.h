@@ -12,6 +12,10 @@ void check_certificates(const AuditContext& context, const SourceSurvey& survey,
                         const AuditedLedger& selected, const Epoch& selected_epoch, bool is_epoch_chosen,
                         const WarningHandler& report_warning, Losses& losses);
 
+// Names each archived segment that contradicts a data directory of its own epoch, and adds that to `losses`.
+void report_forked_segments(const std::vector<AuditedLedger>& ledgers, const WarningHandler& report_warning,
+                            Losses& losses);
+
 // Requires a checkpoint of `directory` that `selected` should have.
 [[noreturn]] void throw_fork_error(const AuditedLedger& selected, const Checkpoint& checkpoint,
                                    const std::filesystem::path& directory);

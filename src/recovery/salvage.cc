@@ -317,7 +317,7 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
     snapshot_directories = sources;
     std::ranges::copy(options.snapshot_backups, std::back_inserter(snapshot_directories));
   }
-  const auto survey = std::make_shared<SourceSurvey>(known_configurations);
+  const auto survey = std::make_shared<SourceSurvey>(known_configurations, /*follows_logs=*/true);
   survey->add_sources(sources, find_survey_start(snapshot_directories), options.snapshot_backups);
   const Epoch& target_epoch = select_target_epoch(*survey, options.epoch_first_term);
   // The sealed segments of every source fill the gaps of every other.
@@ -340,6 +340,7 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
   for (const Epoch* epoch : governance.epochs)
     governance.highest_epoch = std::max(governance.highest_epoch, epoch, is_earlier);
   Losses losses = list_losses(replayed, selected, *governance.highest_epoch);
+  report_forked_segments(ledgers, report_warning, losses);
   check_certificates(context, *survey, selected, *governance.salvaged_epoch,
                      governance.salvaged_epoch == is_earlier.chosen, report_warning, losses);
   if (!options.allow_damage && !losses.by_damage.empty()) {

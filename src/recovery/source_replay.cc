@@ -48,7 +48,9 @@ void replay_from_snapshot(const AuditContext& context, RecoveryBase base, const 
                           const Paths& piece_directories, bool is_certificate_revoked,
                           ReplayedSources& replayed) {
   locate_pieces(context.pool, piece_directories, *base.snapshot);
-  base.unarchived_history = find_unarchived_history(context, *base.snapshot);
+  AuditContext base_context = context;
+  base_context.branch = context.branch.select_fork_side(base.directory);
+  base.unarchived_history = find_unarchived_history(base_context, *base.snapshot);
 
   const CommitCertificate& certificate = base.proof.certificate;
   std::vector<AuditedLedger> ledgers;

@@ -58,6 +58,10 @@ std::vector<ArchivedRun> list_archived_runs(const AuditContext& context, const T
   };
   const auto add_segment = [&](const SegmentFile& file) {
     const SegmentManifest manifest = read_certified_manifest(file, terms, configurations);
+    // The two sides of a fork can have the same terms.
+    if (context.branch.get_last_index_on_side(get_object_path(file.path, manifest, ObjectKind::frames)) !=
+        UINT64_MAX)
+      return;
     const NodeReader read_node = make_manifest_node_reader(manifest);
     damaged_end = build_frontier(read_node, file.range.last_index + 1);
     for (const ObjectKind kind : {ObjectKind::frames, ObjectKind::index})
@@ -328,6 +332,8 @@ UnarchivedHistory find_unarchived_history(const AuditContext& context, const Sto
 Bytes select_certified_catalog(const AuditContext& context,
                                const std::vector<std::filesystem::path>& directories,
                                const AuditedLedger& ledger, LogIndex first_copied_index) {
+  AuditContext ledger_context = context;
+  ledger_context.branch = ledger.branch;
   Bytes selected;
   CatalogVersion selected_version{};
   const auto try_catalog = [&](const std::filesystem::path& path) {
@@ -337,8 +343,8 @@ Bytes select_certified_catalog(const AuditContext& context,
     const CatalogVersion version = catalog.root.compute_version();
     const EntryId id = catalog.root.checkpoint.id;
     if (version <= selected_version || id.index > ledger.last_index || !ledger.terms.holds_entry(id)) return;
-    const auto runs =
-        list_archived_runs(context, ledger.terms, *ledger.history, {first_copied_index, version.last_index});
+    const auto runs = list_archived_runs(ledger_context, ledger.terms, *ledger.history,
+                                         {first_copied_index, version.last_index});
     if (std::max(first_copied_index, runs.front().ends.front().tree_size) <= version.last_index) return;
     selected = std::move(encoded);
     selected_version = version;

@@ -1,0 +1,94 @@
+"""Both sides of a fork upload segments to the same archives, and governors then select one side."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from support.audit import run_audit, submit_archived_history
+from support.governance import sign_proposal
+from support.history import (
+    SMALL_HISTORY,
+    check_receipts,
+    format_directories_option,
+    submit_history,
+    wait_until_evicted,
+)
+from support.recovery import finish_recovery, prepare_recovery
+from support.rollback import find_volatile_record, revert_to_snapshot, take_snapshot
+
+NEW_NAMES = ("r3", "r4", "r5")
+
+
+def create_fork(cluster, discarded_batch_count, selected_batch_count):
+    """r0 runs with r1, and after its machine is reverted with r2. Returns the payments of the second side."""
+    cluster.expect_violation = True
+    payments = submit_archived_history(cluster, "common")
+    volatile_paths = find_volatile_record(cluster, "r0")
+    for name in ("r2", "r0"):
+        cluster.stop_replica(name)
+    memory = {path: path.read_bytes() for path in volatile_paths}
+    disks = take_snapshot(cluster, "r0")
+
+    def run_side(peer, batch_count):
+        client = cluster.connect_client("bank01")
+        side_payments = submit_history(client, peer, batch_count)
+        wait_until_evicted(cluster, "r0", peer)
+        client.close()
+        cluster.kill_replicas("r0", peer)
+        return side_payments
+
+    cluster.start_replica("r0")
+    run_side("r1", discarded_batch_count)
+    revert_to_snapshot(cluster, "r0", disks)
+    for path, content in memory.items():
+        path.write_bytes(content)
+    cluster.start_replica("r0")
+    cluster.start_replica("r2")
+    return payments + run_side("r2", selected_batch_count)
+
+
+def list_disks(cluster, *names):
+    return [cluster.directory / "data" / name for name in names]
+
+
+@pytest.mark.parametrize("is_discarded_side_longer", [False, True])
+def test_recovered_ledger_passes_audits_and_the_next_recovery(
+    start_cluster, archives, is_discarded_side_longer
+):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    payments = create_fork(cluster, *((16, 8) if is_discarded_side_longer else (8, 16)))
+    report = run_audit(cluster, *list_disks(cluster, "r1", "r2"), "--archive", archives[0])
+    assert re.search("r1 and [^ ]*r2 have committed different entries", str(report["problems"]))
+
+    sources = [*list_disks(cluster, "r0", "r2"), *archives]
+    result = prepare_recovery(cluster, sources, ["r6"], "--allow-site-majority")
+    manifest_paths = [Path(text) for text in re.findall(r"(\S+\.manifest) .* other side", result.stderr)]
+    assert manifest_paths and (result.returncode != 0) == is_discarded_side_longer, result.stderr
+    assert is_discarded_side_longer or "the ledger has forked" in result.stdout
+
+    moved_paths = []
+    if is_discarded_side_longer:
+        for path in manifest_paths:
+            frames_name = re.search(f"{re.escape(str(path))} and (\\S+)", result.stderr)[1]
+            moved_paths += [path, path.with_name(frames_name)]
+    contents = {path: path.read_bytes() for path in moved_paths}
+    for path in contents:
+        path.unlink()
+    prepare_recovery(cluster, sources, NEW_NAMES).check_returncode()
+    for path, content in contents.items():
+        path.write_bytes(content)
+    sign_proposal(cluster, cluster.directory / "recovery-r3.toml")
+    finish_recovery(cluster, "r3").check_returncode()
+    for name in NEW_NAMES:
+        cluster.start_replica(name)
+    cluster.wait_until_healthy(*NEW_NAMES)
+    payments += submit_archived_history(cluster, "recovered", *NEW_NAMES)
+    check_receipts(cluster, "r4", payments)
+    cluster.stop_all()
+
+    for arguments in ([*list_disks(cluster, *NEW_NAMES), "--archive", archives[0]], [archives[1]]):
+        report = run_audit(cluster, *arguments)
+        assert report["problems"] == [] and "of a fork's other side" in str(report["warnings"])
+    result = prepare_recovery(cluster, [*list_disks(cluster, "r4"), *archives], ["r7", "r8", "r9"])
+    assert result.returncode == 0 and "fork" not in result.stdout, result.stderr
