@@ -14,6 +14,10 @@ and the page neither entered an XHTML `template` nor honoured a declared encodin
 
 A value that a comment divides is a mismatch even if its parts add up, because a bank's parser may return only one part.
 
+**Regressions,** which a reviewer (a model) found. The first list of encodings lacked `Cp1250`, `latin2`, `Windows-31J` and others, so an invoice in one was a mismatch. It now has the common ASCII-compatible names; an unknown one still counts.
+The ASCII rule also refused the valid `MmbId` `Zürich-7`, after `submit` had paid it. An `MmbId` is now compared without its non-ASCII characters, and after case and width folding. Other compatibility forms, such as circled letters, are only removed.
+The file reader compares only exact spellings, so `submit` also runs the readers' check on a transaction with an `MmbId` or a signature, which costs a second parse.
+
 **Tests.** `payload_vectors.py` has the shared vectors, which `test_payload_check.py` gives to the command, Python, the gateway and Chromium. `test_mutated_payloads.py` compares the three on 4,000 mutations, with Expat as a witness.
 
 **Cost.** A payment message in XML 1.1 or an East Asian encoding, which C++ matched, is a mismatch. Python parses in Python instead of in Expat.

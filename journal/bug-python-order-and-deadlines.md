@@ -16,6 +16,9 @@
 
 Limiting a batch to transfers of similar deadlines would have needed no timer, but a token that takes longer than that interval per signature could then never keep up.
 
+**Regression,** which a reviewer (a model) found. 2,048 payloads of 60 kB timed out on a healthy link of 28 Mbit/s, because a group's deadline ran while it waited for its own list.
+Until a group enters the queue, each answer to its list now restarts its timeout. An outage still ends the call after one.
+
 **Tests.** `test_python_failure_order.py`, `test_python_deadlines.py` and `test_python_lost_payments.py`.
 
 **Cost.** After one failure, transfers that do not depend on it fail too, and must be repeated. Lookups of different calls no longer share a read. A batch that looks expired costs two reads. A list took 29.8 instead of 27.2 µs of CPU time per transfer, as the means of three alternating runs on a busy host.

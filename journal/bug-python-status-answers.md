@@ -14,6 +14,9 @@
 
 An alias entry of release 1.2.0 stores its keys as hashes that Python cannot compute. For such a reference, `get_status` raises an error that names the original, instead of reporting the alias's rejection.
 
+**Regressions,** which a reviewer (a model) found. `get_status` raised "truncated input" for a payload with only the header of an alias. As in C++, only a complete alias now counts.
+The lookup of a denied transfer gave a replay for a UUID from before the duplicate window without `created_at`. It now shares the rule that raises `ReusedReferenceError`.
+
 **Tests.** `test_python_status_answers.py`, which compares the resends with `lemark status`, and `test_reference_decisions.py`.
 
 **Cost.** A status with `created_at` that finds nothing takes a second read, as in C++. That of a resend reads both payloads.

@@ -29,6 +29,38 @@ std::string normalize_value(std::string_view name, std::u32string_view text) {
   return std::string(absl::StripAsciiWhitespace(value));
 }
 
+// The characters that a case mapping turns into ASCII. Single-byte text is decoded as Latin-1, so the first
+// row also has the bytes of U+0130 and U+0131 in ISO 8859-3 and ISO 8859-9.
+constexpr std::pair<std::u32string_view, std::u32string_view> ascii_foldings[] = {
+    {U"\u0130\u0131\u00A9\u00B9\u00DD\u00FD", U"I"},
+    {U"\u00DF\u1E9E", U"SS"},
+    {U"\u017F", U"S"},
+    {U"\u212A", U"K"},
+    {U"\uFB00", U"FF"},
+    {U"\uFB01", U"FI"},
+    {U"\uFB02", U"FL"},
+    {U"\uFB03", U"FFI"},
+    {U"\uFB04", U"FFL"},
+    {U"\uFB05\uFB06", U"ST"}};
+
+// MmbId is free text. Returns it without its non-ASCII characters, and also after case and width folding.
+std::vector<std::string> list_ascii_forms(std::u32string_view member_id) {
+  std::u32string stripped, folded;
+  for (const char32_t code : member_id) {
+    if (code <= '~') {
+      stripped += code;
+      folded += code;
+    } else if (code >= 0xFF01 && code <= 0xFF5E) {
+      folded += static_cast<char32_t>(code - 0xFF01 + '!');
+    } else {
+      for (const auto& [characters, replacement] : ascii_foldings) {
+        if (characters.find(code) != characters.npos) folded += replacement;
+      }
+    }
+  }
+  return {normalize_value("MmbId", stripped), normalize_value("MmbId", folded)};
+}
+
 class Message {
  public:
   explicit Message(ByteView payload) : text_(decode_message_text(payload)), elements_(parse_message(text_)) {}
@@ -50,10 +82,14 @@ class Message {
   }
 
   // Of a value in several parts, parsers return the first, the last or all.
-  std::string read_value(const MessageElement& element, std::string_view name) const {
+  std::u32string read_text(const MessageElement& element, std::string_view name) const {
     if (element.end_index != get_index(element) + 1 || element.text_parts.size() > 1)
       throw_error(ErrorCode::invalid_argument, "{} has markup in its value", name);
-    return element.text_parts.empty() ? "" : normalize_value(name, element.text_parts.front());
+    return element.text_parts.empty() ? U"" : std::u32string(element.text_parts.front());
+  }
+
+  std::string read_value(const MessageElement& element, std::string_view name) const {
+    return normalize_value(name, read_text(element, name));
   }
 
  private:
@@ -131,11 +167,15 @@ void compare_agent(std::span<const MemberRecord> members, std::string_view accou
     for (const std::string_view identifier_name : {"BICFI", "BIC", "MmbId"}) {
       const MessageElement* identifier = message.find_element(institution, identifier_name, true);
       if (identifier == nullptr) continue;
-      const MemberRecord* member =
-          find_named_member(members, message.read_value(*identifier, identifier_name));
-      if (member == nullptr || member->name == get_account_owner(account)) continue;
-      throw_error(ErrorCode::invalid_argument, "{} is {}, but the transfer has {}", name, member->name,
-                  quote_text(account));
+      const std::vector<std::string> values =
+          identifier_name == "MmbId" ? list_ascii_forms(message.read_text(*identifier, identifier_name))
+                                     : std::vector{message.read_value(*identifier, identifier_name)};
+      for (const std::string& value : values) {
+        const MemberRecord* member = find_named_member(members, value);
+        if (member == nullptr || member->name == get_account_owner(account)) continue;
+        throw_error(ErrorCode::invalid_argument, "{} is {}, but the transfer has {}", name, member->name,
+                    quote_text(account));
+      }
     }
     return;
   }

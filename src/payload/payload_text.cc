@@ -20,14 +20,22 @@ constexpr std::string_view ebcdic_declaration_start = "\x4C\x6F\xA7\x94";
 
 // Encoding names are in lower case, without hyphens and underscores.
 constexpr std::string_view single_byte_encodings[] = {
-    "usascii",     "ascii",       "latin1",      "iso88591",    "iso88592",    "iso88593",    "iso88594",
-    "iso88595",    "iso88596",    "iso88597",    "iso88598",    "iso88599",    "iso885910",   "iso885913",
-    "iso885914",   "iso885915",   "iso885916",   "windows1250", "windows1251", "windows1252", "windows1253",
-    "windows1254", "windows1255", "windows1256", "windows1257", "windows1258", "cp1252",      "koi8r"};
+    "usascii",     "ascii",       "latin1",      "latin2",      "latin3",      "latin4",      "latin5",
+    "latin6",      "latin7",      "latin8",      "latin9",      "latin10",     "iso88591",    "iso88592",
+    "iso88593",    "iso88594",    "iso88595",    "iso88596",    "iso88597",    "iso88598",    "iso88599",
+    "iso885910",   "iso885911",   "iso885913",   "iso885914",   "iso885915",   "iso885916",   "iso88598i",
+    "windows874",  "windows1250", "windows1251", "windows1252", "windows1253", "windows1254", "windows1255",
+    "windows1256", "windows1257", "windows1258", "cp874",       "cp1250",      "cp1251",      "cp1252",
+    "cp1253",      "cp1254",      "cp1255",      "cp1256",      "cp1257",      "cp1258",      "ibm437",
+    "ibm850",      "ibm852",      "ibm858",      "ibm866",      "cp437",       "cp850",       "cp852",
+    "cp858",       "cp866",       "koi8r",       "koi8u",       "tis620",      "macintosh",   "macroman"};
 // These too spell each ASCII letter only as its byte, apart from zero bytes.
-constexpr std::string_view multibyte_encodings[] = {"utf8",   "utf16",   "utf16le", "utf16be",
-                                                    "utf32",  "big5",    "eucjp",   "euckr",
-                                                    "gb2312", "gb18030", "gbk",     "shiftjis"};
+constexpr std::string_view multibyte_encodings[] = {
+    "utf8",       "utf16",       "utf16le",      "utf16be",      "utf32",      "utf32le",    "utf32be",
+    "ucs2",       "ucs4",        "iso10646ucs2", "iso10646ucs4", "big5",       "big5hkscs",  "eucjp",
+    "euckr",      "euctw",       "gb2312",       "gb18030",      "gbk",        "shiftjis",   "sjis",
+    "windows31j", "ksc56011987", "windows932",   "windows936",   "windows949", "windows950", "cp932",
+    "cp936",      "cp949",       "cp950",        "ms932",        "ms936",      "ms949",      "ms950"};
 
 bool is_listed(std::span<const std::string_view> names, std::string_view name) {
   return std::ranges::find(names, name) != names.end();

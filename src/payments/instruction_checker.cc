@@ -1,6 +1,7 @@
 #include "payments/instruction_checker.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -87,9 +88,12 @@ void InstructionChecker::check_instruction(const PaymentInstruction& instruction
                   "created_at {} is in the future; if the file has local times, set --time-zone",
                   format_timestamp(instruction.transfer.created_at));
     }
-    // Without these options, the fields of an ISO 20022 transfer are those of its payload.
+    // Without these options, the fields of an ISO 20022 transfer are those of its payload. But the file
+    // reader accepts any content in Sgntr, and compares only the exact spelling of an MmbId.
+    const std::string& payload = instruction.transfer.payload;
     if (instruction.identifiers.message_name.empty() || !options_.bic_aliases.empty() ||
-        !options_.ignored_elements.empty())
+        !options_.ignored_elements.empty() || absl::StrContains(payload, "MmbId") ||
+        absl::StrContains(payload, "Sgntr"))
       check_payload(configuration_, instruction.transfer.get_view()).require_no_mismatch();
   });
   if (new_payment_refusal_ && !options_.executed_transfers->has_executed(instruction))

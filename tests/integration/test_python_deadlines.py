@@ -9,7 +9,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from lemark import Status, Transfer, UnavailableError, Verifier, originals, reader, submission_queue
+from lemark import Status, Transfer, UnavailableError, Verifier
+from lemark import originals, reader, submission_queue, transfer_list
+from lemark.answers import Answer
+from lemark.submission import Submission
 from lemark.submit_stream import SubmitStream
 from lemark.v1.ledger_pb2 import SubmitResponse
 from support.governance import apply_change
@@ -36,6 +39,36 @@ def test_calls_end_after_their_own_timeout_in_an_outage(cluster, monkeypatch, ma
     with ThreadPoolExecutor(len(start_delays)) as executor:
         durations = list(executor.map(lambda delay: measure_failure(client, str(delay), delay), start_delays))
     assert CALL_TIMEOUT_SECONDS <= min(durations) and max(durations) < 1.6 * CALL_TIMEOUT_SECONDS, durations
+
+
+def test_timeout_of_a_waiting_group_starts_at_the_latest_answer_of_its_list(monkeypatch):
+    """Each transfer is a group and takes 20 s. The second one waits for the first, with a timeout of 30 s."""
+    clock, is_closed = Mock(return_value=1000.0), threading.Event()
+    for module in (submission_queue, transfer_list):
+        monkeypatch.setattr(module, "time", Mock(monotonic=clock))
+    monkeypatch.setattr(submission_queue, "_MAX_QUEUE_BYTES", 1)
+    monkeypatch.setattr(transfer_list, "MAX_BATCH_TRANSFER_COUNT", 1)
+    queue, deadlines = submission_queue.SubmissionQueue(30, is_closed, UnavailableError), []
+
+    def answer_batch(*_):
+        (submission,) = queue.take_batch()
+        clock.return_value += 20
+        deadlines.append(submission.deadline)
+        submission.set_result(Answer(Status.COMMITTED))
+        return True
+
+    def start_transfers(_, deliver_result, indexes, sequence, now):
+        queue.add_submissions([Submission("r", now, b"record", b"", b"", deliver_result, *indexes, sequence)])
+        if indexes[0] == 1:
+            answer_batch()
+
+    queue._lock = threading.RLock()
+    queue._changed = Mock(wait=answer_batch)
+    try:
+        answers = transfer_list.submit_list(Mock(), create_transfers("slow", 2), start_transfers)
+    finally:
+        is_closed.set()
+    assert deadlines == [1030, 1050] and [answer.status for answer in answers] == [Status.COMMITTED] * 2
 
 
 def test_unlimited_timeout_allows_repeated_lookups(shared_cluster):

@@ -11,6 +11,7 @@ from lemark import (
     InvalidArgumentError,
     NotFoundError,
     PermissionDeniedError,
+    ReusedReferenceError,
     Status,
     Transfer,
     UnavailableError,
@@ -162,6 +163,37 @@ def test_transfer_that_settled_before_a_suspension_gets_its_receipt(cluster, mon
         client.submit_transfers([paid, replace(paid, amount_minor=9), unpaid])
     replay, *errors = caught.value.results
     assert replay.is_replay and all(isinstance(error, PermissionDeniedError) for error in errors)
+
+
+def test_suspended_member_gets_no_replay_for_an_old_uuid_without_created_at(start_cluster):
+    cluster = start_cluster("--duplicate-window", 3600)
+    client = cluster.connect_client("bank01")
+    transfer = Transfer(str(uuid.uuid4()), "bank01", "bank02", 1, "EUR")
+    original = replace(transfer, created_at=get_current_time() - timedelta(seconds=1800))
+    assert client.submit_transfer(original).is_settled
+    apply_change(cluster, "--suspend-member", "bank01")
+    assert client.submit_transfer(transfer).is_replay
+    apply_change(cluster, "--duplicate-window", 600)
+    client = cluster.connect_client("bank01")
+    with pytest.raises(ReusedReferenceError):
+        client.submit_transfer(transfer)
+    assert client.submit_transfer(replace(transfer, created_at=get_current_time())).is_replay
+
+
+def test_only_a_complete_alias_payload_is_an_alias(shared_cluster):
+    client, header = shared_cluster.connect_client("bank01"), b"lemark-alias/1\n"
+    fields = b"\0\3old\1" + bytes(40)
+
+    def submit_payload(reference, payload):
+        transfer = Transfer(reference, "bank01", "bank02", 0, "EUR", payload=header + payload)
+        return client.submit_transfer(transfer).receipt
+
+    for index, payload in enumerate((b"", b"\0\3old", fields[:-1], b"\2" + fields[1:])):
+        receipt = submit_payload(f"no alias {index}", payload)
+        assert client.get_status(f"no alias {index}").receipt.index == receipt.index
+    submit_payload("alias", fields)
+    with pytest.raises(InvalidArgumentError, match="resend of 'old'"):
+        client.get_status("alias")
 
 
 @pytest.mark.parametrize("text", ["M\udcfcller", b"bank01", 7])

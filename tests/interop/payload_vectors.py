@@ -62,6 +62,16 @@ def add_markup(markup):
     return MESSAGE.replace("</GrpHdr>", f"{markup}</GrpHdr>")
 
 
+def add_member_id(member_id):
+    element = f"<ClrSysMmbId><MmbId>{member_id}</MmbId></ClrSysMmbId>"
+    return MESSAGE.replace("{bank02}</BICFI>", "{bank02}</BICFI>" + element)
+
+
+def declare_encodings(names):
+    """One unknown name among the declarations makes the payload a payment message."""
+    return "".join(declare_encoding(name, "<Invoice/>") for name in names.split())
+
+
 LARGE_MESSAGE = MESSAGE.replace("10.50", "2000000").replace("ä", "a")
 TEMPLATE = '<template xmlns="http://www.w3.org/1999/xhtml">%s</template>'
 MATCHES |= {
@@ -77,10 +87,24 @@ MATCHES |= {
     "windows": encode_text(declare_encoding("windows-1252", add_markup("<a>€</a>")), "cp1252"),
     "utf-16": encode_text("\ufeff" + add_markup("<a>\U0001d11e</a>"), "utf-16-le"),
     "utf-16-unmarked": encode_text(declare_encoding("UTF-16BE"), "utf-16-be"),
+    "cp1250": encode_text(declare_encoding("Cp1250"), "cp1250"),
+    "latin2": encode_text(declare_encoding("latin2"), "latin2"),
+    "member-id-umlaut": add_member_id("Zürich-7"),
+    "member-id-scripts": add_member_id("Банк Kad\u0131köy Straße \uff17\U0001d11e"),
+    "member-id-without-ascii": add_member_id("北京银行上海浦东分行"),
+    "member-id-of-creditor": add_member_id("\xa0bank02"),
 }
 UNCHECKED |= {
     "binary": bytes(range(256)),
     "japanese-invoice": encode_text(declare_encoding("Shift_JIS", "<Invoice>請求</Invoice>"), "shift_jis"),
+    "single-byte-invoices": declare_encodings(
+        "Cp1250 cp1251 cp1258 latin2 Latin-9 latin10 windows-874 cp874 TIS-620 ISO-8859-11 ISO-8859-8-I "
+        "KOI8-U IBM437 IBM850 cp852 cp858 IBM866 macintosh MacRoman"
+    ),
+    "multibyte-invoices": declare_encodings(
+        "Windows-31J SJIS MS932 cp936 windows-949 cp950 KS_C_5601-1987 Big5-HKSCS EUC-TW UTF-32LE UTF-32BE "
+        "UCS-2 UCS-4 ISO-10646-UCS-2 ISO-10646-UCS-4"
+    ),
     "page": "<!DOCTYPE html><p>FICdtTrf</p>",
     "initiation": "<CstmrCdtTrfInitn><CdtTrfTxInf><InstdAmt>7</InstdAmt></CdtTrfTxInf></CstmrCdtTrfInitn>",
 }
@@ -109,6 +133,12 @@ MISMATCHES |= {
     "split-agent": MESSAGE.replace("{bank02}", "{bank03}<!---->X"),
     "split-amount": MESSAGE.replace("10.50", "10.<?p?>50"),
     "agent-with-space": MESSAGE.replace("{bank02}", "\u2003{bank03}"),
+    "member-id-with-space": add_member_id("\u2003 bank\u200b03"),
+    "member-id-kelvin-sign": add_member_id("ban\u212a03"),
+    "member-id-ligature": add_member_id("AAAADE\ufb00"),
+    "member-id-full-width": add_member_id("\uff42ank0\uff13"),
+    "member-id-folded-suffix": add_member_id("bank03\xdf"),
+    "ebcdic-label": declare_encodings("cp500"),
     "amount-with-space": MESSAGE.replace("10.50", "10.50\xa0"),
     "two-currencies": MESSAGE.replace('Ccy="EUR"', 'Ccy="EUR" xmlns:o="o" o:Ccy="GBP"'),
     "repeated-attribute": MESSAGE.replace('Ccy="EUR"', 'Ccy="EUR" Ccy="EUR"'),

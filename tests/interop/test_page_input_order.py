@@ -218,6 +218,21 @@ def test_saved_mail_verifies_or_asks_for_an_attachment(page, add_files, tmp_path
         assert page.get_verdicts() == ["settled"] or "as an attachment" in result
 
 
+@pytest.mark.parametrize("name", ["Receipt.eml", "Payment history.eml"])
+def test_mail_headers_and_images_are_no_history(page, add_files, tmp_path, name):
+    encoded_value, path = "QUJD" * 12, tmp_path / name
+    mail = f"DKIM-Signature: v=1;\n\tbh={encoded_value}\nSubject: Payment\n\n{RECEIPT}\nKind regards\n"
+    attachment = '--part\nContent-Disposition: attachment; filename="{}"\n\n' + encoded_value
+    add_files("genesis.toml")
+    path.write_text(mail, newline="\r\n")
+    assert "unless" not in page.add_files(path) and page.get_verdicts() == ["settled"]
+    path.write_text(mail + attachment.format("logo.png"))
+    assert "unless" not in page.add_files(path) and "settled" in page.get_verdicts()
+    assert "unless" not in add_files("good.receipt") and page.get_verdicts() == ["settled"]
+    path.write_text(mail + attachment.format("history.txt"))
+    assert "unless" in page.add_files(path)
+
+
 def test_page_names_the_checkpoint_that_fails_evidence(add_files):
     add_files("genesis.toml", "cut.txt")
     assert "remove cut.txt from Checkpoint" in add_files("evidence")

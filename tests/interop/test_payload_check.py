@@ -98,6 +98,24 @@ def test_transfer_command_sends_no_mismatch(shared_cluster, payments, tmp_path, 
     assert result.returncode != 0 and "1000000.00 EUR" in result.stderr
 
 
+@pytest.mark.parametrize(
+    "member_id, is_valid", [("Zürich-7", True), ("\u2003bank03", False), (BICS["bank03"] + "-12345", False)]
+)
+def test_submit_pays_a_member_id_only_if_readers_accept_it(cluster, tmp_path, member_id, is_valid):
+    apply_change(cluster, "--bic=bank03=" + BICS["bank03"])
+    sender, client, uetr = MessageSender(cluster, tmp_path), cluster.connect_client("bank01"), generate_uetr()
+    element = f"<ClrSysMmbId><MmbId>{member_id}</MmbId></ClrSysMmbId>"
+    end_tags = "</FinInstnId></CdtrAgt>"
+    transaction = sender.format_transaction(uetr).replace(end_tags, element + end_tags)
+    result, _ = sender.submit_path(sender.write_file(format_message("M", [transaction])))
+    answer = client.get_status(uetr)
+    assert (result.returncode == 0, answer.is_settled) == (is_valid, is_valid), result.stderr
+    if is_valid:
+        assert member_id.encode() in client.get_payload(answer.receipt)
+    else:
+        assert "CdtrAgt is bank03" in result.stderr
+
+
 def test_gateway_sends_no_mismatch(shared_cluster, payments, tmp_path):
     gateway, payload = Gateway(shared_cluster, "bank01", tmp_path / "token"), payments["plain"][1].decode()
     fields = {"reference": "new", "created_at": "2026-01-31T09:30:00Z", "debtor_account": "bank01"}

@@ -12,7 +12,7 @@ from .encoding import DIGEST_SIZE
 from .errors import LemarkError, LostEntriesError, PermissionDeniedError, UnavailableError, VerificationError
 from .identity import UNCHECKED_CONDITION
 from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind
-from .originals import OriginalResolver, create_other_content_error, has_same_content
+from .originals import OriginalResolver, create_other_content_error, find_reuse_error, has_same_content
 from .queue_options import PaymentState
 from .reader import MAX_QUERY_COUNT, read_references
 from .receipt import Receipt
@@ -157,7 +157,8 @@ class BatchAnswers:
                     submission.set_result(answer)
                 elif answer.receipt and _repeats_entry(submission, answer.receipt):
                     is_replay = batch.attempts.resolve_replay(answer.receipt)
-                    submission.set_result(replace(answer, is_replay=is_replay))
+                    error = find_reuse_error(self._connections, submission, answer.receipt)
+                    submission.set_result(error or replace(answer, is_replay=is_replay))
                 elif answer.pending_id:
                     submission.fail_sequence(UnavailableError(f"its entry is still pending, and {denial}"))
         except PermissionDeniedError:

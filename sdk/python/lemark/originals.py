@@ -46,6 +46,17 @@ def _create_reused_reference_error(original: Receipt, is_permanent: bool) -> Reu
     )
 
 
+def find_reuse_error(
+    connections: Connections, submission: Submission, original: Receipt
+) -> ReusedReferenceError | None:
+    """Without a UUID and created_at, the caller may mean a new payment, such as the next month's rent."""
+    window = timedelta(seconds=connections.verifier.configuration.duplicate_window_seconds)
+    has_uuid, has_created_at = is_uuid(submission.reference), submission.has_created_at
+    if (has_uuid and has_created_at) or submission.created_at - original.transfer.created_at <= window:
+        return None
+    return _create_reused_reference_error(original, has_uuid or has_created_at)
+
+
 def has_same_content(transfer: Transfer, original: Receipt) -> bool:
     fields = original.transfer
     return (
@@ -184,11 +195,9 @@ class OriginalResolver:
     def _apply_original(self, submission: Submission, original: Receipt, status: Answer) -> None:
         """Answers `submission`, or turns it into a duplicate that the ledger rejects with AM05."""
         transfer, fields = decode_transfer(submission.record), original.transfer
-        window = timedelta(seconds=self._connections.verifier.configuration.duplicate_window_seconds)
-        # Without both, the caller may as well mean a new payment, such as the next month's rent.
+        if error := find_reuse_error(self._connections, submission, original):
+            return submission.set_result(error)
         has_uuid, has_created_at = is_uuid(submission.reference), submission.has_created_at
-        if not (has_uuid and has_created_at) and submission.created_at - fields.created_at > window:
-            return submission.set_result(_create_reused_reference_error(original, has_uuid or has_created_at))
         created_at = submission.created_at if has_created_at else fields.created_at
         is_equal = has_same_content(transfer, original)
         is_replay = is_equal and (has_uuid or created_at == fields.created_at)

@@ -20,6 +20,14 @@ _CONFIGURATION_COUNT_RULES_VERSION = 3
 # From the ledger outward.
 _DEBTOR_AGENTS = "InstgAgt PrvsInstgAgt3 PrvsInstgAgt2 PrvsInstgAgt1 PrvsInstgAgt DbtrAgt Dbtr".split()
 _CREDITOR_AGENTS = "InstdAgt IntrmyAgt1 IntrmyAgt2 IntrmyAgt3 CdtrAgt Cdtr".split()
+# Case and width folding. Single-byte text is decoded as Latin-1, so the first row also has the bytes of
+# U+0130 and U+0131 in ISO 8859-3 and ISO 8859-9.
+_ASCII_FOLDINGS = {
+    **dict.fromkeys((0x130, 0x131, 0xA9, 0xB9, 0xDD, 0xFD), "I"),
+    **{0xDF: "SS", 0x1E9E: "SS", 0x17F: "S", 0x212A: "K"},
+    **dict(enumerate(("FF", "FI", "FL", "FFI", "FFL", "ST", "ST"), 0xFB00)),
+    **{code: chr(code - 0xFF01 + ord("!")) for code in range(0xFF01, 0xFF5F)},
+}
 
 
 def _normalize_value(name: str, text: str) -> str:
@@ -55,18 +63,26 @@ class _Message:
         return None if index is None else self.find_element(self._elements[index], "GrpHdr")
 
 
-def _read_value(element: MessageElement) -> str:
+def _read_text(element: MessageElement) -> str:
     """Of a value in several parts, parsers return the first, the last or all."""
     if element.end_index != element.index + 1 or len(element.text_parts) > 1:
         raise ValueError(f"{element.name} has markup in its value")
-    return _normalize_value(element.name, "".join(element.text_parts))
+    return "".join(element.text_parts)
+
+
+def _list_ascii_forms(identifier: MessageElement) -> list[str]:
+    """MmbId is free text. It is compared without its non-ASCII characters, and also after folding them."""
+    forms = [_read_text(identifier)]
+    if identifier.name == "MmbId":
+        forms = [re.sub("[^\0-~]", "", text) for text in (forms[0], forms[0].translate(_ASCII_FOLDINGS))]
+    return [_normalize_value(identifier.name, text) for text in forms]
 
 
 def _compare_amount(configuration: Configuration, transfer: ExecutedTransfer, message: _Message) -> None:
     element = message.find_element(message.transaction, "IntrBkSttlmAmt")
     if element is None:
         raise ValueError("it has no transaction with an IntrBkSttlmAmt")
-    amount = _read_value(element)
+    amount = _normalize_value(element.name, _read_text(element))
     if any(name.endswith(":Ccy") for name in element.attributes):
         raise ValueError("Ccy has a namespace prefix")
     code = _normalize_value("Ccy", element.attributes.get("Ccy", ""))
@@ -101,7 +117,8 @@ def _compare_agent(members: _Members, account: str, agent_names: list[str], mess
         institution = message.find_element(agent, "FinInstnId")
         for identifier_name in ("BICFI", "BIC", "MmbId"):
             if element := message.find_element(institution, identifier_name, is_recursive=True):
-                _compare_identifier(members, account.partition("/")[0], name, _read_value(element))
+                for identifier in _list_ascii_forms(element):
+                    _compare_identifier(members, account.partition("/")[0], name, identifier)
         return
 
 

@@ -8,9 +8,15 @@ _IGNORED_BYTES = bytes(byte for byte in range(256) if not 0x20 <= byte < 0x7F an
 # An entity could hide the message's name.
 _MESSAGE_PATTERN = re.compile(r"[<:](FIToFICstmrCdtTrf|FICdtTrf|FinInstnCdtTrf)|<!ENTITY")
 # Encoding names are in lower case, without hyphens and underscores.
-_SINGLE_BYTE_ENCODING = re.compile(r"(us)?ascii|latin1|iso8859([1-9]|1[03-6])|windows125[0-8]|cp1252|koi8r")
+_SINGLE_BYTE_ENCODING = re.compile(
+    "(us)?ascii|latin([1-9]|10)|iso8859([1-9]|1[013-6]|8i)|(windows|cp)(874|125[0-8])"
+    "|(ibm|cp)(437|85[028]|866)|koi8[ru]|tis620|macintosh|macroman"
+)
 # These too spell each ASCII letter only as its byte, apart from zero bytes.
-_MULTIBYTE_ENCODING = re.compile(r"utf(8|16|16le|16be|32)|big5|eucjp|euckr|gb2312|gb18030|gbk|shiftjis")
+_MULTIBYTE_ENCODING = re.compile(
+    "utf8|utf(16|32)(le|be)?|(iso10646)?ucs[24]|big5(hkscs)?|euc(jp|kr|tw)|gb2312|gb18030|gbk"
+    "|shiftjis|sjis|windows31j|ksc56011987|(windows|cp|ms)(932|936|949|950)"
+)
 _SPACE = r"[ \t\r\n]"
 _VALUE = rf"""{_SPACE}*={_SPACE}*("[A-Za-z0-9._-]*"|'[A-Za-z0-9._-]*')"""
 _DECLARATION = re.compile(

@@ -21,6 +21,7 @@ from .v1.ledger_pb2 import GetStatusRequest
 from .verifier import Verifier
 
 _ALIAS_HEADER = b"lemark-alias/1\n"
+_ALIAS_KEY_BYTES = 5 * 8
 _MARKER_PREFIX = "lemark-message/"
 _UTC_OFFSETS = [timedelta(minutes=minutes) for minutes in range(-12 * 60, 14 * 60 + 1, 15)]
 
@@ -91,10 +92,22 @@ def _read_entry(connections: Connections, index: int, deadline: float) -> Signed
     return read_signed_transfer(connections, index, deadline, needs_condition=True)
 
 
+def _read_alias_reference(entry: SignedTransfer) -> str | None:
+    """Returns the original's reference, or None unless the payload is an AliasEntry of src/payments."""
+    if entry.receipt.transfer.amount_minor != 0 or not entry.payload.startswith(_ALIAS_HEADER):
+        return None
+    reader = ByteReader(entry.payload[len(_ALIAS_HEADER) :])
+    try:
+        _, reference, _ = reader.read_boolean(), reader.read_string(), reader.read_boolean()
+        reader.read_raw(_ALIAS_KEY_BYTES)
+    except InvalidArgumentError:
+        return None
+    return reference
+
+
 def _require_no_alias(entry: SignedTransfer) -> None:
     """The entry's own outcome is not that of its resend, and its keys are hashes that Python lacks."""
-    if entry.receipt.transfer.amount_minor == 0 and entry.payload.startswith(_ALIAS_HEADER):
-        reference = ByteReader(entry.payload[len(_ALIAS_HEADER) + 1 :]).read_string()
+    if (reference := _read_alias_reference(entry)) is not None:
         raise InvalidArgumentError(
             f"release 1.2.0 has answered reference {entry.receipt.transfer.reference!r} as a resend of "
             f"{reference!r}, which may have settled; `lemark status` and the gateway resolve it"

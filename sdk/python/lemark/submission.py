@@ -24,6 +24,7 @@ class TransferSequence:
 
     def __init__(self) -> None:
         self.failure: Exception | None = None
+        self.progress_time = 0.0  # Of the latest answer to a transfer of a list.
         self.result_lock = threading.Lock()  # The timer and a worker can end a submission at once.
 
 

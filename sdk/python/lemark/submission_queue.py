@@ -37,12 +37,20 @@ class SubmissionQueue:
         return len(self._submissions) >= MAX_BATCH_TRANSFER_COUNT
 
     def add_submissions(self, submissions: list[Submission]) -> None:
-        """Waits while the queue is full, which counts toward the timeout."""
-        deadline = time.monotonic() + self._timeout
+        """Waits while the queue is full. That counts toward the timeout, from the list's latest answer."""
+        if not submissions:
+            return
+        start_time, sequence = time.monotonic(), submissions[0].sequence
+
+        def get_deadline() -> float:
+            return max(start_time, sequence.progress_time) + self._timeout
+
         with self._lock:
             while self._byte_count >= _MAX_QUEUE_BYTES:
-                if not self._changed.wait(deadline - time.monotonic()):
+                if (remaining_seconds := get_deadline() - time.monotonic()) <= 0:
                     raise self._create_timeout_error()
+                self._changed.wait(remaining_seconds)
+            deadline = get_deadline()
             if self._is_closed.is_set():
                 raise UnavailableError("the client is closed")
             if not self._submissions:

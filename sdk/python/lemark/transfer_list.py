@@ -1,5 +1,6 @@
 """Submits a list of transfers, and keeps the result of each if another one fails."""
 
+import time
 from collections.abc import Callable
 from datetime import datetime, timezone
 from queue import SimpleQueue
@@ -24,7 +25,9 @@ def _send_transfers(transfers: list[Transfer], start_transfers: StartFunction) -
     sequence, now = TransferSequence(), datetime.now(timezone.utc)
 
     def deliver_result(index: int, result: Answer | Exception) -> None:
-        if isinstance(result, Exception) and not isinstance(result, (InvalidArgumentError, LostEntriesError)):
+        if isinstance(result, Answer):
+            sequence.progress_time = time.monotonic()
+        elif not isinstance(result, (InvalidArgumentError, LostEntriesError)):
             failures.append(result)
         results[index] = result
         completions.put(None)

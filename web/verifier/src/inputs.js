@@ -2,7 +2,7 @@
 
 import { decodeText, encodeText, normalizeTextFile } from "./encoding.js";
 import { parseGenesis } from "./genesis.js";
-import { hasEmbeddedFile, proofHeaders, splitPastedText } from "./pasted_text.js";
+import { hasEmbeddedFile, proofHeaders, removeMailHeaders, splitPastedText } from "./pasted_text.js";
 import { getHeaderLine } from "./proof_file.js";
 import { historyHeader, recoveryHeader } from "./verifier.js";
 
@@ -20,7 +20,10 @@ const hasHistoryLine = (text) =>
 
 // An input of no known format counts as a receipt, so that a damaged receipt gets a verdict too. Unless its name
 // tells, it `mayBeHistory`, which could revoke other inputs.
-function classifyUnknownInput(name) {
+function classifyUnknownInput(name, text = "") {
+  // A mail's name is its subject. Only the name of an attachment, which is not decoded, describes a part.
+  if (/\.eml, part \d+$/i.test(name))
+    return { slot: "receipt", mayBeHistory: /name[*\d]*=.*history/i.test(text) };
   if (isReceiptName(name)) return { slot: "receipt" };
   return isHistoryName(name) ? { slot: "history" } : { slot: "receipt", mayBeHistory: true };
 }
@@ -38,7 +41,7 @@ async function classifyInput(name, text, bytes) {
     );
   }
   if (!name.toLowerCase().endsWith(".toml") && !text.includes("[[replicas]]")) {
-    return classifyUnknownInput(name);
+    return classifyUnknownInput(name, text);
   }
   try {
     await parseGenesis(bytes);
@@ -72,7 +75,8 @@ const splitIntoFiles = (name, text) =>
 export async function readInputs(file) {
   const input = await readInput(file);
   const isMail = /\.eml$/i.test(file.name) && hasEmbeddedFile(input.text ?? "");
-  return isMail ? Promise.all(splitIntoFiles(file.name, input.text).map(readInput)) : [input];
+  if (!isMail) return [input];
+  return Promise.all(splitIntoFiles(file.name, removeMailHeaders(input.text)).map(readInput));
 }
 
 // Returns the files of a drop or a paste, or else its text as files.

@@ -50,6 +50,16 @@ export function hasEmbeddedFile(text) {
   );
 }
 
+// Removes the header section of RFC 5322, whose signatures and identifiers look like encoded values.
+export function removeMailHeaders(text) {
+  const lines = text.split("\n");
+  const endIndex = lines.findIndex((line) => stripWhiteSpace(line) === "");
+  const headerLines = lines.slice(0, Math.max(endIndex, 0));
+  const isHeaderLine = (line) =>
+    /^([\w-]+:|[ \t])/.test(line) && ![...fileHeaders, recoveryHeader].includes(removeQuoting(line));
+  return headerLines.every(isHeaderLine) ? lines.slice(headerLines.length).join("\n") : text;
+}
+
 // True if `text` has a file, and what a mail program does to one: other text, trailing spaces or wrapped lines.
 export function isAlteredByMail(text) {
   const lines = stripWhiteSpace(text).split(/\r*\n/);

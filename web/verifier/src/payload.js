@@ -11,6 +11,13 @@ const debtorAgents = "InstgAgt PrvsInstgAgt3 PrvsInstgAgt2 PrvsInstgAgt1 PrvsIns
   " ",
 );
 const creditorAgents = "InstdAgt IntrmyAgt1 IntrmyAgt2 IntrmyAgt3 CdtrAgt Cdtr".split(" ");
+// Case and width folding. Single-byte text is decoded as Latin-1, so the first row also has the bytes of
+// U+0130 and U+0131 in ISO 8859-3 and ISO 8859-9.
+const asciiFoldings = [
+  [/[\u0130\u0131\xa9\xb9\xdd\xfd]/g, "I"],
+  [/[\xdf\u1e9e]/g, "SS"],
+  [/[\u017f\u212a\ufb00-\ufb06\uff01-\uff5e]/g, (character) => character.normalize("NFKC")],
+];
 
 function findOnlyElement(elements, name) {
   const found = elements.filter((element) => element.name === name);
@@ -44,15 +51,23 @@ function normalizeValue(name, text) {
 }
 
 // Of a value in several parts, parsers return the first, the last or all.
-function readValue({ name, index, endIndex, textParts }) {
+function readText({ name, index, endIndex, textParts }) {
   if (endIndex !== index + 1 || textParts.length > 1) throw new Error(`${name} has markup in its value`);
-  return normalizeValue(name, textParts.join(""));
+  return textParts.join("");
+}
+
+// MmbId is free text. It is compared without its non-ASCII characters, and also after folding them.
+function listAsciiForms(identifier) {
+  const text = readText(identifier);
+  if (identifier.name !== "MmbId") return [normalizeValue(identifier.name, text)];
+  const foldedText = asciiFoldings.reduce((result, folding) => result.replace(...folding), text);
+  return [text, foldedText].map((form) => normalizeValue(identifier.name, form.replace(/[^\0-~]/g, "")));
 }
 
 function compareAmount(configuration, fields, message) {
   const element = message.findElement(message.transaction, "IntrBkSttlmAmt");
   if (!element) throw new Error("it has no transaction with an IntrBkSttlmAmt");
-  const amount = readValue(element);
+  const amount = normalizeValue(element.name, readText(element));
   if ([...element.attributes.keys()].some((name) => name.endsWith(":Ccy")))
     throw new Error("Ccy has a namespace prefix");
   const code = normalizeValue("Ccy", element.attributes.get("Ccy") ?? "");
@@ -87,7 +102,8 @@ function compareAgent(members, account, agentNames, message) {
     const institution = message.findElement(agent, "FinInstnId");
     for (const identifierName of ["BICFI", "BIC", "MmbId"]) {
       const element = message.findElement(institution, identifierName, true);
-      if (element) compareIdentifier(members, account.split("/")[0], name, readValue(element));
+      for (const identifier of element ? listAsciiForms(element) : [])
+        compareIdentifier(members, account.split("/")[0], name, identifier);
     }
     return;
   }

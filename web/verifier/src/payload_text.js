@@ -5,9 +5,15 @@ const ebcdicDeclarationStart = "\x4c\x6f\xa7\x94";
 // An entity could hide the message's name.
 const messagePattern = /[<:](FIToFICstmrCdtTrf|FICdtTrf|FinInstnCdtTrf)|<!ENTITY/;
 // Encoding names are in lower case, without hyphens and underscores.
-const singleByteEncoding = /^((us)?ascii|latin1|iso8859([1-9]|1[03-6])|windows125[0-8]|cp1252|koi8r)$/;
+const singleByteEncoding = new RegExp(
+  "^((us)?ascii|latin([1-9]|10)|iso8859([1-9]|1[013-6]|8i)|(windows|cp)(874|125[0-8])" +
+    "|(ibm|cp)(437|85[028]|866)|koi8[ru]|tis620|macintosh|macroman)$",
+);
 // These too spell each ASCII letter only as its byte, apart from zero bytes.
-const multibyteEncoding = /^(utf(8|16|16le|16be|32)|big5|eucjp|euckr|gb2312|gb18030|gbk|shiftjis)$/;
+const multibyteEncoding = new RegExp(
+  "^(utf8|utf(16|32)(le|be)?|(iso10646)?ucs[24]|big5(hkscs)?|euc(jp|kr|tw)|gb2312|gb18030|gbk" +
+    "|shiftjis|sjis|windows31j|ksc56011987|(windows|cp|ms)(932|936|949|950))$",
+);
 const space = "[ \t\r\n]";
 const value = `${space}*=${space}*("[\\w.-]*"|'[\\w.-]*')`;
 const declarationPattern = new RegExp(
