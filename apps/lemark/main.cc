@@ -1,11 +1,13 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <sysexits.h>
 
 #include <CLI/CLI.hpp>
 #include <exception>
 
 #include "common/file.h"
 #include "common/standard_output.h"
+#include "crypto/refused_pins.h"
 #include "tools/audit/commands.h"
 #include "tools/bench/commands.h"
 #include "tools/cluster/commands.h"
@@ -103,6 +105,7 @@ int main(int argument_count, char** arguments) {
     return lemark::finish_standard_output("lemark", run_command(argument_count, arguments));
   } catch (const std::exception& error) {
     fmt::print(stderr, "lemark: error: {}\n", error.what());
-    return 1;
+    // The systemd units do not restart after EX_NOPERM, since each start would send the refused PIN again.
+    return lemark::has_refused_pin() ? EX_NOPERM : 1;
   }
 }

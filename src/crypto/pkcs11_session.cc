@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "crypto/refused_pins.h"
 
 namespace lemark {
 namespace {
@@ -20,6 +21,19 @@ std::string get_p11_kit_message() {
 bool has_module_name(CK_FUNCTION_LIST* module, std::string_view expected_name) {
   const std::unique_ptr<char, decltype(&free)> name(p11_kit_module_get_name(module), free);
   return name && name.get() == expected_name;
+}
+
+std::string get_module_filename(const Pkcs11Module& module) {
+  const std::unique_ptr<char, decltype(&free)> filename(p11_kit_module_get_filename(module.get()), free);
+  return filename ? filename.get() : "";
+}
+
+std::string format_token_id(const CK_TOKEN_INFO& info) {
+  std::string id(std::begin(info.label), std::end(info.label));
+  id.append(std::begin(info.manufacturerID), std::end(info.manufacturerID));
+  id.append(std::begin(info.model), std::end(info.model));
+  id.append(std::begin(info.serialNumber), std::end(info.serialNumber));
+  return id;
 }
 
 std::vector<CK_SLOT_ID> list_occupied_slots(CK_FUNCTION_LIST& module) {
@@ -77,6 +91,10 @@ std::vector<Pkcs11Module> load_pkcs11_modules(const Pkcs11Uri& uri) {
   return modules;
 }
 
+bool has_common_module(const std::vector<Pkcs11Module>& left, const std::vector<Pkcs11Module>& right) {
+  return std::ranges::find_first_of(left, right, {}, get_module_filename, get_module_filename) != left.end();
+}
+
 Pkcs11Session::Pkcs11Session(const std::vector<Pkcs11Module>& modules, const Pkcs11Uri& uri, Access access)
     : uri_(uri) {
   select_token(modules);
@@ -121,14 +139,22 @@ std::string Pkcs11Session::get_token_label() const {
 }
 
 void Pkcs11Session::log_in(std::string pin) {
-  const CK_RV status = module_->C_Login(
-      session_, CKU_USER, pin.empty() ? nullptr : reinterpret_cast<CK_UTF8CHAR*>(pin.data()), pin.size());
-  if (status == CKR_PIN_INCORRECT || status == CKR_PIN_INVALID || status == CKR_PIN_LEN_RANGE ||
-      status == CKR_PIN_EXPIRED || status == CKR_PIN_LOCKED) {
-    throw_error(ErrorCode::permission_denied, "the token '{}' refused the PIN: {}", get_token_label(),
-                p11_kit_strerror(status));
-  }
-  if (status != CKR_USER_ALREADY_LOGGED_IN) check_status(status, "C_Login");
+  pin_ = std::move(pin);
+  send_pin(CKU_USER);
+}
+
+void Pkcs11Session::send_pin(CK_USER_TYPE user_type) {
+  attempt_login(format_token_id(token_info_), pin_, [&] {
+    const CK_RV status =
+        module_->C_Login(session_, user_type,
+                         pin_.empty() ? nullptr : reinterpret_cast<CK_UTF8CHAR*>(pin_.data()), pin_.size());
+    if (status == CKR_PIN_INCORRECT || status == CKR_PIN_INVALID || status == CKR_PIN_LEN_RANGE ||
+        status == CKR_PIN_EXPIRED || status == CKR_PIN_LOCKED) {
+      throw_error(ErrorCode::permission_denied, "the token '{}' refused the PIN: {}", get_token_label(),
+                  p11_kit_strerror(status));
+    }
+    if (status != CKR_USER_ALREADY_LOGGED_IN) check_status(status, "C_Login");
+  });
 }
 
 void Pkcs11Session::generate_key() {
@@ -168,11 +194,16 @@ void Pkcs11Session::generate_key() {
 PublicKey Pkcs11Session::select_key() {
   private_key_ = get_only_object(
       find_objects(CKO_PRIVATE_KEY, uri_.find_attribute(CKA_LABEL), uri_.find_attribute(CKA_ID)), "private");
+  CK_ATTRIBUTE attribute = make_attribute(CKA_ALWAYS_AUTHENTICATE, requires_login_per_signature_);
+  // Some tokens do not implement this attribute.
+  if (module_->C_GetAttributeValue(session_, private_key_, &attribute, 1) != CKR_OK)
+    requires_login_per_signature_ = CK_FALSE;
   const std::string id = read_attribute(private_key_, CKA_ID);
   const auto public_keys = id.empty()
                                ? find_objects(CKO_PUBLIC_KEY, read_attribute(private_key_, CKA_LABEL), {})
                                : find_objects(CKO_PUBLIC_KEY, {}, id);
-  std::string point = read_attribute(get_only_object(public_keys, "public"), CKA_EC_POINT);
+  public_key_ = get_only_object(public_keys, "public");
+  std::string point = read_attribute(public_key_, CKA_EC_POINT);
   PublicKey public_key{};
   // Some tokens wrap the point in a DER OCTET STRING.
   if (point.size() == public_key.size() + 2 && point.starts_with("\x04\x20")) point.erase(0, 2);
@@ -185,12 +216,18 @@ PublicKey Pkcs11Session::select_key() {
 Signature Pkcs11Session::sign_message(ByteView message) {
   CK_MECHANISM mechanism{CKM_EDDSA, nullptr, 0};
   check_status(module_->C_SignInit(session_, &mechanism, private_key_), "C_SignInit");
+  if (requires_login_per_signature_ != CK_FALSE) send_pin(CKU_CONTEXT_SPECIFIC);
   Signature signature{};
   CK_ULONG size = signature.size();
   check_status(module_->C_Sign(session_, const_cast<CK_BYTE*>(message.data()), message.size(),
                                signature.data(), &size),
                "C_Sign");
   return signature;
+}
+
+void Pkcs11Session::destroy_key() {
+  for (const CK_OBJECT_HANDLE object : {private_key_, public_key_})
+    check_status(module_->C_DestroyObject(session_, object), "C_DestroyObject");
 }
 
 // Returns at most two.

@@ -20,8 +20,13 @@ const PublicKey& get_validator_key(const Configuration& configuration) {
 
 ValidatorStatus fetch_validator_status(const std::string& address, const Configuration& configuration,
                                        const SigningKey& own_key, Duration catch_up_timeout) {
-  const http2::ClientOptions options{address, get_validator_key(configuration),
-                                     http2::create_client_context(own_key)};
+  return fetch_validator_status(address, configuration, http2::create_client_context(own_key),
+                                catch_up_timeout);
+}
+
+ValidatorStatus fetch_validator_status(const std::string& address, const Configuration& configuration,
+                                       const http2::TlsContext& tls_context, Duration catch_up_timeout) {
+  const http2::ClientOptions options{address, get_validator_key(configuration), tls_context};
   const http2::CallHeaders headers{"/lemark.v1.Validator/GetValidatorStatus",
                                    http2::Clock::now() + catch_up_timeout + answer_timeout};
   v1::GetValidatorStatusRequest request;

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "http2/tls_context.h"
 #include "receipt/configuration.h"
 
 namespace lemark {
@@ -21,6 +22,9 @@ const PublicKey& get_validator_key(const Configuration& configuration);
 // recorded before the call. Throws Error(unavailable) if it does not answer.
 ValidatorStatus fetch_validator_status(const std::string& address, const Configuration& configuration,
                                        const SigningKey& own_key, Duration catch_up_timeout = {});
+// For repeated calls: with an external key, each new `tls_context` needs a signature.
+ValidatorStatus fetch_validator_status(const std::string& address, const Configuration& configuration,
+                                       const http2::TlsContext& tls_context, Duration catch_up_timeout = {});
 
 // An upper bound of the `fraction` quantile of the lag of the events that were checked between two statuses.
 double compute_lag_quantile_ms(const ValidatorStatus& earlier, const ValidatorStatus& later, double fraction);

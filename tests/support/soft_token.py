@@ -2,6 +2,7 @@
 
 import subprocess
 
+from support.governance import apply_change
 from support.programs import run_lemark
 
 MODULE_PATH = "/usr/lib/softhsm/libsofthsm2.so"
@@ -34,6 +35,20 @@ class SoftToken:
         public_path = self.directory / f"{name}.public.toml"
         run_lemark("keygen", role, "--name", name, "--key", self.format_uri(name), "--output", public_path)
         return public_path
+
+    def write_config(self, cluster, name):
+        """Returns the path of a config file for the key with the label `name`."""
+        path = self.directory / f"{name}.config.toml"
+        path.write_text(
+            f'genesis = "{cluster.genesis_path}"\nname = "{name}"\nkey = "{self.format_uri(name)}"\n'
+            'state_directory = "state"\n'
+        )
+        return path
+
+    def rotate_key(self, cluster, role, name):
+        """Moves the party `name` to a new key on this token. Returns the path of its config file."""
+        apply_change(cluster, "--rotate-key", self.generate_key(role, name))
+        return self.write_config(cluster, name)
 
     def remove_token(self):
         (self.directory / "tokens").rename(self.directory / "removed")

@@ -50,6 +50,7 @@ _RESULT_TYPES: dict[str, Any] = {
     "p11_kit_module_load": c_void_p,
     "p11_kit_modules_load": POINTER(c_void_p),
     "p11_kit_module_for_name": c_void_p,
+    "p11_kit_module_get_filename": c_void_p,
     "p11_kit_module_initialize": c_ulong,
     "p11_kit_uri_new": c_void_p,
     "p11_kit_uri_message": c_char_p,
@@ -76,6 +77,13 @@ def load_library() -> ctypes.CDLL:
 
 def describe_status(status: int) -> str:
     return str(load_library().p11_kit_strerror(c_ulong(status)).decode(errors="replace"))
+
+
+def get_module_filename(module: c_void_p) -> bytes:
+    address = c_void_p(load_library().p11_kit_module_get_filename(module))
+    filename = ctypes.string_at(address) if address else b""
+    ctypes.CDLL(None).free(address)
+    return filename
 
 
 def call_module(module: c_void_p, function_name: str, *arguments: Any) -> int:

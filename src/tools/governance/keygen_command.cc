@@ -14,6 +14,10 @@
 namespace lemark {
 namespace {
 
+constexpr size_t short_message_bytes = 1024;
+// Members and governors sign proposals, which contain the whole configuration. This covers about 500 members.
+constexpr size_t proposal_message_bytes = size_t{64} << 10;
+
 struct KeygenOptions {
   std::string name;
   std::filesystem::path private_path;  // A key file, a PKCS#11 URI, or a replica's signer directory.
@@ -72,14 +76,25 @@ Configuration create_party_records(const KeygenOptions& options,
   return records;
 }
 
-SigningKey generate_key_on_token(const KeygenOptions& options) {
+// Tokens limit the input of CKM_EDDSA, and a key that cannot sign must be refused before a rotation.
+void check_test_signature(const SigningKey& key, size_t message_bytes) {
+  Bytes message = to_bytes(to_byte_view("lemark/key-test/v1"));
+  message.resize(message_bytes);
+  const std::string failure = describe_failure([&] { key.sign_message(message); });
+  if (!failure.empty())
+    throw_error(ErrorCode::unavailable, "this role needs signatures of messages of {} bytes, but {}",
+                message_bytes, failure);
+}
+
+SigningKey generate_key_on_token(const KeygenOptions& options, size_t message_bytes) {
   const Pkcs11Uri uri(options.private_path);
   if (options.encrypts_key)
     throw_error(ErrorCode::invalid_argument, "--encrypt requires a key file, not a URI");
   // The public file can only follow the key, so a path that cannot be written must fail now.
   write_public_file(options, {});
   std::filesystem::remove(options.output_path);
-  return generate_token_key(uri, options.passphrase_path);
+  return generate_token_key(uri, options.passphrase_path,
+                            [&](const SigningKey& key) { check_test_signature(key, message_bytes); });
 }
 
 void generate_party_key(const KeygenOptions& options, std::vector<PartyRecord> Configuration::*parties) {
@@ -89,9 +104,12 @@ void generate_party_key(const KeygenOptions& options, std::vector<PartyRecord> C
   if (is_on_token && parties == &Configuration::validators)
     throw_error(ErrorCode::invalid_argument, "the key of a validator must be a file, not a URI");
   if (options.uses_existing_key || is_on_token) {
+    const bool signs_proposals = parties == nullptr || parties == &Configuration::governors;
+    const size_t message_bytes = signs_proposals ? proposal_message_bytes : short_message_bytes;
     const SigningKey key = options.uses_existing_key
                                ? load_signing_key(options.private_path, options.passphrase_path)
-                               : generate_key_on_token(options);
+                               : generate_key_on_token(options, message_bytes);
+    if (options.uses_existing_key) check_test_signature(key, message_bytes);
     write_public_file(options, create_party_records(options, parties, key));
     return print_next_step(options);
   }

@@ -1,6 +1,7 @@
 #include <future>
 #include <mutex>
 
+#include "client/signing_thread.h"
 #include "http/page_server.h"
 #include "server/process.h"
 #include "tools/common/validator_address.h"
@@ -26,7 +27,7 @@ class StatusDocument {
  public:
   explicit StatusDocument(const StatusPageOptions& options)
       : client_(options.connection),
-        key_(load_identity(options.connection, "operator").key),
+        signing_thread_(load_identity(options.connection, "operator").key),
         validator_address_(find_validator_address(options.connection, options.validator_address)) {}
 
   void refresh_document() {
@@ -61,7 +62,8 @@ class StatusDocument {
     if (validator_address_.empty()) return {{"verdict", "not configured"}};
     if (!validator_call_.valid()) {
       validator_call_ = std::async(std::launch::async, [this, configuration] {
-        return fetch_validator_status(validator_address_, configuration, key_).report;
+        return fetch_validator_status(validator_address_, configuration, signing_thread_.get_tls_context())
+            .report;
       });
     }
     const auto wait =
@@ -75,7 +77,7 @@ class StatusDocument {
   }
 
   const OperatorClient client_;
-  const SigningKey key_;
+  SigningThread signing_thread_;  // Keeps a session certificate, so that polls need no token.
   const std::string validator_address_;
   StatusSampler sampler_;
   mutable std::mutex mutex_;
