@@ -55,8 +55,13 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     beast::error_code error;
     const auto peer = plain_stream.socket().remote_endpoint(error);
     if (error) return;
+    // A socket of IPv6 reports an IPv4 peer as a mapped address, for which is_loopback is false.
+    namespace ip = boost::asio::ip;
+    const bool is_mapped = peer.address().is_v6() && peer.address().to_v6().is_v4_mapped();
+    const ip::address address =
+        is_mapped ? ip::make_address_v4(ip::v4_mapped, peer.address().to_v6()) : peer.address();
     id_ = context_.connections.add_connection(
-        peer.address(), [session = this->weak_from_this(), executor = stream_.get_executor()] {
+        address, [session = this->weak_from_this(), executor = stream_.get_executor()] {
           boost::asio::post(executor, [session] {
             if (const auto self = session.lock()) beast::get_lowest_layer(self->stream_).close();
           });

@@ -21,7 +21,8 @@ bool is_revoked_journal_path(const std::filesystem::path& path) {
 bool is_report_path(const std::filesystem::path& path) {
   const std::filesystem::path name = path.extension() == ".partial" ? path.stem() : path.filename();
   // A run that was killed can leave an incomplete copy of its journal.
-  return name == "status.csv" || name == "pacs.002.xml" || path.native().ends_with(".journal.partial");
+  return name == "status.csv" || name == "pacs.002.xml" || name.extension() == ".resends" ||
+         path.native().ends_with(".journal.partial");
 }
 
 }  // namespace

@@ -216,6 +216,20 @@ def test_other_addresses_require_tls(shared_cluster, tmp_path):
     assert gateway.process.wait(TIMEOUT_SECONDS) == 0
 
 
+def test_metrics_need_no_token_from_ipv4_loopback_on_an_ipv6_socket(shared_cluster, tmp_path):
+    key_path, certificate_path = tmp_path / "key.pem", tmp_path / "certificate.pem"
+    request = "req -x509 -newkey ed25519 -nodes -subj /CN=gateway -addext subjectAltName=IP:127.0.0.1".split()
+    subprocess.run(["openssl", *request, "-keyout", key_path, "-out", certificate_path], check=True)
+    options = ("--address", "::ffff:127.0.0.1", "--tls-certificate", certificate_path, "--tls-key", key_path)
+    gateway = Gateway(shared_cluster, "bank01", tmp_path / "token", *options)
+    url = f"https://127.0.0.1:{gateway.url.rsplit(':', 1)[1]}/metrics"
+    command = ["curl", "-s", "--noproxy", "*", "--cacert", certificate_path, "-w", "%{http_code}", url]
+    assert subprocess.check_output(command, text=True).endswith("\n200")
+    assert subprocess.check_output([*command, "-H", "Forwarded: for=unknown"], text=True).endswith("401")
+    gateway.process.terminate()
+    assert gateway.process.wait(TIMEOUT_SECONDS) == 0
+
+
 def test_tls_key_of_another_algorithm_is_refused_at_the_start(shared_cluster, tmp_path):
     token_path = tmp_path / "token"
     token_path.write_text("x" * 40)

@@ -11,6 +11,7 @@ import pytest
 
 from lemark import Operation, Transfer, Verifier, verify_statement
 from support.governance import apply_change, run_transfer
+from support.messages import MessageSender, format_message, generate_uetr
 from support.payments import create_transfers, format_pacs008, load_bics
 from support.programs import run_lemark, run_lemark_json
 
@@ -273,6 +274,21 @@ def test_camt053_has_totals_and_the_identifiers_of_each_message(cluster, tmp_pat
     totals = list(camt.find(".//{*}TxsSummry").itertext())
     assert totals == ["41", "60.01", "59.99", "CRDT", "40", "60.00", "1", "0.01"]
     assert {entry.findtext(".//{*}SubFmlyCd") for entry in entries} == {"OTHR"}
+
+
+def test_camt053_has_the_identifiers_of_a_payload_under_any_ledger_reference(cluster, tmp_path):
+    sender, client = MessageSender(cluster, tmp_path), cluster.connect_client("bank01")
+    expected_rows = []
+    for number, reference in enumerate(("own<1>", "long-" * 10, generate_uetr())):
+        uetr, transaction_id = generate_uetr(), f"T{number}"
+        payload = format_message(f"M{number}", [sender.format_transaction(uetr, transaction_id)])
+        client.submit_transfer(Transfer(reference, "bank01", "bank02", 100, "EUR", payload=payload.encode()))
+        expected_rows.append([uetr, transaction_id, reference])
+    export_statement(cluster, tmp_path / "statement", "--camt053", tmp_path / "camt.xml")
+    assert [
+        [entry.findtext(f".//{{*}}{name}") for name in ("UETR", "TxId", "AddtlTxInf")]
+        for entry in ElementTree.parse(tmp_path / "camt.xml").iterfind(".//{*}Ntry")
+    ] == expected_rows
 
 
 def test_camt053_has_only_bics_that_its_schema_permits(cluster, tmp_path):

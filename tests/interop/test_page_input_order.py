@@ -146,6 +146,12 @@ def test_page_counts_each_payment_once(add_files, tmp_path, texts, outcomes):
     assert f"Outcomes: {outcomes}" in add_files("genesis.toml", "a", "b")
 
 
+def test_cancelled_payment_was_withdrawn_and_not_refused(page, add_files):
+    add_files("genesis.toml")
+    result = page.paste_text(format_payment_receipt(6, Outcome.CANCELLED))
+    assert "was withdrawn from the queue by bank01" in result and "refused" not in result
+
+
 @pytest.mark.parametrize("is_pasted", [False, True])
 def test_cut_receipt_is_refused_and_is_no_checkpoint(page, add_files, is_pasted):
     add_files("genesis.toml", "good.receipt")

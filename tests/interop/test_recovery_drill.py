@@ -85,6 +85,8 @@ def test_nothing_of_a_drill_verifies_or_executes_in_production(cluster, page, tm
         run_transfer(drill, "bank01", "bank02", "--reference", "rehearsed", check=True)
         drill_path = export_evidence(drill, "rehearsed", tmp_path / "drill.evidence")
         export_evidence(drill, "before", tmp_path / "before.evidence")
+        statement_options = ("--account", "bank01", "--currency", "EUR", "--output", tmp_path / "statement")
+        drill.run_command("statement", "export", *statement_options)
         proposal_path = propose_change(drill, "--suspend-member", "bank02")
         assert "DRILL" in cluster.run_command("governance", "submit", proposal_path, check=False).stderr
         drill.run_command("governance", "submit", proposal_path)
@@ -118,6 +120,9 @@ def test_nothing_of_a_drill_verifies_or_executes_in_production(cluster, page, tm
     page.driver.refresh()
     result = page.add_files(drill.genesis_path, drill.directory / "history.txt", drill_path)
     assert "Settled, in a DRILL" in result
+    result = page.add_files(tmp_path / "before.evidence")
+    assert "Settled, in production before the DRILL" in result and "no real money" not in result
+    assert "Complete, partly in a DRILL" in page.add_files(tmp_path / "statement")
 
 
 def test_files_of_a_drill_enter_no_audit_or_recovery_of_production(start_cluster, archives, tmp_path):

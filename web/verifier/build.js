@@ -1,4 +1,4 @@
-// Bundles src/ and its one dependency into a single HTML file. Usage: node build.js OUTPUT_PATH
+// Bundles src/ and its dependencies into a single HTML file. Usage: node build.js OUTPUT_PATH
 import { createHash } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 

@@ -35,20 +35,25 @@ void append_identifier(std::string& xml, std::string_view name, std::string_view
   if (count_characters(text) <= max_identifier_length) append_xml_element(xml, name, text);
 }
 
-// `transaction` is that of the entry's payload, or nullptr.
+// `transaction` is that of the entry's payload, or nullptr. The ledger reference stands in for a UETR or TxId
+// that it lacks.
 std::string format_camt_references(const StatementEntry& entry, const XmlNode* transaction) {
+  const auto get_identifier = [transaction](std::string_view path) {
+    return transaction != nullptr ? std::string(transaction->get_text(path)) : "";
+  };
+  std::string uetr = normalize_reference(get_identifier("PmtId/UETR"));
+  std::string transaction_id = get_identifier("PmtId/TxId");
+  if (const std::string reference = normalize_reference(entry.fields.reference); !is_valid_uetr(reference)) {
+    if (transaction_id.empty()) transaction_id = entry.fields.reference;
+  } else if (!is_valid_uetr(uetr)) {
+    uetr = reference;
+  }
   std::string xml = "<Refs>";
   append_xml_element(xml, "AcctSvcrRef", format_transaction_id(entry.id));
-  if (transaction != nullptr) {
-    append_identifier(xml, "InstrId", transaction->get_text("PmtId/InstrId"));
-    append_identifier(xml, "EndToEndId", transaction->get_text("PmtId/EndToEndId"));
-  }
-  if (const std::string uetr = normalize_reference(entry.fields.reference); is_valid_uetr(uetr)) {
-    append_xml_element(xml, "UETR", uetr);
-    if (transaction != nullptr) append_identifier(xml, "TxId", transaction->get_text("PmtId/TxId"));
-  } else {
-    append_identifier(xml, "TxId", entry.fields.reference);
-  }
+  append_identifier(xml, "InstrId", get_identifier("PmtId/InstrId"));
+  append_identifier(xml, "EndToEndId", get_identifier("PmtId/EndToEndId"));
+  if (is_valid_uetr(uetr)) append_xml_element(xml, "UETR", uetr);
+  append_identifier(xml, "TxId", transaction_id);
   return xml + "</Refs>";
 }
 
@@ -236,19 +241,21 @@ std::string StatementReports::format_camt_entry(const StatementEntry& entry, std
   const TransferFields& fields = entry.fields;
   const EntryDetails details = format_camt_details(entry, payload);
   const std::string ledger_time = format_timestamp(entry.ledger_time);
+  std::string ledger_reference;
+  append_xml_element(ledger_reference, "AddtlTxInf", fields.reference);
   return fmt::format(
       "<Ntry><NtryRef>{}</NtryRef><Amt Ccy=\"{}\">{}</Amt><CdtDbtInd>{}</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>"
       "<BookgDt><DtTm>{}</DtTm></BookgDt><ValDt><Dt>{:.10}</Dt></ValDt>"
       "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>{}</Cd><SubFmlyCd>{}</SubFmlyCd></Fmly></Domn></BkTxCd>"
-      "<NtryDtls><TxDtls>{}<RltdPties>{}{}</RltdPties><RltdAgts>{}{}</RltdAgts><RmtInf>{}</RmtInf></TxDtls></"
-      "NtryDtls></Ntry>\n",
+      "<NtryDtls><TxDtls>{}<RltdPties>{}{}</RltdPties><RltdAgts>{}{}</RltdAgts><RmtInf>{}</RmtInf>{}"
+      "</TxDtls></NtryDtls></Ntry>\n",
       entry.sequence, currency_.code, format_signed_amount(static_cast<int64_t>(fields.amount_minor)),
       entry.is_credit ? "CRDT" : "DBIT", ledger_time, ledger_time, entry.is_credit ? "RCDT" : "ICDT",
       details.is_interbank ? "FICT" : "OTHR", details.references,
       format_camt_account("DbtrAcct", fields.debtor_account, ""),
       format_camt_account("CdtrAcct", fields.creditor_account, ""),
       format_camt_agent("DbtrAgt", fields.debtor_account),
-      format_camt_agent("CdtrAgt", fields.creditor_account), details.remittance);
+      format_camt_agent("CdtrAgt", fields.creditor_account), details.remittance, ledger_reference);
 }
 
 }  // namespace lemark

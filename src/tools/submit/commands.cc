@@ -17,6 +17,7 @@
 #include "tools/submit/import_command.h"
 #include "tools/submit/receipt_journal.h"
 #include "tools/submit/reconcile_command.h"
+#include "tools/submit/resend_index.h"
 
 namespace lemark {
 namespace {
@@ -217,8 +218,11 @@ void run_extract(const ExtractOptions& options) {
   ClientContext context(load_configurations(options.connection));
   ReceiptJournal journal(options.journal_path, ReceiptJournal::Access::read_only, context);
   const std::string reference = normalize_reference(options.reference);
+  const std::set<std::string> original_ids = read_original_ids(options.journal_path, reference);
   for (; const Receipt* receipt = journal.peek_receipt(); journal.pop_receipt()) {
-    if (normalize_reference(receipt->get_transfer().fields.reference) != reference) continue;
+    const bool is_original =
+        !original_ids.empty() && original_ids.contains(format_transaction_id(receipt->get_leaf().id));
+    if (!is_original && normalize_reference(receipt->get_transfer().fields.reference) != reference) continue;
     replace_file(options.receipt_path, receipt->format_text());
     fmt::print("Saved the receipt of transaction {} to {}\n", format_transaction_id(receipt->get_leaf().id),
                options.receipt_path.string());

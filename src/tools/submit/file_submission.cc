@@ -19,6 +19,7 @@
 #include "tools/submit/ordered_submitter.h"
 #include "tools/submit/own_entries.h"
 #include "tools/submit/receipt_journal.h"
+#include "tools/submit/resend_index.h"
 #include "tools/submit/withheld_payments.h"
 
 namespace lemark {
@@ -38,8 +39,16 @@ std::string format_receipt_file_name(std::string_view reference, bool is_duplica
   return name + (is_duplicate ? ".duplicate.tlog-proof" : ".tlog-proof");
 }
 
-std::string format_receipt_file_name(const TransferBody& transfer) {
-  return format_receipt_file_name(transfer.fields.reference, transfer.result.outcome == Outcome::duplicate);
+bool has_other_reference(const TransferBody& transfer, std::string_view reference) {
+  return transfer.fields.reference != reference &&
+         normalize_reference(transfer.fields.reference) != normalize_reference(reference);
+}
+
+// `transfer` is the answer to an instruction with `reference`. That of a resend is its original.
+std::string format_receipt_file_name(std::string_view reference, const TransferBody& transfer) {
+  return format_receipt_file_name(
+      has_other_reference(transfer, reference) ? reference : transfer.fields.reference,
+      transfer.result.outcome == Outcome::duplicate);
 }
 
 // Writes the status report and the receipt files, and counts the outcomes.
@@ -51,6 +60,7 @@ class ResultWriter {
         directory_(directory),
         summary_(summary),
         report_file_(summary.report_path),
+        resend_index_(summary.journal_path),
         earlier_file_names_(directory.list_receipt_files()) {
     report_writer_.append_header(text_, get_current_timestamp());
   }
@@ -59,12 +69,16 @@ class ResultWriter {
     report_writer_.append_status(text_, instruction, answer);
     report_file_.write_text(text_);
     text_.clear();
-    count_outcome(instruction.transfer.reference, answer);
-    if (!earlier_file_names_.empty()) move_earlier_receipts(instruction.transfer.reference, answer);
+    const std::string& reference = instruction.transfer.reference;
+    count_outcome(reference, answer);
+    if (!earlier_file_names_.empty()) move_earlier_receipts(reference, answer);
+    if (answer.receipt && has_other_reference(answer.receipt->get_transfer(), reference))
+      resend_index_.add_resend(reference, answer.receipt->get_leaf().id);
     if (const auto& receipt = answer.receipt; receipt && !summary_.receipt_directory.empty()) {
-      BufferedFile file(receipt_paths_.emplace_back(summary_.receipt_directory /
-                                                    format_receipt_file_name(receipt->get_transfer())),
-                        "we");
+      BufferedFile file(
+          receipt_paths_.emplace_back(summary_.receipt_directory /
+                                      format_receipt_file_name(reference, receipt->get_transfer())),
+          "we");
       file.write_bytes(to_byte_view(receipt_formatter_.format_receipt(*receipt)));
       file.flush_buffer();
     }
@@ -78,6 +92,7 @@ class ResultWriter {
   void finish_report() {
     for (const std::filesystem::path& path : receipt_paths_) BufferedFile(path, "ae").sync_data();
     if (!receipt_paths_.empty()) get_posix_file_system().sync_directory(summary_.receipt_directory);
+    resend_index_.publish_index();
     report_writer_.append_footer(text_);
     report_file_.write_text(text_);
     report_file_.publish_file();
@@ -87,7 +102,7 @@ class ResultWriter {
   // An earlier run's receipt under the name of `reference` would pass for this instruction's.
   void move_earlier_receipts(const std::string& reference, const InstructionAnswer& answer) {
     if (answer.receipt && !summary_.receipt_directory.empty())
-      earlier_file_names_.erase(format_receipt_file_name(answer.receipt->get_transfer()));
+      earlier_file_names_.erase(format_receipt_file_name(reference, answer.receipt->get_transfer()));
     for (const bool is_duplicate : {false, true}) {
       for (const std::string& spelling : {reference, normalize_reference(reference)}) {
         const std::string name = format_receipt_file_name(spelling, is_duplicate);
@@ -116,6 +131,7 @@ class ResultWriter {
   const ResultDirectory& directory_;
   SubmissionSummary& summary_;
   AtomicOutputFile report_file_;
+  ResendIndexWriter resend_index_;
   std::set<std::string> earlier_file_names_;  // The receipt files that this run has not written or moved.
   ProgressLine progress_;
   std::string text_;
@@ -149,10 +165,36 @@ void check_ledger_support(Client& client) try { check_iso20022_support(client); 
   throw_error(error.get_code(), "nothing was sent: {}", error.what());
 }
 
+// The transaction ID and the reference of a transfer.
+using TransferName = std::pair<std::string, std::string>;
+
+TransferName get_transfer_name(const Leaf& leaf) {
+  const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+  return {format_transaction_id(leaf.id), std::string(transfer != nullptr ? transfer->fields.reference : "")};
+}
+
+// The file of a resend is not named after the transfer in it, so the content selects the files.
+void remove_receipt_files(const std::filesystem::path& directory, const std::set<TransferName>& transfers) {
+  if (transfers.empty() || !std::filesystem::is_directory(directory)) return;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().extension() != ".tlog-proof") continue;
+    std::ifstream input(entry.path());
+    std::string header;
+    std::string field_name;
+    std::string encoded_leaf;
+    input >> header >> field_name >> encoded_leaf;
+    const auto result =
+        capture_error([&] { return get_transfer_name(parse_leaf(parse_base64(encoded_leaf))); });
+    if (const auto* name = std::get_if<TransferName>(&result); name != nullptr && transfers.contains(*name))
+      std::filesystem::remove(entry.path());
+  }
+}
+
 // Names the revoked transfers and removes their receipt files. A copy of the journal keeps their receipts.
 // Returns their number.
 size_t withdraw_revoked_receipts(ReceiptJournal& journal, const std::filesystem::path& path) {
   size_t revoked_count = 0;
+  std::set<TransferName> revoked_transfers;
   journal.visit_revoked_entries([&](const Leaf& leaf) {
     if (revoked_count++ == 0) {
       std::filesystem::copy_file(path,
@@ -165,9 +207,10 @@ size_t withdraw_revoked_receipts(ReceiptJournal& journal, const std::filesystem:
                may_be_cancelled(leaf)
                    ? "if you have cancelled it and it is open again, cancel it before `lemark payment resume`"
                    : "sending it again");
-    for (const char* directory : {"receipts", "previous/receipts"})
-      std::filesystem::remove(path.parent_path() / directory / format_receipt_file_name(transfer));
+    revoked_transfers.insert(get_transfer_name(leaf));
   });
+  for (const char* directory : {"receipts", "previous/receipts"})
+    remove_receipt_files(path.parent_path() / directory, revoked_transfers);
   return revoked_count;
 }
 

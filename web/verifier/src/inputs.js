@@ -1,12 +1,18 @@
 // An input is a file or a pasted text: { name, slot, text, bytes }, or { name, slot, error } if it is unusable.
 
+import PostalMime from "postal-mime";
+
 import { decodeText, encodeText, normalizeTextFile } from "./encoding.js";
 import { parseGenesis } from "./genesis.js";
-import { hasEmbeddedFile, proofHeaders, removeMailHeaders, splitPastedText } from "./pasted_text.js";
+import { hasFileHeader, proofHeaders, splitPastedText } from "./pasted_text.js";
 import { getHeaderLine } from "./proof_file.js";
 import { historyHeader, recoveryHeader } from "./verifier.js";
 
 const maxInputBytes = 64 << 20;
+const maxMailDepth = 8;
+// The types of logos, letters, business cards and mail signatures.
+const unrelatedTypePattern =
+  /^image\/|^text\/(x-)?(vcard|calendar)$|^application\/(pdf|(x-)?(pkcs7|pgp)-signature)$/;
 const pastedTextName = "Pasted text";
 
 // The second half of a receipt is a valid checkpoint, so only its name tells the two apart.
@@ -21,7 +27,7 @@ const hasHistoryLine = (text) =>
 // An input of no known format counts as a receipt, so that a damaged receipt gets a verdict too. Unless its name
 // tells, it `mayBeHistory`, which could revoke other inputs.
 function classifyUnknownInput(name, text = "") {
-  // A mail's name is its subject. Only the name of an attachment, which is not decoded, describes a part.
+  // A mail's name is its subject. Only the name of an attachment in malformed MIME describes a part.
   if (/\.eml, part \d+$/i.test(name))
     return { slot: "receipt", mayBeHistory: /name[*\d]*=.*history/i.test(text) };
   if (isReceiptName(name)) return { slot: "receipt" };
@@ -71,12 +77,43 @@ const splitIntoFiles = (name, text) =>
       new File([encodeText(part)], parts.length > 1 ? `${name}, part ${index + 1}` : name),
   );
 
-// Returns the input of `file`, or those of the files in a saved mail.
-export async function readInputs(file) {
+async function readAttachment(mailName, { filename, mimeType, content }, depth) {
+  const name = filename || (mimeType === "message/rfc822" ? "attachment.eml" : "attachment");
+  const inputs = await readInputs(new File([content], name), depth);
+  return inputs
+    .filter(({ mayBeHistory }) => !mayBeHistory || !unrelatedTypePattern.test(mimeType))
+    .map((input) => ({ ...input, name: `${mailName}, ${input.name}` }));
+}
+
+// The sender of a proof must not choose what it is verified against.
+function refuseTrustedInput(input) {
+  if (input.slot !== "genesis" && input.slot !== "checkpoint") return input;
+  const error = new Error(
+    `a ${input.slot} file in a mail is not used; add the one that you obtained yourself`,
+  );
+  return { name: input.name, slot: "receipt", error };
+}
+
+async function readMail({ name, bytes }, depth) {
+  const { text, html, attachments } = await PostalMime.parse(bytes);
+  const body = text ?? html ?? "";
+  const inputs = await Promise.all([
+    ...(hasFileHeader(body) ? splitIntoFiles(name, body).map(readInput) : []),
+    ...attachments.map((attachment) => readAttachment(name, attachment, depth + 1)),
+  ]);
+  return inputs.flat().map(refuseTrustedInput);
+}
+
+// Returns the input of `file`, or those of the files in a saved mail. `depth` counts the enclosing mails.
+export async function readInputs(file, depth = 0) {
   const input = await readInput(file);
-  const isMail = /\.eml$/i.test(file.name) && hasEmbeddedFile(input.text ?? "");
-  if (!isMail) return [input];
-  return Promise.all(splitIntoFiles(file.name, removeMailHeaders(input.text)).map(readInput));
+  if (!/\.eml$/i.test(file.name) || !input.bytes || depth >= maxMailDepth) return [input];
+  try {
+    const inputs = await readMail(input, depth);
+    return inputs.length > 0 ? inputs : [refuseTrustedInput(input)];
+  } catch (error) {
+    return [{ name: file.name, slot: "receipt", mayBeHistory: true, error }];
+  }
 }
 
 // Returns the files of a drop or a paste, or else its text as files.

@@ -5,14 +5,17 @@ import { evidenceHeaders } from "./evidence.js";
 import { parseLeaf } from "./leaf.js";
 import { statementHeaders } from "./statement.js";
 import { historyHeader, receiptHeader, recoveryHeader } from "./verifier.js";
+import { joinWrappedLines, minWrappedLength } from "./wrapped_lines.js";
 
 export const proofHeaders = [receiptHeader, ...evidenceHeaders, ...statementHeaders];
 const fileHeaders = [historyHeader, ...proofHeaders];
-const minWrappedLength = 60;
+// A URL, or the fingerprint of a key in hexadecimal or in the notation of OpenSSH.
+const footerValuePattern = /\b(?:https?:\/\/|www\.)\S+|\b[0-9a-f]{32,128}\b|\bSHA256:[a-z0-9+/]{43}/gi;
 
 const removeQuoting = (line) => stripWhiteSpace(line.replace(/^[>\s]+/, ""));
 const isSignatureLine = (line) => line.startsWith("\u2014 ");
-const isProofLine = (line) => /^[a-z]+ [A-Za-z0-9+/=]{24}/.test(line);
+const removeFooterValues = (line) => line.replace(footerValuePattern, "");
+const isProofLine = (line) => /^[a-z]+ [A-Za-z0-9+/=]{24}/.test(removeFooterValues(line));
 
 // A damaged receipt counts as a link, so that the history before it is not accepted as complete.
 function isHistoryLink([header, extraLine]) {
@@ -39,26 +42,13 @@ function countFileLines(lines) {
 
 // A greeting has no encoded value, but a file that lost its header does.
 const isProse = (lines) =>
-  !lines.some((line) => [...fileHeaders, recoveryHeader].includes(line) || /[A-Za-z0-9+/]{40}/.test(line));
-
-// True if a file starts after other text, or is quoted.
-export function hasEmbeddedFile(text) {
-  const lines = stripWhiteSpace(text).split("\n");
-  return (
-    !fileHeaders.includes(stripWhiteSpace(lines[0])) &&
-    lines.some((line) => fileHeaders.includes(removeQuoting(line)))
+  !lines.some(
+    (line) =>
+      [...fileHeaders, recoveryHeader].includes(line) || /[A-Za-z0-9+/]{40}/.test(removeFooterValues(line)),
   );
-}
 
-// Removes the header section of RFC 5322, whose signatures and identifiers look like encoded values.
-export function removeMailHeaders(text) {
-  const lines = text.split("\n");
-  const endIndex = lines.findIndex((line) => stripWhiteSpace(line) === "");
-  const headerLines = lines.slice(0, Math.max(endIndex, 0));
-  const isHeaderLine = (line) =>
-    /^([\w-]+:|[ \t])/.test(line) && ![...fileHeaders, recoveryHeader].includes(removeQuoting(line));
-  return headerLines.every(isHeaderLine) ? lines.slice(headerLines.length).join("\n") : text;
-}
+export const hasFileHeader = (text) =>
+  [...fileHeaders, recoveryHeader].some((header) => text.includes(header));
 
 // True if `text` has a file, and what a mail program does to one: other text, trailing spaces or wrapped lines.
 export function isAlteredByMail(text) {
@@ -72,7 +62,7 @@ export function isAlteredByMail(text) {
 
 // Text outside a file is a part too, unless it is prose.
 export function splitPastedText(text) {
-  const lines = text.split("\n").map(removeQuoting);
+  const lines = joinWrappedLines(text.split("\n").map(removeQuoting));
   if (!lines.some((line) => fileHeaders.includes(line))) return [text];
   const segments = [[]];
   for (const [index, line] of lines.entries()) {

@@ -5,6 +5,7 @@ import { hasTransferBody, operations, queuedOutcome, rejectionReasons } from "./
 import { appendVisibleBytes, appendVisibleText } from "./visible_text.js";
 
 export const duplicateOutcome = 4;
+const cancelledOutcome = 12;
 
 export function createElement(tagName, className, ...children) {
   const element = document.createElement(tagName);
@@ -63,8 +64,12 @@ function createTransferBanner(configuration, { fields, outcome, detail }) {
   const { debtorAccount, creditorAccount, currency } = fields;
   const { name: operation, isCommand, describeEntry } = operations[fields.operation];
   const formatMoney = (amountMinor) => formatAmount(configuration, amountMinor, currency);
+  const payment = `A payment of ${formatMoney(fields.amountMinor)} from ${debtorAccount} to ${creditorAccount}`;
+  if (outcome === cancelledOutcome) {
+    const summary = `${payment} was withdrawn from the queue by ${fields.member}. This entry moved no money.`;
+    return createBanner("rejected", `Rejected: ${rejectionReasons[outcome]}`, summary);
+  }
   if (outcome === queuedOutcome) {
-    const payment = `A payment of ${formatMoney(fields.amountMinor)} from ${debtorAccount} to ${creditorAccount}`;
     const summary = `${payment} entered the queue. This entry moved no money. Only the payment's final receipt shows how it ended.`;
     return createBanner("open", "Open: queued, not settled", summary);
   }

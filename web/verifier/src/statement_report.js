@@ -67,14 +67,20 @@ function createEntryTable(entries, formatMoney) {
     Object.assign(previousButton, { hidden: !hasPages, disabled: firstIndex === 0 });
     Object.assign(nextButton, { hidden: !hasPages, disabled: firstIndex + rows.length === matches.length });
   };
-  previousButton.addEventListener("click", () => showPage(firstIndex - pageRowCount));
-  nextButton.addEventListener("click", () => showPage(firstIndex + pageRowCount));
+  const controls = createElement("div", "table-controls", searchField, previousButton, nextButton);
+  // The controls stick to the top of the window, so they are usable while the first row is above it.
+  const scrollToPage = (index) => {
+    showPage(index);
+    window.scrollBy(0, Math.min(table.getBoundingClientRect().top - controls.offsetHeight, 0));
+  };
+  previousButton.addEventListener("click", () => scrollToPage(firstIndex - pageRowCount));
+  nextButton.addEventListener("click", () => scrollToPage(firstIndex + pageRowCount));
   searchField.addEventListener("input", () => {
     matches = findEntries(entries, searchField.value);
-    showPage(0);
+    scrollToPage(0);
   });
   showPage(0);
-  return [createElement("div", "table-controls", searchField, previousButton, nextButton), table];
+  return [controls, table];
 }
 
 function formatBalanceTime(verifier, leaf) {

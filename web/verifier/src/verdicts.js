@@ -66,11 +66,13 @@ function compareCheckpoints(checkpoints, ownCheckpoints) {
     : "Not compared: only an evidence file can prove consistency with it";
 }
 
-// Returns the `elements` of the report, and the `leaf` of a receipt or of evidence.
+// Returns the `elements` of the report, the ascending `entryIndexes` that it covers, and the `leaf`
+// of a receipt or of evidence.
 async function verifyProof(verifier, { name, text }, ownCheckpoints) {
   const createReport = (receipt, comparison) => ({
     elements: createReceiptReport(name, receipt, comparison),
     leaf: receipt.leaf,
+    entryIndexes: [receipt.leaf.index],
   });
   const compareWithOwn = async (checkpoints) =>
     compareCheckpoints(checkpoints, await ownCheckpoints.verifyAll(verifier));
@@ -82,7 +84,10 @@ async function verifyProof(verifier, { name, text }, ownCheckpoints) {
   if (statementHeaders.includes(header)) {
     const statement = await verifyStatement(verifier, text);
     const comparison = await compareWithOwn(statement.checkpoints);
-    return { elements: createStatementReport(name, verifier, statement, comparison) };
+    return {
+      elements: createStatementReport(name, verifier, statement, comparison),
+      entryIndexes: [...statement.entries, statement.closing].map(({ leaf }) => leaf.index),
+    };
   }
   if (!evidenceHeaders.includes(header)) {
     const cause = header === "" ? "it is empty" : `its first line is ${quoteText(header)}`;
@@ -139,8 +144,22 @@ export async function loadVerifier(genesisInput, historyInputs) {
 
 export const listUnusableInputVerdicts = (inputs) => Promise.all(inputs.map((input) => createVerdict(input)));
 
+function addDrillReservation({ elements, entryIndexes }, lastProductionIndex) {
+  if (entryIndexes.at(-1) <= lastProductionIndex) {
+    const explanation =
+      "This is part of the real ledger, from before the recovery drill. " +
+      "Only production's files show whether a later disaster recovery has revoked it.";
+    addReservation(elements, "in production before the DRILL", explanation);
+  } else if (entryIndexes[0] <= lastProductionIndex) {
+    const explanation =
+      "Its transfers from before the recovery drill are real. The later ones moved no real money.";
+    addReservation(elements, "partly in a DRILL", explanation);
+  } else {
+    addReservation(elements, "in a DRILL", "A recovery drill moves no real money.");
+  }
+}
+
 function addRecoveryReservations(elements, verifier, known) {
-  if (verifier.isDrill()) addReservation(elements, "in a DRILL", "A recovery drill moves no real money.");
   const numbers = verifier.listUnknownRecoveries(known).map(({ configuration }) => configuration.number);
   if (numbers.length === 0) return;
   addReservation(
@@ -178,6 +197,7 @@ export async function createVerdicts(known, proofInputs, checkpointInputs, recov
     const copy = verifier.copyHistory();
     const verdict = await createVerdict(input, () => verifyProof(copy, input, ownCheckpoints));
     if (verdict.isValid) {
+      if (copy.isDrill()) addDrillReservation(verdict, copy.getLastProductionIndex());
       addRecoveryReservations(verdict.elements, copy, known);
       addUnknownFileReservation(verdict.elements, unknownNames);
     }

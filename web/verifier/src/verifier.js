@@ -169,6 +169,13 @@ export class Verifier {
     return this.getLatestConfiguration().origin !== this.#proposals[0].configuration.origin;
   }
 
+  // Returns the index of the last entry that a drill shares with production. Requires isDrill().
+  getLastProductionIndex() {
+    const { origin } = this.#proposals[0].configuration;
+    return this.#proposals.find(({ configuration }) => configuration.origin !== origin).resumeCheckpoint
+      .index;
+  }
+
   // Returns the proposals of the recoveries that `known` lacks.
   listUnknownRecoveries(known) {
     const [recoveries, knownRecoveries] = [this, known].map((verifier) =>
