@@ -11,3 +11,6 @@
 **Cost.** A resend is named by its reference alone, or with the original's time.
 
 **Tests.** `tests/integration/test_reused_reference_targets.py`.
+
+**Regression,** which a reviewer (a model) found. A payment with a UUID could not be cancelled with the `created_at` of its replay, and then settled.
+A UUID names one payment, so C++ and Python no longer compare its time.

@@ -11,3 +11,6 @@
 **Cost.** One read per denied transfer. A key that was replaced cannot read, so its denial still says nothing about an earlier attempt.
 
 **Tests.** `SubmitTest.DenialOfTheRetryOfAPaidTransferYieldsItsReceipt`, and `test_suspended_member_gets_the_receipts_of_its_repeated_requests`.
+
+**Incomplete at first,** as a reviewer (a model) found. The first denial stopped its chain, and the unsent transfers of a large array got that error without a lookup. They are looked up too now.
+The test is `SubmitTest.PaidTransfersOfAChainThatADenialHasStoppedYieldTheirReceipts`.

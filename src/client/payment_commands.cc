@@ -1,5 +1,6 @@
 #include "client/payment_commands.h"
 
+#include "api/reference.h"
 #include "client/errors.h"
 #include "common/clock.h"
 #include "common/codec.h"
@@ -38,7 +39,8 @@ Result<TransferAnswer> check_named_payment(const ReferenceKey& key, Result<Trans
   const auto* answer = std::get_if<TransferAnswer>(&result);
   if (answer == nullptr || !answer->receipt || !key.created_at) return result;
   const Timestamp created_at = answer->receipt->get_transfer().fields.created_at;
-  if (created_at == *key.created_at) return result;
+  // A UUID names one payment, and a replay of it can have any created_at.
+  if (created_at == *key.created_at || is_uuid(normalize_reference(key.reference))) return result;
   return Error(
       ErrorCode::not_found,
       fmt::format("no payment with the reference {} has created_at {}; transaction {} has {}",

@@ -13,6 +13,8 @@ constexpr Duration copy_check_interval = 10ms;
 // Like a replica, the client does not start a batch within this time, or a quarter of the timeout, before its
 // deadline.
 constexpr Duration max_late_margin = 250ms;
+// Most old batches have their answers by then, and cost no probe.
+constexpr Duration expiry_probe_delay = 250ms;
 
 // If repeated calls outlast `time`, fails the other calls with `error`, and returns the earliest deadline of
 // the requests that continue. Otherwise the caller must fail all.
@@ -34,6 +36,11 @@ std::optional<TimePoint> extend_requests(std::vector<TransferCall>& calls, const
   return next_deadline;
 }
 
+// The sender of a payment with an identity makes its own lookups.
+bool needs_denial_lookup(const Error& stop_error, const TransferCondition& condition) {
+  return stop_error.get_code() == ErrorCode::permission_denied && !condition.identity;
+}
+
 uint64_t generate_stream_id() {
   std::array<uint8_t, sizeof(uint64_t)> bytes{};
   fill_random_bytes(bytes);
@@ -48,6 +55,7 @@ Submitter::Submitter(Connections& connections, Reader& reader)
       reader_(reader),
       queue_(connections.get_name(), options_, connections.get_key().is_external()),
       order_(generate_stream_id()),
+      expiry_probe_(connections, std::bind_front(&Submitter::release_expired_batches, this)),
       stream_(connections, {.on_ready = [this] { handle_stream_start(); },
                             .on_update = std::bind_front(&Submitter::handle_update, this),
                             .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
@@ -60,7 +68,12 @@ void Submitter::submit_transfer(const Transfer& transfer, const TransferConditio
   } catch (const Error& error) {
     return callback(error);
   }
-  if (relations.link.is_stopped()) return callback(relations.link.create_stop_error());
+  if (relations.link.is_stopped()) {
+    const Error error = relations.link.create_stop_error();
+    if (!needs_denial_lookup(error, condition)) return callback(error);
+    return look_up_denied_transfer(transfer, condition, error, std::make_shared<BatchAttempts>(), deadline,
+                                   std::move(callback));
+  }
   TransferCall call{std::move(callback), std::move(relations)};
   OpenTransfers& transfers = connections_.get_context().get_open_transfers();
   if (options_.shares_requests && transfers.is_enabled()) {
@@ -188,6 +201,7 @@ void Submitter::abandon_queued_batch(TransferBatch batch, const Error& error, Ti
 
 void Submitter::check_deadlines(TimePoint now) {
   fail_overdue_batches(now);
+  probe_old_batches(now);
   for (auto next = batches_.begin(); next != batches_.end();) {
     const auto position = next++;
     const auto& [batch_id, batch] = *position;
@@ -199,6 +213,22 @@ void Submitter::check_deadlines(TimePoint now) {
 
 bool Submitter::has_expired(const Batch& batch) const {
   return expiry_horizon_.has_expired(batch.max_created_at, *connections_.get_context().get_configuration());
+}
+
+void Submitter::probe_old_batches(TimePoint now) {
+  for (const auto& [batch_id, batch] : batches_) {
+    if (now < batch.submission_time + expiry_probe_delay || !order_.contains_batch(batch_id)) continue;
+    if (expiry_probe_.is_candidate(batch.max_created_at))
+      return expiry_probe_.start_probe(batch.max_created_at, now);
+  }
+}
+
+void Submitter::release_expired_batches(Timestamp expired_time) {
+  for (const auto& [batch_id, batch] : batches_) {
+    if (batch.max_created_at <= expired_time) order_.remove_batch(batch_id);
+  }
+  next_check_time_ = {};
+  schedule_wakeup({});
 }
 
 TimePoint Submitter::get_next_partial_time() const {
@@ -294,19 +324,23 @@ bool Submitter::remove_failed_transfers(BatchMap::iterator position) {
   if (std::ranges::none_of(batch.calls, has_failed)) return true;
   set_postdated(batch, false);
   auto next_call = batch.calls.begin();
-  batch.builder.value().remove_transfers(
-      [&](const Transfer& transfer, const TransferCondition& /*condition*/) {
-        TransferCall& call = *next_call++;
-        if (!has_failed(call)) return false;
-        const size_t byte_count = estimate_transfer_bytes(transfer);
-        batch.byte_count -= byte_count;
-        in_flight_bytes_ -= byte_count;
-        queue_.release_bytes(byte_count);
-        if (call.is_answered()) return true;
-        const Error error = call.relations.link.create_stop_error();
-        call.deliver_result(batch.send_time == TimePoint() ? error : mark_outcome_unknown(error));
-        return true;
-      });
+  batch.builder.value().remove_transfers([&](const Transfer& transfer, const TransferCondition& condition) {
+    TransferCall& call = *next_call++;
+    if (!has_failed(call)) return false;
+    const size_t byte_count = estimate_transfer_bytes(transfer);
+    batch.byte_count -= byte_count;
+    in_flight_bytes_ -= byte_count;
+    queue_.release_bytes(byte_count);
+    if (call.is_answered()) return true;
+    const Error error = call.relations.link.create_stop_error();
+    if (needs_denial_lookup(error, condition)) {
+      look_up_denied_transfer(transfer, condition, error, batch.attempts, batch.deadline,
+                              call.take_callback());
+    } else {
+      call.deliver_result(batch.send_time == TimePoint() ? error : mark_outcome_unknown(error));
+    }
+    return true;
+  });
   std::erase_if(batch.calls, std::mem_fn(&TransferCall::is_answered));
   if (!batch.calls.empty()) return true;
   erase_batch(position);

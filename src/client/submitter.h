@@ -7,6 +7,7 @@
 #include "client/batch_pacer.h"
 #include "client/copy_delay.h"
 #include "client/expiry_horizon.h"
+#include "client/expiry_probe.h"
 #include "client/origin_stream.h"
 #include "client/reader.h"
 #include "client/send_window.h"
@@ -27,7 +28,8 @@ namespace lemark {
 // order, before any other.
 //
 // A batch stays in the StreamOrder until a receipt proves that it has executed, or it has failed, or two
-// replicas report that execution has skipped it. So no single replica can make a later batch pass it.
+// replicas report that execution has skipped it or that it is too old. So no single replica can make a later
+// batch pass it.
 // Once it has failed, the later transfers of its chains are not signed again. A request that a repeated call
 // still waits for does not fail, and so keeps its position.
 class Submitter {
@@ -87,6 +89,10 @@ class Submitter {
   void check_deadlines(TimePoint now);
   // Such a batch creates no entry, and its answer can wait for an archive, so later batches may pass it.
   bool has_expired(const Batch& batch) const;
+  // Starts the probe for the first batch that can be too old, and has delayed its successors.
+  void probe_old_batches(TimePoint now);
+  // Removes from the StreamOrder each batch that has no later created_at than `expired_time`.
+  void release_expired_batches(Timestamp expired_time);
   void send_batches(TimePoint now);
   void resend_attempts(TimePoint now);
   void send_waiting_transfers(TimePoint now);
@@ -128,6 +134,10 @@ class Submitter {
   // An earlier attempt or call can have executed before a suspension, and a suspended member can still read.
   // Answers each transfer with its entry, or else with `error`.
   void look_up_denied_transfers(Batch& batch, const Error& error);
+  // Thread-safe. The same for one transfer.
+  void look_up_denied_transfer(const Transfer& transfer, const TransferCondition& condition,
+                               const Error& error, std::shared_ptr<BatchAttempts> attempts,
+                               TimePoint deadline, Callback<TransferAnswer> callback);
   // Ends the attempt in flight. The unanswered transfers are signed again, at `retry_time` or later.
   void prepare_attempt(BatchMap::iterator position, TimePoint retry_time);
   void prepare_retry(BatchMap::iterator position, const Error& error, Duration retry_delay = {});
@@ -142,6 +152,7 @@ class Submitter {
   TransferQueue queue_;
   StreamOrder order_;
   ExpiryHorizon expiry_horizon_;
+  ExpiryProbe expiry_probe_;
   OriginStream stream_;
   SendWindow window_{options_.uses_congestion_control};
   BatchMap batches_;               // By request ID.

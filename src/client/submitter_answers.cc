@@ -338,29 +338,35 @@ void Submitter::look_up_denied_transfers(Batch& batch, const Error& error) {
     // The sender of a payment with an identity makes its own lookups.
     if (call.is_answered() || condition.identity) return false;
     call.relations.link.record_failure(error);
-    const ReferenceKey key{connections_.get_name(), std::string(transfer.reference), transfer.created_at};
-    reader_.read_status(
-        {.key = key, .include_receipt = true}, {.wait_while_pending = true, .deadline = batch.deadline},
-        [skipped = create_skipped_answer(SkipReason::reference_used, transfer, condition, batch.attempts),
-         is_checked = condition.is_checked, error,
-         callback = call.take_callback()](Result<TransferAnswer> result) {
-          if (const auto* failure = std::get_if<Error>(&result))
-            return callback(is_retryable(*failure) ? mark_outcome_unknown(*failure) : error);
-          auto& answer = std::get<TransferAnswer>(result);
-          if (!answer.receipt) return callback(error);
-          if (is_checked) return callback(skipped);
-          const TransferFields fields = answer.receipt->get_transfer().fields;
-          const TransferRequest& request = *skipped.skipped_transfer;
-          if (request.created_at != fields.created_at || !has_same_content(request, fields))
-            return callback(error);
-          answer.is_replay = skipped.is_replay_of(*answer.receipt);
-          callback(std::move(result));
-        });
+    look_up_denied_transfer(transfer, condition, error, batch.attempts, batch.deadline, call.take_callback());
     return false;
   };
   if (batch.builder) return batch.builder->remove_transfers(look_up_transfer);
   if (!batch.signed_batch) return;
   for (const BatchItem& item : batch.signed_batch->items) look_up_transfer(to_transfer(item), item.condition);
+}
+
+void Submitter::look_up_denied_transfer(const Transfer& transfer, const TransferCondition& condition,
+                                        const Error& error, std::shared_ptr<BatchAttempts> attempts,
+                                        TimePoint deadline, Callback<TransferAnswer> callback) {
+  const ReferenceKey key{connections_.get_name(), std::string(transfer.reference), transfer.created_at};
+  reader_.read_status(
+      {.key = key, .include_receipt = true}, {.wait_while_pending = true, .deadline = deadline},
+      [skipped = create_skipped_answer(SkipReason::reference_used, transfer, condition, std::move(attempts)),
+       is_checked = condition.is_checked, error,
+       callback = std::move(callback)](Result<TransferAnswer> result) {
+        if (const auto* failure = std::get_if<Error>(&result))
+          return callback(is_retryable(*failure) ? mark_outcome_unknown(*failure) : error);
+        auto& answer = std::get<TransferAnswer>(result);
+        if (!answer.receipt) return callback(error);
+        if (is_checked) return callback(skipped);
+        const TransferFields fields = answer.receipt->get_transfer().fields;
+        const TransferRequest& request = *skipped.skipped_transfer;
+        if (request.created_at != fields.created_at || !has_same_content(request, fields))
+          return callback(error);
+        answer.is_replay = skipped.is_replay_of(*answer.receipt);
+        callback(std::move(result));
+      });
 }
 
 void Submitter::prepare_attempt(BatchMap::iterator position, TimePoint retry_time) {
@@ -369,10 +375,12 @@ void Submitter::prepare_attempt(BatchMap::iterator position, TimePoint retry_tim
   const SharedBatch attempt = std::exchange(batch.signed_batch, nullptr);
   BatchBuilder& builder = batch.builder.emplace(connections_.get_name(), batch.byte_count);
   size_t answered_bytes = 0;
+  batch.max_created_at = 0;
   for (size_t offset = 0; offset < batch.calls.size(); ++offset) {
     const BatchItem& item = attempt->items[offset];
     if (!batch.calls[offset].is_answered()) {
       builder.add_transfer(to_transfer(item), item.condition);
+      batch.max_created_at = std::max(batch.max_created_at, item.fields.created_at);
     } else {
       answered_bytes += estimate_transfer_bytes(to_transfer(item));
     }

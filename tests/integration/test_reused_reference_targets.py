@@ -1,5 +1,6 @@
 """A command or a report for one use of a reference never stands for another use."""
 
+import uuid
 from datetime import timedelta
 from urllib.parse import urlencode
 
@@ -26,6 +27,23 @@ def test_command_with_another_created_at_leaves_the_open_payment(shared_cluster,
     (payment,) = cluster.run_json("payment", "list", "--member", "bank01")["payments"]
     assert (payment["payment_state"], payment["priority"]) == ("queued", "normal")
     cluster.run_command("payment", "cancel", *key_options, created_at.isoformat())
+
+
+@pytest.mark.parametrize("interface", ["command", "gateway", "python"])
+def test_open_payment_with_a_uuid_is_cancelled_with_any_created_at(shared_cluster, tmp_path, interface):
+    cluster, reference, other_time = shared_cluster, str(uuid.uuid4()), get_current_time()
+    queue_payment(cluster, reference, "--created-at", (other_time - timedelta(minutes=1)).isoformat())
+    client = cluster.connect_client("bank01")
+    if interface == "command":
+        options = ("--member", "bank01", "--reference", reference, "--created-at", other_time.isoformat())
+        cluster.run_command("payment", "cancel", *options)
+    elif interface == "gateway":
+        query = urlencode({"reference": reference.upper(), "created_at": other_time.isoformat()})
+        gateway = Gateway(cluster, "bank01", tmp_path / "token")
+        assert gateway.send_request("POST", f"/v1/open-payments/cancel?{query}")[0] == 200
+    else:
+        client.cancel_payment(reference, created_at=other_time)
+    assert client.get_status(reference).receipt.transfer.outcome.name == "CANCELLED"
 
 
 @pytest.mark.parametrize("age_days, max_file_count", [(30, 10), (0, 10), (0, 0)])

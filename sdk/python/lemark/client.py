@@ -302,7 +302,9 @@ class Client:
         try:
             own_answer, answer = self._read_status(reference, created_at, self.name)
             entry = own_answer.receipt.transfer if own_answer.receipt else None
-            if entry and created_at not in (None, entry.created_at):
+            # A UUID names one payment, and a replay of it can have any created_at.
+            has_uuid = is_uuid(normalize_reference(reference))
+            if entry and not has_uuid and created_at not in (None, entry.created_at):
                 error = NotFoundError(
                     f"reference {reference!r} has no payment with created_at {created_at}, but one with "
                     f"{entry.created_at}"

@@ -3,6 +3,7 @@
 At most one replica is bad, so whatever no receipt proves must come from two.
 """
 
+import secrets
 import sys
 import threading
 import time
@@ -37,6 +38,8 @@ _CONFIRMATION_RETRY_SECONDS = 0.02
 _EXPECTED_ANSWER_BYTES = 1024
 # The time for such an answer on the slowest supported link. It limits the delay that a bad replica can cause.
 _MAX_ANSWER_SECONDS = 0.064
+# A replica's error with this text replaces EXPIRED while that status is not final.
+_EARLY_EXPIRY_TEXT = "created_at precedes the duplicate window"
 
 
 def read_with_retries(
@@ -271,6 +274,30 @@ def _create_reference_request(member: str, key: ReferenceKey) -> ledger_pb2.GetS
         include_receipt=True,
         any_spelling=True,
     )
+
+
+def read_is_expired(connections: Connections, member: str, created_at: datetime, deadline: float) -> bool:
+    """Returns whether `created_at` precedes the duplicate window, as two replicas report it."""
+    # A replica answers for an unused reference without a search of its history.
+    request = _create_reference_request(member, (secrets.token_hex(16), created_at))
+    first_sources: dict[bool, Replica] = {}
+
+    def read_replica(replica: Replica, timeout: float) -> bool:
+        request.min_commit_index = connections.commit_index
+        try:
+            response = connections.call_replica(
+                replica, "GetStatus", request, ledger_pb2.GetStatusResponse, timeout
+            )
+        except grpc.RpcError as error:
+            if _EARLY_EXPIRY_TEXT in (error.details() or ""):
+                return True
+            raise
+        return _verify_status(connections, replica, request, response).status == Status.EXPIRED
+
+    def confirm_answer(replica: Replica, is_expired: bool) -> bool | None:
+        return is_expired if first_sources.setdefault(is_expired, replica) != replica else None
+
+    return read_with_confirmation(connections, deadline, read_replica, confirm_answer)
 
 
 def read_references(

@@ -6,14 +6,12 @@ a failure, no transfer of the same TransferSequence is signed again.
 """
 
 import random
-import secrets
 import threading
 import time
 from copy import deepcopy
 
 import grpc
 
-from .answers import Status
 from .batch_answers import BatchAnswers, Skips
 from .configuration import Replica
 from .connections import Connections, RetrySchedule
@@ -22,7 +20,7 @@ from .external_signer import SigningError
 from .identity import UNCHECKED_CONDITION
 from .keys import Signer
 from .originals import OriginalResolver
-from .reader import has_one_voter, read_reference, read_with_retries
+from .reader import has_one_voter, read_is_expired, read_with_retries
 from .stream_order import Stage, StreamOrder
 from .submission_queue import SubmissionQueue
 from .submit_stream import Exchange, SubmitStream
@@ -192,12 +190,10 @@ class Submitter:
         created_at = max(item.created_at for item in batch.submissions)
         if created_at.timestamp() >= time.time() - window_seconds - _MAX_CLOCK_SKEW_SECONDS:
             return False
-        deadline, unused_reference = time.monotonic() + timeout, secrets.token_hex(16)
         try:
-            answer = read_reference(connections, self._member, unused_reference, created_at, deadline)
+            return read_is_expired(connections, self._member, created_at, time.monotonic() + timeout)
         except LemarkError:
             return False
-        return answer.status == Status.EXPIRED
 
     def _record_failure(self, replica: Replica) -> None:
         self._writable_replica = None

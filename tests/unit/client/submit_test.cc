@@ -177,6 +177,34 @@ TEST_F(SubmitTest, DenialOfTheRetryOfAPaidTransferYieldsItsReceipt) {
   EXPECT_ERROR(client_->submit_transfer(make_transfer("b")), permission_denied, "suspended");
 }
 
+TEST_F(SubmitTest, PaidTransfersOfAChainThatADenialHasStoppedYieldTheirReceipts) {
+  std::vector<TransferRequest> transfers;
+  for (const char* reference : {"a", "b", "c"})
+    client_->submit_transfer(transfers.emplace_back(make_transfer(reference)));
+  const auto deny_batches = [] {
+    return std::optional(Error(ErrorCode::permission_denied, "it is suspended"));
+  };
+  for (const ReplicaId replica : {0, 1, 2}) cluster_.set_behavior(replica, {.refuse_batch = deny_batches});
+  const auto client = cluster_.create_client({.max_batch_size = 1, .max_in_flight_bytes = 1});
+  TransferChain chain;
+  const auto start_link = [&](const TransferRequest& transfer) {
+    const auto promise = std::make_shared<std::promise<Result<TransferAnswer>>>();
+    client->submit_transfer_async(
+        transfer, [promise](Result<TransferAnswer> result) { promise->set_value(std::move(result)); },
+        chain.create_link());
+    return promise->get_future();
+  };
+  // At the denial of the first, the second is in the queue, and the third has not been submitted.
+  auto first_call = start_link(transfers[0]);
+  auto queued_call = start_link(transfers[1]);
+  for (const auto& result : {first_call.get(), queued_call.get(), start_link(transfers[2]).get()}) {
+    ASSERT_EQ(result.index(), 0) << std::get<Error>(result).what();
+    EXPECT_TRUE(std::get<TransferAnswer>(result).is_replay);
+  }
+  EXPECT_EQ(std::get<Error>(start_link(make_transfer("unpaid")).get()).get_code(),
+            ErrorCode::permission_denied);
+}
+
 TEST_F(SubmitTest, DestructorEndsACallbackThatAlwaysResubmits) {
   constexpr size_t max_call_count = 1000;
   cluster_.set_leader(no_replica);
