@@ -8,6 +8,9 @@
 Answering an executed proposal from the worker was the first idea. It would bypass the answer gate, and leave repeated freezes and refused proposals unbounded.
 At first the workers verified every proposal that was then refused, and the case still failed once on a busy host. A full queue now refuses before that. The replica threads then used 10 to 17% of a core.
 
-**Test.** `request_pacer_test.cc`.
+A second tester (a model) then deposed leaders with listings of one payment, while it queued files of 60,000. Each page scanned all uncommitted changes, which the pacer did not charge.
+`OpenPaymentTable` now indexes the committed payments by member and the uncommitted changes by key, so a page costs only its own size.
 
-**Cost.** A replica lists at most 100,000 payments a second.
+**Tests.** `request_pacer_test.cc` and `open_payment_table_test.cc`.
+
+**Cost.** A replica lists at most 100,000 payments a second. Each open payment has one more index entry, and each change of one updates a hash table.

@@ -22,8 +22,19 @@ A log segment that cannot be preallocated grows with its records, and trace segm
 The trace and signer volumes have thresholds of their own, relative to their size, since the default of 512 MiB would refuse all writes on a small one.
 The data volume's threshold follows an estimate of the next snapshot. That is no bound, and a start forgets it: the waiting covers the rest.
 
+**Review.** A second tester (a model) found three defects in this fix:
+
+| Defect | Cause | Fix |
+|---|---|---|
+| A replica that was restarted while it waited for trace space never started, although the validator had returned | The running replica had used the whole reserve file, and only a started one prunes | Half of the trace volume's reserve file, up to 2 MiB, is left for starts |
+| After a sparse copy, the reserve file reserved nothing | Its size was taken for its allocation | Only its allocated blocks count |
+| With 1.5 MiB free on the signer volume, a healthy replica recorded 39,000 events a second instead of about 300,000 | Below 2 MiB on any volume, the trace avoided its mapping | That threshold is at most the one at which the volume is low, and at least 128 KiB |
+
+Streaming the trace before the start would cover any number of restarts. It was rejected because, after a power loss, the validator would take the unrecovered trace for a damaged one.
+Reserving for starts on every volume was wrong too: the signer's new state file needs more than half of its reserve file.
+
 **Cost.** Up to 32 MiB per volume. A sync that fails for lack of space still stops the replica, because Linux may have dropped its pages.
 With a dead validator, reads alone fill the rest of the trace volume in the end, and the replica thread then waits. The simulator has no waiting writes.
 
-**Tests.** `test_full_volumes.py`, on tmpfs. Its seven tests also passed once on ext4 images. On Btrfs images of 26 to 58 MiB, four failed: in two a start did not finish, and in two the filled volume was never reported as low.
+**Tests.** `test_full_volumes.py` and `disk_space_test.cc`, on tmpfs. `test_exhausted_volumes.py` has the expected failures. The first seven tests also passed once on ext4 images. On Btrfs images of 26 to 58 MiB, four failed: in two a start did not finish, and in two the filled volume was never reported as low.
 A reserve file that cannot grow has counted as a full volume since then, which also covers quotas. That was not run on Btrfs or with a quota.

@@ -20,6 +20,8 @@ constexpr uint64_t trace_reserve_bytes = 8 * mebibyte;
 constexpr uint64_t signer_reserve_bytes = 4 * mebibyte;
 // Only a write of WritePriority::reclaiming gets these.
 constexpr uint64_t final_reserve_bytes = uint64_t{32} << 10;
+// Only a start and a reclaiming write get these.
+constexpr uint64_t max_start_reserve_bytes = 2 * mebibyte;
 // Another program may take whatever is released and not used at once.
 constexpr uint64_t release_step_bytes = uint64_t{256} << 10;
 constexpr uint64_t min_start_bytes = uint64_t{128} << 10;
@@ -31,10 +33,11 @@ uint64_t read_device_number(const std::filesystem::path& directory) {
   return ::stat(directory.c_str(), &attributes) == 0 ? attributes.st_dev : 0;
 }
 
+// The holes of a sparse copy reserve nothing.
 uint64_t read_reserved_bytes(const std::filesystem::path& directory) {
-  std::error_code code;
-  const uint64_t size = std::filesystem::file_size(directory / reserve_file_name, code);
-  return code ? 0 : size;
+  struct stat attributes {};
+  if (::stat((directory / reserve_file_name).c_str(), &attributes) != 0) return 0;
+  return static_cast<uint64_t>(std::min<int64_t>(attributes.st_size, attributes.st_blocks * S_BLKSIZE));
 }
 
 void require_available_bytes(const std::filesystem::path& path, uint64_t required_bytes) {
@@ -69,6 +72,8 @@ DiskSpace::DiskSpace(DiskSpaceOptions options) : options_(std::move(options)) {
              std::min(trace_reserve_bytes, trace_bytes / 16));
   add_volume("signer", options_.signer_directory, std::min(min_bytes, mebibyte),
              std::min(signer_reserve_bytes, signer_bytes / 2));
+  Volume& trace_volume = find_volume(options_.trace_directory / reserve_file_name);
+  trace_volume.start_reserve_bytes = std::min(max_start_reserve_bytes, trace_volume.max_reserved_bytes / 2);
 }
 
 void DiskSpace::add_volume(std::string_view directory_name, const std::filesystem::path& directory,
@@ -131,12 +136,17 @@ void DiskSpace::fill_reserve(Volume& volume) {
   volume.reserved_bytes = read_reserved_bytes(volume.directory);
 }
 
-bool DiskSpace::release_reserve(Volume& volume, WritePriority priority) {
-  const uint64_t min_size = priority == WritePriority::reclaiming ? 0 : final_reserve_bytes;
+bool DiskSpace::release_reserve(Volume& volume, WritePriority priority) const {
+  const bool is_starting = is_starting_;
+  const uint64_t start_reserve_bytes = is_starting ? 0 : volume.start_reserve_bytes;
+  const uint64_t min_size =
+      priority == WritePriority::reclaiming ? 0 : final_reserve_bytes + start_reserve_bytes;
+  // The running replica can use up whatever its start has released.
+  const uint64_t step_bytes = is_starting ? min_start_bytes : release_step_bytes;
   const std::lock_guard lock(volume.reserve_mutex);
   const uint64_t size = volume.reserved_bytes;
   if (priority == WritePriority::deferrable || size <= min_size) return false;
-  volume.reserved_bytes = size - std::min(size - min_size, release_step_bytes);
+  volume.reserved_bytes = size - std::min(size - min_size, step_bytes);
   std::error_code code;
   std::filesystem::resize_file(volume.directory / reserve_file_name, volume.reserved_bytes, code);
   return true;
@@ -191,8 +201,9 @@ bool DiskSpace::is_trace_volume_low() const {
 }
 
 bool DiskSpace::has_exhausted_volume() const {
-  return std::ranges::any_of(volumes_,
-                             [](const Volume& volume) { return volume.available_bytes < 2 * mebibyte; });
+  return std::ranges::any_of(volumes_, [](const Volume& volume) {
+    return volume.available_bytes < std::clamp(volume.min_available_bytes, min_start_bytes, 2 * mebibyte);
+  });
 }
 
 }  // namespace lemark

@@ -32,6 +32,8 @@ class DiskSpace {
   // Waits until each volume has space for the small files of a start, and then starts the thread that
   // measures the volumes and fills their reserve files.
   void start_monitoring();
+  // From then on, essential writes leave Volume::start_reserve_bytes for the next start.
+  void finish_start() { is_starting_ = false; }
 
   // Repeats `write` while it throws NoSpaceError.
   void run_write(WritePriority priority, const std::function<void()>& write);
@@ -43,7 +45,7 @@ class DiskSpace {
   SpaceStatus get_status() const;
   // True from well before the trace directory's own volume makes the replica refuse writes.
   bool is_trace_volume_low() const;
-  // True if any volume has almost no space left.
+  // True if any volume is low and has almost no space left.
   bool has_exhausted_volume() const;
 
  private:
@@ -53,6 +55,8 @@ class DiskSpace {
     uint64_t device = 0;
     uint64_t min_available_bytes = 0;
     uint64_t max_reserved_bytes = 0;
+    // The trace can be pruned only after a start has created a segment. It is 0 on the other volumes.
+    uint64_t start_reserve_bytes = 0;
     std::atomic<uint64_t> available_bytes = UINT64_MAX;
     std::atomic<uint64_t> reserved_bytes = 0;
     // The reserve file cannot grow although space seems available, as under a quota.
@@ -68,10 +72,11 @@ class DiskSpace {
   Volume& find_volume(const std::filesystem::path& path);
   static void fill_reserve(Volume& volume);
   // Returns false if `priority` may take no more.
-  static bool release_reserve(Volume& volume, WritePriority priority);
+  bool release_reserve(Volume& volume, WritePriority priority) const;
 
   const DiskSpaceOptions options_;
   std::deque<Volume> volumes_;  // The first is that of the data directory.
+  std::atomic<bool> is_starting_ = true;
   std::jthread thread_;
 };
 

@@ -26,13 +26,38 @@ const OpenPayment& OpenPaymentTable::get_record(const RecordKey& key) const {
   return *payment;
 }
 
-void OpenPaymentTable::begin_change(const RecordKey& key) {
+OpenPaymentTable::Change& OpenPaymentTable::begin_change(const RecordKey& key) {
   Change& change = uncommitted_changes_.emplace_back(Change{get_savepoint(), key});
+  ChangeList& changes = changes_by_key_[key];
+  change.previous_change = std::exchange(changes.last, &change);
+  (change.previous_change != nullptr ? change.previous_change->next_change : changes.first) = &change;
   if (const OpenPayment* previous = find_record(key)) remove_from_indexes(change.previous.emplace(*previous));
+  return change;
+}
+
+void OpenPaymentTable::unlink_change(const Change& change) {
+  const auto entry = changes_by_key_.find(change.key);
+  require_intact(entry != changes_by_key_.end(), "an index of the open payments");
+  auto& [first, last] = entry->second;
+  (change.previous_change != nullptr ? change.previous_change->next_change : first) = change.next_change;
+  (change.next_change != nullptr ? change.next_change->previous_change : last) = change.previous_change;
+  if (first == nullptr) changes_by_key_.erase(entry);
+}
+
+void OpenPaymentTable::update_committed_keys(const Change& change) {
+  if (change.previous) {
+    const auto entry = committed_keys_.find(change.previous->get_member());
+    require_intact(entry != committed_keys_.end() && entry->second.erase(change.previous->index) == 1,
+                   "an index of the open payments");
+    if (entry->second.empty()) committed_keys_.erase(entry);
+  }
+  if (!change.member.empty()) committed_keys_[change.member].emplace(change.index, change.key);
 }
 
 void OpenPaymentTable::store_record(const OpenPayment& payment) {
-  begin_change(payment.key);
+  Change& change = begin_change(payment.key);
+  change.member = payment.get_member();
+  change.index = payment.index;
   add_to_indexes(payment);
   records_.store_record(payment);
 }
@@ -101,8 +126,10 @@ void OpenPaymentTable::remove_from_indexes(const OpenPayment& payment) {
 void OpenPaymentTable::roll_back_to(const Savepoint& savepoint) {
   std::vector<RecordKey> keys;
   for (; !uncommitted_changes_.empty() && uncommitted_changes_.back().savepoint >= savepoint;
-       uncommitted_changes_.pop_back())
+       uncommitted_changes_.pop_back()) {
     keys.push_back(uncommitted_changes_.back().key);
+    unlink_change(uncommitted_changes_.back());
+  }
   sort_unique(keys);
   for (const RecordKey& key : keys) {
     if (const OpenPayment* payment = find_record(key)) remove_from_indexes(*payment);
@@ -114,8 +141,11 @@ void OpenPaymentTable::roll_back_to(const Savepoint& savepoint) {
 }
 
 void OpenPaymentTable::commit_through(const Savepoint& savepoint) {
-  while (!uncommitted_changes_.empty() && uncommitted_changes_.front().savepoint < savepoint)
+  while (!uncommitted_changes_.empty() && uncommitted_changes_.front().savepoint < savepoint) {
+    update_committed_keys(uncommitted_changes_.front());
+    unlink_change(uncommitted_changes_.front());
     uncommitted_changes_.pop_front();
+  }
   records_.commit_through(savepoint);
 }
 
@@ -126,6 +156,7 @@ void OpenPaymentTable::restore_records(ByteView encoded) {
     OpenPayment payment;
     std::memcpy(&payment, reader.read_raw(sizeof payment).data(), sizeof payment);
     add_to_indexes(payment);
+    committed_keys_[std::string(payment.get_member())].emplace(payment.index, payment.key);
   }
 }
 
@@ -213,8 +244,8 @@ std::optional<std::string> OpenPaymentTable::find_next_active_member(std::string
 }
 
 std::optional<OpenPayment> OpenPaymentTable::find_committed_record(const RecordKey& key) const {
-  const auto change = std::ranges::find(uncommitted_changes_, key, &Change::key);
-  if (change != uncommitted_changes_.end()) return change->previous;
+  if (const auto entry = changes_by_key_.find(key); entry != changes_by_key_.end())
+    return entry->second.first->previous;
   const OpenPayment* payment = find_record(key);
   return payment != nullptr ? std::optional(*payment) : std::nullopt;
 }
@@ -223,22 +254,15 @@ std::vector<OpenPayment> OpenPaymentTable::list_committed_records(std::string_vi
                                                                   LogIndex after_index,
                                                                   size_t max_count) const {
   std::vector<OpenPayment> payments;
-  absl::btree_set<RecordKey> changed_keys;
-  for (const auto& [savepoint, key, previous] : uncommitted_changes_) {
-    if (changed_keys.insert(key).second && previous && previous->index > after_index &&
-        previous->get_member() == member)
-      payments.push_back(*previous);
+  const auto member_entry = committed_keys_.find(member);
+  if (member_entry == committed_keys_.end()) return payments;
+  const auto& keys = member_entry->second;
+  for (auto entry = keys.upper_bound(after_index); entry != keys.end() && payments.size() < max_count;
+       ++entry) {
+    const std::optional<OpenPayment> payment = find_committed_record(entry->second);
+    require_intact(payment.has_value(), "an index of the open payments");
+    payments.push_back(payment.value());
   }
-  if (const auto indexes = members_.find(member); indexes != members_.end()) {
-    const auto& by_index = indexes->second.by_index;
-    const size_t end_count = payments.size() + max_count;
-    for (auto entry = by_index.upper_bound(after_index);
-         entry != by_index.end() && payments.size() < end_count; ++entry) {
-      if (!changed_keys.contains(entry->second)) payments.push_back(get_record(entry->second));
-    }
-  }
-  std::ranges::sort(payments, {}, &OpenPayment::index);
-  payments.resize(std::min(payments.size(), max_count));
   return payments;
 }
 

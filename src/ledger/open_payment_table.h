@@ -102,9 +102,26 @@ class OpenPaymentTable final : public KeyedTable<OpenPayment> {
     Savepoint savepoint;  // Before the change.
     RecordKey key;
     std::optional<OpenPayment> previous;
+    // Of the stored record. `member` is empty if the change erases the key.
+    std::string member;
+    LogIndex index = 0;
+    // The adjacent uncommitted changes of `key`.
+    Change* previous_change = nullptr;
+    Change* next_change = nullptr;
+  };
+  struct ChangeList {
+    Change* first = nullptr;
+    Change* last = nullptr;
+  };
+  struct KeyHash {
+    size_t operator()(const RecordKey& key) const {
+      return absl::Hash<std::pair<uint64_t, uint64_t>>()({key.high, key.low});
+    }
   };
 
-  void begin_change(const RecordKey& key);
+  Change& begin_change(const RecordKey& key);
+  void unlink_change(const Change& change);
+  void update_committed_keys(const Change& change);
   void add_to_indexes(const OpenPayment& payment);
   void remove_from_indexes(const OpenPayment& payment);
   bool can_end_head(AccountId account, const AccountQueue& queue, const AccountTable& accounts,
@@ -112,6 +129,9 @@ class OpenPaymentTable final : public KeyedTable<OpenPayment> {
 
   ResidentTable<OpenPayment> records_;
   std::deque<Change> uncommitted_changes_;
+  // With these two, the cost of a read does not depend on the number of uncommitted changes.
+  absl::flat_hash_map<RecordKey, ChangeList, KeyHash> changes_by_key_;
+  std::map<std::string, absl::btree_map<LogIndex, RecordKey>, std::less<>> committed_keys_;  // By member.
   size_t payment_count_ = 0;
   Members members_;  // None is empty, and no queue is. The views below point into its keys.
   absl::btree_set<std::pair<Timestamp, std::string_view>> end_times_;  // The first of each member.

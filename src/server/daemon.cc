@@ -266,6 +266,7 @@ void run_daemon(const ServerConfig& config) {
     // Threads use the daemon from here on, so the process must end without unwinding.
     run_or_exit([&] {
       daemon.start_serving();
+      disk_space.finish_start();
       daemon.serve_until_signal();
       write_pause.begin_stop();
       daemon.shut_down();

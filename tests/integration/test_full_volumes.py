@@ -5,36 +5,17 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 
+import grpc
 import pytest
 
 from lemark import LemarkError, Transfer
 from support.governance import run_transfer, select_leader
 from support.programs import wait_until
 from support.traces import record_read_events
-from support.volumes import fill_volume, free_volume, mount_volume
+from support.volumes import PARENT_NAMES, fill_volume, free_volume, use_volumes
 
 NAMES = ("r0", "r1", "r2")
-PARENT_NAMES = {"data": "data", "trace": "traces", "signer": "signers"}
 SETTINGS = {"segment_bytes": 256 << 10, "min_available_disk_bytes": 4 << 20, "trace_retention_bytes": 1 << 30}
-
-
-@contextlib.contextmanager
-def use_volumes(cluster, kind, size_mebibytes, names=NAMES):
-    """Yields the directories of `kind`, each on its own volume."""
-    directories = [cluster.directory / PARENT_NAMES[kind] / name for name in names]
-    # A copy of a signer directory counts as lost, and its anchor confirms no end of a trace.
-    cluster.allow_unconfirmed_tails = kind == "signer"
-    with contextlib.ExitStack() as stack:
-        for name, directory in zip(names, directories):
-            cluster.stop_replica(name)
-            stack.enter_context(mount_volume(directory, size_mebibytes))
-            cluster.start_all()
-            wait_until((directory / "space-reserve").exists, f"{name} has a reserve file")
-        try:
-            yield directories
-            cluster.wait_until_healthy()
-        finally:
-            cluster.stop_all()
 
 
 def list_transfers(prefix, count, payload_bytes=0):
@@ -67,7 +48,7 @@ def require_refused_write(cluster):
 @pytest.mark.parametrize("kind", PARENT_NAMES)
 def test_replicas_start_and_serve_reads_without_a_free_byte(start_cluster, kind):
     cluster = start_cluster(settings=SETTINGS)
-    with use_volumes(cluster, kind, 48) as directories:
+    with use_volumes(cluster, kind, 48, NAMES) as directories:
         run_transfer(cluster, "bank01", "bank02", check=True)
         for directory in directories:
             fill_volume(directory)
@@ -145,3 +126,22 @@ def test_replica_waits_once_reads_have_used_up_the_trace_volume(start_cluster):
         wait_until(lambda: "waits for space" in cluster.fetch_page("r0", "/readyz")[1], "r0 waits for space")
         free_volume(directory)
         reads.result()
+
+
+def test_replica_that_waited_for_trace_space_starts_and_prunes(start_cluster):
+    cluster = start_cluster(replicas=1, settings={**SETTINGS, "min_available_disk_bytes": 128 << 10})
+    with use_volumes(cluster, "trace", 16, ["r0"]) as [directory], ThreadPoolExecutor() as executor:
+        cluster.stop_replica("validator")
+        record_read_events(cluster, "r0", 30_000)
+        cluster.stop_replica("r0")
+        fill_volume(directory)
+        cluster.start_replica("r0")
+        reads = executor.submit(record_read_events, cluster, "r0", 1_000_000)
+        wait_until(lambda: "waits for space" in cluster.fetch_page("r0", "/readyz")[1], "r0 waits for space")
+        cluster.kill_replicas("r0")
+        assert isinstance(reads.exception(), grpc.RpcError)
+        fill_volume(directory)
+        cluster.start_replica("r0")
+        cluster.start_replica("validator")
+        cluster.wait_until_healthy()
+        run_transfer(cluster, "bank01", "bank02", check=True)

@@ -5,12 +5,16 @@ import errno
 import os
 import shutil
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import pytest
 
+from support.cluster import Cluster
+from support.programs import wait_until
+
 FILLER_NAME = "filler"
+PARENT_NAMES = {"data": "data", "trace": "traces", "signer": "signers"}
 
 
 @contextlib.contextmanager
@@ -33,6 +37,27 @@ def mount_volume(directory: Path, size_mebibytes: int) -> Iterator[None]:
         subprocess.run(["umount", "--lazy", str(directory)], check=True)
         if saved_directory.exists():
             saved_directory.rename(directory)
+
+
+@contextlib.contextmanager
+def use_volumes(
+    cluster: Cluster, kind: str, size_mebibytes: int, names: Sequence[str]
+) -> Iterator[list[Path]]:
+    """Yields the directories of `kind`, each on its own volume."""
+    directories = [cluster.directory / PARENT_NAMES[kind] / name for name in names]
+    # A copy of a signer directory counts as lost, and its anchor confirms no end of a trace.
+    cluster.allow_unconfirmed_tails = kind == "signer"
+    with contextlib.ExitStack() as stack:
+        for name, directory in zip(names, directories):
+            cluster.stop_replica(name)
+            stack.enter_context(mount_volume(directory, size_mebibytes))
+            cluster.start_all()
+            wait_until((directory / "space-reserve").exists, f"{name} has a reserve file")
+        try:
+            yield directories
+            cluster.wait_until_healthy()
+        finally:
+            cluster.stop_all()
 
 
 def fill_volume(directory: Path, remaining_bytes: int = 0) -> None:

@@ -1,6 +1,7 @@
 // A library for LD_PRELOAD. While the file $LEMARK_FAILING_DIRECTORY.fail exists, fdatasync of a file below
 // $LEMARK_FAILING_DIRECTORY fails with EIO. If the file $LEMARK_FAILING_DIRECTORY.fail_msync exists, one
 // msync removes it and fails with EIO. While $LEMARK_FAILING_DIRECTORY.hang exists, that fdatasync blocks.
+// While $LEMARK_FAILING_DIRECTORY.no_space exists, that fdatasync fails with ENOSPC, and makes it non-empty.
 // While $LEMARK_FAILING_DIRECTORY.hang_msync exists, msync blocks, and makes that file non-empty.
 // While $LEMARK_FAILING_DIRECTORY.writes exists, each pwrite below the directory appends a line to it.
 // While $LEMARK_FAILING_DIRECTORY.fail_directory exists, fsync of the directory itself fails with EIO.
@@ -30,6 +31,13 @@ bool is_marked(int descriptor, const char* marker_suffix) {
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int fdatasync(int descriptor) {
   while (is_marked(descriptor, ".hang")) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  if (is_marked(descriptor, ".no_space")) {
+    const std::string directory = std::getenv("LEMARK_FAILING_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+    if (truncate((directory + ".no_space").c_str(), 1) == 0) {
+      errno = ENOSPC;
+      return -1;
+    }
+  }
   if (!is_marked(descriptor, ".fail")) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
   errno = EIO;
   return -1;
