@@ -1,10 +1,13 @@
 """A disaster recovery loses a period in which the clocks of the replicas and of a member were ahead."""
 
+from contextlib import suppress
 from datetime import timedelta
 
 import pytest
 
-from support.clock_steps import restart_with_fake_clock
+from lemark import Status, Transfer, UnavailableError
+from support.clock_steps import restart_with_fake_clock, step_ledger_time
+from support.fake_clock import FakeClock
 from support.known_issues import require_setup
 from support.payments import get_current_time
 from support.programs import wait_until
@@ -35,3 +38,27 @@ def test_payment_that_was_cancelled_under_fast_clocks_stays_unpaid(cluster, tmp_
     wait_until(lambda: get_current_time() > created_at, "created_at has passed")
     cluster.run_command(*command, check=False)
     assert get_balance_minor(cluster, "bank02") == 0
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=AssertionError,
+    reason="a step of up to 60 s during a restart looks like an outage; a slow restart makes it a jump",
+)
+def test_transfer_that_expired_after_steps_during_restarts_stays_unpaid(start_cluster, tmp_path):
+    cluster = start_cluster("--duplicate-window", 1000, replicas=1)
+    backup_directory = back_up_ledger(cluster, tmp_path / "backup")
+    for seconds in (40, 80, 120):
+        cluster.stop_replica("r0")
+        clock = FakeClock(tmp_path / "clock_offset", f"+{seconds}")
+        clock.start_replica(cluster, "r0")
+        cluster.wait_until_healthy("r0")
+        step_ledger_time(cluster, clock, timedelta(seconds=seconds))
+    transfer = Transfer("a", "bank01", "bank02", 1, "EUR", get_current_time() - timedelta(seconds=900))
+    first_status = None
+    with suppress(UnavailableError):
+        first_status = cluster.connect_client("bank01", timeout=5).submit_transfer(transfer).status
+    cluster.stop_all()
+    recover_ledger(cluster, [backup_directory], ["r3"], "--allow-site-majority")
+    answer = cluster.connect_client("bank01").submit_transfer(transfer)
+    assert not (first_status == Status.EXPIRED and answer.is_settled)
