@@ -178,6 +178,8 @@ time. [docs/](../docs/architecture.md) describes the current product. Some entri
 | [changed-tests-of-flow-control](changed-tests-of-flow-control.md) | An independent review of later changes of tests, and of the removed known issues |
 | [changed-tests-of-release-130](changed-tests-of-release-130.md) | An independent review of the last changes of tests before release 1.3.0, and the checks that were restored |
 | [changed-tests-of-the-data-path](changed-tests-of-the-data-path.md) | An independent review of the tests that changed with paused streams and the liquidity queue, and of the AVX2 field multiplication |
+| [changed-tests-of-version-5](changed-tests-of-version-5.md) | An independent review of the tests that changed since release 1.3.0, and of the 13 that were loosened before it |
+| [intermittent-tests](intermittent-tests.md) | The causes of the tests that failed now and then |
 | [earlier-bug-scripts](earlier-bug-scripts.md) | Which reproductions of earlier bugs pass, and why the others end in their setup |
 | [stream-simulation](stream-simulation.md) | Checking the order of streams and `is_replay` in the simulator |
 | [fast-ci](fast-ci.md) | A shorter CI |

@@ -1,7 +1,7 @@
 # Bugs
 
-Each entry records one bug of release 1.1.0, or of a later fix: who found it, how it showed, its cause, the fix with the attempts that failed, its cost, and its test.
-[cost-of-version-3](cost-of-version-3.md) times the fixes together.
+Each entry records one bug of release 1.1.0 or later: who found it, how it showed, its cause, the fix with the attempts that failed, its cost, and its test.
+[cost-of-version-3](cost-of-version-3.md) and [cost-of-version-5](cost-of-version-5.md) time the fixes together.
 
 ## Storage, rollbacks and upgrades
 
@@ -21,6 +21,8 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [unchecked-start](bug-unchecked-start.md) | A start neither synced nor checked the files that it found |
 | [unreadable-block](bug-unreadable-block.md) | An unreadable block or a full copy-on-write disk stopped a replica without a repair or a message |
 | [full-disks-stop-reads](bug-full-disks-stop-reads.md) | A frame that a majority had no space for stopped all reads (partly open) |
+| [full-volumes-stop-replicas](bug-full-volumes-stop-replicas.md) | Full volumes stopped replicas and their starts |
+| [slow-disk-after-reboot](bug-slow-disk-after-reboot.md) | After a reboot, one slow disk stopped all commits |
 
 ## History and archives
 
@@ -55,6 +57,11 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [uploader-confirms-own-edit](bug-uploader-confirms-own-edit.md) | A host confirmed the edited segment that it had uploaded |
 | [uploads-out-of-order](bug-uploads-out-of-order.md) | Archives had temporary gaps under plain load |
 | [wrong-storage-counted](bug-wrong-storage-counted.md) | A bare mount point, a copy of an archive or a scratch bucket counted as a copy |
+| [large-segment-manifest](bug-large-segment-manifest.md) | A segment of many markers could not be read back |
+| [lost-range-stops-intact-requests](bug-lost-range-stops-intact-requests.md) | One lost range stopped requests for intact entries |
+| [refill-gauge](bug-refill-gauge.md) | The gauge reported an empty archive as filled |
+| [unknown-lifecycle-rules](bug-unknown-lifecycle-rules.md) | Unknown lifecycle rules counted as harmless, and a bucket without rules as an outage |
+| [wrong-status-of-lost-payment](bug-wrong-status-of-lost-payment.md) | A lost payment had a wrong status |
 
 ## Disaster recovery and audit
 
@@ -98,6 +105,15 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [restore-over-existing-files](bug-restore-over-existing-files.md) | Backups were `INVALID` after a restore over a directory that was not empty |
 | [state-from-before-recovery](bug-state-from-before-recovery.md) | Keys, disks and proofs from before a disaster recovery |
 | [stale-tail-replaces-damage](bug-stale-tail-replaces-damage.md) | A deposed leader's tail passed as the copy of damaged records |
+| [audit-after-fork](bug-audit-after-fork.md) | A ledger that was recovered from a fork failed every audit |
+| [audit-rejects-honest-searches](bug-audit-rejects-honest-searches.md) | The audit rejected entries that execution had accepted |
+| [audit-with-many-queues](bug-audit-with-many-queues.md) | The audit is slower than a ledger with many queues |
+| [cancelled-payment-after-recovery](bug-cancelled-payment-after-recovery.md) | A cancelled payment is paid after a disaster recovery |
+| [expired-transfer-after-recovery](bug-expired-transfer-after-recovery.md) | An expired transfer executes after a disaster recovery |
+| [fork-reported-as-corrupt-memory](bug-fork-reported-as-corrupt-memory.md) | A fork was reported as corrupt memory |
+| [gateway-answers-across-recovery](bug-gateway-answers-across-recovery.md) | The gateway returned revoked receipts, and those of other payments, across a disaster recovery |
+| [reconcile-table](bug-reconcile-table.md) | `reconcile` took a table's rows for references |
+| [reference-lists-exhaust-memory](bug-reference-lists-exhaust-memory.md) | Reference lists exhausted the replicas' memory |
 
 ## Payment files and resends
 
@@ -153,6 +169,15 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [submit-claims-unsent-resend](bug-submit-claims-unsent-resend.md) | `submit` claimed to have resent another file's revoked transfer |
 | [two-unused-references](bug-two-unused-references.md) | A payment with two references without an entry paid under both |
 | [uetr-of-resend-pays](bug-uetr-of-resend-pays.md) | The UETR of a resend paid again from another host |
+| [debit-overtakes-failed-funding](bug-debit-overtakes-failed-funding.md) | Later transfers of a file passed one that had failed |
+| [identifiers-in-reports](bug-identifiers-in-reports.md) | Reports named a payment by another identifier than its message |
+| [outdated-bics-in-payload-check](bug-outdated-bics-in-payload-check.md) | A command paid the former holder of a BIC |
+| [refusal-before-lookup](bug-refusal-before-lookup.md) | A settled payment was refused after a BIC had moved, or after a reset of ledger time |
+| [refusal-names-the-wrong-original](bug-refusal-names-the-wrong-original.md) | A refusal named the wrong original |
+| [rejected-queue-row-pays](bug-rejected-queue-row-pays.md) | A row that the mode `queue` had rejected paid in a rerun without it |
+| [resends-pay-twice-in-130](bug-resends-pay-twice-in-130.md) | Five resends that paid twice in 1.3.0 |
+| [unpaid-row-keeps-receipt-file](bug-unpaid-row-keeps-receipt-file.md) | An unpaid row kept the settled receipt file of an earlier payment |
+| [wrong-answers-to-resends](bug-wrong-answers-to-resends.md) | Wrong answers to resends and concurrent attempts |
 
 ## Clients and requests
 
@@ -209,6 +234,22 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [stream-order-after-upgrade](bug-stream-order-after-upgrade.md) | After an upgrade from 1.0.0, a follower reordered a stream |
 | [uncharged-input](bug-uncharged-input.md) | Input that no limit counted |
 | [used-uuid-pays-again](bug-used-uuid-pays-again.md) | A used UUID paid again when its client overestimated the ledger's retention |
+| [batch-leaves-stream-by-local-clock](bug-batch-leaves-stream-by-local-clock.md) | An outdated duplicate window took batches out of the signed stream |
+| [cancellation-ignores-created-at](bug-cancellation-ignores-created-at.md) | A cancellation ended a payment with another `created_at` |
+| [checked-batch-is-overtaken](bug-checked-batch-is-overtaken.md) | A batch of version 4 overtakes one with `reference_checks` |
+| [expired-session-certificate](bug-expired-session-certificate.md) | A connection outlived its session certificate |
+| [first-ledger-time](bug-first-ledger-time.md) | A clock step set a new ledger's first time |
+| [joined-retry-inherits-position](bug-joined-retry-inherits-position.md) | A retry inherits the position or the skip of another signature |
+| [malformed-query-fails-stream](bug-malformed-query-fails-stream.md) | One malformed query failed the calls of other threads |
+| [metrics-on-dual-stack](bug-metrics-on-dual-stack.md) | A gateway on `::` refused `/metrics` to 127.0.0.1 |
+| [paid-transfer-denied-in-cpp](bug-paid-transfer-denied-in-cpp.md) | The C++ library answered a paid transfer with `permission_denied` |
+| [python-order-and-deadlines](bug-python-order-and-deadlines.md) | Python's client let debits overtake, and calls outlast their timeouts |
+| [python-status-answers](bug-python-status-answers.md) | Python's client answered for another payment |
+| [queued-transfer-with-other-time](bug-queued-transfer-with-other-time.md) | A queued transfer with another `created_at` was reported as settled |
+| [read-token-blocks-payments](bug-read-token-blocks-payments.md) | A token without the scope `submit` stopped all payments of a gateway |
+| [repeated-call-inherits-and-moves](bug-repeated-call-inherits-and-moves.md) | A repeated call got a stale open answer, or lost its position |
+| [rewritten-token-file](bug-rewritten-token-file.md) | A removed token kept paying while its file was rewritten often |
+| [token-state-per-signer](bug-token-state-per-signer.md) | Each signer treated a token's login and module as its own |
 
 ## Browser verifier, statements and feeds
 
@@ -227,6 +268,11 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [statement-period-bounds](bug-statement-period-bounds.md) | A statement's period ended before transfers that were dated within it |
 | [watch-output-not-synced](bug-watch-output-not-synced.md) | `lemark watch` synced its cursor but not its output |
 | [cursor-of-discarded-recovery](bug-cursor-of-discarded-recovery.md) | The feed cursor of a discarded recovery could decode in another epoch |
+| [csv-formula-after-semicolon](bug-csv-formula-after-semicolon.md) | A reference became a formula after a semicolon |
+| [page-forgets-damaged-history](bug-page-forgets-damaged-history.md) | The page forgot a damaged history, and counted a payment twice |
+| [page-mail-and-statements](bug-page-mail-and-statements.md) | The browser verifier refused good mails, and misdescribed two kinds of payment |
+| [payload-verdicts-differ](bug-payload-verdicts-differ.md) | Three verifiers gave three verdicts on a payload |
+| [wrong-agent-is-incomplete](bug-wrong-agent-is-incomplete.md) | A backdated batch turned a wrong agent into `incomplete` |
 
 ## Time
 
@@ -246,6 +292,9 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [recovery-before-reset-time](bug-recovery-before-reset-time.md) | After a recovery before a reset's time, one future transfer expired current ones |
 | [slow-start-on-idle-ledger](bug-slow-start-on-idle-ledger.md) | A voter that started with a slow clock on an idle ledger cannot co-sign (open) |
 | [fake-clock-stops-timers](bug-fake-clock-stops-timers.md) | A fake clock stopped a replica's timers |
+| [debit-overtakes-disputed-deadline](bug-debit-overtakes-disputed-deadline.md) | During a clock step, a debit overtook a funding with an expiry |
+| [queue-with-lagging-time](bug-queue-with-lagging-time.md) | The queue trusts a ledger time that lags |
+| [reset-after-recovery-of-version-3](bug-reset-after-recovery-of-version-3.md) | A recovered ledger of version 3 cannot reset its time |
 
 ## Elections, slow links, governance and bad replicas
 
@@ -278,6 +327,12 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [snapshot-on-slow-link](bug-snapshot-on-slow-link.md) | A snapshot transfer on a slow link flooded itself |
 | [unsigned-proposals](bug-unsigned-proposals.md) | Unsigned proposals stopped all payments |
 | [voter-refuses-new-voters](bug-voter-refuses-new-voters.md) | A voter that missed a replacement refused the new voters |
+| [costly-requests](bug-costly-requests.md) | Listings and resubmitted proposals saturate the replica thread |
+| [large-configuration](bug-large-configuration.md) | A large proposal stops the ledger for good |
+| [replaced-history-file](bug-replaced-history-file.md) | Commands replaced a history file without reading it |
+| [resumption-before-rejection](bug-resumption-before-rejection.md) | A frozen key's payments settle after a quick resumption |
+| [scheduler-cost](bug-scheduler-cost.md) | The scheduler's work grows with the queues that wait |
+| [uncharged-responses](bug-uncharged-responses.md) | Responses were not charged to their party |
 
 ## Traces and verdicts
 
@@ -311,3 +366,7 @@ Each entry records one bug of release 1.1.0, or of a later fix: who found it, ho
 | [valid-before-catch-up](bug-valid-before-catch-up.md) | The live verdict was `valid` before the validator had read the traces |
 | [validator-history-outdated](bug-validator-history-outdated.md) | The validator depended on a current `history.txt` |
 | [verdicts-with-a-compromised-replica](bug-verdicts-with-a-compromised-replica.md) | What the validator misses or misjudges with a compromised replica |
+| [restore-with-long-trace](bug-restore-with-long-trace.md) | A restore before a long trace made the verdict `invalid` |
+| [second-restore-charges-replica](bug-second-restore-charges-replica.md) | A second restore, or an early copy, charged a correct replica |
+| [status-query-halts-replicas](bug-status-query-halts-replicas.md) | A status query halted a majority |
+| [trace-faults-block-replica-thread](bug-trace-faults-block-replica-thread.md) | Page faults in the mapped trace blocked the replica thread |

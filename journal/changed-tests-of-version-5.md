@@ -1,7 +1,10 @@
 # Review of the tests that changed with format version 5
 
 A model that wrote none of the changes made this review by reading. It built and ran nothing, so "pass" and "fail" are expectations.
-It covers every file in `tests` and `sdk/python/tests` that lost lines from 3e76b12b to ba441cdc, and the unmerged change of `test_lost_ranges.py` (3db7e19f). No remedy below has been applied.
+It covers every file in `tests` and `sdk/python/tests` that lost lines from 3e76b12b to ba441cdc, and the unmerged change of `test_lost_ranges.py` (3db7e19f).
+
+8923587b then applied the remedies of the table "Weaker", except that for `test_final_status_of_resends.py`. Nobody has reviewed that commit.
+Of the last table's edits, only the snapshot interval of `split_in_half` is applied.
 
 ## Changes since 1.3.0
 
@@ -32,7 +35,7 @@ It covers every file in `tests` and `sdk/python/tests` that lost lines from 3e76
 | `test_submit.py`, `text_output_test.cc`, `test_verdict_per_input.py` | Receipts move to `previous/`, text after a semicolon is escaped, and the page counts a payment once | Yes |
 | `stream_order_test.cc`, `read_scheduler_test.cc`, `disaster.cc` | The client first proves the ledger time. Only polls are paced at 8. A replica may refuse the cursor in the codec's place | Yes |
 | Version numbers, fixtures, `alert_cases.yml`, `test_rollback_to_release.py` | Format version 5, rules version 3, and one more alert | Yes |
-| `BatchingIntervalTest` | Exactly 4 ms instead of 5, as `batch_rate_per_interval_millisecond` doubled. Two cases are new | No. It needs a line |
+| `BatchingIntervalTest` | Exactly 4 ms instead of 5, as `batch_rate_per_interval_millisecond` doubled. Two cases are new | Yes |
 
 ### As strict, or stricter
 
