@@ -322,7 +322,7 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
   // A hold has no original, and a permanent key does not say which entry has held a reference.
   if (has_version_4_ && (keys.is_hold || (!keys.has_identity() && get_guard().is_reference_held(keys))))
     return append_transfer(make_duplicate_result(0));
-  if (get_guard().follows_resend(keys, transfer.created_at, get_next_index()))
+  if (get_guard().follows_resend(keys, transfer.created_at, get_next_index(), get_window_length()))
     return append_transfer(make_duplicate_result(0));
   if (input_.ledger_time > transfer.deadline) return append_transfer({Outcome::deadline_passed});
   frame_state_->set_entry({get_next_index(), input_.ledger_time});
@@ -337,7 +337,7 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
 
 TransferResult FrameExecutor::append_operation(const TransferKeys& keys, const ExecutionResult& result) {
   if (result.outcome == Outcome::settled || result.outcome == Outcome::queued)
-    get_guard().record_payment(keys, get_next_index(), input_.ledger_time);
+    get_guard().record_payment(keys, get_next_index(), input_.ledger_time, get_window_length());
   return append_transfer(result);
 }
 

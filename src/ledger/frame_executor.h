@@ -62,6 +62,10 @@ class FrameExecutor {
   bool is_retained(const ReferenceRecord* record) const;
   bool is_check_expired(const PreparedBatch& batch) const;
   bool accepts_conditions() const { return has_version_4_ && changes_.end.key_import.is_complete(); }
+  Timestamp get_window_length() const {
+    return std::chrono::microseconds(std::chrono::seconds(get_configuration().duplicate_window_seconds))
+        .count();
+  }
   PaymentGuard get_guard() const {
     return {state_.tables,
             lookup_->stored_keys,

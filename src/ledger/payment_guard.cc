@@ -93,10 +93,35 @@ bool PaymentGuard::repeats_transaction_id(const ResendKeys& keys) const {
          (has_key(KeySet::names, keys.dated_key) || has_key(KeySet::flags, keys.plain_key));
 }
 
-bool PaymentGuard::follows_resend(const TransferKeys& keys, Timestamp created_at, LogIndex index) const {
+// Without a settlement date, the duplicate window bounds the match: exactly within the matching horizon, and
+// in whole days beyond it.
+bool PaymentGuard::follows_flagged_transaction(const ResendKeys& keys, Timestamp created_at,
+                                               LogIndex start_index, Timestamp window_length) const {
+  if (!keys.has_transaction_id) return false;
+  if (!keys.has_settlement_date) {
+    if (const RecentUse* use = horizon_.find_last_use_after(keys.plain_key.high, start_index))
+      return created_at <= use->message_digest + window_length;
+  }
+  return has_key(KeySet::flags, keys.flagged_key);
+}
+
+void PaymentGuard::record_flagged_transaction(const ResendKeys& keys, LogIndex index, Timestamp ledger_time,
+                                              Timestamp window_length) {
+  if (keys.has_settlement_date) {
+    tables_.store_key(KeySet::flags, keys.compute_flagged_key(ledger_time), index);
+    return;
+  }
+  horizon_.record_use(keys.plain_key.high, ledger_time, index);
+  const uint64_t last_day = (ledger_time + window_length) / flagged_key_period;
+  for (uint64_t day = (ledger_time - std::min(ledger_time, window_length)) / flagged_key_period;
+       day <= last_day; ++day)
+    tables_.store_key(KeySet::flags, keys.compute_flagged_key(day * flagged_key_period), index);
+}
+
+bool PaymentGuard::follows_resend(const TransferKeys& keys, Timestamp created_at, LogIndex index,
+                                  Timestamp window_length) const {
   const ResendKeys& resend_keys = keys.resend_keys;
   if (!has_version_5_ || resend_keys.recent_keys == nullptr || keys.has_identity()) return false;
-  if (resend_keys.has_transaction_id && has_key(KeySet::flags, resend_keys.get_flagged_key())) return true;
   const RecentPaymentKeys& recent_keys = *resend_keys.recent_keys;
   const LogIndex start_index = horizon_.get_start_index(index - 1);
   const auto has_use = [&](uint64_t key) {
@@ -106,13 +131,9 @@ bool PaymentGuard::follows_resend(const TransferKeys& keys, Timestamp created_at
     const RecentUse* use = horizon_.find_last_use_after(key, start_index);
     return use != nullptr && created_at <= use->message_digest + max_clock_skew.count();
   };
-  if (std::ranges::any_of(recent_keys.related_keys, has_use) ||
-      std::ranges::any_of(recent_keys.timed_keys, has_later_use))
-    return true;
-  // A resend without a flag: identities have used both the MsgId and the TxId.
-  return resend_keys.has_transaction_id && recent_keys.has_message_id && keys.message_key &&
-         has_use(keys.message_key->high) &&
-         horizon_.has_other_use_after(recent_keys.transaction_id_key, /*message_digest=*/0, start_index);
+  return follows_flagged_transaction(resend_keys, created_at, start_index, window_length) ||
+         std::ranges::any_of(recent_keys.related_keys, has_use) ||
+         std::ranges::any_of(recent_keys.timed_keys, has_later_use);
 }
 
 bool PaymentGuard::has_related_flag_key(const TransferKeys& keys) const {
@@ -173,13 +194,16 @@ void PaymentGuard::record_entry(const TransferKeys& keys, const BatchItem& item,
   tables_.store_key(KeySet::names, to_permanent_key(keys.reference_key), index);
 }
 
-void PaymentGuard::record_payment(const TransferKeys& keys, LogIndex index, Timestamp ledger_time) {
+void PaymentGuard::record_payment(const TransferKeys& keys, LogIndex index, Timestamp ledger_time,
+                                  Timestamp window_length) {
   if (!has_version_5_) return;
   const ResendKeys& resend_keys = keys.resend_keys;
   if (resend_keys.has_transaction_id) {
     keys.has_identity() ? tables_.store_key(KeySet::names, resend_keys.dated_key, index)
                         : tables_.store_key(KeySet::flags, resend_keys.plain_key, index);
-    if (keys.is_flagged) tables_.store_key(KeySet::flags, resend_keys.get_flagged_key(), index);
+    if (keys.is_flagged) record_flagged_transaction(resend_keys, index, ledger_time, window_length);
+    if (resend_keys.message_transaction_key != 0)
+      horizon_.record_use(resend_keys.message_transaction_key, 0, index);
   }
   if (resend_keys.recent_keys == nullptr) return;
   for (const uint64_t key : resend_keys.recent_keys->recorded_keys)
@@ -220,6 +244,9 @@ void PaymentGuard::record_identity(const TransferKeys& keys, LogIndex index, boo
   if (!is_import) tables_.store_key(KeySet::names, keys.member_key, index);
   if (is_import && has_version_5_ && keys.resend_keys.has_transaction_id)
     tables_.store_key(KeySet::names, keys.resend_keys.dated_key, index);
+  // The original of a recorded resend can be paid under another MsgId.
+  if (is_duplicate && !is_import && has_version_5_ && keys.resend_keys.message_transaction_key != 0)
+    horizon_.record_use(keys.resend_keys.message_transaction_key, 0, index);
   if (const auto& key = keys.message_key) {
     // Without a search, is_search_required has found that the key is not reused.
     const bool is_reused = keys.has_searched_id && is_message_key_reused(*key, keys.message_digest, index);

@@ -35,10 +35,12 @@ class PaymentGuard {
   // `index` is the one that the transfer's entry would have.
   bool is_search_required(const TransferKeys& keys, const TransferCondition& condition, LogIndex index) const;
   // True for a plain payment that may be the original of a resend which has been accepted.
-  bool follows_resend(const TransferKeys& keys, Timestamp created_at, LogIndex index) const;
+  bool follows_resend(const TransferKeys& keys, Timestamp created_at, LogIndex index,
+                      Timestamp window_length) const;
 
   // Call it after record_entry, if the payment has settled or opened.
-  void record_payment(const TransferKeys& keys, LogIndex index, Timestamp ledger_time);
+  void record_payment(const TransferKeys& keys, LogIndex index, Timestamp ledger_time,
+                      Timestamp window_length);
   void record_entry(const TransferKeys& keys, const BatchItem& item, LogIndex index, bool is_duplicate);
   // Makes the reference permanent for unchecked transfers too, since a payment can outlast the duplicate
   // window.
@@ -51,6 +53,10 @@ class PaymentGuard {
   bool has_key(KeySet set, const PermanentKey& key) const;
   bool has_related_flag_key(const TransferKeys& keys) const;
   bool repeats_transaction_id(const ResendKeys& keys) const;
+  bool follows_flagged_transaction(const ResendKeys& keys, Timestamp created_at, LogIndex start_index,
+                                   Timestamp window_length) const;
+  void record_flagged_transaction(const ResendKeys& keys, LogIndex index, Timestamp ledger_time,
+                                  Timestamp window_length);
   bool collides_with_flag_key(const TransferKeys& keys) const;
   // True unless the message key is new, or only this message has used it, and last within the horizon.
   bool is_message_key_reused(const PermanentKey& key, ShortDigest message_digest, LogIndex index) const;

@@ -9,18 +9,30 @@ enum class KeyKind : uint8_t {
   dated_identity,
   dated_plain,
   plain_message,
-  plain_amount,
+  plain_without_transaction_id,
+  plain_with_transaction_id,
   flagged_transaction_id,
   flagged_without_transaction_id,
   flagged_with_transaction_id,
+  flagged_instruction,
+  message_transaction,
 };
 
-// Stands for every MsgId or EndToEndId.
+// Stands for every MsgId, EndToEndId or InstrId.
 constexpr ShortDigest any_identifier = unknown_message_key;
+// Stands for an EndToEndId or InstrId that only a parser can read.
+constexpr ShortDigest unreadable_identifier = any_identifier - 1;
 
-// The two keys of KeyKind::plain_amount.
-constexpr ShortDigest without_transaction_id = 0;
-constexpr ShortDigest with_transaction_id = 1;
+// A payment with `identifier` records a key for each of these.
+std::array<ShortDigest, 2> list_recorded_identifiers(std::optional<ShortDigest> identifier) {
+  return {identifier.value_or(unreadable_identifier), any_identifier};
+}
+
+// Every payment whose identifier can equal `identifier` has recorded a key for one of these.
+std::vector<ShortDigest> list_matching_identifiers(std::optional<ShortDigest> identifier) {
+  if (!identifier) return {any_identifier};
+  return {*identifier, unreadable_identifier};
+}
 
 // Derives the keys of one member and amount. The hash is cryptographic, so no member can use another's.
 class KeyDerivation {
@@ -38,8 +50,9 @@ class KeyDerivation {
     const Digest digest = compute_sha256({prefix.get_view(), to_byte_view(member_)});
     return ByteReader(digest).read_value<PermanentKey>();
   }
-  uint64_t compute_use_key(KeyKind kind, ShortDigest first, ShortDigest second = 0) const {
-    return compute_key(kind, first, second).high;
+  uint64_t compute_use_key(KeyKind kind, ShortDigest first, ShortDigest second = 0,
+                           ShortDigest third = 0) const {
+    return compute_key(kind, first, second, third).high;
   }
 
  private:
@@ -60,41 +73,60 @@ RecentPaymentKeys compute_searched_keys(const KeyDerivation& derivation, const P
       keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_message, message_key));
   }
   if (!identity.is_flagged) return keys;
-  // A plain payment with the same TxId uses the key of that fingerprint.
-  keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_amount, without_transaction_id));
+  // A plain payment with the same TxId uses the key of that fingerprint. Any other original of a flagged
+  // payment has its EndToEndId.
+  const std::optional<ShortDigest> end_to_end_id = scan_identifier_key(payload, "EndToEndId");
+  for (const ShortDigest end_to_end_key : list_matching_identifiers(end_to_end_id)) {
+    keys.related_keys.push_back(
+        derivation.compute_use_key(KeyKind::plain_without_transaction_id, end_to_end_key));
+    if (transaction_id_key == 0)
+      keys.related_keys.push_back(
+          derivation.compute_use_key(KeyKind::plain_with_transaction_id, end_to_end_key));
+  }
   KeyKind kind = KeyKind::flagged_with_transaction_id;
   if (transaction_id_key != 0) {
     keys.recorded_keys.push_back(
         derivation.compute_use_key(KeyKind::flagged_transaction_id, transaction_id_key));
+    for (const ShortDigest end_to_end_key : list_recorded_identifiers(end_to_end_id)) {
+      for (const ShortDigest instruction_key :
+           list_recorded_identifiers(scan_identifier_key(payload, "InstrId")))
+        keys.recorded_keys.push_back(derivation.compute_use_key(
+            KeyKind::flagged_instruction, identity.message_key, end_to_end_key, instruction_key));
+    }
   } else {
     kind = KeyKind::flagged_without_transaction_id;
-    keys.related_keys.push_back(derivation.compute_use_key(KeyKind::plain_amount, with_transaction_id));
   }
   for (const ShortDigest message_key : {identity.message_key, any_identifier}) {
-    for (const ShortDigest end_to_end_key :
-         {scan_identifier_key(payload, "EndToEndId").value_or(0), any_identifier})
+    for (const ShortDigest end_to_end_key : {end_to_end_id.value_or(0), any_identifier})
       keys.recorded_keys.push_back(derivation.compute_use_key(kind, message_key, end_to_end_key));
   }
   return keys;
 }
 
-// Adds the keys of the flagged payments whose original the plain payment with `payload` can be.
-void add_flagged_payment_keys(const KeyDerivation& derivation, std::string_view payload,
-                              ShortDigest message_key, bool has_transaction_id, RecentPaymentKeys& keys) {
-  const ShortDigest end_to_end_key = scan_identifier_key(payload, "EndToEndId").value_or(any_identifier);
-  const bool has_end_to_end_id = end_to_end_key != 0 && end_to_end_key != any_identifier;
-  const auto add_keys = [&](ShortDigest key, bool accepts_two_transaction_ids, std::vector<uint64_t>& list) {
+// Adds the keys of the payments with an identity whose original the plain payment with `payload` can be.
+void add_resend_keys(const KeyDerivation& derivation, std::string_view payload, ShortDigest message_key,
+                     std::optional<ShortDigest> end_to_end_id, ShortDigest transaction_id_key,
+                     RecentPaymentKeys& keys) {
+  const bool has_message_id =
+      message_key != unknown_message_key && scan_identifier_key(payload, "MsgId") != 0;
+  const ShortDigest end_to_end_key = end_to_end_id.value_or(any_identifier);
+  const auto add_keys = [&](ShortDigest key, std::vector<uint64_t>& list) {
     list.push_back(derivation.compute_use_key(KeyKind::flagged_without_transaction_id, key, end_to_end_key));
-    if (!has_transaction_id || accepts_two_transaction_ids)
+    if (transaction_id_key == 0)
       list.push_back(derivation.compute_use_key(KeyKind::flagged_with_transaction_id, key, end_to_end_key));
   };
-  // Equal salaries of one message differ in their TxIds or EndToEndIds. A recurring payment can repeat a
-  // placeholder and an EndToEndId, but is created after the flagged one.
+  // A recurring payment can repeat a placeholder and an EndToEndId, but is created after the flagged one.
   if (message_key != unknown_message_key)
-    add_keys(message_key, keys.has_message_id && has_end_to_end_id,
-             keys.has_message_id ? keys.related_keys : keys.timed_keys);
-  if (message_key == unknown_message_key || has_end_to_end_id)
-    add_keys(any_identifier, false, keys.timed_keys);
+    add_keys(message_key, has_message_id ? keys.related_keys : keys.timed_keys);
+  if (message_key == unknown_message_key || end_to_end_key != 0) add_keys(any_identifier, keys.timed_keys);
+  if (transaction_id_key == 0 || !has_message_id) return;
+  keys.related_keys.push_back(
+      derivation.compute_use_key(KeyKind::message_transaction, message_key, transaction_id_key));
+  // A resend can have another TxId. Equal salaries of one message differ in their InstrIds or EndToEndIds.
+  if (end_to_end_key == 0) return;
+  for (const ShortDigest instruction_key : list_matching_identifiers(scan_identifier_key(payload, "InstrId")))
+    keys.related_keys.push_back(derivation.compute_use_key(KeyKind::flagged_instruction, message_key,
+                                                           end_to_end_key, instruction_key));
 }
 
 }  // namespace
@@ -110,6 +142,10 @@ ResendKeys compute_identity_resend_keys(const BatchItem& item) {
     keys.dated_key = derivation.compute_key(KeyKind::dated_identity, transaction_id_key, date_key,
                                             find_fingerprint_value(identity, FingerprintKind::values));
     keys.plain_key = derivation.compute_key(KeyKind::dated_plain, transaction_id_key, date_key);
+    keys.has_settlement_date = date_key != 0;
+    if (identity.message_key != 0)
+      keys.message_transaction_key =
+          derivation.compute_use_key(KeyKind::message_transaction, identity.message_key, transaction_id_key);
   }
   if (item.condition.searched_id && !item.condition.duplicate_of) {
     keys.recent_keys = std::make_shared<RecentPaymentKeys>(
@@ -124,16 +160,20 @@ ResendKeys compute_plain_resend_keys(const BatchItem& item, ShortDigest message_
   const KeyDerivation derivation(item.fields);
   const auto recent_keys = std::make_shared<RecentPaymentKeys>();
   ResendKeys keys{.recent_keys = recent_keys, .has_transaction_id = transaction_id_key != 0};
-  recent_keys->has_message_id =
-      message_key != unknown_message_key && scan_identifier_key(payload, "MsgId") != 0;
-  recent_keys->recorded_keys = {
-      derivation.compute_use_key(KeyKind::plain_message, message_key),
-      derivation.compute_use_key(KeyKind::plain_amount,
-                                 keys.has_transaction_id ? with_transaction_id : without_transaction_id)};
-  add_flagged_payment_keys(derivation, payload, message_key, keys.has_transaction_id, *recent_keys);
+  std::optional<ShortDigest> end_to_end_id = scan_identifier_key(payload, "EndToEndId");
+  // The encoding of the payload can hide the element.
+  if (message_key == unknown_message_key && end_to_end_id == 0) end_to_end_id.reset();
+  recent_keys->recorded_keys = {derivation.compute_use_key(KeyKind::plain_message, message_key)};
+  const KeyKind kind =
+      keys.has_transaction_id ? KeyKind::plain_with_transaction_id : KeyKind::plain_without_transaction_id;
+  for (const ShortDigest end_to_end_key : list_recorded_identifiers(end_to_end_id))
+    recent_keys->recorded_keys.push_back(derivation.compute_use_key(kind, end_to_end_key));
+  add_resend_keys(derivation, payload, message_key, end_to_end_id, transaction_id_key, *recent_keys);
   if (!keys.has_transaction_id) return keys;
-  keys.plain_key =
-      derivation.compute_key(KeyKind::dated_plain, transaction_id_key, scan_settlement_date_key(payload));
+  const ShortDigest date_key = scan_settlement_date_key(payload);
+  keys.has_settlement_date = date_key != 0;
+  keys.plain_key = derivation.compute_key(KeyKind::dated_plain, transaction_id_key, date_key);
+  keys.flagged_key = keys.compute_flagged_key(item.fields.created_at);
   recent_keys->transaction_id_key =
       compute_flag_key(item.fields.member, {FingerprintKind::transaction_id, transaction_id_key}).high;
   recent_keys->timed_keys.push_back(

@@ -17,18 +17,27 @@ struct RecentPaymentKeys {
   // The others are only for a plain payment. It is refused after a use of these, unless it was created later.
   std::vector<uint64_t> timed_keys;
   uint64_t transaction_id_key = 0;  // That of the fingerprint of its TxId, or 0.
-  bool has_message_id = false;      // It is no placeholder.
 };
+
+constexpr Timestamp flagged_key_period = uint64_t{86'400} * 1'000'000;  // One day.
 
 struct ResendKeys {
   // These two are set with has_transaction_id, and cover the TxId, the amount and the settlement date.
   PermanentKey dated_key;  // In KeySet::names, for an identity. It also covers the values.
-  // In KeySet::flags. A plain payment stores it, and a flagged one stores get_flagged_key().
+  // In KeySet::flags. A plain payment stores it, and a flagged one stores compute_flagged_key().
   PermanentKey plain_key;
+  PermanentKey flagged_key;  // For a plain payment, compute_flagged_key() of its created_at.
+  // In the matching horizon, for an identity. It covers the MsgId and the TxId, and is 0 without either.
+  uint64_t message_transaction_key = 0;
   std::shared_ptr<const RecentPaymentKeys> recent_keys;
   bool has_transaction_id = false;
+  bool has_settlement_date = false;
 
-  PermanentKey get_flagged_key() const { return {~plain_key.high, plain_key.low}; }
+  // Without a settlement date, the key stops only the plain payments of the day of `created_at`.
+  PermanentKey compute_flagged_key(Timestamp created_at) const {
+    const uint64_t day_number = has_settlement_date ? 0 : created_at / flagged_key_period;
+    return {~plain_key.high ^ (day_number << 32), plain_key.low};
+  }
 };
 
 // `item` has an identity.

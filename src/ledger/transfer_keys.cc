@@ -97,7 +97,7 @@ void append_required_keys(const TransferKeys& keys, KeyLists& lists) {
   lists.flags.push_back(keys.get_hold_key());
   if (const ResendKeys& resend_keys = keys.resend_keys; resend_keys.has_transaction_id) {
     if (keys.has_identity()) lists.names.push_back(resend_keys.dated_key);
-    lists.flags.push_back(keys.has_identity() ? resend_keys.plain_key : resend_keys.get_flagged_key());
+    lists.flags.push_back(keys.has_identity() ? resend_keys.plain_key : resend_keys.flagged_key);
   }
   if (keys.unknown_message_flag_key && keys.has_identity())
     lists.flags.push_back(*keys.unknown_message_flag_key);

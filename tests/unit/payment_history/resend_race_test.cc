@@ -11,6 +11,7 @@ struct MessageFields {
   std::string message_id = "M";
   std::string transaction_id = "T";
   std::string end_to_end_id = "E";
+  std::string instruction_id = "";
   std::string date = "2027-01-04";
   std::string text = "Rent";
   uint64_t amount_minor = 1;
@@ -20,12 +21,12 @@ struct MessageFields {
       return value.empty() ? "" : fmt::format("<{0}>{1}</{0}>", name, value);
     };
     return fmt::format(
-        "<Document><FIToFICstmrCdtTrf><GrpHdr>{}</GrpHdr><CdtTrfTxInf><PmtId>{}{}</PmtId>{}<RmtInf>{}</"
+        "<Document><FIToFICstmrCdtTrf><GrpHdr>{}</GrpHdr><CdtTrfTxInf><PmtId>{}{}{}</PmtId>{}<RmtInf>{}</"
         "RmtInf>"
         "</CdtTrfTxInf></FIToFICstmrCdtTrf></Document>",
-        format_element("MsgId", message_id), format_element("EndToEndId", end_to_end_id),
-        format_element("TxId", transaction_id), format_element("IntrBkSttlmDt", date),
-        format_element("Ustrd", text));
+        format_element("MsgId", message_id), format_element("InstrId", instruction_id),
+        format_element("EndToEndId", end_to_end_id), format_element("TxId", transaction_id),
+        format_element("IntrBkSttlmDt", date), format_element("Ustrd", text));
   }
 };
 
@@ -56,6 +57,14 @@ class RacingLedger {
                             .condition = {true, identity, searched_id}})
         .disposition;
   }
+  void fund_debtor() {
+    TestTransfer transfer = make_transfer("funding", "bank02", "bank01", 1000);
+    transfer.created_at = ledgers.time;
+    ledgers.commit_batches({make_test_batch("bank02", {transfer})});
+  }
+  void advance_horizon() {
+    for (int count = 0; count < 65; ++count) commit_transfer({});
+  }
   void pay_flagged(const MessageFields& fields) {
     EXPECT_EQ(send_identity(fields, true, ledgers.get_last_id()), Disposition::appended);
   }
@@ -78,6 +87,13 @@ const std::vector<std::pair<MessageFields, MessageFields>> resent_messages = {
     {{}, {}},
     {{}, {.message_id = "N", .end_to_end_id = "F", .date = "2027-01-05"}},
     {{}, {.transaction_id = "U"}},
+    {{.instruction_id = "I"}, {.transaction_id = "U", .instruction_id = "I"}},
+    {{.instruction_id = "I"}, {.transaction_id = "U", .instruction_id = "&#73;"}},
+    {{.instruction_id = "&#73;"}, {.transaction_id = "U", .instruction_id = "I"}},
+    {{.end_to_end_id = "R&amp;D"}, {.transaction_id = "U", .end_to_end_id = "R&amp;D"}},
+    {{.transaction_id = "", .end_to_end_id = "R&amp;D"},
+     {.message_id = "N", .transaction_id = "", .end_to_end_id = "R&amp;D"}},
+    {{.transaction_id = "", .end_to_end_id = "&#69;"}, {.message_id = "N", .transaction_id = ""}},
     {{}, {.message_id = "N", .transaction_id = ""}},
     {{.transaction_id = ""}, {.message_id = "N"}},
     {{.transaction_id = "", .end_to_end_id = "NOTPROVIDED"},
@@ -121,6 +137,42 @@ TEST(ResendRaceTest, PlainSalariesAndRecurringPaymentsPayBesideAFlaggedOne) {
             Outcome::settled);
   EXPECT_EQ(ledger.send_plain({.message_id = "NOTPROVIDED", .transaction_id = ""}), Outcome::settled);
   EXPECT_EQ(ledger.send_plain({.message_id = "O", .transaction_id = "V"}), Outcome::duplicate);
+}
+
+TEST(ResendRaceTest, PlainPaymentWithAnotherEndToEndIdDoesNotOutdateASearch) {
+  RacingLedger ledger;
+  const EntryId searched_id = ledger.ledgers.get_last_id();
+  EXPECT_EQ(ledger.send_plain({.message_id = "N", .transaction_id = "", .end_to_end_id = "F"}),
+            Outcome::settled);
+  EXPECT_EQ(ledger.send_plain({.message_id = "O", .transaction_id = "U", .end_to_end_id = "G"}),
+            Outcome::settled);
+  EXPECT_EQ(ledger.send_identity({.transaction_id = ""}, true, searched_id), Disposition::appended);
+}
+
+TEST(ResendRaceTest, PlainReissueOfARejectedPaymentPays) {
+  RacingLedger ledger;
+  // It exceeds the debit cap until the debtor is funded.
+  EXPECT_EQ(ledger.send_identity({.amount_minor = 1500}, false), Disposition::appended);
+  ledger.fund_debtor();
+  EXPECT_EQ(ledger.send_plain({.amount_minor = 1500}), Outcome::settled);
+}
+
+TEST(ResendRaceTest, PlainSalaryWithItsOwnTxIdAndInstrIdPaysBesideAFlaggedOne) {
+  RacingLedger ledger;
+  ledger.pay_flagged({.instruction_id = "I"});
+  EXPECT_EQ(ledger.send_plain({.transaction_id = "U", .instruction_id = "J"}), Outcome::settled);
+}
+
+TEST(ResendRaceTest, UndatedFlaggedPaymentStopsPlainOnesOnlyForTheDuplicateWindow) {
+  for (const bool is_beyond_horizon : {false, true}) {
+    RacingLedger ledger;
+    ledger.pay_flagged({.date = ""});
+    if (is_beyond_horizon) ledger.advance_horizon();
+    ledger.ledgers.time += 100 * one_second;
+    EXPECT_EQ(ledger.send_plain({.message_id = "N", .date = ""}), Outcome::duplicate);
+    ledger.ledgers.time += (is_beyond_horizon ? 86'400 : 1) * one_second;
+    EXPECT_EQ(ledger.send_plain({.message_id = "O", .date = ""}), Outcome::settled);
+  }
 }
 
 TEST(ResendRaceTest, OnlyAPaidTransactionWithEqualValuesAndDateRequiresASearch) {
