@@ -12,6 +12,11 @@
 | Next or a search skips 185 rows | The controls are sticky, and the scroll position stayed | The table's top scrolls into view |
 | A reference has one character per line | Only its column could wrap | The first three wrap, and have a minimum width |
 
+A second tester (a model) found two regressions of these fixes:
+
+- An attached disclaimer, or `Payment history.pdf`, counted as a possible history, and spoiled the verdict on the receipt. An attachment of no known format is now an input only if it has a proof's header, is an archive, or is named like a history or receipt without being a document.
+- A UTF-8 mail that is labelled `us-ascii` lost the dash of its signature lines. The page restores it.
+
 **Tests.** `test_page_mail.py`, `test_page_statement_layout.py`, `test_page_input_order.py` and `test_recovery_drill.py`.
 
 **Cost.** The page grows from 74 to 167 kB, and has a second dependency.

@@ -71,6 +71,24 @@ def test_attached_history_applies(page, add_mail, history, expected_text):
     assert page.get_verdicts() == ["invalid"]
 
 
+@pytest.mark.parametrize("name", ["Payment history.pdf", "disclaimer.txt", "pacs.002.xml", "history.eml"])
+def test_unrelated_attachment_is_no_input(page, add_mail, name):
+    assert "unless" not in add_mail(create_mail(RECEIPT, {name: "Subject: notice\n\nNo proof.\n"}))
+    assert page.get_verdicts() == ["settled"]
+
+
+@pytest.mark.parametrize("name, content", [("files.zip", "PK"), ("a.txt", f"damaged {RECEIPT}")])
+def test_attachment_that_may_hold_a_history_qualifies_the_verdict(add_mail, name, content):
+    assert "unless" in add_mail(create_mail(RECEIPT, {name: content}))
+
+
+def test_receipt_in_a_mail_that_is_labelled_ascii_verifies(page, add_mail):
+    mail = create_mail(RECEIPT, cte="base64")
+    mail.set_param("charset", "us-ascii")
+    add_mail(mail)
+    assert page.get_verdicts() == ["settled"]
+
+
 def test_mail_supplies_no_genesis_file_or_checkpoint(page, add_mail):
     attachments = {"genesis.toml": format_genesis(GENESIS), "a.checkpoint": RECEIPT.split("\n\n", 1)[1]}
     result = add_mail(create_mail(RECEIPT, attachments))

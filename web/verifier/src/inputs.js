@@ -13,6 +13,10 @@ const maxMailDepth = 8;
 // The types of logos, letters, business cards and mail signatures.
 const unrelatedTypePattern =
   /^image\/|^text\/(x-)?(vcard|calendar)$|^application\/(pdf|(x-)?(pkcs7|pgp)-signature)$/;
+const documentNamePattern = /\.(pdf|eml|html?|xml|csv|docx?|xlsx?)$/i;
+const archiveNamePattern = /\.(zip|7z|rar|tar|t?gz|bz2|xz|zst)$/i;
+// A mail that labels UTF-8 as ASCII is decoded as Windows-1252, which changes the dash of each signature line.
+const misdecodedDash = "\u00e2\u20ac\u201d";
 const pastedTextName = "Pasted text";
 
 // The second half of a receipt is a valid checkpoint, so only its name tells the two apart.
@@ -47,7 +51,7 @@ async function classifyInput(name, text, bytes) {
     );
   }
   if (!name.toLowerCase().endsWith(".toml") && !text.includes("[[replicas]]")) {
-    return classifyUnknownInput(name, text);
+    return { ...classifyUnknownInput(name, text), isUnknown: true };
   }
   try {
     await parseGenesis(bytes);
@@ -77,11 +81,18 @@ const splitIntoFiles = (name, text) =>
       new File([encodeText(part)], parts.length > 1 ? `${name}, part ${index + 1}` : name),
   );
 
+// An attachment of no known format is an input only if it can be or hold a damaged proof or history.
+function isUnrelatedAttachment({ name, text }, mimeType) {
+  if (unrelatedTypePattern.test(mimeType)) return true;
+  if (hasFileHeader(text) || archiveNamePattern.test(name)) return false;
+  return documentNamePattern.test(name) || !(isHistoryName(name) || isReceiptName(name));
+}
+
 async function readAttachment(mailName, { filename, mimeType, content }, depth) {
   const name = filename || (mimeType === "message/rfc822" ? "attachment.eml" : "attachment");
   const inputs = await readInputs(new File([content], name), depth);
   return inputs
-    .filter(({ mayBeHistory }) => !mayBeHistory || !unrelatedTypePattern.test(mimeType))
+    .filter((input) => !(input.isUnknown && input.name === name && isUnrelatedAttachment(input, mimeType)))
     .map((input) => ({ ...input, name: `${mailName}, ${input.name}` }));
 }
 
@@ -96,7 +107,7 @@ function refuseTrustedInput(input) {
 
 async function readMail({ name, bytes }, depth) {
   const { text, html, attachments } = await PostalMime.parse(bytes);
-  const body = text ?? html ?? "";
+  const body = (text ?? html ?? "").replaceAll(misdecodedDash, "\u2014");
   const inputs = await Promise.all([
     ...(hasFileHeader(body) ? splitIntoFiles(name, body).map(readInput) : []),
     ...attachments.map((attachment) => readAttachment(name, attachment, depth + 1)),
