@@ -200,11 +200,15 @@ void CandidateIndex::load_entries(std::set<LogIndex> indexes) {
     });
     indexes = std::move(original_indexes);
   }
-  for (RecordedPayment* duplicate : duplicates) {
-    if (const RecordedPayment* original = find_payment(duplicate->original_index))
-      duplicate->original_digest = original->message_digest;
-  }
   read_final_outcomes(opening_events);
+  for (RecordedPayment* duplicate : duplicates) {
+    const RecordedPayment* original = find_payment(duplicate->original_index);
+    if (original == nullptr) continue;
+    duplicate->original_digest = original->message_digest;
+    // An original that is itself a duplicate can repeat a paid entry.
+    duplicate->has_unpaid_original =
+        original->original_index == 0 && (original->is_rejected || original->has_ended_unpaid);
+  }
 }
 
 void CandidateIndex::read_final_outcomes(const std::vector<Receipt>& opening_events) {

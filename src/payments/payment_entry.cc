@@ -30,7 +30,8 @@ PaymentEntry::PaymentEntry(const SignedTransfer& transfer)
                                          .id = receipt.get_leaf().id,
                                          .original_index = get_original_index(receipt),
                                          .is_rejected = is_rejected,
-                                         .is_unreadable = true};
+                                         .is_unreadable = true,
+                                         .payload_transactions = list_payload_transactions(transfer)};
   }
   // The refusal of a held reference names no original, and says nothing about the payment.
   if (!transaction || (!is_hold && body.result.outcome == Outcome::duplicate && body.result.detail == 0))

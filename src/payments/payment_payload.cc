@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <sstream>
@@ -58,6 +59,11 @@ std::string_view get_common_name(std::string_view parent_name, const XmlNode& el
   return entry == names.end() ? name : entry->second;
 }
 
+struct TransactionElements {
+  const XmlNode& message;
+  const XmlNode& transaction;
+};
+
 // The path and the text of each value.
 using Values = std::vector<std::pair<std::string, std::string>>;
 
@@ -81,12 +87,12 @@ void collect_values(const XmlNode& element, std::string_view parent_name, const 
 }
 
 // The values that no resend changes, or else the dates.
-Values collect_identifying_values(const PaymentPayload& payload, bool selects_dates) {
+Values collect_identifying_values(const TransactionElements& payload, bool selects_dates) {
   // The transfer's own fields cover the amount and the agents of this leg.
   static const NameSet excluded_names = split_names(
       "PmtId PmtTpInf IntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmReq XpryDtTm PmtSgntr InstgAgt InstdAgt");
   static const NameSet date_names = split_names("AccptncDtTm PoolgAdjstmntDt AddtlDtTm");
-  const XmlNode& transaction = payload.get_transaction();
+  const XmlNode& transaction = payload.transaction;
   Values values;
   transaction.visit_children([&](const XmlNode& child) {
     if (!excluded_names.contains(child.name) && selects_dates == date_names.contains(child.name))
@@ -96,23 +102,22 @@ Values collect_identifying_values(const PaymentPayload& payload, bool selects_da
   std::ranges::stable_sort(values, {}, &Values::value_type::first);
   if (selects_dates) {
     const std::string& date = transaction.get_text("IntrBkSttlmDt");
-    values.emplace_back("", date.empty() ? payload.get_message().get_text("GrpHdr/IntrBkSttlmDt") : date);
+    values.emplace_back("", date.empty() ? payload.message.get_text("GrpHdr/IntrBkSttlmDt") : date);
   } else {
-    values.emplace_back(get_message_type(payload.get_message().name),
-                        transaction.get_text("PmtId/EndToEndId"));
+    values.emplace_back(get_message_type(payload.message.name), transaction.get_text("PmtId/EndToEndId"));
   }
   return values;
 }
 
-std::string read_instructed_agent(const PaymentPayload& payload) {
-  const XmlNode* agent = payload.get_transaction().find_element("InstdAgt");
-  if (agent == nullptr) agent = payload.get_message().find_element("GrpHdr/InstdAgt");
+std::string read_instructed_agent(const TransactionElements& payload) {
+  const XmlNode* agent = payload.transaction.find_element("InstdAgt");
+  if (agent == nullptr) agent = payload.message.find_element("GrpHdr/InstdAgt");
   return agent == nullptr ? "" : normalize_bic(get_agent_identifier(*agent));
 }
 
 // `Fields` is TransferRequest or TransferFields.
 template <typename Fields>
-TransactionKeys compute_keys(const Fields& fields, const PaymentPayload& parsed) {
+TransactionKeys compute_keys(const Fields& fields, const TransactionElements& parsed) {
   const std::string money =
       fmt::format("{} {} {}", fields.debtor_account, fields.amount_minor, fields.currency);
   const auto compute_key = [&money](const Values& values) {
@@ -122,17 +127,17 @@ TransactionKeys compute_keys(const Fields& fields, const PaymentPayload& parsed)
     return static_cast<int64_t>(key >> 1 | 1);
   };
   const auto read_identifier = [&](std::string_view path) {
-    const std::string& text = parsed.get_transaction().get_text(path);
+    const std::string& text = parsed.transaction.get_text(path);
     return is_placeholder(text) ? "" : text;
   };
   std::string transaction_id = read_identifier("PmtId/TxId");
   // A TxId that only repeats the UETR changes with it.
-  if (absl::EqualsIgnoreCase(
-          transaction_id, absl::StrReplaceAll(parsed.get_transaction().get_text("PmtId/UETR"), {{"-", ""}})))
+  if (absl::EqualsIgnoreCase(transaction_id,
+                             absl::StrReplaceAll(parsed.transaction.get_text("PmtId/UETR"), {{"-", ""}})))
     transaction_id.clear();
   const std::string instruction_id = read_identifier("PmtId/InstrId");
   const std::string end_to_end_id = read_identifier("PmtId/EndToEndId");
-  const std::string& message_id = parsed.get_message().get_text("GrpHdr/MsgId");
+  const std::string& message_id = parsed.message.get_text("GrpHdr/MsgId");
   return {compute_key(collect_identifying_values(parsed, false)),
           transaction_id.empty() ? 0 : compute_key({{"TxId", transaction_id}}),
           compute_key(collect_identifying_values(parsed, true)),
@@ -143,8 +148,23 @@ TransactionKeys compute_keys(const Fields& fields, const PaymentPayload& parsed)
           compute_stable_key(fields.creditor_account),
           compute_stable_key(read_instructed_agent(parsed)),
           is_placeholder(message_id),
-          parsed.get_transaction().get_text("IntrBkSttlmDt").empty() &&
-              parsed.get_message().get_text("GrpHdr/IntrBkSttlmDt").empty()};
+          parsed.transaction.get_text("IntrBkSttlmDt").empty() &&
+              parsed.message.get_text("GrpHdr/IntrBkSttlmDt").empty()};
+}
+
+PaymentTransaction describe_transaction(const SignedTransfer& transfer, const TransactionElements& elements) {
+  const std::string& uetr = elements.transaction.get_text("PmtId/UETR");
+  return {normalize_reference(uetr.empty() ? elements.transaction.get_text("PmtId/TxId") : uetr),
+          compute_keys(transfer.receipt.get_transfer().fields, elements)};
+}
+
+bool contains_resend_flag(const XmlNode& root) {
+  static const NameSet flag_names =
+      split_names("PssblDplct PssblDplctFlg IsPossibleDuplicate CpyDplct PDE PDM");
+  return std::ranges::any_of(root.get_descendants(), [](const XmlNode& element) {
+    return flag_names.contains(element.name) && element.text != "0" &&
+           !absl::EqualsIgnoreCase(element.text, "false");
+  });
 }
 
 }  // namespace
@@ -162,27 +182,44 @@ PaymentPayload::PaymentPayload(std::string_view payload) {
   if (transaction_ == nullptr) throw_error(ErrorCode::invalid_argument, "the payload is not one transaction");
 }
 
-bool PaymentPayload::has_resend_flag() const {
-  static const NameSet flag_names =
-      split_names("PssblDplct PssblDplctFlg IsPossibleDuplicate CpyDplct PDE PDM");
-  return std::ranges::any_of(tree_.get_root().get_descendants(), [](const XmlNode& element) {
-    return flag_names.contains(element.name) && element.text != "0" &&
-           !absl::EqualsIgnoreCase(element.text, "false");
-  });
-}
+bool PaymentPayload::has_resend_flag() const { return contains_resend_flag(tree_.get_root()); }
 
 TransactionKeys compute_transaction_keys(const TransferRequest& transfer) {
-  return compute_keys(transfer, PaymentPayload(transfer.payload));
+  const PaymentPayload payload(transfer.payload);
+  return compute_keys(transfer, {payload.get_message(), payload.get_transaction()});
 }
 
 std::optional<PaymentTransaction> parse_payment_transaction(const SignedTransfer& transfer) try {
   const PaymentPayload payload(to_string_view(transfer.payload));
-  const std::string& uetr = payload.get_transaction().get_text("PmtId/UETR");
-  return PaymentTransaction{
-      normalize_reference(uetr.empty() ? payload.get_transaction().get_text("PmtId/TxId") : uetr),
-      compute_keys(transfer.receipt.get_transfer().fields, payload)};
+  return describe_transaction(transfer, {payload.get_message(), payload.get_transaction()});
 } catch (const Error&) {
   return std::nullopt;
+}
+
+std::vector<PaymentTransaction> list_payload_transactions(const SignedTransfer& transfer) try {
+  constexpr absl::string_view transaction_name = "CdtTrfTxInf";
+  const std::string payload(to_string_view(transfer.payload));
+  std::istringstream input(payload);
+  FileDiagnostics diagnostics;
+  XmlTree tree;
+  tree.start_element({.name = "Payload"});  // Otherwise the tree keeps only the last root element.
+  parse_xml(input, tree, diagnostics);
+  tree.end_element("Payload", "");
+  const bool is_flagged = contains_resend_flag(tree.get_root());
+  std::vector<PaymentTransaction> transactions;
+  for (const XmlNode& message : tree.get_root().get_descendants()) {
+    if (get_message_type(message.name).empty()) continue;
+    message.visit_children([&](const XmlNode& child) {
+      if (child.name == transaction_name)
+        transactions.emplace_back(describe_transaction(transfer, {message, child})).is_flagged = is_flagged;
+    });
+  }
+  // Each has two tags. Any other occurrence can be a transaction outside a message, or in escaped text.
+  const std::vector<absl::string_view> segments = absl::StrSplit(payload, transaction_name);
+  if (segments.size() != 2 * transactions.size() + 1) transactions.clear();
+  return transactions;
+} catch (const Error&) {
+  return {};
 }
 
 bool has_payload(const TransferFields& fields) {

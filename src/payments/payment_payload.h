@@ -43,6 +43,9 @@ inline int64_t compute_payload_key(const Digest& payload_digest) {
 TransactionKeys compute_transaction_keys(const TransferRequest& transfer);
 // Returns nothing for any other payload. Sets only the keys, and the reference: the UETR, or else the TxId.
 std::optional<PaymentTransaction> parse_payment_transaction(const SignedTransfer& transfer);
+// For a payload with any number of messages. The keys have the debtor and the amount of `transfer`, and a
+// flag anywhere in the payload applies to all. Returns an empty list unless every transaction is readable.
+std::vector<PaymentTransaction> list_payload_transactions(const SignedTransfer& transfer);
 
 bool has_payload(const TransferFields& fields);
 

@@ -50,7 +50,8 @@ bool is_import(const RecordedPayment& payment) {
 }
 
 bool may_be_paid(const RecordedPayment& payment) {
-  return (!payment.is_rejected && !payment.has_ended_unpaid) || is_import(payment);
+  return (!payment.is_rejected && !payment.has_ended_unpaid) ||
+         (is_import(payment) && !payment.has_unpaid_original);
 }
 
 void add_paid_match(const RecordedPayment& payment, std::vector<const RecordedPayment*>& matches) {
@@ -78,6 +79,19 @@ bool repeats_paid_transaction(const RecordedPayment& attempt, const RecordedPaym
   return may_be_paid(payment) && has_same_transaction_id(keys, paid_keys) &&
          keys.value_key == paid_keys.value_key && keys.date_key == paid_keys.date_key &&
          (!keys.lacks_settlement_date || later_time - earlier_time <= window_length);
+}
+
+// `payment` can have paid any transaction of its payload, so `attempt` is new only if it differs from all.
+bool may_repeat_unreadable_payment(const PaymentTransaction& attempt, const RecordedPayment& payment) {
+  const auto may_repeat = [&](const PaymentTransaction& transaction) {
+    const TransactionKeys& keys = transaction.keys;
+    return transaction.is_flagged || keys.message_key == 0 || has_same_message(attempt.keys, keys) ||
+           attempt.reference == transaction.reference ||
+           (attempt.keys.date_key == keys.date_key &&
+            may_repeat_payment(attempt.keys, keys, /*is_flagged=*/true));
+  };
+  return attempt.is_flagged || payment.payload_transactions.empty() ||
+         std::ranges::any_of(payment.payload_transactions, may_repeat);
 }
 
 // Without a TxId or an InstrId, the values identify a transaction.
@@ -172,9 +186,9 @@ PaymentLinks find_links(const RecordedPayment& attempt, Candidates candidates, T
     if (candidate->is_unpaid_hold() || is_own_marker_record(*candidate) ||
         std::ranges::count(own_marker_indexes, candidate->original_index) > 0)
       continue;
-    const bool is_announced = candidate->is_unreadable ||
-                              candidate->transaction.reference == transaction.reference ||
-                              may_repeat(*candidate);
+    const bool is_announced =
+        candidate->transaction.reference == transaction.reference || may_repeat(*candidate) ||
+        (candidate->is_unreadable && may_repeat_unreadable_payment(transaction, *candidate));
     if (!is_announced && !repeats_paid_transaction(attempt, *candidate, window_length)) continue;
     if (may_be_paid(*candidate)) add_paid_match(*candidate, links.paid_matches);
     const TransactionKeys& keys = candidate->transaction.keys;

@@ -27,10 +27,13 @@ struct RecordedPayment {
   // At once. How a queued payment ends must not decide between a replay and AM05, which are final.
   bool is_rejected = false;
   bool has_ended_unpaid = false;      // It has left the queue without settling. Only a search sets it.
+  bool has_unpaid_original = false;   // The entry at original_index has not paid. Only a search sets it.
   bool follows_confirmation = false;  // A hold with confirmed_refusal_deadline.
   bool is_identified = false;         // It has signed an identity that is not ambiguous, and is no hold.
-  // A payment message that the tools cannot parse. It has no keys, so it matches whatever finds it.
+  // A payment message that is not one readable transaction. `transaction` has no keys.
   bool is_unreadable = false;
+  // With is_unreadable, the result of list_payload_transactions. If it is empty, every attempt matches.
+  std::vector<PaymentTransaction> payload_transactions;
 
   // The hold of an attempt that had no original. It stops nothing by itself.
   bool is_unpaid_hold() const { return is_hold && original_index == 0; }

@@ -66,6 +66,45 @@ def test_import_protects_and_counts_unreadable_payloads(tmp_path):
         assert list_codes(sender.send_text(format_payment(sender, 6))) == ["ACSC"]
 
 
+def test_imported_envelope_stops_only_the_transactions_that_it_may_have_paid(tmp_path):
+    with start_release_cluster(tmp_path / "cluster") as cluster:
+        old_sender = MessageSender(PreviousReleaseCluster(cluster.directory), tmp_path)
+        for amount, header in ((1, ""), (2, POSSIBLE_DUPLICATE)):
+            messages = format_payment(old_sender, 9) + format_payment(old_sender, amount, header)
+            pay_with_payload(old_sender, amount, f"<Envelope>{messages}</Envelope>")
+        upgrade_replicas(cluster)
+        assert cluster.run_json("import-payments", "--member", "bank01")["unreadable_count"] == 2
+        sender = MessageSender(cluster, tmp_path)
+        for message_id, transaction_id, amount, header, expected_code in (
+            ("NEW1", "A", "1", "", "ACSC"),
+            ("NEW2", "B", "1", "", "ACSC"),
+            ("M1", "C", "1", "", "AM05"),
+            ("M9", "D", "1", "", "AM05"),
+            ("NEW3", "TX1", "1", "", "AM05"),
+            ("NEW4", "E", "1", POSSIBLE_DUPLICATE, "AM05"),
+            ("NEW5", "F", "2", "", "AM05"),
+        ):
+            transaction = sender.format_transaction(generate_uetr(), transaction_id, amount=amount)
+            text = f"<Envelope>{format_message(message_id, [transaction], header)}</Envelope>"
+            assert list_codes(sender.send_text(text)) == [expected_code], message_id
+
+
+def test_imported_payment_stops_its_reissue_only_if_it_has_paid(tmp_path):
+    with start_release_cluster(tmp_path / "cluster") as cluster:
+        old_sender = MessageSender(PreviousReleaseCluster(cluster.directory), tmp_path)
+        pay_with_payload(old_sender, 1, format_payment(old_sender, 1))
+        options = ("--from", "bank01", "--to", "absent", "--amount", 2, "--currency", "EUR")
+        options += ("--payload-file", old_sender.write_file(format_payment(old_sender, 2)))
+        old_sender.cluster.run_command("transfer", *options, "--reference", generate_uetr(), check=False)
+        upgrade_replicas(cluster)
+        assert cluster.run_json("import-payments", "--member", "bank01")["imported_count"] == 2
+        sender = MessageSender(cluster, tmp_path)
+        for amount, expected_code in ((1, "AM05"), (2, "ACSC"), (2, "AM05")):
+            transaction = sender.format_transaction(generate_uetr(), f"TX{amount}", amount=str(amount))
+            text = format_message(f"{expected_code}{amount}", [transaction])
+            assert list_codes(sender.send_text(text)) == [expected_code], amount
+
+
 def get_next_index(cluster):
     return cluster.connect_client("bank01").read_transfers(None).next_cursor + 1
 

@@ -37,8 +37,8 @@ void run_import(const ImportOptions& options) {
   if (result.unreadable_count == 0) return;
   fmt::print(
       "{} of them have a payload that is not one readable transaction. Each stops every later transaction of "
-      "its "
-      "amount that has a flag or its MsgId, until --confirm-new names that one.\n",
+      "its amount that has a flag or may repeat a part of that payload, until --confirm-new names that "
+      "one.\n",
       result.unreadable_count);
 }
 
