@@ -17,7 +17,8 @@
 Limiting a batch to transfers of similar deadlines would have needed no timer, but a token that takes longer than that interval per signature could then never keep up.
 
 **Regression,** which a reviewer (a model) found. 2,048 payloads of 60 kB timed out on a healthy link of 28 Mbit/s, because a group's deadline ran while it waited for its own list.
-Until a group enters the queue, each answer to its list now restarts its timeout. An outage still ends the call after one.
+The first fix restarted the timeout at each answer to the list only until a group entered the queue. A second tester (a model) showed that one group of 60 MB then still timed out at 13 Mbit/s.
+Each answer now restarts it until the transfer joins a batch. An outage still ends the call after one.
 
 **Tests.** `test_python_failure_order.py`, `test_python_deadlines.py` and `test_python_lost_payments.py`.
 

@@ -12,7 +12,7 @@ import pytest
 from lemark import Status, Transfer, UnavailableError, Verifier
 from lemark import originals, reader, submission_queue, transfer_list
 from lemark.answers import Answer
-from lemark.submission import Submission
+from lemark.submission import Submission, TransferSequence
 from lemark.submit_stream import SubmitStream
 from lemark.v1.ledger_pb2 import SubmitResponse
 from support.governance import apply_change
@@ -69,6 +69,27 @@ def test_timeout_of_a_waiting_group_starts_at_the_latest_answer_of_its_list(monk
     finally:
         is_closed.set()
     assert deadlines == [1030, 1050] and [answer.status for answer in answers] == [Status.COMMITTED] * 2
+
+
+def test_answers_to_a_list_extend_only_the_deadlines_of_its_queued_transfers(monkeypatch):
+    monkeypatch.setattr(submission_queue, "time", Mock(monotonic=Mock(return_value=1000.0)))
+    monkeypatch.setattr(submission_queue, "MAX_BATCH_TRANSFER_COUNT", 1)
+    monkeypatch.setattr(submission_queue.SubmissionQueue, "_run_timer", Mock())
+    queue = submission_queue.SubmissionQueue(30, threading.Event(), UnavailableError)
+    sequence, failed_keys = TransferSequence(), []
+    queue.add_submissions(
+        [
+            Submission("r", None, b"record", b"", b"", lambda key, _: failed_keys.append(key), key, sequence)
+            for key in range(3)
+        ]
+    )
+    queue.take_batch()
+    sequence.progress_time = 1020
+    assert [submission.deadline for submission in queue.take_batch()] == [1050]
+    queue._end_submissions(1049)
+    assert failed_keys == [0]
+    queue._end_submissions(1050)
+    assert failed_keys == [0, 1, 2]
 
 
 def test_unlimited_timeout_allows_repeated_lookups(shared_cluster):

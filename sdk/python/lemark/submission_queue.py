@@ -4,7 +4,7 @@ import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import chain
 
 from .errors import UnavailableError
@@ -81,6 +81,7 @@ class SubmissionQueue:
                 record_bytes += len(queue[0].record)
                 batch.append(queue.popleft())
             self._byte_count -= record_bytes
+            self._extend_deadlines(batch)
             self._taken_batches[id(batch)] = batch
             self._changed.notify_all()
         return batch
@@ -88,6 +89,12 @@ class SubmissionQueue:
     def release_batch(self, batch: list[Submission]) -> None:
         with self._lock:
             del self._taken_batches[id(batch)]
+
+    def _extend_deadlines(self, queued_submissions: Iterable[Submission]) -> None:
+        """Until a submission joins a batch, each answer to its list restarts its timeout."""
+        for submission in queued_submissions:
+            if (deadline := submission.sequence.progress_time + self._timeout) > submission.deadline:
+                submission.deadline = deadline
 
     def _run_timer(self) -> None:
         while not self._is_closed.wait(_DEADLINE_CHECK_SECONDS):
@@ -97,6 +104,7 @@ class SubmissionQueue:
 
     def _end_submissions(self, max_deadline: float) -> None:
         with self._lock:
+            self._extend_deadlines(self._submissions)
             submissions = chain(*self._taken_batches.values(), self._submissions)
             unanswered = [item for item in submissions if not item.is_answered]
             deadlines = (item.deadline for item in unanswered if item.deadline > max_deadline)
