@@ -22,3 +22,4 @@ A second tester (a model) found two regressions of these fixes:
 **Cost.** The page grows from 74 to 167 kB, and has a second dependency.
 
 **What remains.** A mail that has its receipt only in an HTML body is not verified.
+The second tester saw three more cases, without a reproduction. A `format=flowed` mail with a trailing space before the receipt is not verified, nor is a history that is wrapped at 990 columns. A body whose receipt lacks its first line gets no verdict beside a valid attachment.

@@ -97,7 +97,7 @@ RecentPaymentKeys compute_searched_keys(const KeyDerivation& derivation, const P
     kind = KeyKind::flagged_without_transaction_id;
   }
   for (const ShortDigest message_key : {identity.message_key, any_identifier}) {
-    for (const ShortDigest end_to_end_key : {end_to_end_id.value_or(0), any_identifier})
+    for (const ShortDigest end_to_end_key : list_recorded_identifiers(end_to_end_id))
       keys.recorded_keys.push_back(derivation.compute_use_key(kind, message_key, end_to_end_key));
   }
   return keys;
@@ -111,9 +111,11 @@ void add_resend_keys(const KeyDerivation& derivation, std::string_view payload, 
       message_key != unknown_message_key && scan_identifier_key(payload, "MsgId") != 0;
   const ShortDigest end_to_end_key = end_to_end_id.value_or(any_identifier);
   const auto add_keys = [&](ShortDigest key, std::vector<uint64_t>& list) {
-    list.push_back(derivation.compute_use_key(KeyKind::flagged_without_transaction_id, key, end_to_end_key));
-    if (transaction_id_key == 0)
-      list.push_back(derivation.compute_use_key(KeyKind::flagged_with_transaction_id, key, end_to_end_key));
+    for (const ShortDigest identifier : list_matching_identifiers(end_to_end_id)) {
+      list.push_back(derivation.compute_use_key(KeyKind::flagged_without_transaction_id, key, identifier));
+      if (transaction_id_key == 0)
+        list.push_back(derivation.compute_use_key(KeyKind::flagged_with_transaction_id, key, identifier));
+    }
   };
   // A recurring payment can repeat a placeholder and an EndToEndId, but is created after the flagged one.
   if (message_key != unknown_message_key)

@@ -94,6 +94,7 @@ const std::vector<std::pair<MessageFields, MessageFields>> resent_messages = {
     {{.transaction_id = "", .end_to_end_id = "R&amp;D"},
      {.message_id = "N", .transaction_id = "", .end_to_end_id = "R&amp;D"}},
     {{.transaction_id = "", .end_to_end_id = "&#69;"}, {.message_id = "N", .transaction_id = ""}},
+    {{.transaction_id = ""}, {.message_id = "N", .transaction_id = "", .end_to_end_id = "&#69;"}},
     {{}, {.message_id = "N", .transaction_id = ""}},
     {{.transaction_id = ""}, {.message_id = "N"}},
     {{.transaction_id = "", .end_to_end_id = "NOTPROVIDED"},
