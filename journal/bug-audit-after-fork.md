@@ -19,3 +19,8 @@ The others are bisected for their last shared frame. The result only selects fil
 **Cost.** Each audited data directory reads the manifests and verifies their certificates once more, and so do the archives together after a recovery. No format changes.
 
 **What remains.** If an archive ends on the discarded side, `prepare` still stops, and needs a copy without the segments that it names.
+
+A tester (a model) found two more gaps, which are open and have no expected failure:
+
+- If no disk has passed the fork, `prepare` can select one archived side without a warning or a loss, as release 1.3.0 does. Divergent segments are searched only from a log or a recovered epoch, and `check_certificates` compares only the highest segment of each source. It should compare every segment's certificate with the selected ledger.
+- `lost_transfers` had none of the 400 transfers on a disk of the shorter, discarded side. The probable cause is that an entry counts as discarded only by its index and term.
