@@ -17,8 +17,8 @@ namespace {
 
 constexpr size_t max_title_line_count = 100;
 constexpr const char* column_delimiters = ",;|";
-// Those that can also stand between a reference and a label, a comment or another value.
-constexpr const char* separators = ",;| :=^~!\\\"'`()[]{}<>";
+// These can stand between a reference and a label, a comment or another value.
+constexpr const char* separators = " :=^~!\\\"'`()[]{}<>";
 
 std::string decode_text(const std::string& content) {
   std::istringstream input(content);
@@ -51,12 +51,11 @@ bool is_valid_reference(std::string_view text) {
 
 // A spreadsheet that has read a table with the wrong delimiter quotes whole rows.
 bool is_probable_row(const std::string& value) {
+  if (value.find_first_of(column_delimiters) != std::string::npos) return true;
   if (value.find_first_of(separators) == std::string::npos) return false;
-  static const std::regex amount(R"([,;| :=^~!\\][-+]?\d[\d.,']*[.,]\d\d($|[^\d.]))");
+  static const std::regex amount(R"([ :=^~!\\][-+]?\d[\d.,']*[.,]\d\d($|[^\d.]))");
   const std::vector<std::string> words = absl::StrSplit(value, absl::ByAnyChar(separators));
-  const std::vector<std::string> fields = absl::StrSplit(value, absl::ByAnyChar(column_delimiters));
-  return fields.size() > 2 || std::ranges::any_of(words, is_uuid) ||
-         std::ranges::any_of(fields, is_column_name) || std::regex_search(value, amount);
+  return std::ranges::any_of(words, is_uuid) || std::regex_search(value, amount);
 }
 
 // Such as a bullet, a comment marker, brackets, or the apostrophe that marks text in a spreadsheet.

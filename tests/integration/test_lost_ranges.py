@@ -135,7 +135,7 @@ def assert_listed_references_never_pay(cluster):
     assert "line 1: " in cluster.run_command("reconcile", *arguments, input="INV 3", check=False).stderr
     # A lost entry, a readable entry, and unused references that need more than one list.
     references = ["old1-2-0", "old1-0-0", "INV,3", "INV;3", *(f"{number:064}" for number in range(1000))]
-    reconcile_member(cluster, "bank01", [f'"{reference}"' for reference in references])
+    reconcile_member(cluster, "bank01", [f'"{reference}"' for reference in references], "--verbatim")
     wait_for_window_to_pass(cluster)
     client = cluster.connect_client("bank01")
     for reference in (*references[:5], references[-1], "old2-0-0"):

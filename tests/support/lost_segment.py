@@ -18,10 +18,10 @@ NAMES = ["r3", "r4", "r5"]
 MAX_CLOCK_SKEW_SECONDS = 5
 
 
-def reconcile_member(cluster, member, references=()):
+def reconcile_member(cluster, member, references=(), *options):
     path = cluster.directory / "references.txt"
     path.write_text("".join(f"{reference}\r\n" for reference in references))
-    cluster.run_command("reconcile", "--member", member, "--references", path)
+    cluster.run_command("reconcile", "--member", member, "--references", path, *options)
 
 
 def reconcile_without_references(cluster):

@@ -34,8 +34,9 @@ TEST(ReferenceList, ReferenceAboveTheHeaderRowIsListed) {
 }
 
 TEST(ReferenceList, QuotedValuesMayHaveSeparators) {
-  EXPECT_THAT(parse_reference_list("\"A 1\"\n\"A,1\"\n\"A|1\"\n\"A\"\"1\"\n#12\ntx-" + listed_uuid, false),
-              ElementsAre("#12", "A 1", "A\"1", "A,1", "A|1", "tx-" + listed_uuid));
+  EXPECT_THAT(parse_reference_list("\"A 1\"\n\"A\"\"1\"\n#12\ntx-" + listed_uuid, false),
+              ElementsAre("#12", "A 1", "A\"1", "tx-" + listed_uuid));
+  EXPECT_THAT(parse_reference_list("\"A,1\"\n\"A|1\"", /*is_verbatim=*/true), ElementsAre("A,1", "A|1"));
 }
 
 TEST(ReferenceList, TablesAreRefusedEvenIfVerbatim) {
@@ -49,6 +50,7 @@ TEST(ReferenceList, TablesAreRefusedEvenIfVerbatim) {
 TEST(ReferenceList, AmbiguousValuesAreRefusedUnlessVerbatim) {
   const std::vector<std::string> lines{"A 7",
                                        "A:700.00",
+                                       "\"A,700\"",
                                        "\"A|700,00\"",
                                        "\"A,bank02,7\"",
                                        "- A",
