@@ -20,7 +20,7 @@ The others are bisected for their last shared frame. The result only selects fil
 
 **What remains.** If an archive ends on the discarded side, `prepare` still stops, and needs a copy without the segments that it names.
 
-A tester (a model) found two more gaps, which are open and have no expected failure:
+A tester (a model) found two more gaps. Their open parts have no expected failure.
 
-- If no disk has passed the fork, `prepare` can select one archived side without a warning or a loss, as release 1.3.0 does. Divergent segments are searched only from a log or a recovered epoch, and `check_certificates` compares only the highest segment of each source. It should compare every segment's certificate with the selected ledger.
+- If no disk had passed the fork, `prepare` could select one archived side without a warning or a loss, as release 1.3.0 does: `check_certificates` compared only the highest segment of each source. It now reads the archived manifests from the replay's start once more, and stops at a certificate of the selected epoch that contradicts a committed entry. The test's failure without the fix depends on where segments are cut. A replay that ends before any such certificate still stops at a gap, which `--allow-damage` accepts.
 - `lost_transfers` had none of the 400 transfers on a disk of the shorter, discarded side. The probable cause is that an entry counts as discarded only by its index and term.

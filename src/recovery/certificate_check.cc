@@ -99,6 +99,43 @@ void check_own_tip(const AuditContext& context, const AuditedLedger& selected, c
                                          describe_file(tip), first_index, last_index));
 }
 
+// The tips omit the shorter side of a fork if an archive has both sides. Throws Error(corrupt_data) if a
+// segment that `epoch` has certified contradicts `selected`, unless a data directory has selected the side.
+void check_archived_segments(const AuditContext& context, const EpochTree& tree,
+                             const AuditedLedger& selected, const Epoch& epoch) {
+  if (std::ranges::any_of(selected.branch.get_divergent_segments(),
+                          [&](const auto& entry) { return entry.second.epoch == &epoch; }))
+    return;
+  std::optional<std::pair<std::filesystem::path, EntryId>> conflict;
+  const auto compare_manifest = [&](const SegmentFile& file) {
+    if (conflict || !is_archived_object(file.path)) return;
+    const SegmentManifest manifest = read_segment_manifest(file.path);
+    const Checkpoint& checkpoint = manifest.certificate.checkpoint;
+    if (manifest.chunks.empty() || checkpoint.id.index <= selected.start_index ||
+        checkpoint.id.index > selected.commit_index || selected.holds_checkpoint(checkpoint))
+      return;
+    if (tree.find_certifying_epoch(manifest.certificate) == &epoch)
+      conflict.emplace(file.path, checkpoint.id);
+  };
+  for (const std::filesystem::path& source : context.archives) {
+    // The replay reports the files that cannot be read.
+    try {
+      describe_failure([&] {
+        SegmentFiles(source, ObjectKind::manifest)
+            .visit_files({selected.start_index + 1, UINT64_MAX},
+                         [&](const SegmentFile& file) { describe_failure([&] { compare_manifest(file); }); });
+      });
+    } catch (const std::filesystem::filesystem_error&) {
+      continue;
+    }
+  }
+  if (!conflict) return;
+  throw_error(ErrorCode::corrupt_data,
+              "the ledger has forked: {} is certified at {}, which the replay of {} lacks; add a data "
+              "directory of the selected side, or pass archives without the other side's segments",
+              conflict->first.string(), format_transaction_id(conflict->second), selected.directory.string());
+}
+
 // `tip` is the highest of an epoch, and is not on the branch of `selected_epoch`.
 void check_other_epoch(const CertifiedTip& tip, const Epoch& selected_epoch, const Epoch& target_epoch,
                        bool is_epoch_chosen, Losses& losses) {
@@ -185,6 +222,8 @@ void check_certificates(const AuditContext& context, const SourceSurvey& survey,
                                  describe_file(tip), format_transaction_id(id)));
     }
   }
+  if (&last_epoch == &selected_epoch)
+    check_archived_segments(context, survey.get_tree(), selected, selected_epoch);
 }
 
 }  // namespace lemark

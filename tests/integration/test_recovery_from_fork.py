@@ -92,3 +92,13 @@ def test_recovered_ledger_passes_audits_and_the_next_recovery(
         assert report["problems"] == [] and "of a fork's other side" in str(report["warnings"])
     result = prepare_recovery(cluster, [*list_disks(cluster, "r4"), *archives], ["r7", "r8", "r9"])
     assert result.returncode == 0 and "fork" not in result.stdout, result.stderr
+
+
+def test_prepare_stops_at_a_fork_that_only_archives_show(start_cluster, archives):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    create_fork(cluster, 16, 8)
+    result = prepare_recovery(cluster, archives, NEW_NAMES)
+    # The message depends on the indexes at which each side has cut its segments.
+    messages = "the ledger has forked|lacks the certified checkpoint|pass --allow-damage"
+    assert result.returncode != 0 and re.search(messages, result.stderr), result.stderr
+    assert not (cluster.directory / "recovery-r3.toml").exists()
