@@ -26,3 +26,9 @@ A brief backlog at the first check now postpones the selection, where it cancell
 `follower_leaves_the_leader_once_others_have_caught_up_from_peers` fails without the rule.
 
 **Wrong guesses.** A review suspected that the two higher followers miss their selection, and that the proxy lacks the interpreter lock. The counters showed both leaving in every slow run.
+
+## Unexplained
+
+`test_entries_between_two_lost_frames_keep_their_receipts_or_their_frames` failed once, beside a full CI run: for 120 s, r3's `history_lost_entries` was not the 166 entries that the governors had signed.
+The gauge's value and the logs were not kept. In over 240 repetitions of those steps under load, twelve at a time, all three replicas reached the signed count within 20 s.
+So we do not know whether the backfill stalled, or found entries of a signed range. The test is unchanged.
