@@ -27,6 +27,15 @@ A brief backlog at the first check now postpones the selection, where it cancell
 
 **Wrong guesses.** A review suspected that the two higher followers miss their selection, and that the proxy lacks the interpreter lock. The counters showed both leaving in every slow run.
 
+## New tests of release 1.4.0
+
+| Test | Cause | Fix |
+|---|---|---|
+| `test_flagged_payment_gets_a_report` | Its setup waited for healthy replicas after it had deleted a segment. A replica whose scrub noticed that first never became healthy, which is correct | It waits for a read of a balance |
+| `test_systemd_unit_does_not_restart_after_a_refused_pin` | The gateway listened on its default port, which another test had reserved | It uses free ports |
+
+Both keep their assertions.
+
 ## Unexplained
 
 `test_entries_between_two_lost_frames_keep_their_receipts_or_their_frames` failed once, beside a full CI run: for 120 s, r3's `history_lost_entries` was not the 166 entries that the governors had signed.

@@ -46,7 +46,10 @@ def run_keygen(token, role, uri, *options):
 def test_systemd_unit_does_not_restart_after_a_refused_pin(shared_cluster, token, command, name):
     token.generate_key("member", name)
     config_path = token.write_config(shared_cluster, name)
-    options = ("--token-file", token.directory / "bearer") if command == "gateway" else ()
+    options = {
+        "gateway": ("--token-file", token.directory / "bearer", "--port", 0),
+        "status-page": ("--listen", f"127.0.0.1:{find_free_ports(1)[0]}"),
+    }[command]
     unit = configparser.ConfigParser(strict=False, interpolation=None)
     unit.read(SOURCE_DIRECTORY / f"packaging/systemd/lemark-{command}.service")
     final_statuses = unit["Service"]["RestartPreventExitStatus"].split()

@@ -28,6 +28,9 @@ def test_flagged_payment_gets_a_report(start_cluster, archives, tmp_path):
 
     cluster = start_archived_ledger(start_with_payment, archives)
     delete_segments(archives, 1, 10)
-    cluster.start_all()
+    # A replica is unhealthy once its scrub has missed the segment, so this does not wait for health.
+    for name in ("validator", *cluster.get_replica_names()):
+        cluster.start_replica(name)
+    cluster.run_command("balance", "--account", "bank02", "--currency", "EUR")
     result, statuses = send_payment(cluster, "N", POSSIBLE_DUPLICATE, "--timeout", 5)
     assert statuses, result.stderr
