@@ -33,8 +33,9 @@ A brief backlog at the first check now postpones the selection, where it cancell
 |---|---|---|
 | `test_flagged_payment_gets_a_report` | Its setup waited for healthy replicas after it had deleted a segment. A replica whose scrub noticed that first never became healthy, which is correct | It waits for a read of a balance |
 | `test_systemd_unit_does_not_restart_after_a_refused_pin` | The gateway listened on its default port, which another test had reserved | It uses free ports |
+| `test_member_with_a_token_connects_while_its_clock_is_two_hours_behind` | This expected failure required `certificate expired`. The error names only the last attempt, which the deadline once ended first | The same read must succeed with the right clock, and time out with the wrong one |
 
-Both keep their assertions.
+The first two keep their assertions. Nobody else has reviewed these changes.
 
 ## Unexplained
 
