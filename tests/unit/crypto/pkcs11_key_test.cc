@@ -4,6 +4,10 @@
 
 #include <cstdlib>
 
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/lsan_interface.h>
+#endif
+
 #include "common/error.h"
 #include "common/file.h"
 #include "common/temporary_directory.h"
@@ -43,6 +47,10 @@ class Pkcs11KeyTest : public testing::Test {
   }
 
  private:
+#ifdef __SANITIZE_ADDRESS__
+  // SoftHSM leaks an ASN.1 string. libcrypto has no frame pointers, so no suppression can name that caller.
+  const __lsan::ScopedDisabler leak_check_disabler_;
+#endif
   const TemporaryDirectory directory_;
   const std::filesystem::path root_ = directory_.get_path();
   const Pkcs11Uri uri_{"pkcs11:token=bank;object=key?module-path=/usr/lib/softhsm/libsofthsm2.so"};
